@@ -1,0 +1,124 @@
+// Package service is the contract between a replica and the servers that speak to its
+// clients. It holds types only.
+package service
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// MaxRequestBytes is the largest command body, as in etcd.
+const MaxRequestBytes = 1536 << 10
+
+// A Backend is a replica as the client-facing servers see it. Its methods are safe for
+// concurrent use, and only AcceptRisk blocks.
+type Backend interface {
+	// Submit validates and runs a call. Done is called exactly once, perhaps before
+	// Submit returns. The call and its command belong to the backend from now on.
+	Submit(*Call)
+
+	// OpenWatch starts the equivalent of one etcd Watch stream.
+	OpenWatch(WatchSink) WatchStream
+
+	// Status returns a recent view, from local knowledge, which the caller must not
+	// modify. The channel is closed when Serving, Leader, Term or the set of slow
+	// members is next different.
+	Status() (*Status, <-chan struct{})
+
+	// AcceptRisk is the operator's word that the members now present may elect a leader,
+	// although a missing or emptied one may have held the only copy of a write. It fails
+	// unless the cluster is waiting for just that.
+	AcceptRisk(context.Context) error
+}
+
+// A Call is one command and the way back to its client.
+type Call struct {
+	Command *api.Command
+	// Timeout is how long the client will wait. Zero, or more than the replica's own
+	// limit, means that limit.
+	Timeout time.Duration
+	// Done usually runs on the replica's loop. It must not block, and should be brief.
+	Done func(Answer)
+}
+
+// An Answer is the outcome of a call.
+type Answer struct {
+	// Body is the encoded etcd response, with only the revision set in its header. It is
+	// shared and must not be modified, but stays valid.
+	Body []byte
+	// Err is nil or a gRPC status error, from package rpctypes or package api.
+	Err error
+	// Outcome says what Err means for a retry.
+	Outcome Outcome
+	// RetryAfter, on a refusal, is how long the client should stay away from this replica.
+	RetryAfter time.Duration
+	// Index is the replica's applied index: a source for api.Command.Born.
+	Index uint64
+}
+
+// An Outcome classifies an answer by what the client should do next.
+type Outcome uint8
+
+const (
+	// Final is the command's result, or an error that a retry would only repeat.
+	Final Outcome = iota
+	// Refused means that this copy went no further. It is safe to send it again, anywhere.
+	Refused
+	// Unknown means that this copy may be applied yet. Retry only under the same identity.
+	Unknown
+)
+
+// A WatchSink takes one stream's responses. Its methods run on the replica's loop and must
+// not block.
+type WatchSink interface {
+	// Send queues one encoded etcdserverpb.WatchResponse, which is head followed by
+	// events. Both are shared and must not be modified, but stay valid. Send always
+	// accepts; it returns false once the sink is over its byte limit, after which the
+	// stream sends nothing more until Resume.
+	Send(head, events []byte) (room bool)
+	// End finishes the stream with a gRPC status error. Nothing is sent after it.
+	End(error)
+}
+
+// A WatchStream is the client's side of a watch stream. Its methods do not block.
+type WatchStream interface {
+	Request(*pb.WatchRequest)
+	// Resume says that the sink has room again.
+	Resume()
+	// Close frees the stream. The sink may still be called for a short while.
+	Close()
+}
+
+// Status is what one replica knows of itself and its cluster.
+type Status struct {
+	ClusterID, MemberID uint64
+	Leader, Term        uint64 // Leader is 0 when none is known
+	Commit, Applied     uint64
+	Revision            int64
+	StateBytes          int64
+	QuotaBytes          int64
+
+	// Serving is false while calls get api.ErrNotServing, and Waiting then says why.
+	// Waiting also explains the lack of a leader.
+	Serving bool
+	Waiting string
+
+	Members []Member
+}
+
+// A Member is one replica, as seen from the one that reports.
+type Member struct {
+	ID         uint64
+	Name       string
+	PeerURLs   []string
+	ClientURLs []string // empty until the member has been heard from
+
+	// Slow is the cluster's verdict: "disk", "cpu", "network", "behind" or "silent", and
+	// empty for a healthy member. At most a minority is slow at once.
+	Slow     string
+	Evidence string
+}
