@@ -1,0 +1,30 @@
+// Command steadyhand runs and operates a Steadyhand cluster.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// root is the top command. Each subcommand adds itself from its own file.
+var root = &cobra.Command{
+	Use:           "steadyhand",
+	Short:         "Leases, locks and config on etcd's API, undisturbed by slow machines",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	// The first signal asks the command to finish; a second one ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "steadyhand:", err)
+		os.Exit(1)
+	}
+}
