@@ -1,0 +1,56 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// submit starts a command under an identity lent by the replica.
+func (s *Server) submit(ctx context.Context, op api.Op, body []byte) <-chan service.Answer {
+	answer := make(chan service.Answer, 1)
+	call := &service.Call{
+		Command: &api.Command{Op: op, Body: body},
+		Done:    func(a service.Answer) { answer <- a },
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		call.Timeout = max(time.Until(deadline), time.Millisecond) // Zero would mean no deadline.
+	}
+	s.backend.Submit(call)
+	return answer
+}
+
+// run submits a command and waits for its response.
+func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
+	// A read need not wait out a slow replica. A write must: it may be applied yet, and its
+	// client has no identity under which to repeat it.
+	var abandon <-chan struct{}
+	if op == api.Op_OP_RANGE || op == api.Op_OP_LEASE_TIME_TO_LIVE || op == api.Op_OP_LEASE_LIST {
+		abandon = g.retired
+	}
+	select {
+	case a := <-g.submit(ctx, op, body):
+		return a.Body, clientError(a)
+	case <-abandon:
+		return nil, errTryElsewhere
+	case <-ctx.Done():
+		return nil, contextError(ctx)
+	}
+}
+
+// clientError is the error, if any, to report for an answer.
+func clientError(a service.Answer) error {
+	if a.Outcome == service.Refused && errors.Is(a.Err, api.ErrNotServing) {
+		return errTryElsewhere
+	}
+	return a.Err
+}
+
+func contextError(ctx context.Context) error {
+	return status.FromContextError(ctx.Err()).Err()
+}

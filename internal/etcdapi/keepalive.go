@@ -1,0 +1,79 @@
+package etcdapi
+
+import (
+	"errors"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// maxPipelinedRenewals bounds a stream's unanswered renewals, of at most 11 bytes each.
+// Beyond it the stream is not read, and flow control holds the client back.
+const maxPipelinedRenewals = 64
+
+// keepAlive answers renewals in order. Each one takes a round of consensus, so a client with
+// many leases could not keep them if its renewals went one at a time.
+func (g *generation) keepAlive(stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	leaderLost := g.leader.lostFor(ctx)
+	pipeline := make(chan (<-chan service.Answer), maxPipelinedRenewals)
+	var readErr error // valid once pipeline is closed
+	go func() {
+		readErr = g.readRenewals(stream, pipeline)
+		close(pipeline)
+	}()
+
+	// Exactly one of next and oldest is not nil.
+	next := pipeline
+	var oldest <-chan service.Answer
+	for {
+		select {
+		case oldest = <-next:
+			if oldest == nil {
+				return readErr
+			}
+			next = nil
+		case a := <-oldest:
+			if err := clientError(a); err != nil {
+				return err
+			}
+			if err := stream.SendMsg(g.withHeader(a.Body)); err != nil {
+				return err
+			}
+			next, oldest = pipeline, nil
+		case <-g.retired:
+			return errTryElsewhere
+		case <-leaderLost:
+			return rpctypes.ErrGRPCNoLeader
+		case <-ctx.Done():
+			return contextError(ctx)
+		}
+	}
+}
+
+// readRenewals submits renewals until the stream ends. A half-close is not an error.
+func (g *generation) readRenewals(stream grpc.ServerStream, pipeline chan<- (<-chan service.Answer)) error {
+	ctx := stream.Context()
+	var req pb.LeaseKeepAliveRequest
+	for {
+		if err := stream.RecvMsg(&req); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// Encoding it afresh drops unknown fields, which could be of any size.
+		body := protowire.AppendTag(make([]byte, 0, 11), 1, protowire.VarintType)
+		body = protowire.AppendVarint(body, uint64(req.ID))
+		select {
+		case pipeline <- g.submit(ctx, api.Op_OP_LEASE_RENEW, body):
+		case <-ctx.Done():
+			return contextError(ctx)
+		}
+	}
+}

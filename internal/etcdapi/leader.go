@@ -1,0 +1,75 @@
+package etcdapi
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// leaderlessGrace is how long a replica must lack a leader before it tells clients that
+// require one. They give up their watches on hearing it, and a routine change of leader is
+// over in milliseconds.
+const leaderlessGrace = time.Second
+
+// A leaderMonitor knows whether the replica has lacked a leader for leaderlessGrace.
+type leaderMonitor struct {
+	// lost is closed when that becomes so, and replaced when a leader is found.
+	lost atomic.Pointer[chan struct{}]
+}
+
+func newLeaderMonitor() *leaderMonitor {
+	m := new(leaderMonitor)
+	m.lost.Store(new(make(chan struct{})))
+	return m
+}
+
+func (m *leaderMonitor) run(ctx context.Context, b service.Backend) {
+	var graceOver <-chan time.Time
+	for {
+		st, changed := b.Status()
+		switch {
+		case st.Leader != 0:
+			graceOver = nil
+			if m.isLost() {
+				m.lost.Store(new(make(chan struct{})))
+			}
+		case graceOver == nil:
+			graceOver = time.After(leaderlessGrace)
+		}
+		select {
+		case <-changed:
+		case <-graceOver:
+			close(*m.lost.Load())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *leaderMonitor) isLost() bool {
+	select {
+	case <-*m.lost.Load():
+		return true
+	default:
+		return false
+	}
+}
+
+// lostFor returns a channel that is closed when the stream with this context must end for
+// want of a leader. It is nil if the client does not require one.
+func (m *leaderMonitor) lostFor(ctx context.Context) <-chan struct{} {
+	if !requiresLeader(ctx) {
+		return nil
+	}
+	return *m.lost.Load()
+}
+
+func requiresLeader(ctx context.Context) bool {
+	v := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
+	return len(v) > 0 && v[0] == rpctypes.MetadataHasLeader
+}

@@ -1,0 +1,96 @@
+package etcdapi
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+const (
+	firstChunkKeys = 10
+	// chunkBytes is the size that chunks aim for, judging by the keys in the one before.
+	chunkBytes = service.MaxRequestBytes / 2
+)
+
+// rangeStream reads a range in chunks, all at one revision, so that neither side need hold
+// the whole of it. Only the last chunk has the header, the count and "more".
+func (g *generation) rangeStream(stream grpc.ServerStream) error {
+	req := new(pb.RangeRequest)
+	if err := stream.RecvMsg(req); err != nil {
+		return err
+	}
+	if err := checkStreamable(req); err != nil {
+		return err
+	}
+	var first *pb.RangeResponse
+	limit, sent := req.Limit, int64(0)
+	for chunkKeys := int64(firstChunkKeys); ; {
+		req.Limit = chunkKeys
+		if limit > 0 {
+			req.Limit = min(chunkKeys, limit-sent)
+		}
+		page, size, err := g.readPage(stream, req)
+		if err != nil {
+			// Once a chunk is out, the client must not repeat the call as if none were.
+			if first != nil && err == errTryElsewhere {
+				return api.ErrNotServing
+			}
+			return err
+		}
+		if first == nil {
+			first = page
+		}
+		n := int64(len(page.Kvs))
+		sent += n
+		chunk := &pb.RangeResponse{Kvs: page.Kvs}
+		last := !page.More || n == 0 || sent == limit
+		if last {
+			st, _ := g.backend.Status()
+			chunk.Header, chunk.Count, chunk.More = header(st, first.GetHeader().GetRevision()), first.Count, page.More
+		}
+		if err := stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil || last {
+			return err
+		}
+		if req.Revision <= 0 {
+			req.Revision = first.GetHeader().GetRevision()
+		}
+		req.Serializable = true // This replica has the revision now.
+		req.Key = append(page.Kvs[n-1].Key, 0)
+		chunkKeys = max(1, min(8*n, n*chunkBytes/size))
+	}
+}
+
+func (g *generation) readPage(stream grpc.ServerStream, req *pb.RangeRequest) (page *pb.RangeResponse, size int64, err error) {
+	body, err := proto.Marshal(req)
+	if err != nil {
+		return nil, 0, err
+	}
+	if body, err = g.run(stream.Context(), api.Op_OP_RANGE, body); err != nil {
+		return nil, 0, err
+	}
+	page = new(pb.RangeResponse)
+	return page, int64(len(body)), proto.Unmarshal(body, page)
+}
+
+// checkStreamable refuses, in etcd's words, requests that cannot be read a page at a time.
+func checkStreamable(r *pb.RangeRequest) error {
+	if len(r.Key) == 0 {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	if pb.RangeRequest_SortTarget_name[int32(r.SortTarget)] == "" || pb.RangeRequest_SortOrder_name[int32(r.SortOrder)] == "" {
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	if r.SortTarget != pb.RangeRequest_KEY || r.SortOrder == pb.RangeRequest_DESCEND {
+		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
+	}
+	if r.MinModRevision|r.MaxModRevision|r.MinCreateRevision|r.MaxCreateRevision != 0 {
+		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package etcdapi
+
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// register lists every call that is implemented. The generated service descriptions are of
+// no use here, because they decode each request.
+func (g *generation) register() {
+	for _, desc := range []*grpc.ServiceDesc{{
+		ServiceName: "etcdserverpb.KV",
+		Methods: []grpc.MethodDesc{
+			g.command("Range", api.Op_OP_RANGE),
+			g.command("Put", api.Op_OP_PUT),
+			g.command("DeleteRange", api.Op_OP_DELETE_RANGE),
+			g.command("Txn", api.Op_OP_TXN),
+			g.command("Compact", api.Op_OP_COMPACT),
+		},
+		Streams: []grpc.StreamDesc{g.stream("RangeStream", false, g.rangeStream)},
+	}, {
+		ServiceName: "etcdserverpb.Watch",
+		Streams:     []grpc.StreamDesc{g.stream("Watch", true, g.watch)},
+	}, {
+		ServiceName: "etcdserverpb.Lease",
+		Methods: []grpc.MethodDesc{
+			g.command("LeaseGrant", api.Op_OP_LEASE_GRANT),
+			g.command("LeaseRevoke", api.Op_OP_LEASE_REVOKE),
+			g.command("LeaseTimeToLive", api.Op_OP_LEASE_TIME_TO_LIVE),
+			g.command("LeaseLeases", api.Op_OP_LEASE_LIST),
+		},
+		Streams: []grpc.StreamDesc{g.stream("LeaseKeepAlive", true, g.keepAlive)},
+	}, {
+		ServiceName: "etcdserverpb.Maintenance",
+		Methods: []grpc.MethodDesc{
+			query(g, "Status", g.status),
+			query(g, "Alarm", g.alarm),
+			query(g, "Defragment", g.defragment),
+		},
+	}, {
+		ServiceName: "etcdserverpb.Cluster",
+		Methods:     []grpc.MethodDesc{query(g, "MemberList", g.memberList)},
+	}, {
+		ServiceName: "grpc.health.v1.Health",
+		Methods:     []grpc.MethodDesc{query(g, "Check", g.checkHealth)},
+		Streams:     []grpc.StreamDesc{g.stream("Watch", false, g.watchHealth)},
+	}} {
+		g.grpc.RegisterService(desc, nil)
+	}
+}
+
+func unimplemented(_ any, stream grpc.ServerStream) error {
+	method, _ := grpc.MethodFromServerStream(stream)
+	return status.Errorf(codes.Unimplemented, "steadyhand: %s is not implemented", method)
+}
+
+// admit decides whether a new call may start.
+func (g *generation) admit(ctx context.Context) error {
+	if g.isRetired() {
+		return errTryElsewhere
+	}
+	if g.leader.isLost() && requiresLeader(ctx) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}
+
+// command describes a unary call that the backend runs.
+func (g *generation) command(name string, op api.Op) grpc.MethodDesc {
+	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		var body []byte
+		if err := decode(&body); err != nil {
+			return nil, err
+		}
+		if err := g.admit(ctx); err != nil {
+			return nil, err
+		}
+		body, err := g.run(ctx, op, body)
+		if err != nil {
+			return nil, err
+		}
+		return g.withHeader(body), nil
+	}
+	return grpc.MethodDesc{MethodName: name, Handler: handler}
+}
+
+// query describes a unary call that is answered from local knowledge.
+func query[Request any, Response proto.Message](g *generation, name string, answer func(*Request) (Response, error)) grpc.MethodDesc {
+	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		req := new(Request)
+		if err := decode(req); err != nil {
+			return nil, err
+		}
+		if err := g.admit(ctx); err != nil {
+			return nil, err
+		}
+		return answer(req)
+	}
+	return grpc.MethodDesc{MethodName: name, Handler: handler}
+}
+
+func (g *generation) stream(name string, bidirectional bool, serve func(grpc.ServerStream) error) grpc.StreamDesc {
+	handler := func(_ any, stream grpc.ServerStream) error {
+		if err := g.admit(stream.Context()); err != nil {
+			return err
+		}
+		return serve(stream)
+	}
+	return grpc.StreamDesc{StreamName: name, Handler: handler, ServerStreams: true, ClientStreams: bidirectional}
+}

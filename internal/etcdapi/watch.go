@@ -1,0 +1,174 @@
+package etcdapi
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+const (
+	// maxWatchBacklogBytes bounds a stream's unsent responses, give or take the last one.
+	// Beyond it the stream's watches fall behind, to catch up from history later, and its
+	// requests are not read.
+	maxWatchBacklogBytes = 512 << 10
+	// responseOverheadBytes is charged for each response's place in the queue.
+	responseOverheadBytes = 64
+)
+
+func (g *generation) watch(stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	leaderLost := g.leader.lostFor(ctx)
+	sink := &watchSink{wake: make(chan struct{}, 1)}
+	requests := &watchRequests{stream: g.backend.OpenWatch(sink)}
+	defer requests.close()
+	go requests.read(stream, sink)
+
+	for {
+		select {
+		case <-sink.wake:
+		case <-g.retired:
+			return errTryElsewhere
+		case <-leaderLost:
+			return rpctypes.ErrGRPCNoLeader
+		case <-ctx.Done():
+			return contextError(ctx)
+		}
+		batch, end := sink.take()
+		for _, r := range batch {
+			if err := stream.SendMsg(g.withHeader(r.head, r.events)); err != nil {
+				return err
+			}
+		}
+		if end != nil {
+			return end
+		}
+		if sink.release(batch) {
+			requests.stream.Resume()
+		}
+	}
+}
+
+// watchRequests passes requests to the backend. Its reader can outlive the handler, and must
+// not use the stream after that has closed it.
+type watchRequests struct {
+	stream service.WatchStream
+
+	mu     sync.Mutex
+	closed bool
+}
+
+func (w *watchRequests) read(from grpc.ServerStream, sink *watchSink) {
+	for {
+		req := new(pb.WatchRequest)
+		if err := from.RecvMsg(req); err != nil {
+			// As in etcd, watches go on after a half-close.
+			if !errors.Is(err, io.EOF) {
+				sink.End(err)
+			}
+			return
+		}
+		if room := sink.room(); room != nil {
+			select {
+			case <-room:
+			case <-from.Context().Done():
+				return
+			}
+		}
+		w.mu.Lock()
+		if !w.closed {
+			w.stream.Request(req)
+		}
+		w.mu.Unlock()
+	}
+}
+
+func (w *watchRequests) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.closed = true
+	w.stream.Close()
+}
+
+type watchResponse struct{ head, events []byte }
+
+func (r watchResponse) size() int { return len(r.head) + len(r.events) + responseOverheadBytes }
+
+// A watchSink is the queue between the replica's loop and one stream's sender.
+type watchSink struct {
+	wake chan struct{}
+
+	mu    sync.Mutex
+	queue []watchResponse
+	bytes int           // queued, or taken and not yet released
+	full  chan struct{} // not nil while over the limit; closed when there is room again
+	end   error
+}
+
+func (s *watchSink) Send(head, events []byte) (room bool) {
+	r := watchResponse{head, events}
+	s.mu.Lock()
+	if s.end == nil {
+		s.queue = append(s.queue, r)
+		s.bytes += r.size()
+	}
+	if s.bytes > maxWatchBacklogBytes && s.full == nil {
+		s.full = make(chan struct{})
+	}
+	room = s.full == nil
+	s.mu.Unlock()
+	s.signal()
+	return room
+}
+
+func (s *watchSink) End(err error) {
+	s.mu.Lock()
+	if s.end == nil {
+		s.end = err
+	}
+	s.mu.Unlock()
+	s.signal()
+}
+
+func (s *watchSink) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the queued responses, and the error that follows them if the stream has ended.
+func (s *watchSink) take() (batch []watchResponse, end error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch, s.queue = s.queue, nil
+	return batch, s.end
+}
+
+// release accounts for a batch that has been sent, and reports whether that made room in a
+// full sink.
+func (s *watchSink) release(batch []watchResponse) (resume bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range batch {
+		s.bytes -= r.size()
+	}
+	if s.full == nil || s.bytes > maxWatchBacklogBytes/2 {
+		return false
+	}
+	close(s.full)
+	s.full = nil
+	return true
+}
+
+// room returns nil if the sink has room, or else a channel that is closed when it does.
+func (s *watchSink) room() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.full
+}
