@@ -1,0 +1,171 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Preface opens a native connection. Its first byte tells it from HTTP, gRPC and TLS on the same
+// port, and the digit is the protocol's version.
+const Preface = "\x00STEADY1"
+
+const (
+	// MaxBodyBytes is the largest command body that a frame may carry. As in etcd it is above
+	// the largest that is run, so that a request a little too large gets etcd's own error.
+	MaxBodyBytes = 2 << 20
+	// MaxClientFrameBytes and MaxServerFrameBytes limit a frame's message, by who sends it.
+	MaxClientFrameBytes = MaxBodyBytes + 1<<10
+	MaxServerFrameBytes = math.MaxInt32
+
+	// WatchWindowBytes is how far a watch stream may run ahead of its reader.
+	WatchWindowBytes = 1 << 20
+
+	headerBytes = 5
+	// readBufferBytes lets a frame with a 4 KiB value arrive in one read, and is small because
+	// a process holds thousands.
+	readBufferBytes = 5 << 10
+	// firstChunkBytes is the most that a peer can make us allocate on its word alone.
+	firstChunkBytes = 64 << 10
+)
+
+// ErrFrameTooLarge is returned by a FrameReader for a frame over its limit.
+var ErrFrameTooLarge = errors.New("frame too large")
+
+// A Message is any of this package's generated messages.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// AppendFrame appends a frame holding m.
+func AppendFrame(buf []byte, kind Kind, m Message) []byte {
+	return appendFrameStart(buf, kind, m, 0)
+}
+
+// AppendFrameHead appends the start of a frame that holds m and bodyBytes more, which the caller
+// sends next. They become Answer.Body or WatchData.Response, which m must leave empty. This
+// spares a sender from copying a large or shared body.
+func AppendFrameHead(buf []byte, kind Kind, m Message, bodyBytes int) []byte {
+	const bodyField = 2
+	if bodyBytes == 0 {
+		return AppendFrame(buf, kind, m)
+	}
+	buf = appendFrameStart(buf, kind, m, protowire.SizeTag(bodyField)+protowire.SizeBytes(bodyBytes))
+	buf = protowire.AppendTag(buf, bodyField, protowire.BytesType)
+	return protowire.AppendVarint(buf, uint64(bodyBytes))
+}
+
+func appendFrameStart(buf []byte, kind Kind, m Message, moreBytes int) []byte {
+	size := m.SizeVT()
+	buf = slices.Grow(buf, headerBytes+size)
+	buf = append(binary.BigEndian.AppendUint32(buf, uint32(size+moreBytes)), byte(kind))
+	buf = buf[:len(buf)+size]
+	if _, err := m.MarshalToSizedBufferVT(buf[len(buf)-size:]); err != nil {
+		panic(fmt.Sprintf("api: encoding a %v frame: %v", kind, err)) // The generated code has no failing path.
+	}
+	return buf
+}
+
+// A FrameReader splits a stream into frames, without allocating for small ones.
+type FrameReader struct {
+	in       *bufio.Reader
+	maxBytes int
+	borrowed bool // the last message lies in the buffer
+}
+
+// NewFrameReader returns a reader of frames whose messages are at most maxBytes long.
+func NewFrameReader(r io.Reader, maxBytes int) *FrameReader {
+	return &FrameReader{in: bufio.NewReaderSize(r, readBufferBytes), maxBytes: maxBytes}
+}
+
+// Next returns the next frame's kind and message. The message is valid until the next call; see
+// Keep. The error is io.EOF only if the stream ended between frames.
+func (r *FrameReader) Next() (Kind, []byte, error) {
+	header, err := r.in.Peek(headerBytes)
+	if err != nil {
+		if len(header) > 0 {
+			err = unexpected(err)
+		}
+		return 0, nil, err
+	}
+	size, kind := binary.BigEndian.Uint32(header), Kind(header[4])
+	if uint64(size) > uint64(r.maxBytes) {
+		return 0, nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, r.maxBytes)
+	}
+	_, _ = r.in.Discard(headerBytes) // Peeked bytes can always be discarded.
+	var message []byte
+	if r.borrowed = size <= readBufferBytes; r.borrowed {
+		message, err = r.in.Peek(int(size))
+		_, _ = r.in.Discard(len(message))
+	} else {
+		message, err = r.readLarge(int(size))
+	}
+	if err != nil {
+		return 0, nil, unexpected(err)
+	}
+	return kind, message, nil
+}
+
+// readLarge grows the message as its bytes arrive.
+func (r *FrameReader) readLarge(size int) ([]byte, error) {
+	message, filled := make([]byte, min(size, firstChunkBytes)), 0
+	for {
+		if _, err := io.ReadFull(r.in, message[filled:]); err != nil {
+			return nil, err
+		}
+		if filled = len(message); filled == size {
+			return message, nil
+		}
+		grown := make([]byte, min(int64(size), 8*int64(filled)))
+		copy(grown, message)
+		message = grown
+	}
+}
+
+// Keep returns part of the latest message in memory that the caller owns, copying only if needed.
+func (r *FrameReader) Keep(part []byte) []byte {
+	if r.borrowed {
+		return bytes.Clone(part)
+	}
+	return part
+}
+
+func unexpected(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// NewFailure converts an error for the wire. It returns nil for nil.
+func NewFailure(err error) *Failure {
+	if err == nil {
+		return nil
+	}
+	s := status.Convert(err)
+	return &Failure{Code: uint32(s.Code()), Message: s.Message()}
+}
+
+// Err returns the gRPC status error that f stands for, which shares no memory with f. It is nil
+// only if f is.
+func (f *Failure) Err() error {
+	if f == nil {
+		return nil
+	}
+	code := codes.Code(f.Code)
+	if code == codes.OK {
+		code = codes.Unknown
+	}
+	return status.Error(code, strings.Clone(f.Message))
+}

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// Inspect returns what the replica at endpoint knows of itself and its cluster. The replica
+// answers from local knowledge, so this works without a quorum. tlsConfig may be nil.
+func Inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config) (*api.Status, error) {
+	body, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_INSPECT)
+	if err != nil {
+		return nil, err
+	}
+	status := new(api.Status)
+	if err := status.UnmarshalVTUnsafe(body); err != nil {
+		return nil, fmt.Errorf("%s sent a malformed status: %w", endpoint, err)
+	}
+	return status, nil
+}
+
+// AcceptRisk gives the replica at endpoint the operator's word that the members now present may
+// elect a leader, although a missing or emptied one may have held the only copy of a write. It
+// fails unless the cluster is waiting for just that. tlsConfig may be nil.
+func AcceptRisk(ctx context.Context, endpoint string, tlsConfig *tls.Config) error {
+	_, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK)
+	return err
+}
+
+// ask makes one request on a connection of its own, and returns the answer's body.
+func ask(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.Kind) ([]byte, error) {
+	answer, err := exchange(ctx, parseAddress(endpoint, tlsConfig), kind)
+	if err != nil {
+		if ctx.Err() != nil {
+			err = ctx.Err()
+		}
+		return nil, fmt.Errorf("asking %s: %w", endpoint, err)
+	}
+	return answer.Body, answer.Failure.Err()
+}
+
+func exchange(ctx context.Context, to address, kind api.Kind) (*api.Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, err := to.connect(ctx, dialSocket)
+	if err != nil {
+		return nil, err
+	}
+	request := &api.Request{TimeoutMs: timeoutMs(ctx, time.Now())}
+	if _, err := conn.Write(api.AppendFrame(nil, kind, request)); err != nil {
+		return nil, err
+	}
+	for frames := api.NewFrameReader(conn, api.MaxServerFrameBytes); ; {
+		kind, message, err := frames.Next()
+		if err != nil {
+			return nil, err
+		}
+		switch kind {
+		case api.Kind_KIND_ANSWER:
+			answer := new(api.Answer)
+			return answer, answer.UnmarshalVTUnsafe(message)
+		case api.Kind_KIND_GOODBYE:
+			return nil, goodbye(message)
+		}
+	}
+}
+
+// goodbye returns the reason in a goodbye frame.
+func goodbye(message []byte) error {
+	var failure api.Failure
+	if err := failure.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	return failure.Err()
+}
+
+// timeoutMs is the time left to ctx, rounded up, or zero if it has no deadline.
+func timeoutMs(ctx context.Context, now time.Time) uint32 {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return 0
+	}
+	return uint32(min(max(deadline.Sub(now), 0), time.Hour)/time.Millisecond) + 1
+}

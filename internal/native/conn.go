@@ -1,0 +1,235 @@
+package native
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+const (
+	// goodbyeWait is how long a client that broke the protocol is given to read why.
+	goodbyeWait = time.Second
+	// acceptRiskWait limits an operator's call, during which its connection is not read.
+	acceptRiskWait = 30 * time.Second
+)
+
+// A conn is one client connection.
+type conn struct {
+	server *Server
+	socket net.Conn
+	wake   chan struct{} // tells the writer to look at the queue
+
+	request api.Request // the reader's scratch space
+
+	// The mutex is taken on the replica's loop. It is never held across I/O or a backend call.
+	mu               sync.Mutex
+	readable         sync.Cond // signalled when the reader may be able to go on
+	closed           bool
+	calls, callBytes int
+	queue            []outgoing
+	unsentBytes      int // in queue, or with the writer
+	// Only the newest notice matters, so notices replace each other instead of queueing.
+	fullNotice, briefNotice []byte
+	streams                 map[uint64]*stream
+	stalled                 map[*stream]struct{} // streams waiting for congestion to end
+}
+
+func newConn(s *Server, socket net.Conn) *conn {
+	c := &conn{server: s, socket: socket, wake: make(chan struct{}, 1)}
+	c.readable.L = &c.mu
+	return c
+}
+
+// serve runs the reader and the writer until either fails or the server closes.
+func (c *conn) serve() {
+	defer context.AfterFunc(c.server.ctx, c.close)()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		c.writeLoop()
+	}()
+	if violation := c.readLoop(); violation != nil {
+		c.server.log.Warn("closing a client connection", "client", c.socket.RemoteAddr(), "error", violation)
+		c.mu.Lock()
+		c.enqueue(outgoing{kind: api.Kind_KIND_GOODBYE, err: violation})
+		c.mu.Unlock()
+		c.linger()
+	}
+	c.close()
+	<-written
+	c.release()
+}
+
+// linger discards input for a while. Closing a socket with unread input resets it, which can
+// destroy the goodbye before the client reads it.
+func (c *conn) linger() {
+	_ = c.socket.SetReadDeadline(time.Now().Add(goodbyeWait))
+	_, _ = io.Copy(io.Discard, c.socket)
+}
+
+// close stops the reader and the writer. It may be called many times.
+func (c *conn) close() {
+	c.mu.Lock()
+	c.closed = true
+	c.readable.Signal()
+	c.wakeWriter()
+	c.mu.Unlock()
+	_ = c.socket.Close()
+}
+
+// release returns what a closed connection held.
+func (c *conn) release() {
+	c.mu.Lock()
+	streams := c.streams
+	c.server.unsentBytes.Add(-int64(c.unsentBytes))
+	c.server.streams.Add(-int64(len(streams)))
+	c.streams, c.stalled, c.queue, c.unsentBytes = nil, nil, nil, 0
+	c.mu.Unlock()
+	for _, s := range streams {
+		s.source.Close()
+	}
+}
+
+// readLoop handles frames until the connection ends. It returns an error only if the client broke
+// the protocol.
+func (c *conn) readLoop() (violation error) {
+	frames := api.NewFrameReader(c.socket, api.MaxClientFrameBytes)
+	for c.awaitRoom() {
+		kind, message, err := frames.Next()
+		if errors.Is(err, api.ErrFrameTooLarge) {
+			return status.Errorf(codes.ResourceExhausted, "steadyhand: %v", err)
+		} else if err != nil {
+			return nil
+		}
+		if err := c.handle(kind, frames.Keep(message)); err != nil {
+			return status.Errorf(codes.InvalidArgument, "steadyhand: bad frame of kind %v: %v", kind, err)
+		}
+	}
+	return nil
+}
+
+// awaitRoom blocks while the connection is over a limit, and reports whether it is still open.
+func (c *conn) awaitRoom() bool {
+	l := &c.server.limits
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for !c.closed && (c.calls >= l.calls || c.callBytes >= l.callBytes || c.congested()) {
+		c.readable.Wait()
+	}
+	return !c.closed
+}
+
+// congested needs c.mu. It is only ever true with something unsent, so the writer will run again
+// and can wake whoever waits.
+func (c *conn) congested() bool {
+	l := &c.server.limits
+	return c.unsentBytes >= l.congestedBytes || c.unsentBytes > 0 && c.server.unsentBytes.Load() >= l.totalBytes
+}
+
+func (c *conn) handle(kind api.Kind, message []byte) error {
+	switch kind {
+	case api.Kind_KIND_REQUEST:
+		return c.submit(message)
+	case api.Kind_KIND_WATCH_CONTROL:
+		return c.controlWatch(message)
+	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK:
+		return c.administer(kind, message)
+	}
+	return errors.New("no such kind")
+}
+
+// A call gathers what one request needs into a single allocation.
+type call struct {
+	service.Call
+	command api.Command
+	conn    *conn
+	id      uint64
+	bytes   int
+}
+
+// submit passes a request on. One without a command has an empty one, which the backend refuses.
+func (c *conn) submit(message []byte) error {
+	call := &call{conn: c, bytes: len(message)}
+	c.request = api.Request{Command: &call.command}
+	err := c.request.UnmarshalVTUnsafe(message)
+	c.request.Command = nil
+	if err != nil {
+		return err
+	}
+	call.id = c.request.Id
+	call.Call = service.Call{
+		Command: &call.command,
+		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
+		Done:    call.done,
+	}
+	c.mu.Lock()
+	c.calls++
+	c.callBytes += call.bytes
+	c.mu.Unlock()
+	c.server.backend.Submit(&call.Call)
+	return nil
+}
+
+// done runs on the replica's loop. The reader, if it waits, is woken by the writer.
+func (call *call) done(a service.Answer) {
+	c := call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calls--
+	c.callBytes -= call.bytes
+	if !c.canHold(len(a.Body)) {
+		a = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Unknown, Index: a.Index}
+	}
+	c.enqueue(outgoing{
+		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err,
+		outcome: a.Outcome, retryAfter: a.RetryAfter, index: a.Index,
+	})
+}
+
+// canHold says whether an answer may be queued. It needs c.mu.
+func (c *conn) canHold(bodyBytes int) bool {
+	l := &c.server.limits
+	if bodyBytes <= l.smallAnswerBytes {
+		return true
+	}
+	total := c.server.unsentBytes.Load()
+	if c.unsentBytes == 0 {
+		return total < 2*l.totalBytes
+	}
+	return c.unsentBytes < l.backlogBytes && total < l.totalBytes
+}
+
+// administer answers an operator's request.
+func (c *conn) administer(kind api.Kind, message []byte) error {
+	var request api.Request
+	if err := request.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	answer := outgoing{kind: api.Kind_KIND_ANSWER, id: request.Id}
+	if kind == api.Kind_KIND_INSPECT {
+		current, _ := c.server.backend.Status()
+		answer.body, answer.err = wireStatus(current).MarshalVT()
+	} else {
+		wait := acceptRiskWait
+		if request.TimeoutMs > 0 {
+			wait = min(wait, time.Duration(request.TimeoutMs)*time.Millisecond)
+		}
+		ctx, cancel := context.WithTimeout(c.server.ctx, wait)
+		defer cancel()
+		answer.err = c.server.backend.AcceptRisk(ctx)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.enqueue(answer)
+	return nil
+}

@@ -1,0 +1,165 @@
+package native
+
+import (
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+var (
+	errTooManyStreams = status.Error(codes.ResourceExhausted, "steadyhand: too many watches")
+	errStreamEnded    = status.Error(codes.Unavailable, "steadyhand: the watch stream ended")
+)
+
+// A stream is the sink of one watch stream. It pauses its source while the client has a window of
+// responses unread, or the connection is congested.
+type stream struct {
+	conn *conn
+	id   uint64
+
+	// Guarded by conn.mu. Only the reader sets source, once, so it may read it freely.
+	source     service.WatchStream
+	uncredited uint64
+	paused     bool
+	ended      bool
+}
+
+// controlWatch runs on the reader.
+func (c *conn) controlWatch(message []byte) error {
+	var control api.WatchControl
+	if err := control.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	request := new(pb.WatchRequest)
+	if err := proto.Unmarshal(control.Request, request); err != nil {
+		return err
+	}
+	if control.Open {
+		if err := c.openStream(control.Stream); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	s := c.streams[control.Stream]
+	if s == nil {
+		c.mu.Unlock()
+		return nil
+	}
+	s.uncredited -= min(s.uncredited, control.Credit)
+	if control.Close {
+		s.ended = true
+		delete(c.streams, s.id)
+		delete(c.stalled, s)
+		c.server.streams.Add(-1)
+	}
+	ended := s.ended
+	c.mu.Unlock()
+
+	if control.Close {
+		s.source.Close()
+	} else if !ended {
+		if len(control.Request) > 0 {
+			s.source.Request(request)
+		}
+		s.resume()
+	}
+	return nil
+}
+
+func (c *conn) openStream(id uint64) error {
+	s, err := c.addStream(id)
+	if s == nil {
+		return err
+	}
+	source := c.server.backend.OpenWatch(s)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.source = source
+	return nil
+}
+
+// addStream returns nil, and tells the client, if there are too many streams.
+func (c *conn) addStream(id uint64) (*stream, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.streams[id] != nil {
+		return nil, errors.New("the watch stream is already open")
+	}
+	if l := &c.server.limits; len(c.streams) >= l.streams || c.server.streams.Load() >= l.totalStreams {
+		c.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: id, err: errTooManyStreams})
+		return nil, nil
+	}
+	if c.streams == nil {
+		c.streams = map[uint64]*stream{}
+	}
+	s := &stream{conn: c, id: id}
+	c.streams[id] = s
+	c.server.streams.Add(1)
+	return s, nil
+}
+
+// Send implements service.WatchSink.
+func (s *stream) Send(head, events []byte) (room bool) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.ended || c.closed {
+		return false
+	}
+	c.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: s.id, body: head, tail: events})
+	s.uncredited += uint64(len(head) + len(events))
+	room = s.hasRoom()
+	s.paused = s.paused || !room
+	return room
+}
+
+// End implements service.WatchSink. The stream counts towards the limits until the client closes it.
+func (s *stream) End(err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.ended {
+		return
+	}
+	if err == nil {
+		err = errStreamEnded
+	}
+	s.ended = true
+	s.conn.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: s.id, err: err})
+}
+
+// hasRoom needs conn.mu. When it reports false, resume will be called again: by the reader on the
+// next credit, or by the writer when the congestion ends.
+func (s *stream) hasRoom() bool {
+	c := s.conn
+	if s.uncredited >= api.WatchWindowBytes {
+		return false
+	}
+	if !c.congested() {
+		return true
+	}
+	if c.stalled == nil {
+		c.stalled = map[*stream]struct{}{}
+	}
+	c.stalled[s] = struct{}{}
+	return false
+}
+
+// resume restarts a paused source if there is room.
+func (s *stream) resume() {
+	s.conn.mu.Lock()
+	source := s.source
+	ready := s.paused && !s.ended && source != nil && s.hasRoom()
+	if ready {
+		s.paused = false
+	}
+	s.conn.mu.Unlock()
+	if ready {
+		source.Resume()
+	}
+}
