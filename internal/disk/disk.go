@@ -1,0 +1,85 @@
+// Package disk is the one way to a replica's data folder. OS is the real
+// thing; Mem stands in for it in tests and the simulator, where it can lose
+// unsynced writes, fill up, fail a sync and flip bits.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+)
+
+// ErrFull means that an operation needed space and there was none. A failed
+// sync is never ErrFull, whatever its cause, because it must not be retried.
+var ErrFull = errors.New("the disk is full")
+
+// FS is one flat folder, safe for concurrent use. Until SyncDir returns, a
+// crash may undo any subset of the earlier Create, Rename and Remove calls.
+type FS interface {
+	// Create makes an empty file, replacing any of that name.
+	Create(name string) (File, error)
+	// Open opens an existing file to read and write, or returns fs.ErrNotExist.
+	Open(name string) (File, error)
+	// Rename atomically moves a file, replacing any at the new name.
+	Rename(from, to string) error
+	Remove(name string) error
+	// List returns the folder's names, sorted.
+	List() ([]string, error)
+	SyncDir() error
+	// Salt returns a value that the folder has never held and that clients
+	// cannot guess. It lives here so that simulated disks are reproducible.
+	Salt() uint64
+	Close() error
+}
+
+// File is an open file. Until Sync returns, a crash may undo the writes to any
+// subset of its 512-byte sectors, and any growth.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	// Allocate grows the file from its present size to size, reserving the
+	// space so that writing there will not find the disk full.
+	Allocate(size int64) error
+	// Truncate shrinks the file to size.
+	Truncate(size int64) error
+	// Sync makes the contents durable. After a failure the unsynced writes may
+	// stay readable without ever reaching the disk, even if a later Sync succeeds.
+	Sync() error
+	// DropCache makes later reads show what the disk really holds, except for
+	// writes that no Sync has yet tried to flush.
+	DropCache() error
+}
+
+// NumberedName returns prefix followed by n, padded so that names sort by number.
+func NumberedName(prefix string, n uint64) string {
+	return fmt.Sprintf("%s%012d", prefix, n)
+}
+
+// Numbers picks from sorted names those that NumberedName made with prefix,
+// and returns their numbers.
+func Numbers(names []string, prefix string) []uint64 {
+	var numbers []uint64
+	for _, name := range names {
+		n, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64)
+		if err == nil && name == NumberedName(prefix, n) {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+var zeros [256 << 10]byte
+
+// WriteZeros fills f with zeros from offset from up to offset to.
+func WriteZeros(f io.WriterAt, from, to int64) error {
+	for ; from < to; from += int64(len(zeros)) {
+		if _, err := f.WriteAt(zeros[:min(to-from, int64(len(zeros)))], from); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/quarrystone/steadyhand/internal/disk"
+)
+
+const (
+	identityName = "identity"
+	// folderFormat covers the folder as a whole: which files it has, and what they mean.
+	folderFormat     = 1
+	maxIdentityBytes = 64 << 10
+)
+
+// Identity says whose folder this is.
+type Identity struct {
+	ClusterID, MemberID uint64
+	Name                string
+}
+
+// A label is the identity file's one line: a checksum, a space and this as JSON.
+// The line is there twice, so that one corrupt copy still tells whose folder it is.
+type label struct {
+	Format int
+	Identity
+}
+
+func labelLine(text string) string {
+	return fmt.Sprintf("%08x %s", crc32.ChecksumIEEE([]byte(text)), text)
+}
+
+func encodeLabel(l label) []byte {
+	text, _ := json.Marshal(l) // numbers and a string cannot fail
+	return []byte(strings.Repeat(labelLine(string(text))+"\n", 2))
+}
+
+// decodeLabel returns what the file says, and how many intact copies say it.
+func decodeLabel(b []byte) (l label, copies int) {
+	for line := range strings.SplitSeq(string(b), "\n") {
+		_, text, _ := strings.Cut(line, " ")
+		var candidate label
+		if line == labelLine(text) && json.Unmarshal([]byte(text), &candidate) == nil {
+			l, copies = candidate, copies+1
+		}
+	}
+	return l, copies
+}
+
+type labelState int
+
+const (
+	labelMissing labelState = iota
+	labelUnreadable
+	labelWorn // readable, but corrupt in part
+	labelIntact
+)
+
+// checkIdentity returns an error if the folder says that it is not for id.
+func checkIdentity(folder disk.FS, id Identity) (labelState, error) {
+	file, err := folder.Open(identityName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return labelMissing, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	b, err := io.ReadAll(io.NewSectionReader(file, 0, maxIdentityBytes))
+	if err != nil {
+		return 0, err
+	}
+	l, copies := decodeLabel(b)
+	switch {
+	case copies == 0:
+		return labelUnreadable, nil
+	case l.Format != folderFormat:
+		return 0, fmt.Errorf("the data folder has format %d, and this version of Steadyhand reads only format %d", l.Format, folderFormat)
+	case l.ClusterID != id.ClusterID:
+		return 0, fmt.Errorf("the data folder belongs to another cluster: to %q of cluster %x, while this is %q of cluster %x",
+			l.Name, l.ClusterID, id.Name, id.ClusterID)
+	case l.Identity != id:
+		return 0, fmt.Errorf("the data folder belongs to another replica: to %q (%x), while this is %q (%x)",
+			l.Name, l.MemberID, id.Name, id.MemberID)
+	case copies == 1:
+		return labelWorn, nil
+	}
+	return labelIntact, nil
+}
+
+func writeIdentity(folder disk.FS, id Identity) error {
+	const unfinished = identityName + "-unfinished"
+	file, err := folder.Create(unfinished)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(encodeLabel(label{folderFormat, id}), 0); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := folder.Rename(unfinished, identityName); err != nil {
+		return err
+	}
+	return folder.SyncDir()
+}

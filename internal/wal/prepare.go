@@ -1,0 +1,213 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/disk"
+)
+
+const (
+	segmentPrefix = "log-"
+	sparePrefix   = "spare-"
+
+	// maxPoolSegments caps the pool, in full-sized segments, however much was in use.
+	maxPoolSegments = 32
+	// zeroSyncBytes bounds the dirty pages that a log sync may find in its way.
+	zeroSyncBytes = 8 << 20
+)
+
+func segmentName(number uint64) string { return disk.NumberedName(segmentPrefix, number) }
+
+// A pool is the files that wait to be used again. Their contents mean nothing.
+type pool struct {
+	spares []spare // smallest first
+	named  uint64  // the highest number in a spare's name
+}
+
+type spare struct {
+	name string
+	size int64
+}
+
+func (p *pool) newName() string {
+	p.named++
+	return disk.NumberedName(sparePrefix, p.named)
+}
+
+func (p *pool) put(s spare) {
+	p.spares = append(p.spares, s)
+	slices.SortStableFunc(p.spares, func(a, b spare) int { return cmp.Compare(a.size, b.size) })
+}
+
+func (p *pool) bytes() (total int64) {
+	for _, s := range p.spares {
+		total += s.size
+	}
+	return total
+}
+
+// Prepare does the log's slow chores: it recycles released segments and keeps
+// the next segment ready, so that Write need not. Call it often, from a
+// goroutine of its own; with nothing to do it does no I/O. Errors are as for Write.
+func (l *Log) Prepare() error {
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	if err := l.failed(); err != nil {
+		return err
+	}
+	if err := l.recycle(); err != nil {
+		return l.failUnlessFull(err)
+	}
+	return l.failUnlessFull(l.makeReady(l.nextSize(), true))
+}
+
+// nextSize grows with the log, so that a quiet replica stays small.
+func (l *Log) nextSize() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var written int64
+	for _, s := range l.live {
+		written += s.length
+	}
+	return min(max(4*written, firstSegmentBytes), l.segmentBytes)
+}
+
+// recycle moves released segments to the pool, and trims the pool to its limit.
+func (l *Log) recycle() error {
+	l.mu.Lock()
+	released, limit := l.released, min(l.poolBytes, maxPoolSegments*l.segmentBytes)
+	l.mu.Unlock()
+	if len(released) == 0 {
+		return nil
+	}
+	for _, s := range released {
+		if err := l.retire(s); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		l.released = l.released[1:]
+		l.mu.Unlock()
+	}
+	for l.pool.bytes() > limit {
+		if err := l.fs.Remove(l.pool.spares[0].name); err != nil {
+			return err
+		}
+		l.pool.spares = l.pool.spares[1:]
+	}
+	return l.fs.SyncDir()
+}
+
+func (l *Log) retire(s segment) error {
+	name := l.pool.newName()
+	if err := l.fs.Rename(segmentName(s.number), name); err != nil {
+		return err
+	}
+	l.pool.put(spare{name, s.size})
+	return nil
+}
+
+// takeReady returns the next segment, of at least size bytes, or nil if none is
+// ready. If urgent it makes one, unless Prepare is busy.
+func (l *Log) takeReady(size int64, urgent bool) (*tip, error) {
+	if urgent && l.filing.TryLock() {
+		err := l.makeReady(l.nextSize(), false)
+		l.filing.Unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
+	l.mu.Lock()
+	next := l.ready
+	l.mu.Unlock()
+	if next == nil {
+		return nil, nil
+	}
+	if err := next.stretch(size); err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ready = nil
+	return next, nil
+}
+
+// makeReady sees that a segment is ready: the largest spare or else a new file,
+// grown to size if there is room. The file gets a segment's name only once its
+// header is durable, so a bad header is always damage. The caller holds l.filing.
+func (l *Log) makeReady(size int64, zeroFill bool) error {
+	l.mu.Lock()
+	ready := l.ready != nil
+	l.mu.Unlock()
+	if ready {
+		return nil
+	}
+	file, err := l.openSpare()
+	if err != nil {
+		return err
+	}
+	s := &l.pool.spares[len(l.pool.spares)-1]
+	t := &tip{file: file, salt: l.fs.Salt(), end: headerBytes}
+	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
+	err = t.format(l.owner, size, zeroFill)
+	s.size = t.size
+	if err == nil {
+		err = l.fs.Rename(s.name, segmentName(t.number))
+	}
+	if err == nil {
+		l.pool.spares = l.pool.spares[:len(l.pool.spares)-1]
+		l.nextNumber++
+		err = l.fs.SyncDir()
+	}
+	if err != nil {
+		file.Close()
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ready = t
+	return nil
+}
+
+// openSpare opens the pool's last file, first adding an empty one if there is none.
+func (l *Log) openSpare() (disk.File, error) {
+	if n := len(l.pool.spares); n > 0 {
+		return l.fs.Open(l.pool.spares[n-1].name)
+	}
+	name := l.pool.newName()
+	file, err := l.fs.Create(name)
+	if err == nil {
+		l.pool.put(spare{name: name})
+	}
+	return file, err
+}
+
+// format sizes the file and gives it a durable header. Space that is merely
+// allocated makes every later sync update the file system's metadata too, so
+// unless somebody is waiting it is worth writing zeros there.
+func (t *tip) format(owner Owner, size int64, zeroFill bool) error {
+	const leastBytes = headerBytes + openingBytes + frameHeaderBytes
+	used := t.size
+	err := t.stretch(max(size, leastBytes))
+	if errors.Is(err, disk.ErrFull) && (!zeroFill || used >= leastBytes) {
+		err = t.stretch(leastBytes)
+	}
+	if err != nil {
+		return err
+	}
+	for ; zeroFill && used < t.size; used += zeroSyncBytes {
+		if err := disk.WriteZeros(t.file, used, min(used+zeroSyncBytes, t.size)); err != nil {
+			return err
+		}
+		if used+zeroSyncBytes < t.size {
+			if err := t.file.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	if _, err := t.file.WriteAt(header{t.number, t.salt, owner}.encode(), 0); err != nil {
+		return err
+	}
+	return t.file.Sync()
+}
