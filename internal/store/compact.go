@@ -1,0 +1,179 @@
+package store
+
+import (
+	"sort"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+const (
+	// extraTrimPerApply lets trimming catch up gradually after the history limit is lowered.
+	extraTrimPerApply = 256
+	// markerOverhead is the memory of a deleted key, beside the key itself.
+	markerOverhead = recordBytes + entryBytes + 80
+	// minHeldBytes is the least that unfinished readings may hold back from Tidy.
+	minHeldBytes = 64 << 20
+)
+
+// Compacted is the oldest revision that can be read, or -1 if none has been compacted.
+func (s *Store) Compacted() int64 { return s.compacted }
+
+// compact runs a client's request. It succeeds even if trimming got there first, so that a
+// client which compacts on a schedule sees what it would from etcd.
+func (s *Store) compact(rev int64) error {
+	switch {
+	case rev <= s.explicit:
+		return rpctypes.ErrGRPCCompacted
+	case rev > s.rev:
+		return rpctypes.ErrGRPCFutureRev
+	}
+	s.explicit = rev
+	if rev > s.compacted {
+		s.compacted, s.historySeq = rev, s.seqAfter(rev)
+		if last, ok := s.bySeq.Get(s.historySeq - 1); ok {
+			s.compactedSpent = s.record(last).spent
+		}
+	}
+	return nil
+}
+
+// seqAfter returns the position of the first record after a revision. The history must have
+// no holes from there on, which is so for revisions from compacted-1.
+func (s *Store) seqAfter(rev int64) uint64 {
+	// Searching backwards keeps the cost down for the recent revisions that are usual.
+	span := uint64(1)
+	after := func(back uint64) bool {
+		r, ok := s.bySeq.Get(s.nextSeq - back)
+		return ok && s.record(r).rev > rev
+	}
+	for span < s.nextSeq && after(span) {
+		span *= 2
+	}
+	span = min(span, s.nextSeq-1)
+	return s.nextSeq - uint64(sort.Search(int(span), func(i int) bool { return !after(uint64(i) + 1) }))
+}
+
+// trim advances the compacted revision until the history after it fits its limit.
+func (s *Store) trim(written int) {
+	if s.spent-s.compactedSpent <= s.historyLimit {
+		return
+	}
+	steps := 2*written + extraTrimPerApply
+	s.bySeq.Ascend(s.historySeq, func(seq uint64, at ref) bool {
+		r := s.record(at)
+		if r.rev != s.compacted && (steps <= 0 || s.spent-s.compactedSpent <= s.historyLimit) {
+			return false
+		}
+		s.compacted, s.historySeq, s.compactedSpent = r.rev, seq+1, r.spent
+		steps--
+		return true
+	})
+}
+
+// obsolete reports whether compaction at a revision leaves no use for a record that was
+// written at rev and replaced at until. A record written at the compacted revision itself
+// always stays, because a watch may start there.
+func obsolete(rev, until, compacted int64) bool { return until <= compacted && rev < compacted }
+
+// Tidy frees the memory of about budget records that compaction has made obsolete, and
+// reports whether there is more to do. Nothing else frees records, so whoever reads Changes
+// before calling Tidy misses none.
+//
+// It spares what unfinished readings need, up to twice the history limit; past that, they
+// fail. Deletion markers outlive the history, within a quarter of its limit.
+func (s *Store) Tidy(budget int) (more bool) {
+	limit := s.tidyLimit()
+	budget = max(budget, 1)
+	s.batch = s.batch[:0]
+	if s.tidiedSeq < s.historySeq || s.partial {
+		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
+			r := s.record(at)
+			if r.rev > limit || r.rev == limit && r.prevRev == limit {
+				return false
+			}
+			if more = len(s.batch) == budget; !more {
+				s.batch = append(s.batch, at)
+			}
+			return !more
+		})
+	}
+	for _, at := range s.batch {
+		s.settle(at)
+	}
+	return s.forgetMarkers(budget) || more
+}
+
+func (s *Store) tidyLimit() int64 {
+	for len(s.readings) > 0 {
+		oldest := s.readings[0]
+		for _, r := range s.readings {
+			if r.long.oldest < oldest.long.oldest {
+				oldest = r
+			}
+		}
+		if oldest.long.oldest >= s.compacted {
+			break
+		}
+		var held int64
+		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
+			if r := s.record(at); r.rev >= oldest.long.oldest { // else Tidy is merely behind
+				held = s.compactedSpent - r.spent
+			}
+			return false
+		})
+		if held <= minHeldBytes || held/2 <= s.historyLimit {
+			return oldest.long.oldest
+		}
+		oldest.finish(Result{Err: rpctypes.ErrGRPCCompacted})
+	}
+	return s.compacted
+}
+
+// settle frees the record that a compacted one replaced.
+func (s *Store) settle(at ref) {
+	r := s.record(at)
+	if r.prev != 0 {
+		if old := s.record(r.prev); old.deleted() {
+			s.unlistMarker(old)
+		}
+		s.removeRecord(r.prev)
+		r.prev = 0
+	}
+	if r.deleted() && r.until == 0 {
+		s.markers.Load(r.seq, at)
+		s.markerBytes += markerOverhead + s.entry(r.entry).size
+	}
+	s.tidiedSeq = r.seq + 1
+}
+
+func (s *Store) unlistMarker(r *record) {
+	if _, listed := s.markers.Delete(r.seq); listed {
+		s.markerBytes -= markerOverhead + s.entry(r.entry).size
+	}
+}
+
+func (s *Store) forgetMarkers(budget int) (more bool) {
+	for ; s.markerBytes > s.historyLimit/4; budget-- {
+		_, at, _ := s.markers.Min()
+		r := s.record(at)
+		if r.rev >= s.compacted {
+			return false
+		}
+		if budget == 0 {
+			return true
+		}
+		s.unlistMarker(r)
+		if r.until == 0 { // else the key was created again, and settle will free the marker
+			s.raiseForgotten(position{rev: r.rev, seq: r.seq})
+			s.removeEntry(r.entry)
+			s.removeRecord(at)
+		}
+	}
+	return false
+}
+
+func (s *Store) raiseForgotten(p position) {
+	if p.seq > s.forgotten.seq {
+		s.forgotten = p
+	}
+}

@@ -1,0 +1,197 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+)
+
+// A Change is a put or a deletion of one key. It is valid until the next Tidy, Import or Reset.
+type Change struct {
+	t *table
+	r *record
+}
+
+// Key returns the store's own bytes, which last as long as the change.
+func (c Change) Key() []byte { return c.t.keyOf(c.r) }
+
+// Revision is when the change was made.
+func (c Change) Revision() int64 { return c.r.rev }
+
+// Deleted tells a deletion from a put.
+func (c Change) Deleted() bool { return c.r.deleted() }
+
+// previous returns what the key held before this revision, unless this change created it.
+func (c Change) previous() *record {
+	if c.r.create == c.r.rev {
+		return nil
+	}
+	r := c.r
+	for r.rev == c.r.rev && r.prev != 0 {
+		r = c.t.record(r.prev)
+	}
+	if r.rev == c.r.rev || r.deleted() {
+		return nil
+	}
+	return r
+}
+
+func (c Change) sizes(prevKV bool) (event int, previous *record) {
+	event = intSize(boolInt(c.Deleted())) + nestedSize(c.t.kvSize(c.r, whole))
+	if prevKV {
+		if previous = c.previous(); previous != nil {
+			event += nestedSize(c.t.kvSize(previous, whole))
+		}
+	}
+	return event, previous
+}
+
+// EventSize is the number of bytes that AppendEvent appends.
+func (c Change) EventSize(prevKV bool) int {
+	size, _ := c.sizes(prevKV)
+	return nestedSize(size)
+}
+
+// AppendEvent appends the change as one of a WatchResponse's events. The previous value can
+// be relied on only if the change is after the compacted revision or not yet Tidied.
+func (c Change) AppendEvent(b []byte, prevKV bool) []byte {
+	size, previous := c.sizes(prevKV)
+	b = appendInt(appendNested(b, 11, size), 1, boolInt(c.Deleted()))
+	b = c.t.appendKV(b, 2, c.r, whole)
+	if previous != nil {
+		b = c.t.appendKV(b, 3, previous, whole)
+	}
+	return b
+}
+
+// Head is the position of the next change to be made. Positions count changes.
+func (s *Store) Head() uint64 { return s.nextSeq }
+
+// Tidied is the position before which changes, or their previous values, may be gone.
+func (s *Store) Tidied() uint64 { return s.tidiedSeq }
+
+// PositionOf returns the position of the first change at or after a revision, which must not be
+// before Compacted.
+func (s *Store) PositionOf(rev int64) uint64 { return s.seqAfter(rev - 1) }
+
+// Changes yields the changes held, in order, from a position.
+func (s *Store) Changes(from uint64) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		s.bySeq.Ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.record(at)}) })
+	}
+}
+
+// surveyChanges is about the most that one survey collects.
+const surveyChanges = 1024
+
+// A Survey finds the changes to a key range since some revision by looking at each key,
+// where Changes would go through the whole history. It also reaches back before the
+// compacted revision, wherever the surviving records prove that none is missing. It holds
+// nothing back, so it may be dropped at any time; it must be after an Import or Reset.
+type Survey struct {
+	s             *Store
+	key, end      []byte
+	from, through int64
+
+	resume  uint64 // the record to go on from, within a key that has many
+	scanned bool   // no key remains, but for resume
+	found   []position
+	shedAt  int
+	gap     bool
+}
+
+// Survey begins a survey of an etcd key range, for revisions from the one given.
+func (s *Store) Survey(key, end []byte, from int64) *Survey {
+	return &Survey{s: s, key: key, end: end, from: from, through: s.rev, shedAt: 2 * surveyChanges}
+}
+
+// Step visits about budget records, and returns how many.
+func (v *Survey) Step(budget int) (visited int, done bool) {
+	s := v.s
+	left := max(budget, 1)
+	if v.resume != 0 {
+		at, held := s.bySeq.Get(v.resume)
+		if v.gap = v.gap || !held; held {
+			v.follow(at, &left)
+		}
+	}
+	if v.resume == 0 && !v.scanned && !v.gap {
+		v.scanned = true
+		known := false
+		s.each(v.key, v.end, func(e ref) bool {
+			if known && left <= 0 || v.resume != 0 {
+				v.key, v.scanned = bytes.Clone(s.entry(e).key()), false
+				return false
+			}
+			known = true
+			v.follow(s.entry(e).head, &left)
+			return !v.gap
+		})
+		// A key that was deleted and forgotten leaves no trace, so it could have been here.
+		if (len(v.end) != 0 || !known) && s.forgotten.rev >= v.from {
+			v.gap = true
+		}
+	}
+	v.gap = v.gap || v.from < s.explicit
+	return max(budget-left, 1), v.gap || v.scanned && v.resume == 0
+}
+
+// follow collects one key's changes, going back in time.
+func (v *Survey) follow(at ref, budget *int) {
+	v.resume = 0
+	for {
+		*budget--
+		r := v.s.record(at)
+		if r.rev < v.from {
+			return
+		}
+		if r.rev <= v.through {
+			v.collect(position{rev: r.rev, seq: r.seq})
+		}
+		if r.prevRev < v.from {
+			return
+		}
+		if r.prev == 0 || v.s.record(r.prev).rev != r.prevRev || obsolete(r.prevRev, r.rev, v.s.compacted) {
+			v.gap = true
+			return
+		}
+		if at = r.prev; *budget <= 0 {
+			v.resume = v.s.record(at).seq
+			return
+		}
+	}
+}
+
+// collect keeps the survey small by giving up on its later revisions.
+func (v *Survey) collect(p position) {
+	if v.found = append(v.found, p); len(v.found) < v.shedAt {
+		return
+	}
+	v.sort()
+	v.through = v.found[surveyChanges].rev
+	v.found = slices.DeleteFunc(v.found, func(p position) bool { return p.rev > v.through })
+	v.shedAt = 2 * len(v.found)
+}
+
+func (v *Survey) sort() {
+	slices.SortFunc(v.found, func(a, b position) int { return cmp.Compare(a.seq, b.seq) })
+}
+
+// Result appends to dst, in order, all that a finished survey's range went through up to a
+// revision. That is the revision when the survey began, unless the changes were too many.
+// Ok is false if compaction may have taken one.
+func (v *Survey) Result(dst []Change) (changes []Change, through int64, ok bool) {
+	if v.gap {
+		return dst, 0, false
+	}
+	v.sort()
+	for _, p := range v.found {
+		at, held := v.s.bySeq.Get(p.seq)
+		if !held {
+			return dst, 0, false
+		}
+		dst = append(dst, Change{&v.s.table, v.s.record(at)})
+	}
+	return dst, v.through, true
+}

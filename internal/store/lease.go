@@ -1,0 +1,146 @@
+package store
+
+import (
+	"github.com/tidwall/btree"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+const (
+	minLeaseSeconds = 2
+	maxLeaseSeconds = 9_000_000_000
+	// leaseSlackMillis covers the tick that follows a renewal: up to MaxTickMillis of it may
+	// have passed before the renewal was sent. The rest allows for clocks' differing rates.
+	leaseSlackMillis   = 1000
+	maxExpiriesPerTick = 5000
+	// leaseBytes is what a lease counts as when a grant is checked against the quota.
+	leaseBytes = 32
+)
+
+type lease struct{ id, ttl, deadline int64 }
+
+func (l lease) hash() uint64 { return mix(uint64(l.id), uint64(l.ttl), uint64(l.deadline)) }
+
+// leases is the set of leases. Their keys are in table.attached.
+type leases struct {
+	byID       map[int64]lease
+	byDeadline *btree.BTreeG[lease]
+	hash       uint64
+}
+
+func (ls *leases) reset() {
+	clear(ls.byID)
+	if ls.byID == nil {
+		ls.byID = map[int64]lease{}
+	}
+	ls.hash = 0
+	ls.byDeadline = btree.NewBTreeGOptions(func(a, b lease) bool {
+		return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id
+	}, btree.Options{NoLocks: true})
+}
+
+func (ls *leases) add(l lease) {
+	ls.byID[l.id] = l
+	ls.byDeadline.Load(l)
+	ls.hash += l.hash()
+}
+
+func (ls *leases) remove(l lease) {
+	delete(ls.byID, l.id)
+	ls.byDeadline.Delete(l)
+	ls.hash -= l.hash()
+}
+
+// Leases is the number of leases.
+func (s *Store) Leases() int { return len(s.leases.byID) }
+
+// Overdue reports whether expired leases are waiting for the next tick.
+func (s *Store) Overdue() bool {
+	first, ok := s.leases.byDeadline.Min()
+	return ok && first.deadline <= s.clock
+}
+
+func (s *Store) startLease(id, ttl int64) {
+	s.leases.add(lease{id: id, ttl: ttl, deadline: s.clock + ttl*1000 + leaseSlackMillis})
+}
+
+func (w *writer) grant(id, ttl int64) error {
+	_, taken := w.leases.byID[id]
+	switch {
+	case ttl > maxLeaseSeconds:
+		return rpctypes.ErrGRPCLeaseTTLTooLarge
+	case taken:
+		return rpctypes.ErrGRPCLeaseExist
+	}
+	if err := w.checkQuota(int64(w.Leases()+1) * leaseBytes); err != nil {
+		return err
+	}
+	for id == 0 || taken {
+		// Drawing on the state keeps a cluster that is rebuilt from reissuing old IDs.
+		w.grants++
+		id = int64(mix(w.Hash(), w.index, w.term) >> 1)
+		_, taken = w.leases.byID[id]
+	}
+	ttl = max(ttl, minLeaseSeconds)
+	w.startLease(id, ttl)
+	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
+	return nil
+}
+
+func (w *writer) renew(id int64) {
+	l, ok := w.leases.byID[id]
+	if ok {
+		w.leases.remove(l)
+		w.startLease(id, l.ttl)
+	}
+	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, l.ttl)
+}
+
+func (s *Store) revoke(id int64) error {
+	l, ok := s.leases.byID[id]
+	if !ok {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	s.endLease(l)
+	return nil
+}
+
+// endLease removes a lease, and deletes its keys in one revision.
+func (s *Store) endLease(l lease) {
+	s.leases.remove(l)
+	s.writeRev = s.rev + 1
+	for _, e := range s.attachedTo(l.id) {
+		s.change(e, record{}, nil)
+	}
+}
+
+func (s *Store) expireLeases() {
+	for n := 0; n < maxExpiriesPerTick && s.Overdue(); n++ {
+		first, _ := s.leases.byDeadline.Min()
+		s.endLease(first)
+	}
+}
+
+func (s *Store) timeToLive(id int64, withKeys bool) []byte {
+	b := appendInt(appendHeader(nil, s.rev), 2, id)
+	l, ok := s.leases.byID[id]
+	if !ok {
+		return appendInt(b, 3, -1)
+	}
+	b = appendInt(b, 3, max(l.deadline-leaseSlackMillis-s.clock, 0)/1000)
+	b = appendInt(b, 4, l.ttl)
+	if withKeys {
+		for _, e := range s.attachedTo(id) {
+			b = appendBytes(b, 5, s.entry(e).key())
+		}
+	}
+	return b
+}
+
+func (s *Store) listLeases() []byte {
+	b := appendHeader(make([]byte, 0, 16+12*s.Leases()), s.rev)
+	s.leases.byDeadline.Scan(func(l lease) bool {
+		b = appendInt(appendNested(b, 2, intSize(l.id)), 1, l.id)
+		return true
+	})
+	return b
+}

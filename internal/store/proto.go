@@ -1,0 +1,135 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Requests and responses are coded by hand, with the field numbers of etcd's rpc.proto:
+// its generated types would copy every value and allocate a dozen times for a transaction.
+
+// fields steps through a protobuf message without copying it.
+type fields struct {
+	rest      []byte
+	malformed bool
+
+	number protowire.Number
+	value  int64  // of a varint field
+	data   []byte // of a length-delimited field
+}
+
+func (f *fields) next() bool {
+	if len(f.rest) == 0 {
+		return false
+	}
+	number, kind, n := protowire.ConsumeTag(f.rest)
+	if n >= 0 {
+		f.number, f.value, f.data, f.rest = number, 0, nil, f.rest[n:]
+		switch kind {
+		case protowire.VarintType:
+			var v uint64
+			v, n = protowire.ConsumeVarint(f.rest)
+			f.value = int64(v)
+		case protowire.BytesType:
+			f.data, n = protowire.ConsumeBytes(f.rest)
+		default:
+			n = protowire.ConsumeFieldValue(number, kind, f.rest)
+		}
+	}
+	if n < 0 {
+		f.malformed = true
+		return false
+	}
+	f.rest = f.rest[n:]
+	return true
+}
+
+func (f *fields) err() error {
+	if f.malformed {
+		return errMalformed
+	}
+	return nil
+}
+
+// The functions below handle field numbers under 16, whose tags take one byte.
+
+func intSize(v int64) int {
+	if v == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeVarint(uint64(v))
+}
+
+func appendInt(b []byte, field byte, v int64) []byte {
+	if v == 0 {
+		return b
+	}
+	return binary.AppendUvarint(append(b, field<<3), uint64(v))
+}
+
+func boolInt(v bool) int64 {
+	if v {
+		return 1
+	}
+	return 0
+}
+
+func nestedSize(n int) int { return 1 + protowire.SizeBytes(n) }
+
+// appendNested starts a field whose n bytes of content the caller appends.
+func appendNested(b []byte, field byte, n int) []byte {
+	return binary.AppendUvarint(append(b, field<<3|byte(protowire.BytesType)), uint64(n))
+}
+
+func appendBytes(b []byte, field byte, v []byte) []byte {
+	return append(appendNested(b, field, len(v)), v...)
+}
+
+// nest turns b[start:] into the content of a field.
+func nest(b []byte, start int, field byte) []byte {
+	var prefix [1 + binary.MaxVarintLen64]byte
+	return slices.Insert(b, start, appendNested(prefix[:0], field, len(b)-start)...)
+}
+
+func headerSize(rev int64) int { return nestedSize(intSize(rev)) }
+
+func appendHeader(b []byte, rev int64) []byte {
+	return appendInt(appendNested(b, 1, intSize(rev)), 3, rev)
+}
+
+// A detail says how much of a record goes into an mvccpb.KeyValue.
+type detail uint8
+
+const (
+	whole detail = iota
+	withoutValue
+	withoutValueOrLease
+)
+
+func (t *table) kvSize(r *record, d detail) int {
+	n := nestedSize(int(t.entry(r.entry).size)) + intSize(r.create) + intSize(r.rev) + intSize(r.version)
+	if d == whole && r.size > 0 {
+		n += nestedSize(int(r.size))
+	}
+	if d != withoutValueOrLease {
+		n += intSize(r.lease)
+	}
+	return n
+}
+
+func (t *table) appendKV(b []byte, field byte, r *record, d detail) []byte {
+	b = appendNested(b, field, t.kvSize(r, d))
+	b = appendBytes(b, 1, t.keyOf(r))
+	b = appendInt(b, 2, r.create)
+	b = appendInt(b, 3, r.rev)
+	b = appendInt(b, 4, r.version)
+	if d == whole && r.size > 0 {
+		b = appendBytes(b, 5, r.value())
+	}
+	if d != withoutValueOrLease {
+		b = appendInt(b, 6, r.lease)
+	}
+	return b
+}

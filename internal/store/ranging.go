@@ -1,0 +1,209 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidwall/btree"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const (
+	// unlimited is a budget that never runs out.
+	unlimited = math.MaxInt
+	// bytesPerVisit is how many bytes can be copied in the time it takes to visit a key.
+	bytesPerVisit = 1024
+	// maxSortAtOnce is the most results that are sorted in one go. Up to that size, ties
+	// come out in the same order as from etcd; beyond it, in key order.
+	maxSortAtOnce = 1024
+	visitsPerSort = 8
+)
+
+// A ranging is one range request under way. It finds the records, sorts them, measures
+// them and encodes them, and can pause at any key.
+type ranging struct {
+	s         *Store
+	o         *operation
+	rev       int64 // to read at
+	headerRev int64
+
+	stage   stage
+	from    []byte // where scanning resumes
+	found   []ref
+	next    int // in found, within the stage
+	sorted  *btree.BTreeG[ref]
+	count   int64
+	more    bool
+	kvBytes int
+}
+
+type stage uint8
+
+const (
+	scanning stage = iota
+	sorting
+	unsorting // moving the sorted records back into found
+	measuring
+	encoding
+)
+
+func (s *Store) newRanging(o *operation) ranging {
+	r := ranging{s: s, o: o, rev: o.rev, headerRev: s.rev, from: o.key}
+	if o.rev <= 0 {
+		r.rev = s.rev
+	}
+	return r
+}
+
+// prepare works towards knowing the size of the response, and reports whether it is there.
+func (r *ranging) prepare(budget *int) bool {
+	for r.stage != encoding && *budget > 0 {
+		var done bool
+		switch r.stage {
+		case scanning:
+			done = r.scan(budget)
+		case sorting:
+			done = r.sort(budget)
+		case unsorting:
+			done = r.unsort(budget)
+		case measuring:
+			done = r.measure(budget)
+		}
+		if done {
+			r.stage, r.next = r.stage+1, 0
+		}
+	}
+	return r.stage == encoding
+}
+
+func (r *ranging) scan(budget *int) (done bool) {
+	o := r.o
+	// Given a sort target but no order, etcd sorts only the first limit+1 keys.
+	firstKeysSuffice := o.limit > 0 && (o.inKeyOrder() || o.order == pb.RangeRequest_NONE && !o.filtered())
+	done = true
+	r.s.each(r.from, o.end, func(e ref) bool {
+		if *budget <= 0 {
+			r.from, done = bytes.Clone(r.s.entry(e).key()), false
+			return false
+		}
+		version, visited := r.s.versionAt(e, r.rev)
+		*budget -= visited
+		if version == 0 {
+			return true
+		}
+		r.count++
+		enough := firstKeysSuffice && int64(len(r.found)) > o.limit
+		if !o.countOnly && !enough && o.admits(r.s.record(version)) {
+			r.found = append(r.found, version)
+		}
+		return true
+	})
+	return done
+}
+
+func (o *rangeOptions) inKeyOrder() bool {
+	return o.target == pb.RangeRequest_KEY && o.order != pb.RangeRequest_DESCEND
+}
+
+func (o *rangeOptions) filtered() bool { return o.minMod|o.maxMod|o.minCreate|o.maxCreate != 0 }
+
+func (o *rangeOptions) admits(r *record) bool {
+	return r.rev >= o.minMod && (o.maxMod == 0 || r.rev <= o.maxMod) &&
+		r.create >= o.minCreate && (o.maxCreate == 0 || r.create <= o.maxCreate)
+}
+
+func (o *rangeOptions) detail() detail {
+	switch {
+	case !o.keysOnly:
+		return whole
+	case o.target == pb.RangeRequest_VALUE:
+		return withoutValue
+	}
+	return withoutValueOrLease // etcd answers these from an index that has no leases
+}
+
+func (t *table) compareBy(target pb.RangeRequest_SortTarget, x, y ref) int {
+	a, b := t.record(x), t.record(y)
+	switch target {
+	case pb.RangeRequest_VERSION:
+		return cmp.Compare(a.version, b.version)
+	case pb.RangeRequest_CREATE:
+		return cmp.Compare(a.create, b.create)
+	case pb.RangeRequest_MOD:
+		return cmp.Compare(a.rev, b.rev)
+	case pb.RangeRequest_VALUE:
+		return bytes.Compare(a.value(), b.value())
+	}
+	return bytes.Compare(t.keyOf(a), t.keyOf(b))
+}
+
+func (r *ranging) sort(budget *int) (done bool) {
+	if r.o.inKeyOrder() || len(r.found) < 2 {
+		return true
+	}
+	s, target, sign := r.s, r.o.target, 1
+	if r.o.order == pb.RangeRequest_DESCEND {
+		sign = -1
+	}
+	if len(r.found) <= maxSortAtOnce {
+		slices.SortFunc(r.found, func(a, b ref) int { return sign * s.compareBy(target, a, b) })
+		*budget -= len(r.found)
+		return true
+	}
+	if r.sorted == nil {
+		r.sorted = btree.NewBTreeGOptions(func(a, b ref) bool {
+			return cmp.Or(sign*s.compareBy(target, a, b), s.compareBy(pb.RangeRequest_KEY, a, b)) < 0
+		}, btree.Options{NoLocks: true})
+	}
+	for ; r.next < len(r.found) && *budget > 0; r.next++ {
+		r.sorted.Set(r.found[r.next])
+		if r.o.limit > 0 && int64(r.sorted.Len()) > r.o.limit {
+			r.sorted.PopMax()
+		}
+		*budget -= visitsPerSort
+	}
+	return r.next == len(r.found)
+}
+
+func (r *ranging) unsort(budget *int) (done bool) {
+	if r.o.limit > 0 && int64(len(r.found)) > r.o.limit {
+		r.found, r.more = r.found[:r.o.limit], true
+	}
+	if r.sorted == nil {
+		return true
+	}
+	for ; r.next < len(r.found) && *budget > 0; r.next++ {
+		r.found[r.next], _ = r.sorted.PopMin()
+		*budget--
+	}
+	return r.next == len(r.found)
+}
+
+func (r *ranging) measure(budget *int) (done bool) {
+	for ; r.next < len(r.found) && *budget > 0; r.next++ {
+		r.kvBytes += nestedSize(r.s.kvSize(r.s.record(r.found[r.next]), r.o.detail()))
+		*budget--
+	}
+	return r.next == len(r.found)
+}
+
+// size is the length of the RangeResponse, which is appendHead followed by encode.
+func (r *ranging) size() int {
+	return headerSize(r.headerRev) + r.kvBytes + intSize(boolInt(r.more)) + intSize(r.count)
+}
+
+func (r *ranging) appendHead(b []byte) []byte { return appendHeader(b, r.headerRev) }
+
+func (r *ranging) encode(b []byte, budget *int) (_ []byte, done bool) {
+	for ; r.next < len(r.found); r.next++ {
+		if *budget <= 0 {
+			return b, false
+		}
+		before := len(b)
+		b = r.s.appendKV(b, 2, r.s.record(r.found[r.next]), r.o.detail())
+		*budget -= 1 + (len(b)-before)/bytesPerVisit
+	}
+	return appendInt(appendInt(b, 3, boolInt(r.more)), 4, r.count), true
+}

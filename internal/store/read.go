@@ -1,0 +1,184 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+var (
+	errNotARead         = status.Error(codes.InvalidArgument, "steadyhand: the command is not a read")
+	errReadClosed       = status.Error(codes.Canceled, "steadyhand: the read was abandoned")
+	errResponseTooLarge = status.Error(codes.ResourceExhausted, "steadyhand: the response would exceed 2 GiB; read the range in pages")
+)
+
+// A Reading is a read command under way. It sees the state as of its first Step, whatever
+// is applied between steps.
+type Reading struct {
+	s     *Store
+	epoch uint64
+	op    api.Op
+	body  []byte
+
+	started, done bool
+	result        Result
+	long          *longRead
+}
+
+// A longRead is the state of a reading that needs more than one lookup.
+type longRead struct {
+	request  request
+	ranges   []ranging
+	oldest   int64 // revision that they read
+	prepared int   // ranges
+	begun    int   // ranges whose head is in out
+	encoded  int   // ranges
+	out      []byte
+	pinned   bool // listed in Store.readings
+}
+
+// Read begins a command that Check found to be a read. The body must stay unchanged until
+// the reading is done.
+func (s *Store) Read(op api.Op, body []byte) *Reading {
+	return &Reading{s: s, epoch: s.epoch, op: op, body: body}
+}
+
+// Step visits about budget keys, counting a large value as several. A reading fails with
+// api.ErrNotServing if the store is reset or imported into, and with etcd's ErrCompacted if
+// it takes so long that the versions held for it pass their limit (see Tidy).
+func (r *Reading) Step(budget int) (res Result, done bool) {
+	if !r.done && (r.epoch != r.s.epoch || r.s.partial) {
+		r.finish(Result{Err: api.ErrNotServing})
+	}
+	if !r.done && !r.started {
+		r.start()
+	}
+	if !r.done {
+		r.advance(max(budget, 1))
+	}
+	if !r.done && !r.long.pinned {
+		r.long.pinned = true
+		r.s.readings = append(r.s.readings, r)
+	}
+	return r.result, r.done
+}
+
+// Close abandons a reading that is not done.
+func (r *Reading) Close() {
+	if !r.done {
+		r.finish(Result{Err: errReadClosed})
+	}
+}
+
+func (r *Reading) finish(result Result) {
+	if r.long != nil && r.long.pinned {
+		r.s.readings = slices.DeleteFunc(r.s.readings, func(other *Reading) bool { return other == r })
+	}
+	r.done, r.result, r.long, r.body = true, result, nil, nil
+}
+
+func (s *Store) checkRevision(rev int64) error {
+	switch {
+	case rev > s.rev:
+		return rpctypes.ErrGRPCFutureRev
+	case rev < s.compacted:
+		return rpctypes.ErrGRPCCompacted
+	}
+	return nil
+}
+
+func (r *Reading) start() {
+	r.started = true
+	s := r.s
+	var req request
+	kind, err := req.parse(r.op, r.body)
+	switch {
+	case err != nil:
+	case kind == Write:
+		err = errNotARead
+	case r.op == api.Op_OP_TXN:
+		_, err = s.decide(&req.txn)
+	case req.op.rev > 0:
+		err = s.checkRevision(req.op.rev)
+	}
+	switch {
+	case err != nil:
+		r.finish(Result{Err: err})
+	case r.op == api.Op_OP_LEASE_TIME_TO_LIVE:
+		r.finish(Result{Body: s.timeToLive(req.first, req.second != 0)})
+	case r.op == api.Op_OP_LEASE_LIST:
+		r.finish(Result{Body: s.listLeases()})
+	case r.op == api.Op_OP_RANGE && len(req.op.end) == 0 && req.op.rev == 0 && !req.op.countOnly && !req.op.filtered():
+		r.finish(Result{Body: s.get(req.op.key, req.op.detail())})
+	default:
+		r.long = s.newLongRead(r.op, req)
+	}
+}
+
+// get is a shortcut for the commonest read.
+func (s *Store) get(key []byte, d detail) []byte {
+	r := s.live(s.find(key))
+	if r == nil {
+		return appendHeader(make([]byte, 0, headerSize(s.rev)), s.rev)
+	}
+	b := make([]byte, 0, headerSize(s.rev)+nestedSize(s.kvSize(r, d))+intSize(1))
+	return appendInt(s.appendKV(appendHeader(b, s.rev), 2, r, d), 4, 1)
+}
+
+func (s *Store) newLongRead(op api.Op, req request) *longRead {
+	l := &longRead{request: req, oldest: s.rev}
+	if op == api.Op_OP_RANGE {
+		l.ranges = append(l.ranges, s.newRanging(&l.request.op))
+	} else {
+		l.out = appendInt(appendHeader(nil, s.rev), 2, boolInt(req.txn.succeeded))
+		ops := l.request.txn.chosen()
+		for i := range ops {
+			l.ranges = append(l.ranges, s.newRanging(&ops[i]))
+		}
+	}
+	for i := range l.ranges {
+		l.oldest = min(l.oldest, l.ranges[i].rev)
+	}
+	return l
+}
+
+// advance measures all ranges before it encodes any, so the response is never copied.
+func (r *Reading) advance(budget int) {
+	l := r.long
+	for ; l.prepared < len(l.ranges); l.prepared++ {
+		if !l.ranges[l.prepared].prepare(&budget) {
+			return
+		}
+	}
+	if l.begun == 0 {
+		size := len(l.out)
+		for i := range l.ranges {
+			size += nestedSize(nestedSize(l.ranges[i].size()))
+		}
+		if size > math.MaxInt32 {
+			r.finish(Result{Err: errResponseTooLarge})
+			return
+		}
+		l.out = append(make([]byte, 0, size), l.out...)
+	}
+	for ; l.encoded < len(l.ranges); l.encoded++ {
+		current := &l.ranges[l.encoded]
+		if l.begun == l.encoded {
+			if n := current.size(); r.op == api.Op_OP_TXN {
+				l.out = appendNested(appendNested(l.out, 3, nestedSize(n)), opRange, n)
+			}
+			l.out = current.appendHead(l.out)
+			l.begun++
+		}
+		var done bool
+		if l.out, done = current.encode(l.out, &budget); !done {
+			return
+		}
+	}
+	r.finish(Result{Body: l.out})
+}

@@ -1,0 +1,417 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// A Kind says how a command must be run.
+type Kind uint8
+
+const (
+	// Write commands go through the log, to Apply.
+	Write Kind = iota
+	// Read commands go to Store.Read once the store is known to be current.
+	Read
+	// StaleRead commands may go to Store.Read at any time.
+	StaleRead
+)
+
+const (
+	// maxTxnOps is etcd's limit on each list in a transaction, shared along a path of nesting.
+	maxTxnOps = 128
+	// maxNestedOps limits a whole tree of transactions, which etcd does not: checking for
+	// duplicate keys is quadratic.
+	maxNestedOps = 2048
+)
+
+var (
+	errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
+	errUnknownOp = status.Error(codes.Unimplemented, "steadyhand: unknown operation")
+)
+
+var checkers = sync.Pool{New: func() any { return new(request) }}
+
+// Check classifies a command and does all the validation that needs no state. Any goroutine
+// may call it.
+func Check(op api.Op, body []byte) (Kind, error) {
+	r := checkers.Get().(*request)
+	kind, err := r.parse(op, body)
+	r.clear()
+	checkers.Put(r)
+	return kind, err
+}
+
+// A request is a decoded command body, whose bytes it shares.
+type request struct {
+	op            operation // range, put or delete
+	txn           txn
+	first, second int64 // fields 1 and 2 of a lease or compaction request
+}
+
+// An operation is one member of etcd's RequestOp.
+type operation struct {
+	kind     opKind
+	key, end []byte
+	prevKV   bool
+
+	value                    []byte
+	lease                    int64
+	ignoreValue, ignoreLease bool
+
+	rangeOptions
+	txn *txn
+}
+
+// An opKind is the field number in both RequestOp and ResponseOp.
+type opKind = byte
+
+const (
+	opRange opKind = 1 + iota
+	opPut
+	opDelete
+	opTxn
+)
+
+type rangeOptions struct {
+	limit, rev                           int64
+	minMod, maxMod, minCreate, maxCreate int64
+	order                                pb.RangeRequest_SortOrder
+	target                               pb.RangeRequest_SortTarget
+	serializable, keysOnly, countOnly    bool
+}
+
+type txn struct {
+	compares         []comparison
+	success, failure []operation
+	succeeded        bool // set by Store.decide
+}
+
+type comparison struct {
+	result   pb.Compare_CompareResult
+	target   pb.Compare_CompareTarget
+	key, end []byte
+	number   int64
+	value    []byte
+}
+
+// clear lets go of the body, but keeps the lists' memory.
+func (r *request) clear() {
+	t := &r.txn
+	clear(t.compares)
+	clear(t.success)
+	clear(t.failure)
+	*r = request{txn: txn{compares: t.compares[:0], success: t.success[:0], failure: t.failure[:0]}}
+}
+
+func (r *request) parse(op api.Op, body []byte) (Kind, error) {
+	if len(body) > service.MaxRequestBytes {
+		return Write, rpctypes.ErrGRPCRequestTooLarge
+	}
+	r.clear()
+	switch op {
+	case api.Op_OP_RANGE:
+		err := cmp.Or(r.op.parseRange(body), r.op.validate(0))
+		if r.op.serializable {
+			return StaleRead, err
+		}
+		return Read, err
+	case api.Op_OP_PUT:
+		return Write, cmp.Or(r.op.parsePut(body), r.op.validate(0))
+	case api.Op_OP_DELETE_RANGE:
+		return Write, cmp.Or(r.op.parseDelete(body), r.op.validate(0))
+	case api.Op_OP_TXN:
+		room := maxNestedOps
+		if err := r.txn.parse(body, &room); err != nil {
+			return Write, err
+		}
+		if err := r.txn.validate(maxTxnOps); err != nil {
+			return Write, err
+		}
+		return r.txn.kind(), cmp.Or(checkDuplicates(r.txn.success), checkDuplicates(r.txn.failure))
+	case api.Op_OP_COMPACT, api.Op_OP_LEASE_GRANT, api.Op_OP_LEASE_REVOKE, api.Op_OP_LEASE_RENEW:
+		return Write, r.parseNumbers(body)
+	case api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST:
+		return Read, r.parseNumbers(body)
+	}
+	return Write, errUnknownOp
+}
+
+func (r *request) parseNumbers(body []byte) error {
+	f := fields{rest: body}
+	for f.next() {
+		switch f.number {
+		case 1:
+			r.first = f.value
+		case 2:
+			r.second = f.value
+		}
+	}
+	return f.err()
+}
+
+func (o *operation) parseRange(body []byte) error {
+	o.kind = opRange
+	f := fields{rest: body}
+	for f.next() {
+		switch f.number {
+		case 1:
+			o.key = f.data
+		case 2:
+			o.end = f.data
+		case 3:
+			o.limit = f.value
+		case 4:
+			o.rev = f.value
+		case 5:
+			o.order = pb.RangeRequest_SortOrder(f.value)
+		case 6:
+			o.target = pb.RangeRequest_SortTarget(f.value)
+		case 7:
+			o.serializable = f.value != 0
+		case 8:
+			o.keysOnly = f.value != 0
+		case 9:
+			o.countOnly = f.value != 0
+		case 10:
+			o.minMod = f.value
+		case 11:
+			o.maxMod = f.value
+		case 12:
+			o.minCreate = f.value
+		case 13:
+			o.maxCreate = f.value
+		}
+	}
+	return f.err()
+}
+
+func (o *operation) parsePut(body []byte) error {
+	o.kind = opPut
+	f := fields{rest: body}
+	for f.next() {
+		switch f.number {
+		case 1:
+			o.key = f.data
+		case 2:
+			o.value = f.data
+		case 3:
+			o.lease = f.value
+		case 4:
+			o.prevKV = f.value != 0
+		case 5:
+			o.ignoreValue = f.value != 0
+		case 6:
+			o.ignoreLease = f.value != 0
+		}
+	}
+	return f.err()
+}
+
+func (o *operation) parseDelete(body []byte) error {
+	o.kind = opDelete
+	f := fields{rest: body}
+	for f.next() {
+		switch f.number {
+		case 1:
+			o.key = f.data
+		case 2:
+			o.end = f.data
+		case 3:
+			o.prevKV = f.value != 0
+		}
+	}
+	return f.err()
+}
+
+func (o *operation) parse(body []byte, room *int) (err error) {
+	f := fields{rest: body}
+	for err == nil && f.next() {
+		if f.number > 4 {
+			continue
+		}
+		*o = operation{}
+		switch opKind(f.number) {
+		case opRange:
+			err = o.parseRange(f.data)
+		case opPut:
+			err = o.parsePut(f.data)
+		case opDelete:
+			err = o.parseDelete(f.data)
+		case opTxn:
+			o.kind, o.txn = opTxn, new(txn)
+			err = o.txn.parse(f.data, room)
+		}
+	}
+	return cmp.Or(err, f.err())
+}
+
+func (c *comparison) parse(body []byte) error {
+	var operand fields
+	f := fields{rest: body}
+	for f.next() {
+		switch f.number {
+		case 1:
+			c.result = pb.Compare_CompareResult(f.value)
+		case 2:
+			c.target = pb.Compare_CompareTarget(f.value)
+		case 3:
+			c.key = f.data
+		case 4, 5, 6, 7, 8: // in the order of the targets
+			operand = f
+		case 64:
+			c.end = f.data
+		}
+	}
+	if pb.Compare_CompareTarget(operand.number-4) == c.target {
+		c.number, c.value = operand.value, operand.data
+	}
+	return f.err()
+}
+
+func (t *txn) parse(body []byte, room *int) (err error) {
+	f := fields{rest: body}
+	for err == nil && f.next() {
+		if *room--; *room < 0 {
+			return rpctypes.ErrGRPCTooManyOps
+		}
+		switch f.number {
+		case 1:
+			t.compares = append(t.compares, comparison{})
+			err = t.compares[len(t.compares)-1].parse(f.data)
+		case 2:
+			t.success = append(t.success, operation{})
+			err = t.success[len(t.success)-1].parse(f.data, room)
+		case 3:
+			t.failure = append(t.failure, operation{})
+			err = t.failure[len(t.failure)-1].parse(f.data, room)
+		}
+	}
+	return cmp.Or(err, f.err())
+}
+
+func (o *operation) validate(maxOps int) error {
+	switch {
+	case o.kind == 0:
+		return rpctypes.ErrGRPCKeyNotFound // etcd's answer to an empty operation
+	case o.kind == opTxn:
+		return o.txn.validate(maxOps)
+	case len(o.key) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case o.ignoreValue && len(o.value) != 0:
+		return rpctypes.ErrGRPCValueProvided
+	case o.ignoreLease && o.lease != 0:
+		return rpctypes.ErrGRPCLeaseProvided
+	case o.order < 0 || o.order > pb.RangeRequest_DESCEND, o.target < 0 || o.target > pb.RangeRequest_VALUE:
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return nil
+}
+
+func (t *txn) validate(maxOps int) error {
+	maxOps -= max(len(t.compares), len(t.success), len(t.failure))
+	if maxOps < 0 {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	for i := range t.compares {
+		if len(t.compares[i].key) == 0 {
+			return rpctypes.ErrGRPCEmptyKey
+		}
+	}
+	for _, ops := range [][]operation{t.success, t.failure} {
+		for i := range ops {
+			if err := ops[i].validate(maxOps); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *txn) kind() Kind {
+	kind := StaleRead
+	for _, ops := range [][]operation{t.success, t.failure} {
+		for i := range ops {
+			if ops[i].kind != opRange {
+				return Write
+			}
+			if !ops[i].serializable {
+				kind = Read
+			}
+		}
+	}
+	return kind
+}
+
+func (t *txn) chosen() []operation {
+	if t.succeeded {
+		return t.success
+	}
+	return t.failure
+}
+
+// checkDuplicates refuses a list that puts a key twice, or both puts and deletes it.
+func checkDuplicates(ops []operation) error {
+	if len(ops) == 1 && ops[0].kind != opTxn {
+		return nil
+	}
+	if _, ok := writesOf(ops); !ok {
+		return rpctypes.ErrGRPCDuplicateKey
+	}
+	return nil
+}
+
+type writeSet struct{ puts, deletes []*operation }
+
+// writesOf has the same blind spots as etcd: it overlooks a deletion that runs to the end
+// of the keys, and one in a nested transaction after the one with the put. So a key can
+// change twice in one revision, and the rest of the store allows for that.
+func writesOf(ops []operation) (w writeSet, ok bool) {
+	for i := range ops {
+		if ops[i].kind == opDelete {
+			w.deletes = append(w.deletes, &ops[i])
+		}
+	}
+	for i := range ops {
+		if ops[i].kind != opTxn {
+			continue
+		}
+		success, successOK := writesOf(ops[i].txn.success)
+		failure, failureOK := writesOf(ops[i].txn.failure)
+		puts := append(success.puts, failure.puts...)
+		if !successOK || !failureOK || slices.ContainsFunc(puts, w.collides) {
+			return w, false
+		}
+		w.puts = append(w.puts, puts...)
+		w.deletes = append(append(w.deletes, success.deletes...), failure.deletes...)
+	}
+	for i := range ops {
+		if ops[i].kind == opPut {
+			if w.collides(&ops[i]) {
+				return w, false
+			}
+			w.puts = append(w.puts, &ops[i])
+		}
+	}
+	return w, true
+}
+
+func (w writeSet) collides(put *operation) bool {
+	covers := func(o *operation) bool {
+		if len(o.end) == 0 {
+			return bytes.Equal(o.key, put.key)
+		}
+		return bytes.Compare(o.key, put.key) <= 0 && bytes.Compare(put.key, o.end) < 0
+	}
+	return slices.ContainsFunc(w.puts, covers) || slices.ContainsFunc(w.deletes, covers)
+}

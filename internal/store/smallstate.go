@@ -1,0 +1,119 @@
+package store
+
+import (
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// The small state is everything but the records. It ends an export, and replaces the
+// importer's own.
+
+func (s *Store) exportSmallState(b []byte) []byte {
+	b = appendNumbers(b, int64(s.Hash()), int64(s.index), int64(s.term),
+		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants))
+
+	b = appendNumbers(b, int64(s.Leases()))
+	s.leases.byDeadline.Scan(func(l lease) bool {
+		b = appendNumbers(b, l.id, l.ttl, l.deadline)
+		return true
+	})
+	return s.sessions.export(b)
+}
+
+func (s *Store) importSmallState(data []byte) error {
+	d := &decoder{rest: data}
+	hash, index, term, rev := d.uint(), d.uint(), d.uint(), d.int()
+	newest := s.rev
+	s.rev, s.spent, s.explicit, s.historySeq = rev, d.int(), d.int(), d.uint()
+	s.compactedSpent, s.clock, s.quotaLimit, s.grants = d.int(), d.int(), d.int(), d.uint()
+
+	s.leases.reset()
+	for n := d.count(); n > 0 && !d.short; n-- {
+		s.leases.add(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
+	}
+	if !s.sessions.restore(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
+		return fmt.Errorf("%w: malformed final chunk", ErrCorrupt)
+	}
+	if got := s.Hash(); got != hash {
+		return fmt.Errorf("%w: the state's hash is %016x, but the exporter's was %016x", ErrCorrupt, got, hash)
+	}
+	s.index, s.term = index, term
+	return nil
+}
+
+// export keeps the order of each queue, which decides what is forgotten first.
+func (ss *sessions) export(b []byte) []byte {
+	b = appendNumbers(b, int64(ss.minBorn), int64(ss.byUse.len))
+	for n := ss.byUse.first; n != nil; n = n.next {
+		s := &n.item
+		b = appendNumbers(b, int64(s.id), int64(s.lowest), int64(s.minBorn), int64(s.maxBorn), s.lastUsed)
+	}
+	for _, q := range []*queue[outcome]{&ss.kept, &ss.stubs} {
+		b = appendNumbers(b, int64(q.len))
+		for n := q.first; n != nil; n = n.next {
+			o := &n.item
+			code, content := codes.OK, o.result.Body
+			if o.result.Err != nil {
+				st := status.Convert(o.result.Err)
+				code, content = st.Code(), []byte(st.Message())
+			}
+			b = appendBlob(appendNumbers(b, int64(o.session.id), int64(o.sequence), int64(code)), content)
+		}
+	}
+	return b
+}
+
+func (ss *sessions) restore(d *decoder) (ok bool) {
+	ss.reset()
+	ss.minBorn = d.uint()
+	for n := d.count(); n > 0; n-- {
+		s := session{id: d.uint(), lowest: d.uint(), minBorn: d.uint(), maxBorn: d.uint(), lastUsed: d.int()}
+		if ss.byID[s.id] != nil {
+			return false
+		}
+		ss.open(s)
+	}
+	for _, stub := range []bool{false, true} {
+		for n := d.count(); n > 0; n-- {
+			owner, sequence, code := ss.byID[d.uint()], d.uint(), codes.Code(d.uint())
+			if owner == nil {
+				return false
+			}
+			if _, repeated := owner.item.results.Get(sequence); repeated {
+				return false
+			}
+			o := outcome{session: &owner.item, sequence: sequence, stub: stub}
+			if code == codes.OK {
+				o.result.Body = d.ownBlob()
+			} else {
+				o.result.Err = restoreError(code, string(d.blob()))
+			}
+			ss.add(o)
+		}
+	}
+	return true
+}
+
+// writeErrors holds the errors that a session can keep, by their text.
+var writeErrors = func() map[string]error {
+	byText := map[string]error{}
+	for _, err := range []error{
+		rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCNoSpace,
+		rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCLeaseTTLTooLarge, api.ErrResultDropped,
+	} {
+		byText[status.Convert(err).Message()] = err
+	}
+	return byText
+}()
+
+func restoreError(code codes.Code, text string) error {
+	if err := writeErrors[text]; err != nil {
+		return err
+	}
+	return status.Error(code, text)
+}

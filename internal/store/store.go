@@ -1,0 +1,184 @@
+// Package store is the replicated state machine: etcd's keys, revisions and leases, and the
+// client sessions that make a retried command run once.
+//
+// A Store belongs to one goroutine. It does no I/O and reads no clock, and the same log
+// entries always give the same results and the same Hash. Keys and values live outside the
+// Go heap. Work that can be long is done in slices: see Reading, Tidy and Export.
+package store
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// MaxTickMillis is the most that one tick can advance the clock.
+	MaxTickMillis = 500
+	// DefaultHistoryBytes and DefaultQuotaBytes hold until a tick carries other limits.
+	DefaultHistoryBytes = 256 << 20
+	DefaultQuotaBytes   = 8 << 30
+)
+
+// A Result is the outcome of a command.
+type Result struct {
+	// Body is the encoded etcd response, with only the revision in its header. It is on the
+	// Go heap, may be shared, and is never modified.
+	Body []byte
+	// Err is a gRPC status error.
+	Err error
+}
+
+// A Store is one replica's copy of the state.
+type Store struct {
+	table
+	counters
+	leases   leases
+	sessions sessions
+
+	// The rest is local: it may differ between replicas, and changes no command's result.
+	index, term uint64
+	tidiedSeq   uint64                 // records before this one have lost their predecessors
+	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
+	markerBytes int64
+	forgotten   position   // the newest marker that has been dropped
+	readings    []*Reading // those under way, which hold Tidy back
+	epoch       uint64     // changes when readings lose their ground
+	partial     bool
+	importIndex uint64 // the newest applied index among the exporters of imported chunks
+
+	writeRev int64 // the revision that the running command writes at
+	request  request
+	response []byte
+	batch    []ref
+}
+
+// counters is the replicated state that is neither key, lease nor session.
+type counters struct {
+	rev     int64
+	nextSeq uint64
+	spent   int64 // history cost of all records ever written
+
+	compacted      int64  // the oldest readable revision; -1 at first, as in etcd
+	explicit       int64  // the same, counting only clients' Compact requests
+	historySeq     uint64 // the first record after the compacted revision
+	compactedSpent int64  // history cost of the records before it
+
+	clock                    int64
+	historyLimit, quotaLimit int64
+	grants                   uint64 // lease IDs drawn
+}
+
+type position struct {
+	rev int64
+	seq uint64
+}
+
+// New returns an empty store, at revision 1. It maps no memory until the first write.
+func New() *Store {
+	s := new(Store)
+	s.Reset()
+	return s
+}
+
+// Reset empties the store, keeping its memory for reuse.
+func (s *Store) Reset() {
+	*s = Store{
+		table: table{arena: s.arena},
+		counters: counters{
+			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
+			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
+		},
+		tidiedSeq: 1,
+		epoch:     s.epoch + 1,
+	}
+	s.table.reset()
+	s.leases.reset()
+	s.sessions.reset()
+}
+
+// Close empties the store and returns its memory to the system.
+func (s *Store) Close() {
+	s.arena.close()
+	s.Reset()
+}
+
+// Apply runs a log entry, which may be nil, and reports each command's result to done, which
+// may be nil too. It keeps none of the entry's bytes. The store must be Whole.
+func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch, i int, r Result)) {
+	if s.partial {
+		panic("store: Apply during an import")
+	}
+	s.index, s.term = index, term
+	firstSeq := s.nextSeq
+	for _, b := range e.GetBatches() {
+		for i, c := range b.GetCommands() {
+			result := s.command(c)
+			if done != nil {
+				done(b, i, result)
+			}
+		}
+	}
+	s.request.clear()
+	if tick := e.GetTick(); tick != nil && tick.FromMs == s.clock {
+		s.tick(tick)
+	}
+	s.trim(int(s.nextSeq - firstSeq))
+}
+
+func (s *Store) command(c *api.Command) Result {
+	kind, err := s.request.parse(c.GetOp(), c.GetBody())
+	if err != nil {
+		return Result{Err: err}
+	}
+	if kind != Write {
+		result, _ := s.Read(c.Op, c.Body).Step(unlimited)
+		return result
+	}
+	if c.Session == 0 {
+		return s.write(c.Op, &s.request)
+	}
+	session, result := s.sessions.admit(c, s.index, s.clock)
+	if session != nil {
+		result = s.write(c.Op, &s.request)
+		s.sessions.keep(session, c.Sequence, result)
+	}
+	return result
+}
+
+func (s *Store) tick(t *wire.Tick) {
+	s.clock += min(max(t.ElapsedMs, 0), MaxTickMillis)
+	if t.HistoryBytes > 0 {
+		s.historyLimit = t.HistoryBytes
+	}
+	if t.QuotaBytes > 0 {
+		s.quotaLimit = t.QuotaBytes
+	}
+	s.expireLeases()
+	s.sessions.expire(s.clock)
+}
+
+// Applied identifies the last entry applied.
+func (s *Store) Applied() (index, term uint64) { return s.index, s.term }
+
+// Revision is the revision of the newest change.
+func (s *Store) Revision() int64 { return s.rev }
+
+// Clock is the logged time, in milliseconds.
+func (s *Store) Clock() int64 { return s.clock }
+
+// Bytes is the size of the keys that exist and their present values.
+func (s *Store) Bytes() int64 { return s.liveBytes }
+
+// Quota is the limit on Bytes.
+func (s *Store) Quota() int64 { return s.quotaLimit }
+
+// Hash summarises the replicated state in constant time. Replicas that have applied the
+// same entries have the same hash.
+func (s *Store) Hash() uint64 {
+	return mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn,
+		uint64(s.rev), s.nextSeq, uint64(s.spent),
+		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
+		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)
+}

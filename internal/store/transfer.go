@@ -1,0 +1,274 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// Errors from Export and Import. Test for them with errors.Is.
+var (
+	// ErrCursorTooOld means that deletions the importer needs have been forgotten. It must
+	// Reset, and start from an empty cursor.
+	ErrCursorTooOld = errors.New("store: the cursor is older than the deletions remembered")
+	// ErrCursorAhead means that the exporter has applied less than the importer holds.
+	ErrCursorAhead = errors.New("store: the cursor is ahead of the exporting store")
+	// ErrCorrupt means that a chunk or cursor is damaged or out of order. After it, Reset a
+	// store that is not Whole.
+	ErrCorrupt = errors.New("store: corrupt transfer")
+)
+
+// A Cursor says how much of the state an importer holds. It is opaque, and means the same to
+// every replica. The empty cursor stands for nothing.
+type Cursor = []byte
+
+// A Chunk is one piece of an export.
+type Chunk struct {
+	Data []byte
+	// Next is where to go on from; after a final chunk, where a later export of only the
+	// changes can start.
+	Next  Cursor
+	Final bool
+}
+
+type cursor struct {
+	Seq uint64 // the first record not yet sent
+	// The importer holds no key that was deleted before this revision, so it can do without
+	// older markers.
+	Horizon int64
+	Index   uint64 // applied by the exporter
+}
+
+func (c cursor) encode() Cursor {
+	b, _ := binary.Append(nil, binary.LittleEndian, c) // cannot fail: the size is fixed
+	return b
+}
+
+// A chunk is a chunkHeader, records, the small state if it is final, and a CRC-32C.
+type chunkHeader struct {
+	Format       uint8
+	Final        bool
+	From         uint64
+	Next         cursor
+	Compacted    int64
+	ForgottenRev int64
+	ForgottenSeq uint64
+	HistoryLimit int64
+	RecordBytes  uint64
+}
+
+const (
+	chunkFormat       = 1
+	defaultChunkBytes = 1 << 20
+	maxRecordPrefix   = 9 * binary.MaxVarintLen64
+)
+
+var (
+	chunkHeaderBytes = binary.Size(chunkHeader{})
+	castagnoli       = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Whole is false from an Import that is not final until one that is. Meanwhile the store can
+// only be imported into, tidied or reset.
+func (s *Store) Whole() bool { return !s.partial }
+
+// Cursor returns the cursor from which another store's export brings this one up to date.
+// It is empty if the store is not Whole.
+func (s *Store) Cursor() Cursor {
+	if s.partial {
+		return nil
+	}
+	return cursor{Seq: s.nextSeq, Index: s.index}.encode()
+}
+
+// Export writes the next chunk after a cursor into buf[:0]: about cap(buf) bytes (1 MiB if
+// that is 0), or more if one record or the final chunk's small state needs it.
+//
+// It takes no snapshot. Records go in the order written, while entries may be applied between
+// calls; one that compaction takes first is skipped, since its successor is still to come.
+// The call that reaches the newest record adds the rest of the state, and so leaves the
+// importer with exactly this store's state at that moment.
+func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
+	at := cursor{Seq: 1, Horizon: s.compacted}
+	if len(from) != 0 {
+		if n, err := binary.Decode(from, binary.LittleEndian, &at); err != nil || n != len(from) {
+			return Chunk{}, fmt.Errorf("%w: malformed cursor", ErrCorrupt)
+		}
+	}
+	switch {
+	case s.partial || at.Index > s.index || at.Seq > s.nextSeq:
+		return Chunk{}, ErrCursorAhead
+	case s.forgotten.seq >= at.Seq && s.forgotten.rev >= at.Horizon:
+		return Chunk{}, ErrCursorTooOld
+	}
+	room := cap(buf)
+	if room == 0 {
+		room = defaultChunkBytes
+	}
+	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
+	b, next := s.exportRecords(b, at.Seq, room-chunkHeaderBytes-crc32.Size)
+	h := chunkHeader{
+		Format: chunkFormat, Final: next == s.nextSeq, From: at.Seq,
+		Next:      cursor{Seq: next, Horizon: at.Horizon, Index: s.index},
+		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
+		HistoryLimit: s.historyLimit, RecordBytes: uint64(len(b) - chunkHeaderBytes),
+	}
+	if h.Final {
+		b = s.exportSmallState(b)
+	}
+	_, _ = binary.Encode(b, binary.LittleEndian, h) // cannot fail: the room is reserved
+	b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	return Chunk{Data: b, Next: h.Next.encode(), Final: h.Final}, nil
+}
+
+func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next uint64) {
+	next = s.nextSeq
+	start := len(b)
+	s.bySeq.Ascend(from, func(seq uint64, at ref) bool {
+		r := s.record(at)
+		if r.until != 0 && obsolete(r.rev, r.until, s.compacted) {
+			return true
+		}
+		key := s.keyOf(r)
+		if len(b) > start && len(b)-start+maxRecordPrefix+len(key)+int(r.size) > room {
+			next = seq
+			return false
+		}
+		b = appendNumbers(b, int64(seq), r.rev, r.create, r.version, r.lease, r.spent, r.prevRev)
+		b = appendBlob(appendBlob(b, key), r.value())
+		return true
+	})
+	return b, next
+}
+
+// Import takes the next chunk of an export, and keeps none of its bytes. The store must hold
+// at least what the chunk's cursor says; it may hold more, but not more than the exporter
+// of the final chunk. A chunk with a bad checksum, or out of order, changes nothing.
+func (s *Store) Import(data []byte) (next Cursor, final bool, err error) {
+	h, body, err := openChunk(data)
+	if err != nil {
+		return nil, false, err
+	}
+	switch {
+	case h.From > s.nextSeq:
+		return nil, false, fmt.Errorf("%w: the chunk starts at record %d, but this store ends before %d", ErrCorrupt, h.From, s.nextSeq)
+	case h.Final && (h.Next.Index < max(s.index, s.importIndex) || h.Next.Seq < s.nextSeq):
+		return nil, false, ErrCursorAhead
+	case !s.partial && s.nextSeq > 1 && h.ForgottenSeq >= s.nextSeq:
+		return nil, false, ErrCursorTooOld
+	}
+	s.partial, s.readings = true, nil
+	s.epoch++
+	s.importIndex = max(s.importIndex, h.Next.Index)
+	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
+	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
+
+	added, err := s.importRecords(body[:h.RecordBytes], h.Next.Seq)
+	if err != nil {
+		return nil, false, err
+	}
+	s.nextSeq = max(s.nextSeq, h.Next.Seq)
+	s.Tidy(2*added + extraTrimPerApply)
+	if h.Final {
+		if err := s.importSmallState(body[h.RecordBytes:]); err != nil {
+			return nil, false, err
+		}
+		s.partial = false
+	}
+	return h.Next.encode(), h.Final, nil
+}
+
+func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
+	end := len(data) - crc32.Size
+	if end < chunkHeaderBytes || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
+		return h, nil, fmt.Errorf("%w: bad checksum", ErrCorrupt)
+	}
+	_, _ = binary.Decode(data, binary.LittleEndian, &h) // cannot fail: the length is checked
+	body = data[chunkHeaderBytes:end]
+	if h.Format != chunkFormat {
+		return h, nil, fmt.Errorf("%w: unknown format %d", ErrCorrupt, h.Format)
+	}
+	if h.RecordBytes > uint64(len(body)) {
+		return h, nil, fmt.Errorf("%w: short chunk", ErrCorrupt)
+	}
+	return h, body, nil
+}
+
+func (s *Store) importRecords(data []byte, end uint64) (added int, err error) {
+	for d := (decoder{rest: data}); len(d.rest) > 0; {
+		r := record{
+			seq: d.uint(), rev: d.int(), create: d.int(), version: d.int(),
+			lease: d.int(), spent: d.int(), prevRev: d.int(),
+		}
+		key, value := d.blob(), d.blob()
+		if d.short || r.seq >= end || len(key) == 0 || max(len(key), len(value)) > service.MaxRequestBytes ||
+			r.deleted() && r.lease != 0 {
+			return added, fmt.Errorf("%w: malformed record", ErrCorrupt)
+		}
+		if r.seq < s.nextSeq {
+			continue
+		}
+		if r.rev < s.rev {
+			return added, fmt.Errorf("%w: revision %d after %d", ErrCorrupt, r.rev, s.rev)
+		}
+		if r.entry = s.find(key); r.entry == 0 {
+			r.entry = s.addEntry(key)
+		}
+		s.addRecord(&r, value)
+		s.rev, s.nextSeq = r.rev, r.seq+1
+		added++
+	}
+	return added, nil
+}
+
+func appendNumbers(b []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	return b
+}
+
+func appendBlob(b, blob []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(blob))), blob...)
+}
+
+// A decoder reads what appendNumbers and appendBlob wrote. Past the end it gives zeros.
+type decoder struct {
+	rest  []byte
+	short bool
+}
+
+func (d *decoder) uint() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		d.rest, d.short = nil, true
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+func (d *decoder) int() int64 { return int64(d.uint()) }
+
+// count reads the length of something whose items take at least a byte each.
+func (d *decoder) count() int {
+	n := d.uint()
+	if n > uint64(len(d.rest)) {
+		d.rest, d.short = nil, true
+		return 0
+	}
+	return int(n)
+}
+
+func (d *decoder) blob() []byte {
+	n := d.count()
+	blob := d.rest[:n]
+	d.rest = d.rest[n:]
+	return blob
+}
+
+func (d *decoder) ownBlob() []byte { return bytes.Clone(d.blob()) }

@@ -1,0 +1,273 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+const (
+	// maxWriteResponseBytes keeps one transaction full of large ranges from exhausting the
+	// memory of every replica at once. Past it the command still takes effect, and answers
+	// api.ErrResultDropped.
+	maxWriteResponseBytes = 256 << 20
+	maxScratchBytes       = 1 << 20
+)
+
+// A writer runs one write command and builds its response.
+type writer struct {
+	*Store
+	out      []byte
+	overflow bool
+}
+
+// write runs a valid command. A command that fails changes nothing.
+func (s *Store) write(op api.Op, r *request) Result {
+	s.writeRev = s.rev + 1
+	w := writer{Store: s, out: s.response[:0]}
+	var err error
+	switch op {
+	case api.Op_OP_PUT:
+		err = w.checkedPut(&r.op)
+	case api.Op_OP_DELETE_RANGE:
+		w.deleteRange(&r.op)
+	case api.Op_OP_TXN:
+		err = w.checkedTxn(&r.txn)
+	case api.Op_OP_COMPACT:
+		err = s.compact(r.first)
+		w.out = appendHeader(w.out, s.rev)
+	case api.Op_OP_LEASE_GRANT:
+		err = w.grant(r.second, r.first)
+	case api.Op_OP_LEASE_REVOKE:
+		err = s.revoke(r.first)
+		w.out = appendHeader(w.out, s.rev)
+	case api.Op_OP_LEASE_RENEW:
+		w.renew(r.first)
+	}
+	switch {
+	case err != nil:
+		return Result{Err: err}
+	case w.overflow:
+		return Result{Err: api.ErrResultDropped}
+	case cap(w.out) > maxScratchBytes:
+		s.response = nil
+		return Result{Body: w.out}
+	}
+	s.response = w.out
+	return Result{Body: bytes.Clone(w.out)}
+}
+
+func (w *writer) fits(n int) bool {
+	w.overflow = w.overflow || len(w.out)+n > maxWriteResponseBytes
+	return !w.overflow
+}
+
+// change writes the next version of an entry; r.version is 0 to delete it.
+func (s *Store) change(e ref, r record, value []byte) {
+	s.rev = s.writeRev
+	r.entry, r.rev, r.seq, r.prevRev = e, s.rev, s.nextSeq, s.forgotten.rev
+	cost := int64(len(value))
+	if head := s.entry(e).head; head != 0 {
+		old := s.record(head)
+		r.prevRev, cost = old.rev, max(cost, old.size)
+	}
+	s.nextSeq++
+	s.spent += recordBytes + s.entry(e).size + cost
+	r.spent = s.spent
+	s.addRecord(&r, value)
+}
+
+func (s *Store) checkQuota(growth int64) error {
+	if growth > 0 && s.liveBytes+growth > s.quotaLimit {
+		return rpctypes.ErrGRPCNoSpace
+	}
+	return nil
+}
+
+// checkPut returns how much a put would add to the live bytes. E is its key's entry, or 0.
+func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
+	if o.lease != 0 {
+		if _, ok := s.leases.byID[o.lease]; !ok {
+			return 0, rpctypes.ErrGRPCLeaseNotFound
+		}
+	}
+	switch old := s.live(e); {
+	case old == nil && (o.ignoreValue || o.ignoreLease):
+		return 0, rpctypes.ErrGRPCKeyNotFound
+	case old == nil:
+		return int64(len(o.key) + len(o.value)), nil
+	case o.ignoreValue:
+		return 0, nil
+	default:
+		return int64(len(o.value)) - old.size, nil
+	}
+}
+
+func (w *writer) checkedPut(o *operation) error {
+	e := w.find(o.key)
+	growth, err := w.checkPut(o, e)
+	if err = cmp.Or(err, w.checkQuota(growth)); err == nil {
+		w.put(o, e)
+	}
+	return err
+}
+
+func (w *writer) put(o *operation, e ref) {
+	r, value := record{create: w.writeRev, version: 1, lease: o.lease}, o.value
+	w.out = appendHeader(w.out, w.writeRev)
+	if old := w.live(e); old != nil {
+		r.create, r.version = old.create, old.version+1
+		if o.ignoreValue {
+			value = old.value()
+		}
+		if o.ignoreLease {
+			r.lease = old.lease
+		}
+		if o.prevKV && w.fits(int(old.size)) {
+			w.out = w.appendKV(w.out, 2, old, whole)
+		}
+	}
+	if e == 0 {
+		e = w.addEntry(o.key)
+	}
+	w.change(e, r, value)
+}
+
+func (w *writer) deleteRange(o *operation) {
+	s := w.Store
+	var victims []*record
+	var deleted int64
+	s.each(o.key, o.end, func(e ref) bool {
+		if old := s.live(e); old != nil {
+			if o.prevKV {
+				victims = append(victims, old)
+			}
+			deleted++
+			s.change(e, record{}, nil)
+		}
+		return true
+	})
+	w.out = appendInt(appendHeader(w.out, s.rev), 2, deleted)
+	for _, old := range victims {
+		if w.fits(int(old.size)) {
+			w.out = s.appendKV(w.out, 3, old, whole)
+		}
+	}
+}
+
+func (w *writer) checkedTxn(t *txn) error {
+	growth, err := w.decide(t)
+	if err = cmp.Or(err, w.checkQuota(growth)); err != nil {
+		return err
+	}
+	w.txn(t)
+	var header [16]byte
+	w.out = slices.Insert(w.out, 0, appendHeader(header[:0], w.rev)...)
+	return nil
+}
+
+// decide picks the branches of a transaction and checks them. As in etcd, even nested
+// comparisons see the state from before the transaction.
+func (s *Store) decide(t *txn) (growth int64, err error) {
+	t.succeeded = true
+	for i := 0; i < len(t.compares) && t.succeeded; i++ {
+		t.succeeded = s.holds(&t.compares[i])
+	}
+	ops := t.chosen()
+	for i := 0; i < len(ops) && err == nil; i++ {
+		var n int64
+		switch o := &ops[i]; o.kind {
+		case opRange:
+			if o.rev != 0 {
+				err = s.checkRevision(o.rev)
+			}
+		case opPut:
+			n, err = s.checkPut(o, s.find(o.key))
+		case opTxn:
+			n, err = s.decide(o.txn)
+		}
+		growth += n
+	}
+	return growth, err
+}
+
+func (s *Store) holds(c *comparison) bool {
+	found, holds := false, true
+	s.each(c.key, c.end, func(e ref) bool {
+		if r := s.live(e); r != nil {
+			found, holds = true, c.holdsFor(r)
+		}
+		return holds
+	})
+	if !found {
+		return c.target != pb.Compare_VALUE && c.holdsFor(&absent)
+	}
+	return holds
+}
+
+var absent record
+
+func (c *comparison) holdsFor(r *record) bool {
+	var order int
+	switch c.target {
+	case pb.Compare_VERSION:
+		order = cmp.Compare(r.version, c.number)
+	case pb.Compare_CREATE:
+		order = cmp.Compare(r.create, c.number)
+	case pb.Compare_MOD:
+		order = cmp.Compare(r.rev, c.number)
+	case pb.Compare_VALUE:
+		order = bytes.Compare(r.value(), c.value)
+	case pb.Compare_LEASE:
+		order = cmp.Compare(r.lease, c.number)
+	}
+	switch c.result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	}
+	return true
+}
+
+// txn runs a decided transaction and appends all of its response but the header.
+func (w *writer) txn(t *txn) {
+	w.out = appendInt(w.out, 2, boolInt(t.succeeded))
+	ops := t.chosen()
+	for i := range ops {
+		o, start := &ops[i], len(w.out)
+		switch o.kind {
+		case opRange:
+			w.rangeNow(o)
+		case opPut:
+			w.put(o, w.find(o.key))
+		case opDelete:
+			w.deleteRange(o)
+		case opTxn:
+			w.out = appendHeader(w.out, 0) // etcd leaves a nested header empty
+			w.txn(o.txn)
+		}
+		w.out = nest(nest(w.out, start, o.kind), start, 3)
+	}
+}
+
+func (w *writer) rangeNow(o *operation) {
+	if w.overflow {
+		return
+	}
+	budget := unlimited
+	r := w.newRanging(o)
+	r.prepare(&budget)
+	if w.fits(r.size()) {
+		w.out, _ = r.encode(r.appendHead(w.out), &budget)
+	}
+}

@@ -1,0 +1,178 @@
+package watch
+
+import (
+	"cmp"
+	"math/bits"
+
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+// A span is an etcd key range: one key if end is empty, and all from key if end is "\x00".
+type span struct{ key, end string }
+
+const unbounded = "\x00"
+
+func (s span) contains(key []byte) bool {
+	if s.end == "" {
+		return s.key == string(key)
+	}
+	return s.key <= string(key) && before(key, s.end)
+}
+
+func before(key []byte, end string) bool { return end == unbounded || string(key) < end }
+
+func laterEnd(a, b string) string {
+	if a == unbounded || b == unbounded {
+		return unbounded
+	}
+	return max(a, b)
+}
+
+// A group is the up-to-date watchers of one span. They share each encoded event.
+type group struct {
+	span
+	watchers []*watcher
+	changes  []store.Change // matched in the present delivery
+
+	// As a node of index.ranges:
+	left, right *group
+	priority    uint64
+	lastEnd     string // in this subtree
+}
+
+// An index finds the groups that a key concerns.
+type index struct {
+	keys   map[string]*group
+	ranges *group // a treap by span, in which lastEnd prunes the search
+	drawn  uint64
+}
+
+func (x *index) empty() bool { return len(x.keys) == 0 && x.ranges == nil }
+
+func (x *index) add(w *watcher) {
+	g := x.find(w.span)
+	if g == nil {
+		g = &group{span: w.span, lastEnd: w.end}
+		if w.end == "" {
+			x.keys[w.key] = g
+		} else {
+			g.priority = x.draw()
+			below, above := x.ranges.split(g.span)
+			x.ranges = join(join(below, g), above)
+		}
+	}
+	w.group, w.slot = g, len(g.watchers)
+	g.watchers = append(g.watchers, w)
+}
+
+// remove moves the group's last watcher into w's slot.
+func (x *index) remove(w *watcher) {
+	g, n := w.group, len(w.group.watchers)-1
+	last := g.watchers[n]
+	g.watchers[w.slot], last.slot = last, w.slot
+	g.watchers[n] = nil
+	g.watchers, w.group = g.watchers[:n], nil
+	switch {
+	case n > 0:
+	case g.end == "":
+		delete(x.keys, g.key)
+	default:
+		x.ranges = x.ranges.without(g)
+	}
+}
+
+// draw returns the next number of a fixed pseudo-random series (wyrand).
+func (x *index) draw() uint64 {
+	x.drawn += 0xa0761d6478bd642f
+	hi, lo := bits.Mul64(x.drawn, x.drawn^0xe7037ed1a0b428db)
+	return hi ^ lo
+}
+
+func (x *index) find(s span) *group {
+	if s.end == "" {
+		return x.keys[s.key]
+	}
+	g := x.ranges
+	for g != nil && g.span != s {
+		if s.less(g.span) {
+			g = g.left
+		} else {
+			g = g.right
+		}
+	}
+	return g
+}
+
+// match appends the groups whose span contains a key.
+func (x *index) match(key []byte, groups []*group) []*group {
+	if g := x.keys[string(key)]; g != nil {
+		groups = append(groups, g)
+	}
+	return x.ranges.match(key, groups)
+}
+
+func (g *group) match(key []byte, groups []*group) []*group {
+	for ; g != nil && before(key, g.lastEnd); g = g.right {
+		groups = g.left.match(key, groups)
+		if g.key > string(key) {
+			break
+		}
+		if before(key, g.end) {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+func (s span) less(other span) bool {
+	return cmp.Or(cmp.Compare(s.key, other.key), cmp.Compare(s.end, other.end)) < 0
+}
+
+func (g *group) refresh() *group {
+	g.lastEnd = g.end
+	if g.left != nil {
+		g.lastEnd = laterEnd(g.lastEnd, g.left.lastEnd)
+	}
+	if g.right != nil {
+		g.lastEnd = laterEnd(g.lastEnd, g.right.lastEnd)
+	}
+	return g
+}
+
+func (g *group) split(at span) (below, above *group) {
+	switch {
+	case g == nil:
+		return nil, nil
+	case g.less(at):
+		g.right, above = g.right.split(at)
+		return g.refresh(), above
+	default:
+		below, g.left = g.left.split(at)
+		return below, g.refresh()
+	}
+}
+
+func join(below, above *group) *group {
+	switch {
+	case below == nil || above == nil:
+		return cmp.Or(below, above)
+	case below.priority > above.priority:
+		below.right = join(below.right, above)
+		return below.refresh()
+	default:
+		above.left = join(below, above.left)
+		return above.refresh()
+	}
+}
+
+func (g *group) without(victim *group) *group {
+	switch {
+	case g == victim:
+		return join(g.left, g.right)
+	case victim.less(g.span):
+		g.left = g.left.without(victim)
+	default:
+		g.right = g.right.without(victim)
+	}
+	return g.refresh()
+}
