@@ -1,0 +1,185 @@
+//go:build linux
+
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/internal/lab/cgroup"
+	"github.com/quarrystone/steadyhand/internal/lab/network"
+	"github.com/quarrystone/steadyhand/internal/lab/supervise"
+	"github.com/quarrystone/steadyhand/internal/lab/volume"
+)
+
+const restartDelay = time.Second
+
+type replica struct {
+	cluster                               *Cluster
+	name, addr, clientURL, peerURL, cores string
+
+	volume  *volume.Volume
+	host    *network.Host // nil on loopback
+	group   *cgroup.Group // nil if there are none to be had
+	direct  *clientv3.Client
+	crashes atomic.Int32
+
+	// Guarded by cluster.mu.
+	claimed   bool // by a fault, which alone may then change the host, the volume and the group
+	lastClaim int
+	damages   int // the faults that destroyed synced data, and that it has not yet recovered from
+
+	mu         sync.Mutex
+	process    *supervise.Process // nil while it is meant to be down
+	disk       supervise.Disk     // without the cluster's BaseSync
+	syncFailed bool               // in this process's life, so it is right to exit
+	cpu        time.Duration      // used by earlier processes
+	lastCPU    time.Duration      // used by this one, when last seen
+}
+
+func (r *replica) argv() []string {
+	var members []string
+	for _, m := range r.cluster.replicas {
+		members = append(members, m.name+"="+m.peerURL)
+	}
+	return slices.Concat(r.cluster.Server, []string{"--name", r.name, "--data-dir", r.volume.Data,
+		"--listen-client-urls", r.clientURL, "--advertise-client-urls", r.clientURL,
+		"--listen-peer-urls", r.peerURL, "--initial-advertise-peer-urls", r.peerURL,
+		"--initial-cluster", strings.Join(members, ",")})
+}
+
+func (r *replica) start() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.startLocked()
+}
+
+func (r *replica) startLocked() error {
+	c := r.cluster
+	if c.ctx.Err() != nil {
+		return nil
+	}
+	helper := c.Helper
+	if r.host != nil {
+		helper = slices.Concat(r.host.Enter(), helper)
+	}
+	if r.cores != "" {
+		helper = slices.Concat([]string{"taskset", "-c", r.cores}, helper)
+	}
+	spec := supervise.Spec{Argv: r.argv(), TrapSyncs: c.trapSyncs, Disk: r.diskLocked()}
+	if c.trapWrites {
+		spec.TrapWrites = r.volume.Data
+	}
+	log, err := os.OpenFile(filepath.Join(c.Logs, r.name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	p, err := supervise.Start(helper, spec, log)
+	if err != nil {
+		return err
+	}
+	r.process, r.syncFailed = p, r.disk.FailSyncs
+	r.cpu, r.lastCPU = r.cpu+r.lastCPU, 0
+	c.running.Go(func() { r.restartAfter(p) })
+	if r.group != nil {
+		// A process that has already exited cannot be added, and restartAfter will say so.
+		if err := r.group.Add(p.Pid); err != nil && p.Signal(syscall.Signal(0)) == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restartAfter does what a site's supervisor would when p exits by itself.
+func (r *replica) restartAfter(p *supervise.Process) {
+	<-p.Exited()
+	r.mu.Lock()
+	killed, excused := r.process != p, r.syncFailed
+	r.mu.Unlock()
+	switch {
+	case killed:
+		return
+	case excused:
+		r.cluster.Note("%s exited after a failed sync", r.name)
+	default:
+		r.crashes.Add(1)
+		r.cluster.Note("%s CRASHED", r.name)
+	}
+	time.Sleep(restartDelay)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.process == p {
+		if err := r.startLocked(); err != nil {
+			r.cluster.Note("%s could not be restarted: %v", r.name, err)
+		}
+	}
+}
+
+// kill returns when the process is gone. It stays down until start.
+func (r *replica) kill() {
+	r.mu.Lock()
+	p := r.process
+	r.process = nil
+	r.mu.Unlock()
+	if p != nil {
+		_ = p.Kill() // it fails only if the process has exited already
+		<-p.Exited()
+	}
+}
+
+func (r *replica) signal(s syscall.Signal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.process != nil {
+		_ = r.process.Signal(s) // it fails only if the process has exited
+	}
+}
+
+func (r *replica) diskLocked() supervise.Disk {
+	d := r.disk
+	d.SyncDelay += r.cluster.BaseSync
+	return d
+}
+
+func (r *replica) setDisk(d supervise.Disk) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.disk, r.syncFailed = d, r.syncFailed || d.FailSyncs
+	if r.process != nil {
+		r.process.SetDisk(r.diskLocked())
+	}
+}
+
+// Usage is what a replica takes at one moment.
+type Usage struct {
+	MemoryMiB, DiskMiB int
+	CPU                time.Duration // so far
+}
+
+func (r *replica) usage() Usage {
+	u := Usage{DiskMiB: int(r.volume.Used() >> 20)}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.process != nil {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.process.Pid))
+		// The fields are counted from the one after the command's name, which may hold spaces.
+		const user, system, resident, tick = 11, 12, 21, 10 * time.Millisecond
+		if fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])); len(fields) > resident {
+			number := func(i int) int { n, _ := strconv.Atoi(fields[i]); return n }
+			u.MemoryMiB, r.lastCPU = number(resident)*os.Getpagesize()>>20, time.Duration(number(user)+number(system))*tick
+		}
+	}
+	u.CPU = r.cpu + r.lastCPU
+	return u
+}

@@ -1,0 +1,303 @@
+// Package load drives open-loop, skewed traffic through etcd's client API, and records every
+// request and answer as a history. It works against any endpoints.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/internal/history"
+	"github.com/quarrystone/steadyhand/internal/lab/meter"
+	"github.com/quarrystone/steadyhand/internal/lab/scenario"
+)
+
+const (
+	maxInFlight     = 64 // a client; a command beyond that counts as failed
+	maxFailureKinds = 20
+	// patience is how long the steps before and after the load wait for one answer.
+	patience = 2 * time.Minute
+)
+
+// Config says what to send, and where.
+type Config struct {
+	Scenario    *scenario.Scenario
+	Endpoints   []string
+	Stock       bool   // use etcd's own client, which has no identities
+	Prefix      string // of every key; nothing may be stored under it yet
+	Part, Parts int    // this generator's number, from 1, among those that share Prefix
+	Record      func(history.Op)
+}
+
+// A Generator is the clients of one run. Call Prepare, Run, Finish and Close, in that order.
+type Generator struct {
+	Config
+	Meter meter.Meter
+
+	clients []*clientv3.Client
+	noise   []byte
+	epoch   time.Time
+	weights []float64 // cumulative, in the order of scenario.Commands
+
+	known      []atomic.Int64 // each data key's last seen mod revision, which a cas expects
+	locks      [locks]struct{ token, former atomic.Int64 }
+	leases     []atomic.Int64
+	watchers   []*watcher
+	endWatches context.CancelFunc
+	watching   sync.WaitGroup
+
+	lastID, nextLease   atomic.Uint64
+	retries, leasesLost atomic.Int64
+
+	mu       sync.Mutex
+	failures map[string]int
+}
+
+// Stats are the counts that a history does not hold.
+type Stats struct {
+	Retries    int64          `json:"retries"`     // by the application, on top of the client library's own
+	LeasesLost int64          `json:"leases_lost"` // although their holders kept trying to renew them
+	Failures   map[string]int `json:"failures,omitempty"`
+}
+
+// New creates the clients. They share no connection: each stands for a machine.
+func New(c Config) (*Generator, error) {
+	s := c.Scenario
+	g := &Generator{Config: c, noise: newNoise(), epoch: time.Now(), known: make([]atomic.Int64, s.Keys),
+		failures: map[string]int{}, endWatches: func() {}}
+	var sum float64
+	for _, name := range scenario.Commands {
+		sum += s.Mix[name]
+		g.weights = append(g.weights, sum)
+	}
+	// Renewals go round the leases, so there are only as many as can be renewed four times a TTL.
+	if renewals := s.Rate * s.Mix["renew"] / sum; renewals > 0 {
+		g.leases = make([]atomic.Int64, max(1, min(s.Leases, int(renewals*float64(s.LeaseTTL)/4))))
+	}
+	for range s.Clients {
+		cli, err := dial(clientv3.Config{Endpoints: c.Endpoints, Logger: zap.NewNop()}, c.Stock)
+		if err != nil {
+			g.Close()
+			return nil, err
+		}
+		g.clients = append(g.clients, cli)
+	}
+	return g, nil
+}
+
+// Close ends the watches and closes the clients. Nothing is recorded after it.
+func (g *Generator) Close() {
+	g.endWatches()
+	g.watching.Wait()
+	var closing sync.WaitGroup
+	for _, cli := range g.clients {
+		closing.Go(func() { cli.Close() })
+	}
+	closing.Wait()
+}
+
+// Stats returns the counts so far.
+func (g *Generator) Stats() Stats {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Stats{g.retries.Load(), g.leasesLost.Load(), maps.Clone(g.failures)}
+}
+
+// now is Unix time as it was at the start, advanced by the monotonic clock: comparable between
+// machines, and safe from a clock that is set during the run.
+func (g *Generator) now() time.Duration {
+	return time.Duration(g.epoch.UnixNano()) + time.Since(g.epoch)
+}
+
+func (g *Generator) noteFailure(err error) {
+	text := fmt.Sprintf("%.100s", err)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.failures[text] == 0 && len(g.failures) >= maxFailureKinds {
+		text = "other"
+	}
+	g.failures[text]++
+}
+
+// Run sends the load, with start as its time zero, and returns when every command has ended.
+func (g *Generator) Run(ctx context.Context, start time.Time) {
+	var clients sync.WaitGroup
+	for i := range g.clients {
+		clients.Go(func() { g.drive(ctx, i, start) })
+	}
+	background, cancel := context.WithDeadline(ctx, start.Add(g.Scenario.Seconds.Duration()))
+	defer cancel()
+	if len(g.leases) > 0 {
+		clients.Go(func() { g.abandonLeases(background) })
+	}
+	if len(g.watchers) > 0 && g.Scenario.Updates > 0 {
+		clients.Go(func() { g.updateWatched(background) })
+	}
+	clients.Wait()
+}
+
+// A job is one command that has fallen due.
+type job struct {
+	due     time.Duration
+	command string
+	key     history.Key // a data key; commands on other keys derive theirs from it
+	dice    uint32
+}
+
+var errBacklog = errors.New("not sent: the client had too many commands in flight")
+
+// drive sends one client's commands on a Poisson schedule that never waits for an answer.
+func (g *Generator) drive(ctx context.Context, client int, start time.Time) {
+	s := g.Scenario
+	rng := rand.New(rand.NewPCG(s.Seed, uint64(g.Part)<<32|uint64(client)))
+	drawKey := func() uint64 { return rng.Uint64N(uint64(s.Keys)) }
+	if s.Zipf > 1 {
+		zipf := rand.NewZipf(rng, s.Zipf, 1, uint64(s.Keys-1))
+		drawKey = func() uint64 { return zipf.Uint64() * 2654435761 % uint64(s.Keys) } // scatters the hot keys
+	}
+	// Senders are kept, because a fresh goroutine would grow its stack anew for each command.
+	var senders sync.WaitGroup
+	jobs, started := make(chan job), 0
+	defer senders.Wait()
+	defer close(jobs)
+	for due := time.Duration(0); ; {
+		due += scenario.Seconds(rng.ExpFloat64() * float64(s.Clients) / s.RateAt(due)).Duration()
+		if due >= s.Seconds.Duration() || !sleep(ctx, due-time.Since(start)) {
+			return
+		}
+		next := job{due, g.drawCommand(rng), history.Key(drawKey()), rng.Uint32()}
+		select {
+		case jobs <- next:
+		default:
+			if started == maxInFlight {
+				g.Meter.Add(due, meter.Never)
+				g.noteFailure(errBacklog)
+				continue
+			}
+			started++
+			senders.Go(func() {
+				for j, more := next, true; more; j, more = <-jobs {
+					if err := g.perform(g.clients[client], j); err != nil {
+						g.Meter.Add(j.due, meter.Never)
+						g.noteFailure(err)
+					} else {
+						g.Meter.Add(j.due, time.Since(start)-j.due)
+					}
+				}
+			})
+		}
+	}
+}
+
+func (g *Generator) drawCommand(rng *rand.Rand) string {
+	i, x := 0, rng.Float64()*g.weights[len(g.weights)-1]
+	for i < len(g.weights)-1 && x >= g.weights[i] {
+		i++
+	}
+	return scenario.Commands[i]
+}
+
+// sleep reports whether ctx is still live. Short sleeps do not listen for it, because
+// thousands of goroutines selecting on one channel contend for its lock.
+func sleep(ctx context.Context, d time.Duration) bool {
+	const longest = 200 * time.Millisecond
+	for end := time.Now().Add(d); d > 0 && ctx.Err() == nil; d = time.Until(end) {
+		time.Sleep(min(d, longest))
+	}
+	return ctx.Err() == nil
+}
+
+// insist repeats a request, each time as a new one, until it is answered.
+func (g *Generator) insist(ctx context.Context, request func(caller) error, client int) error {
+	for end := time.Now().Add(patience); ; client++ {
+		err := request(caller{Generator: g, Client: g.clients[client%len(g.clients)], ctx: ctx, timeout: 10 * time.Second})
+		if err == nil || time.Now().After(end) || !sleep(ctx, 200*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// each insists on request(0) to request(n-1), a few at a time, and stops at the first that fails.
+func (g *Generator) each(ctx context.Context, n, parallel int, request func(c caller, i int) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range parallel {
+		workers.Go(func() {
+			for i := int(next.Add(1) - 1); i < n && ctx.Err() == nil; i = int(next.Add(1) - 1) {
+				if err := g.insist(ctx, func(c caller) error { return request(c, i) }, i); err != nil {
+					stop(err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+// Prepare stores this generator's share of the keys, opens every connection, starts the
+// watchers and grants the leases.
+func (g *Generator) Prepare(ctx context.Context) error {
+	keys := g.Scenario.Keys
+	batch := max(1, min(64, 1<<19/g.Scenario.ValueBytes))
+	if err := g.each(ctx, (keys+batch-1)/batch, 16, func(c caller, i int) error {
+		if i%g.Parts != g.Part-1 {
+			return nil
+		}
+		return c.fill(history.Key(i*batch), history.Key(min((i+1)*batch, keys)))
+	}); err != nil {
+		return fmt.Errorf("storing the keys: %w", err)
+	}
+	if err := g.each(ctx, len(g.clients), 64, func(c caller, _ int) error {
+		_, err := c.read(watchedKeys, 1)
+		return err
+	}); err != nil {
+		return fmt.Errorf("connecting: %w", err)
+	}
+	g.startWatchers(ctx)
+	if err := g.each(ctx, len(g.leases), 256, func(c caller, i int) error {
+		id, err := c.grant(g.Scenario.LeaseTTL)
+		g.leases[i].Store(id)
+		return err
+	}); err != nil {
+		return fmt.Errorf("granting the leases: %w", err)
+	}
+	return nil
+}
+
+// Finish gives the watchers time to catch up, and reads every key back, so that a lost write shows.
+func (g *Generator) Finish(ctx context.Context) error {
+	if err := g.finishWatchers(ctx); err != nil {
+		return fmt.Errorf("the last write: %w", err)
+	}
+	pages := g.pages()
+	pages = append(pages, page{lockKeys, locks})
+	if err := g.each(ctx, len(pages), 8, func(c caller, i int) error {
+		_, err := c.read(pages[i].from, pages[i].n)
+		return err
+	}); err != nil {
+		return fmt.Errorf("reading everything back: %w", err)
+	}
+	return nil
+}
+
+type page struct{ from, n history.Key }
+
+// pages covers the keys that no lease can take away.
+func (g *Generator) pages() []page {
+	pages := []page{{counterKeys, counters}, {resourceKeys, locks}, {watchedKeys, watched}}
+	keys, size := history.Key(g.Scenario.Keys), history.Key(max(1, min(500, 1<<19/g.Scenario.ValueBytes)))
+	for from := dataKeys; from < keys; from += size {
+		pages = append(pages, page{from, min(size, keys-from)})
+	}
+	return pages
+}

@@ -1,0 +1,141 @@
+// Package record keeps a load generator's history in a file, so that a run of any length
+// needs fixed memory, and joins the files of several generators into one history.
+package record
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/history"
+)
+
+const (
+	format   = "steadyhand lab record 1"
+	chunkOps = 4096
+	// At most this many chunks (about 100 MB) wait for the disk. Then Add blocks, which delays
+	// the load and shows in its latency; an op is never dropped.
+	queuedChunks = 256
+)
+
+// A Header says which share of which experiment a file holds.
+type Header struct {
+	Format      string
+	Prefix      string
+	Part, Parts int // Part counts from 1
+}
+
+// A file is a Header and then chunks, in gob encoding.
+type chunk struct {
+	Ops  []history.Op
+	Last bool
+}
+
+// A Writer appends to one file. Any goroutine may use it.
+type Writer struct {
+	full chan chunk
+	done chan error
+
+	mu  sync.Mutex
+	ops []history.Op
+}
+
+// Create starts a file.
+func Create(path string, h Header) (*Writer, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{full: make(chan chunk, queuedChunks), done: make(chan error, 1)}
+	go func() {
+		h.Format = format
+		encoder := gob.NewEncoder(file)
+		err := encoder.Encode(h)
+		for c := range w.full {
+			if err == nil {
+				err = encoder.Encode(c)
+			}
+		}
+		w.done <- errors.Join(err, file.Close())
+	}()
+	return w, nil
+}
+
+// Add records an op. A failure to write is reported by Close.
+func (w *Writer) Add(o history.Op) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ops = append(w.ops, o); len(w.ops) == chunkOps {
+		w.full <- chunk{Ops: w.ops}
+		w.ops = make([]history.Op, 0, chunkOps)
+	}
+}
+
+// Close marks the file as complete. No Add may be running or follow.
+func (w *Writer) Close() error {
+	w.full <- chunk{Ops: w.ops, Last: true}
+	close(w.full)
+	return <-w.done
+}
+
+// Check judges the files of one experiment together. They must all be there, and complete:
+// otherwise a value whose write is missing would look like a wrong answer.
+func Check(paths []string, clockError time.Duration, exclusive bool) (history.Verdict, error) {
+	var first Header
+	parts := map[int]bool{}
+	for i, path := range paths {
+		h, err := read(path, func(history.Op) bool { return false })
+		if err != nil {
+			return history.Verdict{}, err
+		}
+		if i == 0 {
+			first = h
+		}
+		if h.Prefix != first.Prefix || h.Parts != len(paths) || parts[h.Part] {
+			return history.Verdict{}, fmt.Errorf("%s is part %d of %d under %s: give each part of one experiment once", path, h.Part, h.Parts, h.Prefix)
+		}
+		parts[h.Part] = true
+	}
+	var err error
+	verdict := history.Check(history.History{ClockError: clockError, Exclusive: exclusive, Ops: func(yield func(history.Op) bool) {
+		more := true
+		for _, path := range paths {
+			if err == nil && more {
+				_, err = read(path, func(o history.Op) bool { more = yield(o); return more })
+			}
+		}
+	}})
+	if err != nil {
+		return history.Verdict{}, err
+	}
+	return verdict, nil
+}
+
+func read(path string, yield func(history.Op) bool) (h Header, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return h, err
+	}
+	defer file.Close()
+	decoder := gob.NewDecoder(bufio.NewReaderSize(file, 1<<20))
+	if err := decoder.Decode(&h); err != nil || h.Format != format {
+		return h, fmt.Errorf("%s is not a lab record", path)
+	}
+	for c := (chunk{}); !c.Last; {
+		clear(c.Ops) // gob leaves alone the fields that were zero
+		c.Ops = c.Ops[:0]
+		if err := decoder.Decode(&c); err != nil {
+			return h, fmt.Errorf("%s is damaged or incomplete: %w", path, err)
+		}
+		for _, o := range c.Ops {
+			if !yield(o) {
+				return h, nil
+			}
+		}
+	}
+	return h, nil
+}

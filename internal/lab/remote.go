@@ -1,0 +1,112 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/lab/load"
+	"github.com/quarrystone/steadyhand/internal/lab/meter"
+	"github.com/quarrystone/steadyhand/internal/lab/record"
+)
+
+// Load runs a scenario's load, without its faults, against a cluster that is already running,
+// reads everything back, and leaves the record in a file for record.Check.
+func Load(ctx context.Context, config load.Config, path string, out io.Writer) (result *Result, err error) {
+	if err := config.Scenario.Validate(); err != nil {
+		return nil, err
+	}
+	writer, err := record.Create(path, record.Header{Prefix: config.Prefix, Part: config.Part, Parts: config.Parts})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	config.Record = writer.Add
+	g, err := load.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer g.Close()
+	p := &progress{out: out}
+	if err := p.prepare(ctx, g); err != nil {
+		return nil, err
+	}
+	p.run(ctx, g, time.Now(), func() string { return "" })
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	result = &Result{}
+	result.measure(g, nil)
+	if err := g.Finish(ctx); err != nil {
+		result.Unfinished = err.Error()
+	}
+	return result, nil
+}
+
+// A progress shows a run second by second, with the events of each second.
+type progress struct {
+	out     io.Writer
+	ballast []byte
+
+	mu     sync.Mutex
+	events []string
+}
+
+func (p *progress) note(format string, args ...any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.events = append(p.events, fmt.Sprintf(format, args...))
+}
+
+// line prints a line, followed by the events since the last.
+func (p *progress) line(format string, args ...any) {
+	p.mu.Lock()
+	events := p.events
+	p.events = nil
+	p.mu.Unlock()
+	text := fmt.Sprintf(format, args...)
+	if len(events) > 0 {
+		text += "  [" + strings.Join(events, "] [") + "]"
+	}
+	fmt.Fprintln(p.out, time.Now().Format(time.TimeOnly), text)
+}
+
+// prepare also keeps the generator's own pauses out of the figures. A ballast that is never
+// touched makes collections rare at no cost in memory, and the heap that will be used between
+// them is touched now, because fresh pages are slow in a virtual machine.
+func (p *progress) prepare(ctx context.Context, g *load.Generator) error {
+	const bytesPerCommandASecond, most, page = 64 << 10, 4 << 30, 4096
+	size := int(min(g.Scenario.Rate*bytesPerCommandASecond, most))
+	p.ballast = make([]byte, size)
+	warm := make([]byte, size)
+	for i := 0; i < size; i += page {
+		warm[i] = 1
+	}
+	runtime.GC()
+	p.line("storing %d keys under %s", g.Scenario.Keys, g.Prefix)
+	return g.Prepare(ctx)
+}
+
+// run sends the load. Each second it prints the commands that ended, and what extra returns.
+func (p *progress) run(ctx context.Context, g *load.Generator, start time.Time, extra func() string) {
+	p.line("%6s %8s %7s %8s %8s", "second", "answered", "failed", "p50 ms", "p99 ms")
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		g.Run(ctx, start)
+	}()
+	for second := 1; ; second++ {
+		select {
+		case <-done:
+			return
+		case <-time.After(time.Until(start.Add(time.Duration(second) * time.Second))):
+		}
+		s := g.Meter.Recent()
+		p.line("%6d %8d %7d %8s %8s%s", second, s.Answered, s.Failed, millis(meter.Millis(s.P50)), millis(meter.Millis(s.P99)), extra())
+	}
+}

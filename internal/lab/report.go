@@ -1,0 +1,210 @@
+// Package lab is the fault laboratory: it runs real replicas under load and faults, measures
+// what clients see, and checks every answer. docs/lab.md is its manual.
+package lab
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/history"
+	"github.com/quarrystone/steadyhand/internal/lab/load"
+	"github.com/quarrystone/steadyhand/internal/lab/meter"
+	"github.com/quarrystone/steadyhand/internal/lab/scenario"
+)
+
+const (
+	warmUp     = 3 * time.Second // left out of every latency figure
+	settleTime = 5 * time.Second
+)
+
+// A Result holds one run's figures. Times are in milliseconds, and 1e9 means never.
+type Result struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+
+	Offered    float64 `json:"offered_per_s"`
+	Goodput    float64 `json:"goodput_per_s"`
+	Failed     int     `json:"failed"`
+	HealthyP50 float64 `json:"healthy_p50"`
+	HealthyP99 float64 `json:"healthy_p99"`
+	P99        float64 `json:"p99"`
+	P999       float64 `json:"p999"`
+	Stalled    float64 `json:"stalled"`
+	load.Stats
+
+	Faults        []Disturbance `json:"faults,omitempty"`
+	Bursts        []Disturbance `json:"bursts,omitempty"`
+	LeaderChanges int           `json:"leader_changes"`
+	WholeAgain    float64       `json:"whole_again"`
+	Crashes       int           `json:"crashes"`
+	Stuck         []string      `json:"stuck,omitempty"`      // replicas that did not come back by themselves
+	Unfinished    string        `json:"unfinished,omitempty"` // why the read-back or the comparison could not be done
+
+	SampleSeconds int            `json:"sample_s,omitempty"` // each figure over time is the peak of this many seconds
+	Replicas      []ReplicaUsage `json:"replicas,omitempty"`
+
+	*history.Verdict // nil until the record has been checked
+}
+
+// A Disturbance is what clients saw of one fault or burst.
+type Disturbance struct {
+	What          string   `json:"what"`
+	At            float64  `json:"at_s"`
+	Replicas      []string `json:"replicas,omitempty"`
+	Skipped       string   `json:"skipped,omitempty"`
+	Recovery      float64  `json:"recovery"`    // from its start until p99 is within 2x healthy
+	SettledP99    float64  `json:"settled_p99"` // from 5 s in (or halfway, if sooner) to its end
+	Stalled       float64  `json:"stalled"`
+	Goodput       float64  `json:"goodput_per_s"`
+	RecoveryAfter float64  `json:"recovery_after"` // like Recovery, from its end to the next disturbance
+}
+
+// ReplicaUsage is what one replica took.
+type ReplicaUsage struct {
+	Cores     float64 `json:"cores"`
+	MemoryMiB []int   `json:"memory_mib"`
+	DiskMiB   []int   `json:"disk_mib"`
+}
+
+// Err says why the run failed, if it did. Slowness and failed commands are figures, not failures.
+func (r *Result) Err() error {
+	var reasons []string
+	if r.Verdict != nil && r.Violations > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d violations %v", r.Violations, r.ByPromise))
+	}
+	if r.Crashes > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d crashes", r.Crashes))
+	}
+	if len(r.Stuck) > 0 {
+		reasons = append(reasons, fmt.Sprintf("%v did not come back", r.Stuck))
+	}
+	if r.Unfinished != "" {
+		reasons = append(reasons, r.Unfinished)
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	return fmt.Errorf("FAILED: %s", strings.Join(reasons, "; "))
+}
+
+// A ruler measures disturbances against the healthy start of a run.
+type ruler struct {
+	*meter.Meter
+	starts   []time.Duration // of the faults and bursts that took place
+	length   time.Duration
+	baseline time.Duration
+}
+
+// next is when the first disturbance after t starts, or else the run ends.
+func (m *ruler) next(t time.Duration) time.Duration {
+	next := m.length
+	for _, start := range m.starts {
+		if start > t {
+			next = min(next, start)
+		}
+	}
+	return next
+}
+
+func (m *ruler) recovery(from, to time.Duration) float64 {
+	if m.baseline == meter.Never { // there is nothing to return to
+		return meter.Millis(meter.Never)
+	}
+	return meter.Millis(m.Recovery(from, to, 2*m.baseline))
+}
+
+// measure fills in d. Its figures stop where the next disturbance begins, and go on until then
+// if it leaves a replica to catch up.
+func (m *ruler) measure(d *Disturbance, span scenario.Span, onset time.Duration, catchUp bool) {
+	end := m.next(span.Start())
+	if !catchUp {
+		end = min(end, span.End())
+	}
+	end = max(end, onset)
+	d.Recovery, d.Stalled = m.recovery(onset, end), meter.Millis(m.Stalled(onset, end))
+	d.SettledP99 = meter.Millis(m.Between(onset+min(settleTime, (end-onset)/2), end).P99)
+	d.Goodput = perSecond(m.Between(onset, end).Answered, end-onset)
+	if after := m.next(span.End() - 1); span.End() < after {
+		d.RecoveryAfter = m.recovery(span.End(), after)
+	}
+}
+
+func perSecond(n int, d time.Duration) float64 {
+	if d <= 0 {
+		return 0
+	}
+	return math.Round(float64(n) / d.Seconds())
+}
+
+// measure fills in the figures for the whole run and its bursts, and returns the ruler for its faults.
+func (r *Result) measure(g *load.Generator, faultStarts []time.Duration) *ruler {
+	s := g.Scenario
+	m := &ruler{Meter: &g.Meter, starts: faultStarts, length: s.Seconds.Duration()}
+	for _, b := range s.Bursts {
+		m.starts = append(m.starts, b.Start())
+	}
+	healthy, all := m.Between(warmUp, m.next(-1)), m.Between(warmUp, m.length)
+	m.baseline = healthy.P99
+	r.Scenario, r.Seed, r.Stats = s.Name, s.Seed, g.Stats()
+	r.Offered, r.Goodput = perSecond(all.Answered+all.Failed, m.length-warmUp), perSecond(all.Answered, m.length-warmUp)
+	r.Failed = all.Failed + m.Between(0, warmUp).Failed
+	r.HealthyP50, r.HealthyP99 = meter.Millis(healthy.P50), meter.Millis(healthy.P99)
+	r.P99, r.P999, r.Stalled = meter.Millis(all.P99), meter.Millis(all.P999), meter.Millis(m.Stalled(warmUp, m.length))
+	for _, b := range s.Bursts {
+		d := Disturbance{What: fmt.Sprintf("burst x%g", b.Factor), At: float64(b.At)}
+		m.measure(&d, b.Span, b.Start(), false)
+		r.Bursts = append(r.Bursts, d)
+	}
+	return m
+}
+
+func millis(ms float64) string {
+	if ms == meter.Millis(meter.Never) {
+		return "never"
+	}
+	return fmt.Sprint(math.Round(ms*10) / 10)
+}
+
+// Print writes a summary for people, and then the whole result as one line of JSON.
+func (r *Result) Print(w io.Writer) error {
+	if r.Scenario != "" {
+		r.printFigures(w)
+	}
+	if v := r.Verdict; v != nil {
+		fmt.Fprintf(w, "checked %d records: %d writes and %d of unknown outcome, %d watch events, %d expiries, %d fenced writes, %d digests\n",
+			v.Ops, v.Writes, v.UnknownWrites, v.WatchEvents, v.Expiries, v.FencedWrites, v.Digests)
+		fmt.Fprintf(w, "porcupine decided %d keys and gave up on %d; %d violations\n", v.SearchedKeys, v.UndecidedKeys, v.Violations)
+		for _, example := range v.Examples {
+			fmt.Fprintf(w, "VIOLATION %s: %s\n", example.Promise, example.Detail)
+		}
+	}
+	if r.Scenario == "" {
+		return json.NewEncoder(w).Encode(r.Verdict)
+	}
+	return json.NewEncoder(w).Encode(r)
+}
+
+func (r *Result) printFigures(w io.Writer) {
+	fmt.Fprintf(w, "\n%s, seed %d: %.0f of %.0f commands a second answered, %d failed; healthy p50 %s ms, p99 %s ms; stalled %s ms\n",
+		r.Scenario, r.Seed, r.Goodput, r.Offered, r.Failed, millis(r.HealthyP50), millis(r.HealthyP99), millis(r.Stalled))
+	if len(r.Faults)+len(r.Bursts) > 0 {
+		fmt.Fprintf(w, "%7s %9s %12s %8s %9s %9s\n", "at s", "recovery", "settled p99", "stalled", "goodput", "after")
+	}
+	for _, list := range [][]Disturbance{r.Faults, r.Bursts} {
+		for _, d := range list {
+			if d.Skipped != "" {
+				fmt.Fprintf(w, "%7.1f SKIPPED %s: %s\n", d.At, d.What, d.Skipped)
+				continue
+			}
+			fmt.Fprintf(w, "%7.1f %9s %12s %8s %9.0f %9s  %s\n", d.At, millis(d.Recovery), millis(d.SettledP99), millis(d.Stalled),
+				d.Goodput, millis(d.RecoveryAfter), d.What)
+		}
+	}
+	if len(r.Replicas) > 0 {
+		fmt.Fprintf(w, "%d leader changes, %d crashes, %d replicas stuck, %d leases lost\n", r.LeaderChanges, r.Crashes, len(r.Stuck), r.LeasesLost)
+	}
+}

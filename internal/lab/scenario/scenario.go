@@ -1,0 +1,170 @@
+// Package scenario describes an experiment: a cluster, a load and the faults to inject.
+// It holds the built-in scenarios and turns a seed into a schedule of faults.
+package scenario
+
+import (
+	"bytes"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Seconds is a time in a scenario file.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Millis is a short time in a scenario file.
+type Millis float64
+
+// Duration converts m.
+func (m Millis) Duration() time.Duration { return Seconds(m / 1000).Duration() }
+
+// A Scenario is one experiment. docs/lab.md describes each field.
+type Scenario struct {
+	Name     string  `json:"name"`
+	Why      string  `json:"why"`
+	Seconds  Seconds `json:"seconds"`
+	Seed     uint64  `json:"seed"`
+	Replicas int     `json:"replicas"`
+	DiskMiB  int64   `json:"disk_mib"`
+	CPULimit float64 `json:"cpu_limit"` // percent of one core, for every replica, all the time
+
+	Clients    int                `json:"clients"`
+	Rate       float64            `json:"rate"`
+	Keys       int                `json:"keys"`
+	ValueBytes int                `json:"value_bytes"`
+	Zipf       float64            `json:"zipf"`
+	Mix        map[string]float64 `json:"mix"`
+	Leases     int                `json:"leases"`
+	LeaseTTL   int64              `json:"lease_ttl_s"`
+	Watchers   int                `json:"watchers"`
+	Updates    float64            `json:"watched_updates_per_s"`
+	Timeout    Millis             `json:"timeout_ms"`
+	Retries    int                `json:"retries"`
+	Bursts     []Burst            `json:"bursts"`
+
+	Faults []Fault `json:"faults"`
+	Random bool    `json:"random"` // Plan adds faults drawn from Seed
+}
+
+// A Span is a stretch of the run.
+type Span struct {
+	At  Seconds `json:"at_s"`
+	For Seconds `json:"for_s"`
+}
+
+// Start is when the span begins.
+func (s Span) Start() time.Duration { return s.At.Duration() }
+
+// End is when the span is over.
+func (s Span) End() time.Duration { return (s.At + s.For).Duration() }
+
+// A Burst multiplies the rate.
+type Burst struct {
+	Span
+	Factor float64 `json:"factor"`
+}
+
+// Commands are the names that Mix may use.
+var Commands = []string{"put", "get", "cas", "delete", "list", "counter", "lock", "renew"}
+
+// MaxKeys bounds Keys.
+const MaxKeys = 1 << 27
+
+//go:embed builtin/*.json
+var builtin embed.FS
+
+// Names lists the built-in scenarios.
+func Names() (names []string) {
+	files, _ := builtin.ReadDir("builtin")
+	for _, f := range files {
+		names = append(names, strings.TrimSuffix(f.Name(), ".json"))
+	}
+	return names
+}
+
+// Find returns the built-in scenario of that name, or else the one in that file.
+func Find(name string) (*Scenario, error) {
+	text, err := builtin.ReadFile("builtin/" + name + ".json")
+	if err != nil {
+		text, err = os.ReadFile(name)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%q is neither a file nor a built-in scenario (%s)", name, strings.Join(Names(), ", "))
+	} else if err != nil {
+		return nil, err
+	}
+	s := &Scenario{Name: name, Seconds: 30, Seed: 1, Replicas: 5, DiskMiB: 16 << 10, Clients: 100, Rate: 2000, Keys: 20000,
+		ValueBytes: 256, Zipf: 1.1, Leases: 40000, LeaseTTL: 12, Watchers: 20, Updates: 20, Timeout: 5000}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(s); err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", name, err)
+	}
+	if s.Mix == nil {
+		s.Mix = map[string]float64{"get": 30, "put": 20, "cas": 15, "renew": 15, "counter": 8, "lock": 7, "delete": 3, "list": 2}
+	}
+	return s, nil
+}
+
+// Validate reports the first thing that makes the scenario impossible to run.
+func (s *Scenario) Validate() error {
+	var weights float64
+	for name, weight := range s.Mix {
+		if !slices.Contains(Commands, name) || weight < 0 {
+			return fmt.Errorf("mix: %q: want a weight of 0 or more for one of %s", name, strings.Join(Commands, ", "))
+		}
+		weights += weight
+	}
+	switch {
+	case weights == 0:
+		return errors.New("mix: no command has any weight")
+	case !(s.Seconds > 0 && s.Rate > 0 && s.Timeout > 0) || s.Clients < 1 || s.LeaseTTL < 1 || s.DiskMiB < 1:
+		return errors.New("seconds, rate, timeout_ms, clients, lease_ttl_s and disk_mib must be positive")
+	case s.Leases < 0 || s.Watchers < 0 || s.Updates < 0 || s.Retries < 0 || s.CPULimit < 0:
+		return errors.New("leases, watchers, watched_updates_per_s, retries and cpu_limit must not be negative")
+	case s.Replicas < 1 || s.Replicas > 9:
+		return errors.New("replicas must be from 1 to 9")
+	case s.Keys < 1 || s.Keys > MaxKeys:
+		return fmt.Errorf("keys must be from 1 to %d", MaxKeys)
+	case s.ValueBytes < 8 || s.ValueBytes > 1<<20:
+		return errors.New("value_bytes must be from 8 to 1048576")
+	case s.Zipf != 0 && s.Zipf <= 1:
+		return errors.New("zipf must be 0 (uniform) or above 1")
+	case s.Mix["lock"] > 0 && s.Mix["renew"] == 0, s.Mix["renew"] > 0 && s.Leases == 0:
+		return errors.New("mix: lock needs renew, and renew needs leases")
+	}
+	for _, b := range s.Bursts {
+		if b.Factor <= 0 || b.At < 0 || b.For <= 0 {
+			return errors.New("a burst needs a positive factor and for_s, and an at_s of 0 or more")
+		}
+	}
+	for i, f := range s.Faults {
+		if err := f.validate(s); err != nil {
+			return fmt.Errorf("fault %d (%v): %w", i+1, f, err)
+		}
+	}
+	return nil
+}
+
+// RateAt is the commands a second that are due at a time.
+func (s *Scenario) RateAt(t time.Duration) float64 {
+	rate := s.Rate
+	for _, b := range s.Bursts {
+		if t >= b.Start() && t < b.End() {
+			rate *= b.Factor
+		}
+	}
+	return rate
+}
+
+// Minority is the most replicas that may fail.
+func (s *Scenario) Minority() int { return (s.Replicas - 1) / 2 }
