@@ -1,0 +1,66 @@
+// Package client connects to Steadyhand over its native protocol, behind etcd's client API.
+//
+// Replace clientv3.New with New and nothing else changes, etcd's concurrency and namespace
+// packages included. What is gained:
+//
+//   - A slow replica goes unnoticed. A client keeps a home and a standby connection. It sends a
+//     late command to both, and leaves a replica that the cluster judges slow or that keeps
+//     losing that race. Watches and keep-alives move with it.
+//   - Writes are retried until their context ends, and applied exactly once. When the context
+//     ends first, an [UnknownOutcomeError] says so, and [WithIdentity] can settle the question.
+//     A context's error on its own means that the write did not happen and never will.
+//   - Retries and hedges have budgets, so clients do not add to an overload.
+//
+// One behaviour differs from etcd's client, which buffers an unread watch without limit. Here a
+// watch runs a megabyte ahead of its reader and then waits; if the cluster trims the events that
+// it needs meanwhile, it ends with rpctypes.ErrCompacted.
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+)
+
+// grpcIdle is how long the gRPC connection outlives its last call.
+const grpcIdle = 5 * time.Second
+
+// New returns a client whose KV, Lease and Watcher use the native protocol. Like clientv3.New it
+// does not wait for a connection.
+//
+// Cluster, Maintenance and Auth use gRPC, on one connection that exists only while they are in
+// use. The configuration's DialOptions, credentials, keep-alive and retry settings apply to that
+// connection alone.
+func New(cfg clientv3.Config) (*clientv3.Client, error) {
+	return newClient(cfg, options{dial: dialSocket})
+}
+
+// options are for tests and experiments.
+type options struct {
+	dial      dialFunc
+	noHedging bool
+}
+
+func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
+	// Left alone, the first gRPC call would open a connection to every endpoint.
+	cfg.DialOptions = slices.Concat([]grpc.DialOption{
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig":[{"pick_first":{"shuffleAddressList":true}}]}`),
+		grpc.WithIdleTimeout(grpcIdle),
+	}, cfg.DialOptions)
+	cli, err := clientv3.New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = cli.Watcher.Close(), cli.Lease.Close() // Unused, so they cannot fail.
+
+	r := newRouter(cli, cfg, opts)
+	context.AfterFunc(cli.Ctx(), r.close)
+	cli.KV = clientv3.NewKVFromKVClient(kvStub{r}, cli)
+	cli.Lease = lessor{clientv3.NewLeaseFromLeaseClient(leaseStub{r}, cli, cfg.DialTimeout+time.Second), r}
+	cli.Watcher = newWatcher(r)
+	return cli, nil
+}

@@ -1,0 +1,268 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+const (
+	firstRetryDelay = 5 * time.Millisecond
+	maxRetryDelay   = 250 * time.Millisecond
+	// notServingPause covers the moment between such a refusal and the notice that explains it.
+	notServingPause = 100 * time.Millisecond
+
+	maxCopies = 3
+	// A third replica is dialled for a command that two have left unanswered this long, or for
+	// spareFactor hedge delays. It is longer than a change of leader, when all clients would.
+	minSpareDelay = 60 * time.Millisecond
+	spareFactor   = 6
+)
+
+// Renewals have a lane of their own, so that other commands cannot use up their retries.
+const (
+	commonLane = iota
+	renewalLane
+	laneCount
+)
+
+// A lane is a retry budget and the calls that wait for it, oldest first. Each of those is a
+// blocked caller, which is what bounds the queue.
+type lane struct {
+	budget  retryBudget
+	waiting []*call
+}
+
+func (c *call) lane() int {
+	if c.class == renewal {
+		return renewalLane
+	}
+	return commonLane
+}
+
+func (r *router) laneOf(c *call) *lane { return &r.lanes[c.lane()] }
+
+// release lets as many calls retry as the budget allows.
+func (l *lane) release(now time.Time) {
+	for len(l.waiting) > 0 && l.budget.allow(now) {
+		c := l.waiting[0]
+		l.leave(c)
+		c.paid = true
+		signal(c.wake)
+	}
+}
+
+func (l *lane) leave(c *call) {
+	if c.queued {
+		i := slices.Index(l.waiting, c)
+		l.waiting, c.queued = slices.Delete(l.waiting, i, i+1), false
+	}
+}
+
+// releaseRetries is part of reroute, whose timer drives the probes.
+func (r *router) releaseRetries(now time.Time) {
+	for i := range r.lanes {
+		l := &r.lanes[i]
+		if l.release(now); len(l.waiting) > 0 {
+			r.lookAgain(l.budget.nextProbe())
+		}
+	}
+}
+
+// advance sends the call's next copy if one is due. It returns when to call it again, or zero to
+// wait until woken.
+func (r *router) advance(ctx context.Context, c *call, now time.Time) time.Time {
+	before := len(c.copies)
+	c.copies = slices.DeleteFunc(c.copies, func(s sentCopy) bool { return s.link.closed })
+	if len(c.copies) < before {
+		// The delay between dials limits how often this can happen, so it needs no budget.
+		c.mayRun, c.paid = true, len(c.copies) == 0
+	}
+	if c.class != read && c.command.Session == 0 && !r.bornIsFresh(now) {
+		return time.Time{}
+	}
+	if c.rush {
+		c.rush = false
+		if r.home != nil && c.copyOn(r.home) < 0 {
+			c.paid, c.failedOn, c.notUntil = true, nil, time.Time{}
+		}
+	}
+	if now.Before(c.notUntil) {
+		return c.notUntil
+	}
+	if !c.paid && len(c.copies) > 0 {
+		return r.hedge(ctx, c, now)
+	}
+	if !c.paid && !r.payForRetry(c, now) {
+		return time.Time{}
+	}
+	l, next := r.pick(c, now)
+	if l == nil {
+		return next
+	}
+	return r.send(ctx, c, l, now)
+}
+
+// payForRetry reports whether c may be retried now. If not, it is woken when it may.
+func (r *router) payForRetry(c *call, now time.Time) bool {
+	if l := r.laneOf(c); !c.queued {
+		l.waiting, c.queued = append(l.waiting, c), true
+		if l.release(now); len(l.waiting) == 1 {
+			r.reroute(now) // to schedule the probe
+		}
+	}
+	return c.paid
+}
+
+// hedge sends a late call to one more replica.
+func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
+	if r.noHedging || len(c.copies) >= maxCopies {
+		return time.Time{}
+	}
+	first := c.copies[0].at
+	if !r.hedges.ready() {
+		// Look again ever more rarely: in an outage every call is here.
+		c.notUntil = now.Add(max(3*now.Sub(first), c.delay))
+		return c.notUntil
+	}
+	l, next := r.pick(c, now)
+	if l != nil {
+		r.hedges.take()
+		return r.send(ctx, c, l, now)
+	}
+	if now.Before(r.standbyAt) {
+		r.standbyAt = now
+		r.reroute(now)
+	}
+	if len(c.copies) > 1 {
+		if due := first.Add(max(minSpareDelay, spareFactor*c.delay)); now.Before(due) {
+			return due
+		}
+		r.spareUntil = now.Add(spareLifetime)
+		r.reroute(now)
+	}
+	return next
+}
+
+// pick returns the best link that can take a copy of c. Failing that, it returns when one is
+// expected to, or zero.
+func (r *router) pick(c *call, now time.Time) (fallback *link, next time.Time) {
+	if r.home == nil {
+		return nil, next
+	}
+	for _, l := range r.links {
+		if l.grade >= silent || l.grade > max(r.home.grade, shunned) || l.full() || c.copyOn(l) >= 0 {
+			continue
+		}
+		switch until := l.awayUntil[c.lane()]; {
+		case now.Before(until):
+			if next.IsZero() || until.Before(next) {
+				next = until
+			}
+		case l == c.failedOn:
+			fallback = l
+		default:
+			return l, time.Time{}
+		}
+	}
+	return fallback, next
+}
+
+// send queues a copy of c on l, and returns when that copy will be late.
+func (r *router) send(ctx context.Context, c *call, l *link, now time.Time) time.Time {
+	if c.class != read && c.command.Session == 0 {
+		if r.session == nil {
+			r.session = newSession()
+		}
+		c.session = r.session
+		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.begin(), r.born
+	}
+	if c.session != nil {
+		c.command.LowestUnanswered = c.session.lowest()
+	}
+	r.request = api.Request{Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(ctx, now)}
+	l.enqueue(api.Kind_KIND_REQUEST, &r.request)
+	r.laneOf(c).leave(c)
+	c.copies = append(c.copies, sentCopy{l, now})
+	c.paid, c.notUntil = false, now.Add(c.delay)
+	return c.notUntil
+}
+
+// answered handles an answer, which is valid only until it returns.
+func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.calls[a.Id]
+	if c == nil || c.done || c.copyOn(l) < 0 {
+		return
+	}
+	now, i := time.Now(), c.copyOn(l)
+	sent := c.copies[i].at
+	c.copies = slices.Delete(c.copies, i, i+1)
+	defer signal(c.wake)
+	if a.Outcome != api.Outcome_OUTCOME_FINAL {
+		r.turnedDown(c, l, a, now)
+		return
+	}
+	c.done, c.err, c.origin = true, a.Failure.Err(), l.notice.Notice
+	switch {
+	case c.err != nil:
+	case len(a.Body) > maxPooledBytes:
+		c.buffer.bytes = frames.Keep(a.Body)
+	default:
+		c.buffer.bytes = append(c.buffer.bytes[:0], a.Body...)
+	}
+	if !l.closed {
+		r.hearIndex(l, a.Index, now)
+	}
+	for i := range r.lanes {
+		r.lanes[i].budget.succeeded(now)
+		r.lanes[i].release(now)
+	}
+	r.paceOf(c).observe(now.Sub(sent))
+	if now.Sub(sent) < c.delay {
+		r.judgeHome(c, l, sent, now)
+	}
+}
+
+// turnedDown handles an answer that calls for a retry.
+func (r *router) turnedDown(c *call, l *link, a *api.Answer, now time.Time) {
+	c.mayRun = c.mayRun || a.Outcome != api.Outcome_OUTCOME_REFUSED
+	c.failures++
+	c.failedOn, c.notUntil = l, now.Add(jitter(backoff(firstRetryDelay, maxRetryDelay, c.failures)))
+	r.laneOf(c).budget.failed(now)
+
+	pause := time.Duration(a.RetryAfterMs) * time.Millisecond
+	if errors.Is(a.Failure.Err(), api.ErrNotServing) {
+		pause = max(pause, notServingPause)
+	}
+	// A replica that sheds other commands still wants renewals, but not the other way round.
+	until := now.Add(between(pause, pause+pause/2))
+	for lane := range c.lane() + 1 {
+		if until.After(l.awayUntil[lane]) {
+			l.awayUntil[lane] = until
+		}
+	}
+}
+
+// judgeHome draws conclusions from winner's prompt answer to the copy sent at sent.
+func (r *router) judgeHome(c *call, winner *link, sent, now time.Time) {
+	if winner == r.home {
+		r.doubt.prompt()
+		return
+	}
+	i := c.copyOn(r.home)
+	if i < 0 || !c.copies[i].at.Before(sent) || !r.doubt.lost(c.copies[i].at, now) {
+		return
+	}
+	for _, loser := range c.copies {
+		if loser.at.Before(sent) {
+			loser.link.endpoint.shunnedUntil = now.Add(between(minDriftDelay, maxDriftDelay))
+		}
+	}
+	winner.endpoint.shunnedUntil = time.Time{}
+	r.reroute(now)
+}

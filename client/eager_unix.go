@@ -1,0 +1,47 @@
+//go:build unix
+
+package client
+
+import (
+	"net"
+	"syscall"
+)
+
+// An eagerWriter writes as much as a socket takes at once. That lets a caller send its own
+// command, with no hand-over to another goroutine and no risk of waiting for a frozen replica.
+type eagerWriter struct {
+	raw     syscall.RawConn
+	attempt func(fd uintptr) bool // made once, since a closure for each write would be allocated
+	bytes   []byte
+	written int
+}
+
+// newEagerWriter returns nil, which writes nothing, unless conn is a plain socket.
+func newEagerWriter(conn net.Conn) *eagerWriter {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return nil
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil
+	}
+	w := &eagerWriter{raw: raw}
+	w.attempt = func(fd uintptr) bool {
+		n, _ := syscall.Write(int(fd), w.bytes)
+		w.written = max(n, 0)
+		return true
+	}
+	return w
+}
+
+// write returns how much of p was written. Errors are left for an ordinary write to find.
+func (w *eagerWriter) write(p []byte) int {
+	if w == nil {
+		return 0
+	}
+	w.bytes, w.written = p, 0
+	_ = w.raw.Write(w.attempt)
+	w.bytes = nil
+	return w.written
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// An UnknownOutcomeError reports a write that may have been applied, or may be yet.
+type UnknownOutcomeError struct {
+	// Identity lets the write be retried safely; see WithIdentity.
+	Identity Identity
+	// Cause is why the client stopped trying: usually the context's error. If it is
+	// api.ErrForgotten, the cluster no longer knows the outcome either.
+	Cause error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("steadyhand: outcome unknown: %v (identity %v)", e.Cause, e.Identity)
+}
+
+func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
+
+// ErrWrongIdentity refuses a write made under the identity of a different one.
+var ErrWrongIdentity = errors.New("steadyhand: the identity belongs to a different request")
+
+// An Identity names one write. It can be stored as text and used by any client of the cluster.
+type Identity struct {
+	session, sequence, born uint64
+	// The request's fingerprint. Without it, a context passed on by mistake would have later
+	// writes skipped, each answered with the first one's result.
+	fingerprint uint32
+}
+
+const identityBytes = 3*8 + 4
+
+func fingerprint(op api.Op, body []byte) uint32 {
+	return crc32.Update(uint32(op), crc32.IEEETable, body)
+}
+
+// String returns the text form.
+func (id Identity) String() string {
+	return fmt.Sprintf("%016x%016x%016x%08x", id.session, id.sequence, id.born, id.fingerprint)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (id Identity) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *Identity) UnmarshalText(text []byte) error {
+	raw, err := hex.DecodeString(string(text))
+	if err != nil || len(raw) != identityBytes {
+		return fmt.Errorf("steadyhand: %q is not an identity", text)
+	}
+	be := binary.BigEndian
+	*id = Identity{be.Uint64(raw), be.Uint64(raw[8:]), be.Uint64(raw[16:]), be.Uint32(raw[24:])}
+	return nil
+}
+
+type identityKey struct{}
+
+// WithIdentity returns a context under which a write is a retry of the one that id names. If that
+// one was applied, the retry gets its result; if not, the retry is applied in its place. The
+// request must be the same, or it fails with ErrWrongIdentity. Reads and lease renewals ignore
+// the identity.
+//
+// The cluster keeps a result for a limited time, after which the retry fails with api.ErrForgotten.
+func WithIdentity(ctx context.Context, id Identity) context.Context {
+	return context.WithValue(ctx, identityKey{}, id)
+}
+
+// A session numbers a client's writes, and tells the cluster which results it may forget.
+type session struct {
+	id, latest uint64
+	unanswered []uint64 // ascending
+}
+
+func newSession() *session { return &session{id: rand.Uint64N(1<<64-1) + 1} }
+
+// begin numbers a new write.
+func (s *session) begin() uint64 {
+	s.latest++
+	s.unanswered = append(s.unanswered, s.latest)
+	return s.latest
+}
+
+// lowest is the lowest unanswered number. There must be one.
+func (s *session) lowest() uint64 { return s.unanswered[0] }
+
+// settle says that nobody will ask for a write's result again.
+func (s *session) settle(sequence uint64) {
+	if i, ok := slices.BinarySearch(s.unanswered, sequence); ok {
+		s.unanswered = slices.Delete(s.unanswered, i, i+1)
+	}
+}

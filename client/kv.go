@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// command runs one command whose response is an R.
+func command[R any, P interface {
+	*R
+	response
+}](ctx context.Context, r *router, op api.Op, class class, in proto.Message) (*R, error) {
+	out := new(R)
+	if err := r.invoke(ctx, op, class, in, P(out)); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// kvStub stands in for the gRPC stub beneath clientv3's KV.
+type kvStub struct{ r *router }
+
+func (s kvStub) Range(ctx context.Context, in *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
+	return command[pb.RangeResponse](ctx, s.r, api.Op_OP_RANGE, read, in)
+}
+
+func (s kvStub) Put(ctx context.Context, in *pb.PutRequest, _ ...grpc.CallOption) (*pb.PutResponse, error) {
+	return command[pb.PutResponse](ctx, s.r, api.Op_OP_PUT, write, in)
+}
+
+func (s kvStub) DeleteRange(ctx context.Context, in *pb.DeleteRangeRequest, _ ...grpc.CallOption) (*pb.DeleteRangeResponse, error) {
+	return command[pb.DeleteRangeResponse](ctx, s.r, api.Op_OP_DELETE_RANGE, write, in)
+}
+
+func (s kvStub) Compact(ctx context.Context, in *pb.CompactionRequest, _ ...grpc.CallOption) (*pb.CompactionResponse, error) {
+	return command[pb.CompactionResponse](ctx, s.r, api.Op_OP_COMPACT, write, in)
+}
+
+func (s kvStub) Txn(ctx context.Context, in *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+	class := read
+	if mayWrite(in) {
+		class = write
+	}
+	return command[pb.TxnResponse](ctx, s.r, api.Op_OP_TXN, class, in)
+}
+
+func mayWrite(txn *pb.TxnRequest) bool {
+	writes := func(op *pb.RequestOp) bool {
+		if nested := op.GetRequestTxn(); nested != nil {
+			return mayWrite(nested)
+		}
+		return op.GetRequestRange() == nil
+	}
+	return slices.ContainsFunc(txn.Success, writes) || slices.ContainsFunc(txn.Failure, writes)
+}
+
+// RangeStream is one Range, delivered as a single chunk.
+func (s kvStub) RangeStream(ctx context.Context, in *pb.RangeRequest, _ ...grpc.CallOption) (pb.KV_RangeStreamClient, error) {
+	return &rangeStream{streamBase: streamBase{ctx: ctx}, kv: s, request: in}, nil
+}
+
+type rangeStream struct {
+	streamBase
+	kv      kvStub
+	request *pb.RangeRequest // nil once run
+}
+
+func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
+	request := s.request
+	if s.request = nil; request == nil {
+		return nil, io.EOF
+	}
+	resp, err := s.kv.Range(s.ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.RangeStreamResponse{RangeResponse: resp}, nil
+}
+
+// streamBase is the part of grpc.ClientStream for which clientv3 has little or no use.
+type streamBase struct{ ctx context.Context }
+
+func (s streamBase) Context() context.Context   { return s.ctx }
+func (streamBase) Header() (metadata.MD, error) { return nil, nil }
+func (streamBase) Trailer() metadata.MD         { return nil }
+func (streamBase) CloseSend() error             { return nil }
+func (streamBase) SendMsg(any) error            { return errors.ErrUnsupported }
+func (streamBase) RecvMsg(any) error            { return errors.ErrUnsupported }

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// maxUnsentBytes is the backlog at which a link takes no more commands. They go to another
+// replica, or wait.
+const maxUnsentBytes = 4 << 20
+
+// A link is one connection to a replica, from the start of dialling. It has one goroutine, which
+// reads. Senders write for themselves when that cannot block, and otherwise leave it to a
+// second goroutine that lasts until the backlog is gone.
+type link struct {
+	router   *router
+	endpoint *endpoint
+	cancel   context.CancelFunc // closes the connection
+	dialed   time.Time
+	heard    atomic.Int64 // when bytes last arrived, as time since dialed
+
+	// Set before the link is ready. Only whoever set flushing may write.
+	conn  net.Conn
+	eager *eagerWriter
+
+	// Guarded by router.mu.
+	closed      bool
+	notice      testimony // the link is ready once it has one
+	leaderNews  time.Time // when the replica last gained or lost its leader; zero if never
+	grade       grade
+	awayUntil   [laneCount]time.Time // as asked by the replica
+	out         *buffer
+	unsentBytes int
+	flushing    bool
+}
+
+func (l *link) ready() bool { return l.notice.Notice != nil }
+
+func (l *link) full() bool { return l.unsentBytes >= maxUnsentBytes }
+
+func (l *link) lastHeard() time.Time { return l.dialed.Add(time.Duration(l.heard.Load())) }
+
+// run connects, and reads until the connection ends.
+func (l *link) run(ctx context.Context) {
+	conn, err := l.endpoint.address.connect(ctx, l.router.dial)
+	if err == nil {
+		l.conn, l.eager = conn, newEagerWriter(conn)
+		err = l.readFrames()
+	}
+	l.router.broken(l, err)
+}
+
+// Read notes signs of life by bytes, so that one long frame does not pass for silence.
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.conn.Read(p)
+	l.heard.Store(int64(time.Since(l.dialed)))
+	return n, err
+}
+
+func (l *link) readFrames() error {
+	frames := api.NewFrameReader(l, api.MaxServerFrameBytes)
+	var answer api.Answer
+	var data api.WatchData
+	for {
+		kind, message, err := frames.Next()
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case api.Kind_KIND_ANSWER:
+			if err = answer.UnmarshalVTUnsafe(message); err == nil {
+				l.router.answered(l, &answer, frames)
+			}
+			answer = api.Answer{}
+		case api.Kind_KIND_WATCH_DATA:
+			if err = data.UnmarshalVTUnsafe(frames.Keep(message)); err == nil {
+				l.router.watched(l, &data)
+			}
+			data = api.WatchData{}
+		case api.Kind_KIND_NOTICE:
+			notice := new(api.Notice)
+			if err = notice.UnmarshalVTUnsafe(frames.Keep(message)); err == nil {
+				l.router.noticed(l, notice)
+			}
+		case api.Kind_KIND_GOODBYE:
+			err = goodbye(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// enqueue adds a frame, which is sent when the router is unlocked.
+func (l *link) enqueue(kind api.Kind, m api.Message) {
+	if l.closed {
+		return
+	}
+	if l.out == nil {
+		l.out = getBuffer()
+	}
+	before := len(l.out.bytes)
+	l.out.bytes = api.AppendFrame(l.out.bytes, kind, m)
+	l.unsentBytes += len(l.out.bytes) - before
+	if !l.flushing {
+		l.flushing = true
+		l.router.unflushed = append(l.router.unflushed, l)
+	}
+}
+
+// flush writes out, which was l.out. It never blocks.
+func (l *link) flush(out *buffer) {
+	written := l.eager.write(out.bytes)
+	if written == len(out.bytes) {
+		if out, written = l.nextBatch(out), 0; out == nil {
+			return
+		}
+	}
+	go l.drain(out, written)
+}
+
+// drain writes until nothing is left or the connection closes.
+func (l *link) drain(out *buffer, from int) {
+	for ; out != nil; out, from = l.nextBatch(out), 0 {
+		if _, err := l.conn.Write(out.bytes[from:]); err != nil {
+			l.router.broken(l, err)
+			return
+		}
+	}
+}
+
+// nextBatch exchanges a written buffer for whatever was queued meanwhile. After nil, the caller
+// is no longer the one who flushes.
+func (l *link) nextBatch(written *buffer) (next *buffer) {
+	l.router.mu.Lock()
+	defer l.router.mu.Unlock()
+	wasFull := l.full()
+	l.unsentBytes -= len(written.bytes)
+	written.release()
+	if wasFull && !l.full() {
+		l.router.wakeCalls()
+	}
+	next, l.out = l.out, nil
+	l.flushing = next != nil
+	return next
+}
+
+// A buffer is borrowed for the length of a command or a write, so an idle client holds none.
+type buffer struct{ bytes []byte }
+
+const maxPooledBytes = 64 << 10
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+func getBuffer() *buffer { return buffers.Get().(*buffer) }
+
+func (b *buffer) release() {
+	if b.bytes = b.bytes[:0]; cap(b.bytes) <= maxPooledBytes {
+		buffers.Put(b)
+	}
+}

@@ -1,0 +1,226 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// bornLifetime is how long a log index serves as a new write's birth. An older one could be from
+// before the cluster last forgot a session, and the write would be refused for no reason.
+const bornLifetime = 5 * time.Second
+
+// A router is the state of one client: its connections, and the calls and watches that use them.
+// It has no goroutine of its own. Callers, the links' readers and one timer take turns under its
+// mutex, and nothing blocks while holding it.
+type router struct {
+	options
+	cli                        *clientv3.Client
+	tls                        *tls.Config
+	dialTimeout                time.Duration
+	maxSendBytes, maxRecvBytes int
+	readers                    sync.WaitGroup
+
+	mu     sync.Mutex // released with unlock by anyone who may have queued a frame
+	closed bool
+	routes
+	unflushed []*link
+	request   api.Request // scratch space for encoding
+
+	born     uint64    // the newest log index heard of
+	bornAt   time.Time // by the wall clock, which goes on while the machine sleeps
+	revision int64     // of the latest result
+	session  *session
+
+	lastID  uint64
+	calls   map[uint64]*call
+	idle    []*call // for reuse
+	watches map[uint64]*watch
+
+	readPace, writePace pace
+	hedges              bucket
+	lanes               [laneCount]lane
+}
+
+func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router {
+	r := &router{
+		options: opts, cli: cli, tls: cfg.TLS,
+		dialTimeout:  cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
+		maxSendBytes: min(cmp.Or(max(cfg.MaxCallSendMsgSize, 0), api.MaxBodyBytes), api.MaxBodyBytes),
+		maxRecvBytes: cmp.Or(max(cfg.MaxCallRecvMsgSize, 0), math.MaxInt32),
+		calls:        map[uint64]*call{},
+		watches:      map[uint64]*watch{},
+		hedges:       bucket{burst: hedgeBurst},
+	}
+	for i := range r.lanes {
+		r.lanes[i].budget.burst = retryBurst
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.timer = time.AfterFunc(time.Hour, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.reroute(time.Now())
+	})
+	r.reroute(time.Now())
+	return r
+}
+
+// unlock releases the mutex, and then sends the frames that were queued under it.
+func (r *router) unlock() {
+	for n := len(r.unflushed); n > 0; n = len(r.unflushed) {
+		l := r.unflushed[n-1]
+		r.unflushed = slices.Delete(r.unflushed, n-1, n)
+		out := l.out
+		l.out = nil
+		r.mu.Unlock()
+		l.flush(out)
+		if n == 1 {
+			return
+		}
+		r.mu.Lock()
+	}
+	r.mu.Unlock()
+}
+
+// close fails every call, and waits for the connections to end. It may be called many times.
+func (r *router) close() {
+	r.mu.Lock()
+	r.closed = true
+	r.timer.Stop()
+	for len(r.links) > 0 {
+		r.drop(r.links[0])
+	}
+	r.wakeCalls()
+	r.mu.Unlock()
+	r.readers.Wait()
+}
+
+// connect starts dialling e.
+func (r *router) connect(e *endpoint, now time.Time) {
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &link{router: r, endpoint: e, cancel: cancel, dialed: now, grade: absent}
+	e.link = l
+	r.links = append(r.links, l)
+	r.readers.Go(func() { l.run(ctx) })
+	r.lookAgain(now.Add(raceDelay))
+}
+
+// drop closes a link. The next reroute tells the calls and watches that were using it.
+func (r *router) drop(l *link) {
+	l.cancel()
+	l.closed, l.endpoint.link = true, nil
+	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
+	r.changed = r.changed || l.ready()
+	if !slices.ContainsFunc(r.links, (*link).ready) {
+		// The cluster that answers next may have been restored to an earlier state.
+		r.born, r.bornAt, r.revision = 0, time.Time{}, 0
+	}
+}
+
+// fail drops a link, and puts off the next attempt on its endpoint.
+func (r *router) fail(l *link, now time.Time, err error) {
+	r.drop(l)
+	e := l.endpoint
+	if l.ready() && now.Sub(l.dialed) > maxRedialDelay {
+		e.failures = 0
+	}
+	e.failures++
+	e.redialAt = now.Add(jitter(backoff(firstRedialDelay, maxRedialDelay, e.failures)))
+	if e.failures == 1 {
+		r.cli.GetLogger().Warn("connection failed", zap.String("endpoint", e.name), zap.Error(err))
+	}
+}
+
+// broken handles the failure of a link's reader or writer.
+func (r *router) broken(l *link, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now := time.Now(); !l.closed {
+		r.fail(l, now, err)
+		r.reroute(now)
+	}
+}
+
+// noticed handles a notice.
+func (r *router) noticed(l *link, n *api.Notice) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l.closed {
+		return
+	}
+	now := time.Now()
+	defer r.reroute(now)
+	for _, other := range r.links {
+		// Hedging across two clusters would apply a write in both.
+		if id := other.notice.GetClusterId(); other != l && id != 0 && n.ClusterId != 0 && id != n.ClusterId {
+			r.fail(l, now, fmt.Errorf("it is in cluster %x, but %s is in %x", n.ClusterId, other.endpoint.name, id))
+			return
+		}
+	}
+	if l.ready() && (l.notice.Leader == 0) != (n.Leader == 0) {
+		l.leaderNews = now
+	}
+	r.identify(n.Members)
+	n.Members = nil
+	l.notice, l.endpoint.member = testimony{n, now}, n.MemberId
+	r.hearIndex(l, n.Applied, now)
+}
+
+// identify works out which member each endpoint leads to, so that a slow one is not even dialled.
+func (r *router) identify(members []*api.Member) {
+	for _, m := range members {
+		for _, url := range m.ClientUrls {
+			target := parseAddress(url, nil).target
+			for _, e := range r.endpoints {
+				if e.link == nil && e.address.target == target {
+					e.member = m.Id
+				}
+			}
+		}
+	}
+}
+
+// hearIndex takes a replica's applied index. One that is catching up or cut off has an old one.
+func (r *router) hearIndex(l *link, index uint64, now time.Time) {
+	if !l.notice.GetServing() || l.notice.GetLeader() == 0 {
+		return
+	}
+	if !r.bornIsFresh(now) {
+		r.wakeCalls()
+	}
+	r.born, r.bornAt = max(r.born, index), now.Round(0)
+}
+
+func (r *router) bornIsFresh(now time.Time) bool {
+	return !r.bornAt.IsZero() && now.Sub(r.bornAt).Abs() < bornLifetime
+}
+
+func (r *router) wakeCalls() {
+	for _, c := range r.calls {
+		signal(c.wake)
+	}
+}
+
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// jitter returns between half of d and all of it.
+func jitter(d time.Duration) time.Duration { return between(d/2, d) }
+
+func between(low, high time.Duration) time.Duration { return low + rand.N(high-low+1) }

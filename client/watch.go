@@ -1,0 +1,241 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+const (
+	// A watch that has been quiet for up to probeQuiet asks for progress. Under heavy writes
+	// history holds only a few seconds, and the watch must be within it when it has to move.
+	probeQuiet = 2 * time.Second
+	// reopenDelay is the longest wait before replacing a stream that a replica ended.
+	reopenDelay = 200 * time.Millisecond
+	creditBytes = api.WatchWindowBytes / 4
+)
+
+var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+
+// A watch is one call of Watch. It has a goroutine, and a stream to itself on the home connection,
+// so a reader that stops holds up no other watch.
+type watch struct {
+	r              *router
+	create         *pb.WatchCreateRequest
+	requireLeader  bool
+	out            chan clientv3.WatchResponse
+	started        chan struct{} // closed once created or ended
+	wake           chan struct{}
+	progressWanted atomic.Bool
+
+	// Owned by the goroutine.
+	cursor   cursor
+	consumed int // bytes not yet credited
+	probeAt  time.Time
+	reopenAt time.Time
+
+	// Guarded by router.mu.
+	id    uint64
+	link  *link    // nil between streams
+	inbox [][]byte // the replica pauses the stream when this holds a window
+	ended error
+}
+
+func newWatch(r *router, op clientv3.Op, requireLeader bool) *watch {
+	return &watch{
+		r: r, create: createRequest(op), requireLeader: requireLeader,
+		out: make(chan clientv3.WatchResponse, 1), started: make(chan struct{}), wake: make(chan struct{}, 1),
+		cursor: cursor{next: op.Rev(), wantsCreated: op.IsCreatedNotify()},
+	}
+}
+
+// watched handles a frame for a watch stream, whose memory it keeps.
+func (r *router) watched(l *link, data *api.WatchData) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := r.watches[data.Stream]
+	if w == nil || w.link != l {
+		return
+	}
+	if data.End != nil {
+		w.ended = data.End.Err()
+	} else {
+		w.inbox = append(w.inbox, data.Response)
+	}
+	signal(w.wake)
+}
+
+// run delivers the watch's responses until it ends.
+func (w *watch) run(ctx context.Context) {
+	start := sync.OnceFunc(func() { close(w.started) })
+	defer start()
+	defer close(w.out)
+	w.r.mu.Lock()
+	w.cursor.floor = w.r.revision
+	w.renumber()
+	w.r.mu.Unlock()
+
+	last := w.follow(ctx, start)
+
+	w.r.mu.Lock()
+	w.detach()
+	delete(w.r.watches, w.id)
+	w.r.unlock()
+	if last.Canceled {
+		start()
+		w.deliver(ctx, last)
+	}
+}
+
+// follow returns the response that says why the watch cannot go on, or none if ctx has ended.
+func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse {
+	timer := time.NewTimer(probeQuiet)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		body, origin, next, err := w.poll(time.Now())
+		if err != nil {
+			return cancelled(err)
+		}
+		if origin == nil {
+			timer.Reset(time.Until(next))
+			select {
+			case <-w.wake:
+			case <-timer.C:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		resp := new(pb.WatchResponse)
+		if err := w.r.decode(body, resp, origin); err != nil {
+			return cancelled(err)
+		}
+		out, show := w.cursor.take(resp)
+		if out.Canceled {
+			return out
+		}
+		if show {
+			w.deliver(ctx, out) // The creation comes first, so there is room for it.
+		}
+		start()
+	}
+	return clientv3.WatchResponse{}
+}
+
+// cancelled is a last response. Its Err method recognises etcd's errors by their text.
+func cancelled(err error) clientv3.WatchResponse {
+	return clientv3.WatchResponse{Header: new(pb.ResponseHeader), Canceled: true, CancelReason: rpctypes.ErrorDesc(err)}
+}
+
+func (w *watch) deliver(ctx context.Context, resp clientv3.WatchResponse) {
+	select {
+	case w.out <- resp:
+	case <-ctx.Done():
+	}
+}
+
+// poll returns the next response and its sender's notice. If there is none, it looks after the
+// stream, and returns when to poll again.
+func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.Time, err error) {
+	r := w.r
+	r.mu.Lock()
+	defer r.unlock()
+	if w.progressWanted.Swap(false) {
+		w.cursor.requested()
+		if w.link != nil && !w.link.full() {
+			err = w.send(&api.WatchControl{}, progressRequest)
+		}
+	}
+	if len(w.inbox) > 0 {
+		body, w.inbox[0] = w.inbox[0], nil
+		w.inbox, w.probeAt = w.inbox[1:], now.Add(jitter(probeQuiet))
+		if w.consumed += len(body); w.consumed >= creditBytes {
+			w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: w.id, Credit: uint64(w.consumed)})
+			w.consumed = 0
+		}
+		return body, w.link.notice.Notice, next, err
+	}
+	if err == nil {
+		err = w.tend(now)
+	}
+	if now.Before(w.reopenAt) {
+		return nil, nil, w.reopenAt, err
+	}
+	return nil, nil, w.probeAt, err
+}
+
+// tend keeps a stream open on the home connection, and its place fresh.
+func (w *watch) tend(now time.Time) error {
+	home := w.r.home
+	switch {
+	case w.requireLeader && w.r.noLeader:
+		return rpctypes.ErrNoLeader
+	case w.ended != nil && status.Code(w.ended) != codes.Unavailable:
+		return w.ended
+	case w.ended != nil:
+		w.detach()
+		w.reopenAt = now.Add(jitter(reopenDelay))
+	case w.link != nil && w.link != home:
+		w.detach()
+	}
+	if w.link == nil && home != nil && home.grade < silent && !now.Before(w.reopenAt) {
+		w.probeAt = now.Add(jitter(probeQuiet))
+		return w.attach(home)
+	}
+	if now.Before(w.probeAt) {
+		return nil
+	}
+	w.probeAt = now.Add(jitter(probeQuiet))
+	if w.link == nil || w.link.full() {
+		return nil
+	}
+	w.cursor.probing = true
+	return w.send(&api.WatchControl{}, progressRequest)
+}
+
+func (w *watch) attach(l *link) error {
+	w.link, w.create.StartRevision = l, w.cursor.next
+	w.cursor.restart()
+	err := w.send(&api.WatchControl{Open: true}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
+	if err == nil && w.cursor.owed > 0 {
+		err = w.send(&api.WatchControl{}, progressRequest)
+	}
+	return err
+}
+
+func (w *watch) detach() {
+	if w.link != nil {
+		w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: w.id, Close: true})
+	}
+	w.link, w.inbox, w.ended, w.consumed = nil, nil, nil, 0
+	w.renumber()
+}
+
+// renumber takes a new stream number, so that late frames of the old stream are ignored.
+func (w *watch) renumber() {
+	delete(w.r.watches, w.id)
+	w.r.lastID++
+	w.id = w.r.lastID
+	w.r.watches[w.id] = w
+}
+
+func (w *watch) send(control *api.WatchControl, request *pb.WatchRequest) (err error) {
+	control.Stream = w.id
+	if control.Request, err = proto.Marshal(request); err != nil {
+		return err
+	}
+	if err := w.r.checkSendSize(len(control.Request)); err != nil {
+		return err
+	}
+	w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, control)
+	return nil
+}
