@@ -84,7 +84,7 @@ func checkIdentity(folder disk.FS, id Identity) (labelState, error) {
 	case l.ClusterID != id.ClusterID:
 		return 0, fmt.Errorf("the data folder belongs to another cluster: to %q of cluster %x, while this is %q of cluster %x",
 			l.Name, l.ClusterID, id.Name, id.ClusterID)
-	case l.Identity != id:
+	case l.MemberID != id.MemberID || l.Name != string([]rune(id.Name)): // JSON keeps only valid UTF-8
 		return 0, fmt.Errorf("the data folder belongs to another replica: to %q (%x), while this is %q (%x)",
 			l.Name, l.MemberID, id.Name, id.MemberID)
 	case copies == 1:

@@ -28,8 +28,7 @@ type life struct {
 	committed []uint64 // the terms of the cluster's committed entries, which the log may lag
 	saved     int      // the index of the newest checkpoint known to be durable
 	term      uint64   // the highest in the cluster
-	flipped   bool     // a bit was flipped in a file that may still be in use
-	blind     bool     // and the power was cut, which may have taken the last mark
+	flipped   bool     // a bit has been flipped at some time
 }
 
 func (l *life) now() view { return l.views[len(l.views)-1] }
@@ -147,7 +146,6 @@ func (l *life) stop() {
 		l.mem.Kill()
 	} else {
 		l.mem.Crash(l.rng)
-		l.blind = l.flipped
 	}
 }
 
@@ -207,12 +205,12 @@ func (l *life) restart() error {
 		return fmt.Errorf("recovered %+v, which was never written", v)
 	case lost && !l.flipped:
 		return fmt.Errorf("lost saved data: record %d of %d, checkpoint %d of %d", newest, l.synced, len(saved), l.saved)
-	case lost && v.state.Whole && !l.blind:
+	case lost && v.state.Whole:
 		return errors.New("lost saved data, and still claims to be whole")
 	case !lost && newest < len(l.views)-1:
 		l.counts["torn tail"]++
 	}
-	l.views, l.synced, l.saved, l.blind = append(l.views, v), len(l.views), len(saved), false
+	l.views, l.synced, l.saved = append(l.views, v), len(l.views), len(saved)
 	l.term++
 	return nil
 }

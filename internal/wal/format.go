@@ -9,24 +9,18 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A segment is a header followed by frames. Numbers are little-endian, and sums CRC-32C.
+// A segment is a header followed by frames, each of which carries one payload:
+// first an opening, then records. Numbers are little-endian, and sums CRC-32C.
 //
 //	header   magic:8 version:4 number:8 salt:8 cluster:8 member:8 sum:4
-//	frame    salt:8 synced:8 length:8 payloadSum:4 sum:4 payload
-//	opening  previous:8 previousLength:8 record      (the first frame's payload)
+//	opening  previous:8 previousLength:8 record
 //	record   flags:1 [index:8 term:8] [term:8 vote:8 commit:8] [firstIndex:8 entry...]
 //	entry    term:8 type:1 length:4 data
-//
-// The salt is new each time a file is used, so what a recycled file held before
-// is not a frame, and a client cannot hide one in a value. Synced is how much of
-// the segment was durable when the frame was written. A frame with no payload
-// is a mark: it says only that, and the next frame overwrites it.
 const (
 	magic         = "STDYHLOG"
 	formatVersion = 1
 
 	headerBytes      = 48
-	frameHeaderBytes = 32
 	entryHeaderBytes = 13
 	openingBytes     = frameHeaderBytes + 16 + 1 + 16 + 24
 )
@@ -81,30 +75,6 @@ func decodeHeader(b []byte) (header, error) {
 	return header{le.Uint64(b[12:]), le.Uint64(b[20:]), Owner{le.Uint64(b[28:]), le.Uint64(b[36:])}}, nil
 }
 
-type frameHeader struct {
-	salt           uint64
-	synced, length int64
-	payloadSum     uint32
-}
-
-// beginFrame leaves room for the header that endFrame fills in.
-func beginFrame(b []byte) []byte { return appendNumbers(b, 0, 0, 0, 0) }
-
-func endFrame(frame []byte, salt uint64, synced int64) {
-	payload := frame[frameHeaderBytes:]
-	b := appendNumbers(frame[:0], salt, uint64(synced), uint64(len(payload)))
-	b = le.AppendUint32(b, checksum(payload))
-	le.PutUint32(frame[len(b):], checksum(b))
-}
-
-func decodeFrameHeader(b []byte) (frameHeader, bool) {
-	if len(b) < frameHeaderBytes || !sealed(b[:frameHeaderBytes]) {
-		return frameHeader{}, false
-	}
-	h := frameHeader{le.Uint64(b), int64(le.Uint64(b[8:])), int64(le.Uint64(b[16:])), le.Uint32(b[24:])}
-	return h, h.length >= 0
-}
-
 // An opening lets a segment be read without those before it, and names the
 // exact bytes that it continues. Whatever lies beyond them is dead for good.
 type opening struct {
@@ -130,9 +100,8 @@ func decodeOpening(b []byte) (opening, error) {
 	return opening{le.Uint64(b), int64(le.Uint64(b[8:])), *r.Reset, *r.State}, nil
 }
 
-// frameBytes returns the size of the frame that holds r.
-func frameBytes(r Record) int64 {
-	n := int64(frameHeaderBytes + 1)
+func recordBytes(r Record) int64 {
+	n := int64(1)
 	if r.Reset != nil {
 		n += 16
 	}
@@ -148,7 +117,7 @@ func frameBytes(r Record) int64 {
 	return n
 }
 
-// EntryBytes returns the space that e takes in the log.
+// EntryBytes returns the space that e takes in a record.
 func EntryBytes(e *raftpb.Entry) int64 { return entryHeaderBytes + int64(len(e.GetData())) }
 
 func appendRecord(b []byte, r Record) []byte {
@@ -178,7 +147,7 @@ func appendRecord(b []byte, r Record) []byte {
 
 // decodeRecord returns a record whose entries point into b.
 func decodeRecord(b []byte) (r Record, err error) {
-	if len(b) == 0 || b[0]&unknownFlags != 0 {
+	if len(b) == 0 || b[0]&unknownFlags != 0 || b[0]&(hasState|isWhole) == isWhole {
 		return Record{}, errMalformed
 	}
 	flags, b := b[0], b[1:]
@@ -196,7 +165,7 @@ func decodeRecord(b []byte) (r Record, err error) {
 	}
 	if flags&hasEntries != 0 && len(b) > 8 {
 		r.Entries, err = decodeEntries(le.Uint64(b), b[8:])
-	} else if len(b) > 0 {
+	} else if flags&hasEntries != 0 || len(b) > 0 {
 		err = errMalformed
 	}
 	return r, err

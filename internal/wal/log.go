@@ -85,10 +85,11 @@ type Log struct {
 	segmentBytes int64
 
 	// These belong to the writer.
-	active *tip
-	last   Position
-	state  State
-	buffer []byte
+	active  *tip
+	last    Position
+	state   State
+	payload []byte // of the frame being built
+	buffer  []byte // frames that belong at active.end
 
 	// filing is held, across I/O, by whoever creates, renames or removes files.
 	// The writer never waits for it.
@@ -119,9 +120,8 @@ func (l *Log) Write(records []Record) error {
 		return l.failUnlessFull(err)
 	}
 	for _, r := range records {
-		start := len(l.buffer)
-		l.buffer = appendRecord(beginFrame(l.buffer), r)
-		endFrame(l.buffer[start:], l.active.salt, l.active.length)
+		l.payload = appendRecord(l.payload[:0], r)
+		l.frame()
 		l.track(r)
 		if len(l.buffer) >= flushBytes {
 			if err := l.flush(); err != nil {
@@ -146,7 +146,7 @@ func (l *Log) measure(records []Record) (bytes int64, err error) {
 			}
 			last = index
 		}
-		bytes += frameBytes(r)
+		bytes += maxFrameBytes(recordBytes(r))
 	}
 	return bytes, nil
 }
@@ -166,6 +166,12 @@ func (l *Log) track(r Record) {
 	l.state.Commit = min(l.state.Commit, l.last.Index)
 }
 
+// frame adds l.payload to the buffer.
+func (l *Log) frame() {
+	a := l.active
+	l.buffer = appendFrame(l.buffer, l.payload, a.salt, a.length, a.end+int64(len(l.buffer)))
+}
+
 func (l *Log) flush() error {
 	if len(l.buffer) == 0 {
 		return nil
@@ -176,7 +182,7 @@ func (l *Log) flush() error {
 	l.active.end += int64(len(l.buffer))
 	l.buffer = l.buffer[:0]
 	if cap(l.buffer) > maxKeptBufferBytes {
-		l.buffer = nil
+		l.buffer, l.payload = nil, nil
 	}
 	return nil
 }
@@ -230,8 +236,8 @@ func (t *tip) stretch(size int64) error {
 // begin makes next the active segment, and buffers its opening.
 func (l *Log) begin(next *tip, o opening) {
 	l.active, next.after = next, o.last.Index
-	l.buffer = appendOpening(beginFrame(l.buffer[:0]), o)
-	endFrame(l.buffer, next.salt, next.length)
+	l.payload = appendOpening(l.payload[:0], o)
+	l.frame()
 }
 
 // Sync makes all that was written durable. After one failure every later call
@@ -245,10 +251,8 @@ func (l *Log) Sync() error {
 		return l.fail(err)
 	}
 	a.length = a.end
-	// Without a mark nothing would show that the newest frames were ever whole,
-	// and their corruption would pass for a torn write.
-	mark := beginFrame(l.buffer[:0])
-	endFrame(mark, a.salt, a.length)
+	// The mark vouches for the newest frames until there are newer ones.
+	mark := appendFrame(l.buffer, nil, a.salt, a.length, a.end)
 	if _, err := a.file.WriteAt(mark, a.end); err != nil {
 		return l.fail(err)
 	}

@@ -18,6 +18,7 @@ type found struct {
 	segment
 	salt    uint64
 	intact  bool     // the header is
+	corrupt bool     // the frame at length is bad, and was not torn
 	opening *opening // nil if unwritten, torn or corrupt
 }
 
@@ -44,7 +45,6 @@ func examine(fs disk.FS, number uint64, owner Owner, distrust bool) (*found, err
 		return nil, err
 	}
 	h, err := decodeHeader(b)
-	first, framed := decodeFrameHeader(b[headerBytes:])
 	switch {
 	case err != nil && err != errMalformed:
 		return nil, err
@@ -52,41 +52,16 @@ func examine(fs disk.FS, number uint64, owner Owner, distrust bool) (*found, err
 		return nil, fmt.Errorf("it belongs to replica %x of cluster %x, not to replica %x of cluster %x",
 			h.owner.MemberID, h.owner.ClusterID, owner.MemberID, owner.ClusterID)
 	case err != nil || h.number != number:
-		f.salt = first.salt // good enough to salvage a vote
+		f.salt = le.Uint64(b[headerBytes:]) // the first frame's: good enough to salvage a vote
 		return f, nil
 	}
 	f.salt, f.intact = h.salt, true
-	payload := b[headerBytes+frameHeaderBytes:]
-	if framed && first.salt == f.salt && first.payloadSum == checksum(payload) && f.size >= int64(len(b)) {
-		if o, err := decodeOpening(payload); err == nil {
-			f.opening, f.after = &o, o.last.Index
-		}
+	first, err := readFrame(bytes.NewReader(b[headerBytes:]), f.salt, headerBytes, min(f.size, int64(len(b))))
+	if o, err := decodeOpening(first.payload); err == nil {
+		f.opening, f.after = &o, o.last.Index
 	}
-	return f, nil
-}
-
-// readFrame reads a frame that has at most room bytes. Its payload is newly
-// allocated, or nil if there is no intact frame here or only a mark.
-func readFrame(in io.Reader, salt uint64, room int64) (h frameHeader, payload []byte, err error) {
-	if room < frameHeaderBytes {
-		return frameHeader{}, nil, nil
-	}
-	var b [frameHeaderBytes]byte
-	if _, err := io.ReadFull(in, b[:]); err != nil {
-		return frameHeader{}, nil, err
-	}
-	h, ok := decodeFrameHeader(b[:])
-	if !ok || h.salt != salt {
-		return frameHeader{}, nil, nil
-	}
-	if h.length == 0 || h.length > room-frameHeaderBytes {
-		return h, nil, nil
-	}
-	payload = make([]byte, h.length)
-	if _, err := io.ReadFull(in, payload); err != nil || checksum(payload) != h.payloadSum {
-		return h, nil, err
-	}
-	return h, payload, nil
+	f.corrupt = first.corrupt
+	return f, err
 }
 
 // records passes on the records after the opening, up to offset limit or the
@@ -100,18 +75,19 @@ func (f *found) records(fs disk.FS, limit int64, visit func(Record) error) error
 	f.length, limit = headerBytes+openingBytes, min(limit, f.size)
 	in := bufio.NewReaderSize(io.NewSectionReader(file, f.length, f.size), int(min(f.size, readBytes)))
 	for {
-		h, payload, err := readFrame(in, f.salt, limit-f.length)
-		if payload == nil {
+		next, err := readFrame(in, f.salt, f.length, limit)
+		if next.payload == nil {
+			f.corrupt = next.corrupt
 			return err
 		}
-		r, err := decodeRecord(payload)
+		r, err := decodeRecord(next.payload)
 		if err != nil {
 			return Damage("it holds a malformed record")
 		}
 		if err := visit(r); err != nil {
 			return err
 		}
-		f.length += frameHeaderBytes + h.length
+		f.length += next.bytes
 	}
 }
 
@@ -140,16 +116,16 @@ func (f *found) salvage(fs disk.FS, from int64, visit func(State)) (synced int64
 			}
 			rest = rest[i:]
 			at := from + int64(len(window)-len(rest))
-			h, payload, err := readFrame(io.NewSectionReader(file, at, f.size), f.salt, f.size-at)
+			next, err := readFrame(io.NewSectionReader(file, at, f.size), f.salt, at, f.size)
 			if err != nil {
 				return 0, err
 			}
-			synced = max(synced, h.synced)
+			synced = max(synced, next.synced)
 			if at == headerBytes {
-				if o, err := decodeOpening(payload); err == nil {
+				if o, err := decodeOpening(next.payload); err == nil {
 					visit(o.state)
 				}
-			} else if r, err := decodeRecord(payload); err == nil && r.State != nil {
+			} else if r, err := decodeRecord(next.payload); err == nil && r.State != nil {
 				visit(*r.State)
 			}
 		}

@@ -140,7 +140,7 @@ func (r *Recovery) checkUnopened() error {
 		if err != nil {
 			return err
 		}
-		if !f.intact || synced > headerBytes {
+		if !f.intact || f.corrupt || synced > headerBytes {
 			r.report(f, "The beginning of the log file %s is corrupt.", segmentName(f.number))
 		}
 	}
@@ -199,13 +199,14 @@ func (r *Recovery) replaySegment(i int, visit func(Record) error) (whole bool, e
 		return false, nil
 	}
 	if err == nil && newest {
-		// A bad frame is a torn write unless a later one says that it had been synced.
+		// Sectors that seem lost are a torn write, unless a later frame says that they were synced.
 		synced, err = f.salvage(r.log.fs, f.length, func(State) {})
 	}
-	if err == nil && f.length < synced {
-		r.report(f, "The log file %s is corrupt at byte %d, though %d bytes of it had been saved.", segmentName(f.number), f.length, synced)
+	whole = f.length >= synced && !f.corrupt
+	if err == nil && !whole {
+		r.report(f, "The log file %s is corrupt at byte %d.", segmentName(f.number), f.length)
 	}
-	return f.length >= synced, err
+	return whole, err
 }
 
 // A Resumption says how the log goes on after Replay.

@@ -1,0 +1,220 @@
+package storage
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/wal"
+)
+
+var small = Options{SegmentBytes: 4 << 10, TailBytes: 1500}
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t *testing.T, fs disk.FS) (*Storage, Recovered) {
+	t.Helper()
+	m := &machine{}
+	s, got, err := Open(fs, self, small, m)
+	must(t, err)
+	_, err = viewOf(got, m, small.TailBytes)
+	must(t, err)
+	return s, got
+}
+
+func reopen(t *testing.T, fs disk.FS) Recovered {
+	t.Helper()
+	s, got := open(t, fs)
+	must(t, s.Close())
+	return got
+}
+
+var filled = wal.State{Term: 2, Vote: 7, Commit: 28, Whole: true}
+
+// fill writes 30 entries of term 1, each committed two entries later, and a checkpoint of those terms.
+func fill(t *testing.T, fs disk.FS, terms []uint64) {
+	t.Helper()
+	s, _ := open(t, fs)
+	for i := uint64(1); i <= 30; i++ {
+		state := wal.State{Term: 1, Commit: max(i, 2) - 2, Whole: true}
+		must(t, s.Log.Write([]wal.Record{{Entries: []*raftpb.Entry{entryAt(i, 1)}, State: &state}}), s.Log.Sync(), s.Log.Prepare())
+	}
+	must(t, s.Log.Write([]wal.Record{{State: &filled}}))
+	if n := len(terms); n > 0 {
+		c := s.Checkpoints
+		must(t, c.Begin(true), c.Append(chunkOf(terms, 0, n)), c.Commit(checkpoint.Meta{Index: uint64(n), Term: terms[n-1]}))
+	}
+	must(t, s.Close())
+}
+
+func ones(n int) []uint64 { return slices.Repeat([]uint64{1}, n) }
+
+func put(fs disk.FS, name string, b []byte) {
+	file, _ := fs.Create(name)
+	file.WriteAt(b, 0)
+}
+
+func TestCheckpointAgainstLogOnARealDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		checkpoint []uint64
+		want       wal.State
+		last       int
+	}{
+		"none":          {nil, filled, 30},
+		"behind":        {ones(10), filled, 30},
+		"beyond commit": {ones(29), wal.State{Term: 2, Vote: 7, Commit: 29, Whole: true}, 30},
+		"ahead":         {ones(35), wal.State{Term: 2, Vote: 7, Commit: 35, Whole: true}, 35},
+		"disagreeing":   {append(ones(28), 3), wal.State{Term: 3, Commit: 29, Whole: true}, 29},
+	} {
+		fs, err := disk.OS(t.TempDir())
+		must(t, err)
+		fill(t, fs, c.checkpoint)
+		for range 2 {
+			got := reopen(t, fs)
+			if last := int(got.Base.Index) + len(got.Entries); got.State != c.want || last != c.last || got.Damage != nil {
+				t.Errorf("%s: state %+v, last %d, damage %q", name, got.State, last, got.Damage)
+			}
+		}
+		must(t, fs.Close())
+	}
+}
+
+func TestTailAndLogBytes(t *testing.T) {
+	mem := disk.NewMem()
+	fill(t, mem, ones(10))
+	var logBytes, tailBytes int64
+	wantBase := uint64(28)
+	for i := uint64(30); i > 10; i-- {
+		logBytes += wal.EntryBytes(entryAt(i, 1))
+		if i <= 28 {
+			if tailBytes += wal.EntryBytes(entryAt(i, 1)); tailBytes <= int64(small.TailBytes) {
+				wantBase = i - 1
+			}
+		}
+	}
+	if got := reopen(t, mem); got.Base.Index != wantBase || got.LogBytes != logBytes {
+		t.Errorf("base %d, want %d; log bytes %d, want %d", got.Base.Index, wantBase, got.LogBytes, logBytes)
+	}
+}
+
+func TestOtherFoldersAreRefusedAndLeftAlone(t *testing.T) {
+	for want, c := range map[string]struct {
+		id     Identity
+		change func(disk.FS)
+	}{
+		"another cluster": {Identity{9, self.MemberID, "a"}, func(disk.FS) {}},
+		"another replica": {Identity{self.ClusterID, 9, "b"}, func(disk.FS) {}},
+		"replica a1 of":   {Identity{self.ClusterID, 9, "b"}, func(fs disk.FS) { put(fs, identityName, nil) }},
+		"etcd":            {self, func(fs disk.FS) { put(fs, "member", nil) }},
+		"format 2":        {self, func(fs disk.FS) { put(fs, identityName, encodeLabel(label{2, self})) }},
+	} {
+		mem := disk.NewMem()
+		fill(t, mem, ones(10))
+		c.change(mem)
+		before, _ := mem.List()
+		_, _, err := Open(mem, c.id, small, &machine{})
+		if after, _ := mem.List(); err == nil || !strings.Contains(err.Error(), want) || !slices.Equal(before, after) {
+			t.Errorf("%s: error %v, files %q", want, err, after)
+		}
+	}
+}
+
+// TestDamageSurvivesACrashInRecovery stops Open at each operation in turn.
+func TestDamageSurvivesACrashInRecovery(t *testing.T) {
+	spoil := func(name string, at int64) func(disk.FS) {
+		return func(fs disk.FS) {
+			file, _ := fs.Open(name)
+			file.WriteAt([]byte("rot"), at)
+			file.Sync()
+		}
+	}
+	for name, c := range map[string]struct {
+		change func(disk.FS)
+		aside  string
+		short  bool
+	}{
+		"identity":       {spoil(identityName, 20), identityName, false},
+		"no identity":    {func(fs disk.FS) { fs.Remove(identityName) }, identityName, false},
+		"checkpoint":     {spoil("checkpoint-000000000001", 20), "damaged-checkpoint", false},
+		"segment":        {spoil("log-000000000002", 600), "damaged-log", true},
+		"segment header": {spoil("log-000000000002", 0), "damaged-log", true},
+		"no segment":     {func(fs disk.FS) { fs.Remove("log-000000000002") }, identityName, true},
+	} {
+		spoilt := disk.NewMem()
+		put(spoilt, "lost+found", nil)
+		fill(t, spoilt, ones(5))
+		c.change(spoilt)
+		must(t, spoilt.SyncDir())
+		for seed := range uint64(200) {
+			mem := spoilt.Clone()
+			mem.CrashAt(1 + int(seed%50))
+			if _, got, err := Open(mem, self, small, &machine{}); err == nil {
+				if names, _ := mem.List(); got.Damage == nil || !slices.Contains(names, c.aside) {
+					t.Fatalf("%s: damage %q, files %q", name, got.Damage, names)
+				}
+			}
+			mem.Crash(rand.New(rand.NewPCG(seed, 0)))
+			got := reopen(t, mem).State
+			if got.Whole || got.Term != filled.Term || got.Vote != filled.Vote || got.Commit < 5 || (got.Commit < filled.Commit) != c.short {
+				t.Fatalf("%s, seed %d: state %+v", name, seed, got)
+			}
+			if again := reopen(t, mem); again.State != got || again.Damage != nil {
+				t.Fatalf("%s, seed %d: then state %+v, damage %q", name, seed, again.State, again.Damage)
+			}
+		}
+	}
+}
+
+func TestUnimportableCheckpointIsDamage(t *testing.T) {
+	mem := disk.NewMem()
+	fill(t, mem, ones(10))
+	_, got, err := Open(mem, self, small, &machine{refuses: true})
+	if err != nil || got.Damage == nil || got.State.Whole || got.State.Commit != filled.Commit {
+		t.Errorf("error %v, state %+v, damage %q", err, got.State, got.Damage)
+	}
+}
+
+func TestMissingLogIsDamage(t *testing.T) {
+	mem := disk.NewMem()
+	fill(t, mem, ones(10))
+	names, _ := mem.List()
+	for _, n := range disk.Numbers(names, "log-") {
+		must(t, mem.Remove(disk.NumberedName("log-", n)))
+	}
+	if got := reopen(t, mem); got.Damage == nil || got.State != (wal.State{Term: 1, Commit: 10}) {
+		t.Errorf("state %+v, damage %q", got.State, got.Damage)
+	}
+}
+
+func TestOpensAgainAndAgainOnAFullDisk(t *testing.T) {
+	mem := disk.NewMem()
+	fill(t, mem, ones(10))
+	mem.SetCapacity(mem.Used())
+	for range 5 {
+		if got := reopen(t, mem); got.State != filled {
+			t.Fatalf("state %+v", got.State)
+		}
+	}
+}
+
+func FuzzIdentity(f *testing.F) {
+	f.Add(encodeLabel(label{folderFormat, self}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if l, copies := decodeLabel(b); copies > 0 {
+			if again, copies := decodeLabel(encodeLabel(l)); again != l || copies != 2 {
+				t.Errorf("%+v became %+v", l, again)
+			}
+		}
+	})
+}

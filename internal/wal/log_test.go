@@ -1,0 +1,303 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/disk"
+)
+
+var testOwner = Owner{1, 2}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// recoverLog returns the log, its last index and the damage found.
+func recoverLog(t testing.TB, fs disk.FS, segmentBytes int64, covered uint64) (*Log, uint64, []string) {
+	t.Helper()
+	r, err := Inspect(fs, testOwner, segmentBytes)
+	must(t, err)
+	var seen Log
+	must(t, r.Replay(covered, func(record Record) error { seen.track(record); return nil }))
+	l, err := r.Resume(Resumption{State: seen.state, Last: seen.last})
+	must(t, err)
+	return l, seen.last.Index, r.Damage
+}
+
+// A writer appends one entry at a time, without allocating.
+type writer struct {
+	*Log
+	index   uint64
+	records []Record
+}
+
+func newWriter(t testing.TB, fs disk.FS, segmentBytes int64, entryBytes int) *writer {
+	w := &writer{}
+	w.Log, w.index, _ = recoverLog(t, fs, segmentBytes, 0)
+	entry := &raftpb.Entry{Index: &w.index, Term: new(uint64(1)), Data: bytes.Repeat([]byte{7}, entryBytes)}
+	w.records = []Record{{Entries: []*raftpb.Entry{entry}}}
+	return w
+}
+
+func (w *writer) write() error {
+	w.index++
+	err := w.Write(w.records)
+	if err != nil {
+		w.index--
+	}
+	return err
+}
+
+func (w *writer) commit(t testing.TB, n int) {
+	for range n {
+		if err := errors.Join(w.write(), w.Sync()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func realFolder(t testing.TB) disk.FS {
+	fs, err := disk.OS(t.TempDir())
+	must(t, err)
+	t.Cleanup(func() { fs.Close() })
+	return fs
+}
+
+func overwrite(t *testing.T, fs disk.FS, number uint64, at int64, change func([]byte), n int) {
+	t.Helper()
+	file, err := fs.Open(segmentName(number))
+	must(t, err)
+	b := make([]byte, n)
+	_, err = file.ReadAt(b, at)
+	must(t, err)
+	change(b)
+	_, err = file.WriteAt(b, at)
+	must(t, errors.Join(err, file.Sync()))
+}
+
+func loseSector(t *testing.T, fs disk.FS, number uint64, sector int64) {
+	overwrite(t, fs, number, sector*sectorBytes, func(b []byte) { clear(b) }, sectorBytes)
+}
+
+func TestGroupCommitCostsOneSyncEvenAcrossSegments(t *testing.T) {
+	mem := disk.NewMem()
+	w := newWriter(t, mem, 8<<10, 700)
+	for i := range 300 {
+		must(t, w.Prepare())
+		before := mem.Syncs()
+		for range i % 4 {
+			must(t, w.write())
+		}
+		w.commit(t, 1)
+		if syncs := mem.Syncs() - before; syncs != 1 {
+			t.Fatalf("commit %d took %d syncs", i, syncs)
+		}
+	}
+	if w.active.number < 20 {
+		t.Errorf("used only %d segments", w.active.number)
+	}
+}
+
+func TestWriteDoesNotAllocate(t *testing.T) {
+	w := newWriter(t, realFolder(t), 0, 2000)
+	defer w.Close()
+	if n := testing.AllocsPerRun(50, func() { w.commit(t, 1) }); n != 0 {
+		t.Errorf("%v allocations a commit", n)
+	}
+}
+
+type countingFS struct {
+	disk.FS
+	created int
+}
+
+func (c *countingFS) Create(name string) (disk.File, error) {
+	c.created++
+	return c.FS.Create(name)
+}
+
+func TestSparesFollowRecentUse(t *testing.T) {
+	const segmentBytes = 32 << 10
+	mem := disk.NewMem()
+	fs := &countingFS{FS: mem}
+	w := newWriter(t, fs, segmentBytes, 1000)
+	cycles := func(n, entries int) {
+		for range n {
+			for range entries {
+				must(t, w.Prepare())
+				w.commit(t, 1)
+			}
+			must(t, w.Release(w.index))
+		}
+	}
+	cycles(5, 600)
+	fs.created = 0
+	if cycles(10, 600); fs.created > 1 {
+		t.Errorf("a steady cycle created %d files", fs.created)
+	}
+	if cycles(5, 40); mem.Used() > 8*segmentBytes {
+		t.Errorf("%d bytes are still held after the load fell", mem.Used())
+	}
+}
+
+func TestIdleRestartsStaySmall(t *testing.T) {
+	mem := disk.NewMem()
+	for range 20 {
+		w := newWriter(t, mem, 0, 100)
+		must(t, w.Prepare())
+		w.commit(t, 1)
+		must(t, w.Close())
+	}
+	if mem.Used() > 3*firstSegmentBytes {
+		t.Errorf("%d bytes for 20 small entries", mem.Used())
+	}
+}
+
+func TestLostSectorIsDamageOnlyIfItWasSynced(t *testing.T) {
+	for _, synced := range []bool{false, true} {
+		mem := disk.NewMem()
+		w := newWriter(t, mem, 16<<10, 2000)
+		w.commit(t, 1)
+		must(t, errors.Join(w.write(), w.write()))
+		if synced {
+			must(t, w.Sync())
+		}
+		loseSector(t, mem, 1, 6) // in entry 2
+		if _, last, damage := recoverLog(t, mem, 16<<10, 0); last != 1 || (len(damage) > 0) != synced {
+			t.Errorf("synced %v: last %d, damage %q", synced, last, damage)
+		}
+		// An entry of the same size must not lead on to the stale entry 3.
+		newWriter(t, mem, 16<<10, 2000).commit(t, 1)
+		if _, last, damage := recoverLog(t, mem, 16<<10, 0); last != 2 || damage != nil {
+			t.Errorf("synced %v, later: last %d, damage %q", synced, last, damage)
+		}
+	}
+}
+
+func TestEveryFlippedByteIsNoticedEvenWithoutTheMark(t *testing.T) {
+	mem := disk.NewMem()
+	w := newWriter(t, mem, 4<<10, 1300)
+	w.commit(t, 1)
+	overwrite(t, mem, 1, w.active.end, func(b []byte) { clear(b) }, frameHeaderBytes)
+	for at := range w.active.end {
+		flipped := mem.Clone()
+		overwrite(t, flipped, 1, at, func(b []byte) { b[0] ^= 1 << (at % 8) }, 1)
+		if _, last, damage := recoverLog(t, flipped, 4<<10, 0); last != 0 || damage == nil {
+			t.Fatalf("byte %d: last %d, damage %q", at, last, damage)
+		}
+	}
+}
+
+func TestMissingSegmentIsDamage(t *testing.T) {
+	mem := disk.NewMem()
+	w := newWriter(t, mem, 4<<10, 1000)
+	w.commit(t, 20)
+	must(t, w.Prepare())
+	for _, s := range w.live {
+		holed := mem.Clone()
+		must(t, holed.Remove(segmentName(s.number)))
+		if _, last, damage := recoverLog(t, holed, 4<<10, 0); last != s.after || damage == nil {
+			t.Errorf("without segment %d: last %d, want %d; damage %q", s.number, last, s.after, damage)
+		}
+	}
+}
+
+func TestFailedSyncIsFinalAndItsPagesAreNotTrusted(t *testing.T) {
+	mem := disk.NewMem()
+	w := newWriter(t, mem, 16<<10, 1000)
+	w.commit(t, 1)
+	must(t, w.write())
+	mem.FailNextSync()
+	for i, err := range []error{w.Sync(), w.Sync(), w.write(), w.Prepare(), w.Release(1), w.Close()} {
+		if !errors.Is(err, disk.ErrSyncFailed) {
+			t.Errorf("call %d: %v", i, err)
+		}
+	}
+	for range 2 {
+		if _, last, damage := recoverLog(t, mem, 16<<10, 0); last != 1 || damage != nil {
+			t.Errorf("last %d, damage %q", last, damage)
+		}
+		mem.Crash(rand.New(rand.NewPCG(1, 1)))
+	}
+}
+
+func TestFullDiskIsRetryable(t *testing.T) {
+	mem := disk.NewMem()
+	w := newWriter(t, mem, 4<<10, 1000)
+	mem.SetCapacity(20 << 10)
+	var err error
+	for ; err == nil; err = w.write() {
+		must(t, w.Sync())
+	}
+	if !errors.Is(err, disk.ErrFull) {
+		t.Fatal(err)
+	}
+	mem.SetCapacity(0)
+	w.commit(t, 1)
+	if _, last, damage := recoverLog(t, mem, 4<<10, 0); last != w.index || damage != nil {
+		t.Errorf("last %d, want %d; damage %q", last, w.index, damage)
+	}
+}
+
+func TestGapIsRefused(t *testing.T) {
+	w := newWriter(t, disk.NewMem(), 4<<10, 10)
+	w.index++
+	if err := w.write(); err == nil {
+		t.Error("wrote entry 2 to an empty log")
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	mem := disk.NewMem()
+	newWriter(t, mem, 4<<10, 10)
+	overwrite(t, mem, 1, 0, func(b []byte) { b[8]++; le.PutUint32(b[44:], checksum(b[:44])) }, headerBytes)
+	if _, err := Inspect(mem, testOwner, 0); err == nil || !strings.Contains(err.Error(), "format 2") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// keepPrepared calls Prepare from another goroutine after each nudge.
+func keepPrepared(t testing.TB, l *Log) (nudge, stop func()) {
+	nudges, done := make(chan struct{}, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		for range nudges {
+			if err := l.Prepare(); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	nudge = func() {
+		select {
+		case nudges <- struct{}{}:
+		default:
+		}
+	}
+	return nudge, func() { close(nudges); <-done }
+}
+
+func TestPrepareRunsBesideTheWriterOnARealDisk(t *testing.T) {
+	fs := realFolder(t)
+	w := newWriter(t, fs, 64<<10, 5000)
+	nudge, stop := keepPrepared(t, w.Log)
+	for i := range uint64(300) {
+		w.commit(t, 1)
+		must(t, w.Release(i/50*50))
+		nudge()
+	}
+	stop()
+	must(t, w.Close())
+	l, last, damage := recoverLog(t, fs, 64<<10, 250)
+	if must(t, l.Close()); last != 300 || damage != nil {
+		t.Errorf("last %d, damage %q", last, damage)
+	}
+}
