@@ -12,7 +12,7 @@
 //   - Retries and hedges have budgets, so clients do not add to an overload.
 //
 // One behaviour differs from etcd's client, which buffers an unread watch without limit. Here a
-// watch runs a megabyte ahead of its reader and then waits; if the cluster trims the events that
+// watch runs about a megabyte ahead of its reader and then waits; if the cluster trims what
 // it needs meanwhile, it ends with rpctypes.ErrCompacted.
 package client
 

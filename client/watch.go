@@ -23,6 +23,9 @@ const (
 	// reopenDelay is the longest wait before replacing a stream that a replica ended.
 	reopenDelay = 200 * time.Millisecond
 	creditBytes = api.WatchWindowBytes / 4
+	// Up to maxUnreadBytes a watch goes on moving and keeping its place while its reader is
+	// busy. Beyond that it stands still, and its stream pauses a window later.
+	maxUnreadBytes = 256 << 10
 )
 
 var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
@@ -39,16 +42,24 @@ type watch struct {
 	progressWanted atomic.Bool
 
 	// Owned by the goroutine.
-	cursor   cursor
-	consumed int // bytes not yet credited
-	probeAt  time.Time
-	reopenAt time.Time
+	cursor       cursor
+	unread       []unreadResponse
+	unreadBytes  int
+	pendingBytes int // of the fragments that the cursor holds
+	consumed     int // bytes not yet credited
+	probeAt      time.Time
+	reopenAt     time.Time
 
 	// Guarded by router.mu.
 	id    uint64
 	link  *link    // nil between streams
 	inbox [][]byte // the replica pauses the stream when this holds a window
 	ended error
+}
+
+type unreadResponse struct {
+	resp  clientv3.WatchResponse
+	bytes int
 }
 
 func newWatch(r *router, op clientv3.Op, requireLeader bool) *watch {
@@ -78,7 +89,6 @@ func (r *router) watched(l *link, data *api.WatchData) {
 // run delivers the watch's responses until it ends.
 func (w *watch) run(ctx context.Context) {
 	start := sync.OnceFunc(func() { close(w.started) })
-	defer start()
 	defer close(w.out)
 	w.r.mu.Lock()
 	w.cursor.floor = w.r.revision
@@ -91,9 +101,12 @@ func (w *watch) run(ctx context.Context) {
 	w.detach()
 	delete(w.r.watches, w.id)
 	w.r.unlock()
+	start()
 	if last.Canceled {
-		start()
-		w.deliver(ctx, last)
+		w.unread = append(w.unread, unreadResponse{resp: last})
+	}
+	for len(w.unread) > 0 && ctx.Err() == nil {
+		w.wait(ctx, nil, nil)
 	}
 }
 
@@ -102,17 +115,17 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 	timer := time.NewTimer(probeQuiet)
 	defer timer.Stop()
 	for ctx.Err() == nil {
+		if len(w.unread) > 0 && len(w.out) == 0 || w.unreadBytes >= maxUnreadBytes {
+			w.wait(ctx, nil, nil)
+			continue
+		}
 		body, origin, next, err := w.poll(time.Now())
 		if err != nil {
 			return cancelled(err)
 		}
 		if origin == nil {
 			timer.Reset(time.Until(next))
-			select {
-			case <-w.wake:
-			case <-timer.C:
-			case <-ctx.Done():
-			}
+			w.wait(ctx, w.wake, timer.C)
 			continue
 		}
 		resp := new(pb.WatchResponse)
@@ -123,24 +136,38 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 		if out.Canceled {
 			return out
 		}
-		if show {
-			w.deliver(ctx, out) // The creation comes first, so there is room for it.
+		if w.pendingBytes += len(body); show {
+			w.unread = append(w.unread, unreadResponse{out, w.pendingBytes})
+			w.unreadBytes += w.pendingBytes
+		}
+		if !resp.Fragment {
+			w.pendingBytes = 0
 		}
 		start()
 	}
 	return clientv3.WatchResponse{}
 }
 
+// wait returns after delivering a response, or when anything else happens.
+func (w *watch) wait(ctx context.Context, wake <-chan struct{}, timeout <-chan time.Time) {
+	var out chan<- clientv3.WatchResponse
+	var next unreadResponse
+	if len(w.unread) > 0 {
+		out, next = w.out, w.unread[0]
+	}
+	select {
+	case out <- next.resp:
+		w.unread[0] = unreadResponse{}
+		w.unread, w.unreadBytes = w.unread[1:], w.unreadBytes-next.bytes
+	case <-wake:
+	case <-timeout:
+	case <-ctx.Done():
+	}
+}
+
 // cancelled is a last response. Its Err method recognises etcd's errors by their text.
 func cancelled(err error) clientv3.WatchResponse {
 	return clientv3.WatchResponse{Header: new(pb.ResponseHeader), Canceled: true, CancelReason: rpctypes.ErrorDesc(err)}
-}
-
-func (w *watch) deliver(ctx context.Context, resp clientv3.WatchResponse) {
-	select {
-	case w.out <- resp:
-	case <-ctx.Done():
-	}
 }
 
 // poll returns the next response and its sender's notice. If there is none, it looks after the

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// pending returns the responses that have arrived.
+func pending(watch clientv3.WatchChan) (responses []clientv3.WatchResponse) {
+	for synctest.Wait(); len(watch) > 0; synctest.Wait() {
+		responses = append(responses, <-watch)
+	}
+	return responses
+}
+
+func TestWatchMovesWithoutGapOrRepeat(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli, writer := c.client(), c.client()
+		put(t, writer, "k", "before the watch")
+		watch := cli.Watch(t.Context(), "k", clientv3.WithCreatedNotify())
+		faults := []func(*fakeReplica){
+			func(r *fakeReplica) { c.update(verdict(r)) },
+			(*fakeReplica).freeze,
+			(*fakeReplica).kill,
+			func(r *fakeReplica) { r.lastStream().sink.End(api.ErrNotServing) },
+		}
+		for _, fault := range faults {
+			fault(c.home(cli))
+			offer(writer, 30, 100*time.Millisecond, time.Minute)()
+		}
+		responses := pending(watch)
+		if len(responses) != 121 || !responses[0].Created {
+			t.Fatalf("%d responses, want the creation and 120 events", len(responses))
+		}
+		for i, resp := range responses[1:] {
+			if len(resp.Events) != 1 || resp.Events[0].Kv.ModRevision != int64(i+2) || resp.Header.ClusterId != 77 {
+				t.Fatalf("response %d = %+v", i, resp)
+			}
+		}
+	})
+}
+
+func TestQuietWatchKeepsItsPlaceFreshUnseen(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		watch := cli.Watch(t.Context(), "quiet")
+		offer(cli, 100, 100*time.Millisecond, time.Second)()
+		c.home(cli).kill()
+		if from := c.home(cli).lastStream().create.StartRevision; from < 80 {
+			t.Errorf("resumed from revision %d of 100, over 2 s ago", from)
+		}
+		if got := pending(watch); len(got) > 0 {
+			t.Errorf("the application saw %+v", got)
+		}
+		cli.RequestProgress(t.Context())
+		if got := pending(watch); len(got) != 1 || !got[0].IsProgressNotify() || got[0].Header.Revision != 100 {
+			t.Errorf("requested progress = %+v", got)
+		}
+	})
+}
+
+func TestUnreadWatchIsBoundedAndBlocksNothing(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		unread := cli.Watch(t.Context(), "k")
+		stream := c.home(cli).lastStream()
+		read := cli.Watch(t.Context(), "k")
+		for range 100 {
+			put(t, cli, "k", strings.Repeat("v", 64<<10))
+			<-read
+		}
+		c.locked(func() {
+			if stream.sentBytes > api.WatchWindowBytes+maxUnreadBytes+128<<10 {
+				t.Errorf("%d bytes were sent to a watch that nobody reads", stream.sentBytes)
+			}
+		})
+		if got := pending(unread); len(got) != 100 {
+			t.Errorf("%d of 100 events arrived in the end", len(got))
+		}
+	})
+}
+
+func TestWatchEndsWithTheReason(t *testing.T) {
+	respond := func(resp *pb.WatchResponse) func(*fakeStream) {
+		return func(s *fakeStream) { s.cluster.locked(func() { s.send(resp) }) }
+	}
+	for want, end := range map[string]func(*fakeStream){
+		rpctypes.ErrCompacted.Error(): respond(&pb.WatchResponse{Canceled: true, CompactRevision: 9}),
+		"not allowed":                 respond(&pb.WatchResponse{Canceled: true, CancelReason: "not allowed"}),
+		"damaged":                     func(s *fakeStream) { s.sink.End(status.Error(codes.DataLoss, "damaged")) },
+	} {
+		simulate(t, func(t *testing.T, c *fakeCluster) {
+			cli := c.client()
+			watch := cli.Watch(t.Context(), "k")
+			stream := c.home(cli).lastStream()
+			end(stream)
+			if resp := <-watch; !resp.Canceled || !strings.Contains(resp.Err().Error(), want) {
+				t.Errorf("ended with %v, want %q", resp.Err(), want)
+			}
+			_, open := <-watch
+			if synctest.Wait(); open || !stream.closed {
+				t.Errorf("channel open: %v; stream closed: %v", open, stream.closed)
+			}
+		})
+	}
+}
+
+func TestCancellingAWatchFreesItsStream(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		ctx, cancel := context.WithCancel(t.Context())
+		watch := cli.Watch(ctx, "k")
+		cancel()
+		if _, open := <-watch; open || !c.home(cli).lastStream().closed {
+			t.Error("the watch lives on")
+		}
+	})
+}
+
+func TestCursor(t *testing.T) {
+	at := func(revision int64) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: revision} }
+	created := func(revision int64) *pb.WatchResponse { return &pb.WatchResponse{Header: at(revision), Created: true} }
+	progress := func(revision int64) *pb.WatchResponse { return &pb.WatchResponse{Header: at(revision)} }
+	event := func(revision int64, fragment bool) *pb.WatchResponse {
+		return &pb.WatchResponse{Header: at(99), Fragment: fragment, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: revision}}}}
+	}
+	type script = []*pb.WatchResponse // nil is a move
+	for name, test := range map[string]struct {
+		cursor cursor
+		script script
+		shown  []int64 // each event's revision, or a progress notice's negated
+		next   int64
+	}{
+		"now is fixed by the first replica":  {cursor{}, script{created(5), nil, created(8)}, nil, 6},
+		"now is after the client's own past": {cursor{floor: 7}, script{created(5), event(7, false), event(8, false)}, []int64{8}, 9},
+		"a start in the past stays":          {cursor{next: 2, floor: 7}, script{created(9), event(3, false)}, []int64{3}, 4},
+		"a lagging replica's progress":       {cursor{}, script{created(5), progress(9), nil, created(6), progress(7)}, []int64{-9}, 10},
+		"half a response is sent again": {cursor{}, script{created(5), event(6, true), nil, created(6), event(6, true), event(6, false)},
+			[]int64{6, 6}, 7},
+	} {
+		var shown []int64
+		for _, resp := range test.script {
+			if resp == nil {
+				test.cursor.restart()
+			} else if out, show := test.cursor.take(resp); show && out.IsProgressNotify() {
+				shown = append(shown, -out.Header.Revision)
+			} else if show {
+				for _, e := range out.Events {
+					shown = append(shown, e.Kv.ModRevision)
+				}
+			}
+		}
+		if !slices.Equal(shown, test.shown) || test.cursor.next != test.next {
+			t.Errorf("%s: showed %v and resumes at %d, want %v and %d", name, shown, test.cursor.next, test.shown, test.next)
+		}
+	}
+}
