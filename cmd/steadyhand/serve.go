@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/replica"
+)
+
+func init() { root.AddCommand(serveCommand()) }
+
+func serveCommand() *cobra.Command {
+	cfg := node.Config{Limits: replica.DefaultLimits()}
+	var logLevel, clusterState string
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one replica",
+		Long: "Run one replica. With no flags it is a cluster of one, on this machine.\n" +
+			"The flags are etcd's, and each can also be set as in etcd: --data-dir by ETCD_DATA_DIR.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := flagsFromEnvironment(cmd.Flags()); err != nil {
+				return err
+			}
+			var level slog.Level
+			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
+				return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", logLevel)
+			}
+			if clusterState != "new" && clusterState != "existing" {
+				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
+			}
+			if cfg.DataDir == "" {
+				cfg.DataDir = cfg.Name + ".steadyhand"
+			}
+			if len(cfg.AdvertiseClientURLs) == 0 {
+				cfg.AdvertiseClientURLs = cfg.ListenClientURLs
+			}
+			output := node.NewLogOutput(os.Stderr)
+			defer output.Close()
+			cfg.Log = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: level}))
+
+			// The Go heap holds only what is in passing, and would be collected many times a
+			// second. Memory that is never touched costs nothing, and makes that rare.
+			ballast := make([]byte, 256<<20)
+			defer runtime.KeepAlive(ballast)
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&cfg.Name, "name", "default", "this replica's name in --initial-cluster")
+	f.StringVar(&cfg.DataDir, "data-dir", "", "the data folder (default NAME.steadyhand)")
+	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:2379"}, "where to listen for clients")
+	f.StringSliceVar(&cfg.AdvertiseClientURLs, "advertise-client-urls", nil, "where clients can reach this replica (default: where it listens)")
+	f.StringSliceVar(&cfg.ListenPeerURLs, "listen-peer-urls", []string{"http://localhost:2380"}, "where to listen for other replicas")
+	f.StringSliceVar(&cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
+	f.StringVar(&cfg.InitialCluster, "initial-cluster", "", "every replica, as name=peerURL,... (default: this one alone)")
+	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
+	f.StringVar(&clusterState, "initial-cluster-state", "new", "new or existing; either way, a replica finds out for itself")
+	f.Int64Var(&cfg.Limits.QuotaBytes, "quota-backend-bytes", cfg.Limits.QuotaBytes, "the size of the keys and values beyond which they may not grow")
+	f.Int64Var(&cfg.Limits.HistoryBytes, "history-bytes", cfg.Limits.HistoryBytes, "how much history to keep for watches and reads at past revisions")
+	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
+	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
+	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
+	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client URLs")
+	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	return cmd
+}
+
+// flagsFromEnvironment sets the flags that the command line did not.
+func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		name := "ETCD_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		if value := os.Getenv(name); value != "" && !f.Changed && err == nil {
+			if err = flags.Set(f.Name, value); err != nil {
+				err = fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	})
+	return err
+}

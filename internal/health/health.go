@@ -1,0 +1,286 @@
+// Package health turns evidence about replicas into verdicts on which are slow. It does no
+// I/O and reads no clock.
+//
+// Each replica times all the others, accuses those that are much slower than a quorum is,
+// and tells everyone. A verdict needs accusations from a majority, so a sick replica's
+// opinion cannot win. Since a quorum is the yardstick, nobody is accused when all are slow,
+// and no threshold depends on what the hardware is.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Resource is what makes a replica slow.
+type Resource uint32
+
+// The resources. None means healthy.
+const (
+	None Resource = iota
+	Disk
+	CPU
+	Network
+	Behind
+	Silent
+)
+
+func (r Resource) String() string {
+	names := [...]string{"", "disk", "cpu", "network", "behind", "silent"}
+	if int(r) >= len(names) {
+		return "unknown"
+	}
+	return names[r]
+}
+
+// An Accusation is one replica's finding that Member took Delay where a quorum takes Usual.
+type Accusation struct {
+	Member       uint64
+	Resource     Resource
+	Delay, Usual time.Duration
+}
+
+// Evidence is the accusation in words.
+func (a Accusation) Evidence() string {
+	what := "replies take"
+	switch a.Resource {
+	case None:
+		return ""
+	case Disk:
+		what = "fsync takes"
+	case Behind:
+		what = "applies entries late by"
+	case Silent:
+		what = "no reply for"
+	}
+	const precision = 100 * time.Microsecond
+	return fmt.Sprintf("%s %v against %v on its peers", what, a.Delay.Round(precision), a.Usual.Round(precision))
+}
+
+// Testimony is what a replica says of itself and of the others.
+type Testimony struct {
+	// DiskDelay is its latest sync, or the one in progress if that is longer.
+	DiskDelay time.Duration
+	// LoopDelay is how late its loop has recently run. It convicts nobody, and only tells a
+	// slow CPU from a slow network.
+	LoopDelay   time.Duration
+	Accusations []Accusation
+}
+
+const (
+	// Freshness is how long testimony counts. Replicas must testify more often than this.
+	Freshness = 300 * time.Millisecond
+
+	// An observer that was itself stopped for longer than this cannot tell whose fault a
+	// late reply is.
+	blindAfter = 10 * time.Millisecond
+)
+
+// A Detector is one replica's view of the health of all.
+type Detector struct {
+	self    *member
+	members []*member // self included
+	quorum  int
+	updated time.Duration
+
+	accusations []Accusation
+	scratch     []time.Duration
+}
+
+type member struct {
+	id uint64
+
+	probes    probes
+	heardAt   time.Duration
+	testimony Testimony
+	lag       time.Duration
+
+	reply, disk, behind gauge
+	charge              Accusation // this observer's own
+	sentence            sentence
+	announced           Resource
+}
+
+// NewDetector returns the detector of replica self, which is among ids.
+func NewDetector(self uint64, ids []uint64, now time.Duration) *Detector {
+	d := &Detector{quorum: len(ids)/2 + 1, updated: now}
+	for _, id := range ids {
+		d.members = append(d.members, &member{id: id, heardAt: now})
+	}
+	d.self = d.member(self)
+	return d
+}
+
+func (d *Detector) member(id uint64) *member {
+	for _, m := range d.members {
+		if m.id == id {
+			return m
+		}
+	}
+	return nil
+}
+
+// Probed records a probe sent to id.
+func (d *Detector) Probed(id uint64, now time.Duration) { d.member(id).probes.sent(now) }
+
+// Echoed records id's answer to the probe sent at sentAt.
+func (d *Detector) Echoed(id uint64, sentAt, now time.Duration) {
+	d.member(id).probes.answered(sentAt, now)
+}
+
+// Heard records id's testimony, and how long ago this replica applied what id has not.
+func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
+	m := d.member(id)
+	m.testimony, m.lag, m.heardAt = t, lag, now
+}
+
+// Restarted forgets what was held against id's previous run.
+func (d *Detector) Restarted(id uint64, now time.Duration) {
+	m := d.member(id)
+	*m = member{id: id, heardAt: now, announced: m.announced}
+}
+
+// Paused tells the detector that this replica has just lost so much time itself.
+func (d *Detector) Paused(length, now time.Duration) {
+	if length < blindAfter {
+		return
+	}
+	d.updated = now
+	for _, m := range d.members {
+		m.probes.excuse(length, now)
+	}
+}
+
+// Update weighs the evidence, with this replica's own disk and loop delays. It reports
+// whether the set of members that this replica accuses has changed, which the others should
+// hear at once, and the members whose verdicts have.
+func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verdicts []uint64) {
+	d.self.testimony, d.self.heardAt = Testimony{DiskDelay: disk, LoopDelay: loop}, now
+	usualReply, usualDisk := d.UsualReply(now), d.UsualDisk(now)
+	usualLag := d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) })
+	elapsed := now - d.updated
+	d.updated = now
+
+	d.accusations = d.accusations[:0]
+	for _, m := range d.members {
+		m.reply.observe(replyRule, m.probes.delay(now), usualReply, elapsed, now)
+		if m.fresh(now) {
+			m.disk.observe(diskRule, m.testimony.DiskDelay, usualDisk, elapsed, now)
+			m.behind.observe(lagRule, m.lag, usualLag, elapsed, now)
+		}
+		charge := m.diagnose(now)
+		accusations = accusations || (charge.Resource == None) != (m.charge.Resource == None)
+		if m.charge = charge; charge.Resource != None {
+			d.accusations = append(d.accusations, charge)
+		}
+	}
+	d.self.testimony.Accusations = d.accusations
+	return accusations, d.judge(now)
+}
+
+// Accusations returns this replica's own, valid until the next Update.
+func (d *Detector) Accusations() []Accusation { return d.accusations }
+
+// UsualReply is the time within which a quorum answers this replica's probes.
+func (d *Detector) UsualReply(now time.Duration) time.Duration {
+	return d.usual(func(m *member) time.Duration { return m.probes.delay(now) })
+}
+
+// UsualDisk is the time within which a quorum syncs its log. It is huge while no quorum is heard.
+func (d *Detector) UsualDisk(now time.Duration) time.Duration {
+	return d.usual(func(m *member) time.Duration { return m.ifFresh(m.testimony.DiskDelay, now) })
+}
+
+// usual returns the least delay that a quorum is within, so at most a minority exceeds it.
+func (d *Detector) usual(delay func(*member) time.Duration) time.Duration {
+	d.scratch = d.scratch[:0]
+	for _, m := range d.members {
+		d.scratch = append(d.scratch, delay(m))
+	}
+	slices.Sort(d.scratch)
+	return d.scratch[d.quorum-1]
+}
+
+func (m *member) fresh(now time.Duration) bool { return now-m.heardAt < Freshness }
+
+func (m *member) ifFresh(delay, now time.Duration) time.Duration {
+	if m.fresh(now) {
+		return delay
+	}
+	return time.Hour
+}
+
+// diagnose names the likeliest cause of whatever this observer holds against m.
+func (m *member) diagnose(now time.Duration) Accusation {
+	charge := func(r Resource, g *gauge) Accusation { return Accusation{m.id, r, g.delay, g.usual} }
+	starved := m.testimony.LoopDelay > replyRule.margin
+	switch {
+	case m.reply.tripped(now) && !m.fresh(now) && m.probes.delay(now) > 4*Freshness:
+		return charge(Silent, &m.reply)
+	case m.reply.tripped(now) && starved && m.testimony.LoopDelay > m.reply.delay/8:
+		return charge(CPU, &m.reply)
+	case m.reply.tripped(now):
+		return charge(Network, &m.reply)
+	case m.disk.tripped(now):
+		return charge(Disk, &m.disk)
+	case m.behind.tripped(now):
+		return charge(Behind, &m.behind)
+	}
+	return Accusation{}
+}
+
+// judge counts the accusations, and keeps the verdicts to a minority.
+func (d *Detector) judge(now time.Duration) (changed []uint64) {
+	slow := 0
+	for _, m := range d.members {
+		m.sentence.update(d.majorityCharge(m, now), now)
+		if m.sentence.Resource != None {
+			slow++
+		}
+	}
+	for ; slow > len(d.members)-d.quorum; slow-- {
+		// Pardon whoever has behaved for longest, or else the latest to be convicted.
+		convicts := slices.DeleteFunc(slices.Clone(d.members), func(m *member) bool { return m.sentence.Resource == None })
+		slices.MinFunc(convicts, func(a, b *member) int {
+			return cmp.Or(cmp.Compare(a.sentence.accusedAt, b.sentence.accusedAt), cmp.Compare(b.sentence.since, a.sentence.since))
+		}).sentence.release(now)
+	}
+	for _, m := range d.members {
+		if m.announced != m.sentence.Resource {
+			m.announced, changed = m.sentence.Resource, append(changed, m.id)
+		}
+	}
+	return changed
+}
+
+// majorityCharge returns what a majority holds against m, in the words of the first accuser.
+func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusation) {
+	accusers := 0
+	for _, witness := range d.members {
+		i := slices.IndexFunc(witness.testimony.Accusations, func(a Accusation) bool { return a.Member == m.id })
+		if i >= 0 && witness.fresh(now) {
+			if accusers++; accusers == 1 {
+				charge = witness.testimony.Accusations[i]
+			}
+		}
+	}
+	if accusers < d.quorum {
+		return Accusation{}
+	}
+	return charge
+}
+
+// Verdict returns why id is slow, or on probation after having been. Its Resource is None
+// for a healthy member.
+func (d *Detector) Verdict(id uint64) Accusation { return d.member(id).sentence.Accusation }
+
+// Slow reports whether there is a verdict against id.
+func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None }
+
+// Accused reports whether id is slow right now, rather than on probation.
+func (d *Detector) Accused(id uint64) bool {
+	s := &d.member(id).sentence
+	return s.Resource != None && s.accused
+}

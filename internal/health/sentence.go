@@ -1,0 +1,80 @@
+package health
+
+import "time"
+
+const (
+	firstProbation = 1500 * time.Millisecond
+	maxProbation   = time.Minute
+	// A replica convicted again within this time of its release serves twice as long.
+	relapseWindow = 30 * time.Second
+)
+
+// A sentence is the verdict on one replica over time. It outlasts the accusations by a
+// probation, since a replica relieved of its clients and leadership often looks well
+// before it is.
+type sentence struct {
+	Accusation
+	accused    bool
+	since      time.Duration
+	accusedAt  time.Duration
+	releasedAt time.Duration
+	probation  time.Duration
+}
+
+func (s *sentence) update(charge Accusation, now time.Duration) {
+	if s.accused = charge.Resource != None; !s.accused {
+		if s.Resource != None && now-s.accusedAt >= s.probation {
+			s.release(now)
+		}
+		return
+	}
+	if s.Resource == None {
+		s.since = now
+		switch free := now - s.releasedAt; {
+		case s.probation == 0 || free > relapseWindow:
+			s.probation = firstProbation
+		case free > accusationHold: // or else it was only pardoned, to make room for another
+			s.probation = min(2*s.probation, maxProbation)
+		}
+	}
+	s.Accusation, s.accusedAt = charge, now
+}
+
+func (s *sentence) release(now time.Duration) { s.Accusation, s.releasedAt = Accusation{}, now }
+
+const (
+	// A change of leader has helped if the new one goes unaccused for this long.
+	honeymoon     = time.Second
+	firstHoldOff  = 500 * time.Millisecond
+	maxHoldOffLog = 6 // doublings
+)
+
+// Patience decides when an accused leader should go. The answer is at once, until
+// replacements stop helping: then the trouble follows the office, and each new leader is
+// left in it for twice as long. The zero value is ready for use.
+type Patience struct {
+	term     uint64
+	tookOver time.Duration
+	wellFrom time.Duration
+	struck   bool // this leader has been counted
+	strikes  int  // leaders in a row who were accused within their honeymoon
+}
+
+// Exhausted reports whether the leader of term should be replaced now. Call it often.
+func (p *Patience) Exhausted(term uint64, accused bool, now time.Duration) bool {
+	if term != p.term {
+		p.term, p.tookOver, p.wellFrom, p.struck = term, now, now, false
+	}
+	if !accused {
+		if now-p.wellFrom >= honeymoon {
+			p.strikes, p.struck = 0, true
+		}
+		return false
+	}
+	p.wellFrom = now
+	if !p.struck {
+		p.strikes, p.struck = p.strikes+1, true
+	}
+	// One strike is free: the first successor may simply be the second slow replica.
+	return p.strikes < 2 || now-p.tookOver >= firstHoldOff<<min(p.strikes-2, maxHoldOffLog)
+}

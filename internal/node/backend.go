@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/watch"
+)
+
+// This file makes a node a service.Backend.
+
+type publishedStatus struct {
+	*service.Status
+	changed chan struct{}
+}
+
+// publish replaces the status. Only one goroutine at a time may.
+func (n *node) publish(s *service.Status, changed bool) {
+	for i := range s.Members {
+		m := &s.Members[i]
+		m.PeerURLs, m.ClientURLs = n.cluster.peerURLs[m.ID], n.transport.ClientURLs(m.ID)
+	}
+	previous := n.status.Load()
+	if previous != nil && !changed {
+		n.status.Store(&publishedStatus{s, previous.changed})
+		return
+	}
+	if n.status.Store(&publishedStatus{s, make(chan struct{})}); previous != nil {
+		close(previous.changed)
+	}
+}
+
+// publishIdle publishes the status of a node whose loop is not running.
+func (n *node) publishIdle(why string) {
+	s := &service.Status{ClusterID: n.cluster.id, MemberID: n.cluster.self, Waiting: why}
+	for _, m := range n.cluster.members {
+		s.Members = append(s.Members, service.Member{ID: m.ID, Name: m.Name})
+	}
+	n.publish(s, true)
+}
+
+func (n *node) Status() (*service.Status, <-chan struct{}) {
+	s := n.status.Load()
+	return s.Status, s.changed
+}
+
+func (n *node) Submit(call *service.Call) {
+	status := n.status.Load()
+	kind, err := store.Check(call.Command.Op, call.Command.Body)
+	switch {
+	case err != nil:
+		call.Done(service.Answer{Err: err, Index: status.Applied})
+	case !status.Serving:
+		call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused, Index: status.Applied})
+	case !n.inbox.Offer(event{call: call, kind: kind}, len(call.Command.Body)+eventOverhead):
+		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused,
+			RetryAfter: 100 * time.Millisecond, Index: status.Applied})
+	}
+}
+
+func (n *node) AcceptRisk(ctx context.Context) error {
+	result := make(chan error, 1)
+	if !n.inbox.Offer(event{do: func(now time.Duration) { result <- n.replica.AcceptRisk(now) }}, eventOverhead) {
+		return api.ErrNotServing
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *node) OpenWatch(sink service.WatchSink) service.WatchStream {
+	w := &watchStream{node: n, sink: sink}
+	if !n.status.Load().Serving || !n.inbox.Force(event{do: func(time.Duration) { w.stream = n.replica.OpenWatch(sink) }}) {
+		sink.End(api.ErrNotServing)
+	}
+	return w
+}
+
+// A watchStream carries a client's side of a watch stream to the loop. Opening, resuming and
+// closing are not counted against the inbox, since the servers limit the streams.
+type watchStream struct {
+	node   *node
+	sink   service.WatchSink
+	stream *watch.Stream // the loop's; nil unless it is open
+}
+
+func (w *watchStream) whileOpen(do func()) event {
+	return event{do: func(time.Duration) {
+		if w.stream != nil {
+			do()
+		}
+	}}
+}
+
+func (w *watchStream) Request(request *pb.WatchRequest) {
+	create := request.GetCreateRequest()
+	if !w.node.inbox.Offer(w.whileOpen(func() { w.stream.Request(request) }), len(create.GetKey())+len(create.GetRangeEnd())+eventOverhead) {
+		w.node.inbox.Force(w.whileOpen(func() {
+			w.close()
+			w.sink.End(api.ErrNotServing) // the client resumes, here or elsewhere
+		}))
+	}
+}
+
+func (w *watchStream) Resume() { w.node.inbox.Force(w.whileOpen(func() { w.stream.Resume() })) }
+func (w *watchStream) Close()  { w.node.inbox.Force(w.whileOpen(w.close)) }
+
+func (w *watchStream) close() {
+	w.stream.Close()
+	w.stream = nil
+}

@@ -1,0 +1,179 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/native"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+const (
+	// greetingTimeout is how long a new connection has to show which protocol it speaks.
+	greetingTimeout = 10 * time.Second
+	http2Preface    = "PRI * HT"
+)
+
+func listen(flag string, urls []string) (listeners []net.Listener, err error) {
+	for _, u := range urls {
+		address, err := hostPort(u)
+		if err != nil {
+			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		l, err := net.Listen("tcp", address)
+		if err != nil {
+			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		listeners = append(listeners, l)
+	}
+	if len(listeners) == 0 {
+		return nil, fmt.Errorf("%s is empty", flag)
+	}
+	return listeners, nil
+}
+
+func closeAll(listeners []net.Listener) {
+	for _, l := range listeners {
+		l.Close()
+	}
+}
+
+// accept serves each connection on its own goroutine, until ctx and all of them have ended.
+func accept(ctx context.Context, listeners []net.Listener, serve func(net.Conn)) {
+	defer context.AfterFunc(ctx, func() { closeAll(listeners) })()
+	var wg sync.WaitGroup
+	for _, l := range listeners {
+		wg.Go(func() {
+			for {
+				switch conn, err := l.Accept(); {
+				case err == nil:
+					wg.Go(func() { serve(conn) })
+				case errors.Is(err, net.ErrClosed):
+					return
+				default: // out of descriptors, most likely
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.
+func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
+	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(n, n.log)
+	httpServer := &http.Server{Handler: n.httpHandler(), ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() {
+		n.shedWhileUnwell(ctx, etcdServer)
+		nativeServer.Close()
+		etcdServer.Close()
+		httpServer.Close()
+	})
+	accept(ctx, listeners, func(conn net.Conn) {
+		greeting := make([]byte, len(api.Preface))
+		_ = conn.SetReadDeadline(time.Now().Add(greetingTimeout))
+		stop := context.AfterFunc(ctx, func() { conn.Close() })
+		_, err := io.ReadFull(conn, greeting)
+		stop()
+		_ = conn.SetReadDeadline(time.Time{})
+		switch {
+		case err != nil:
+			conn.Close()
+		case string(greeting) == api.Preface:
+			nativeServer.ServeConn(conn)
+		case string(greeting) == http2Preface:
+			etcdServer.ServeConn(&rewoundConn{conn, greeting})
+		default:
+			_ = httpServer.Serve(&oneConn{conn: &rewoundConn{conn, greeting}, address: conn.LocalAddr()})
+		}
+	})
+}
+
+// shedWhileUnwell keeps etcd's own clients, which go on using any replica that accepts
+// their connections, away from this one while it is slow or catching up. When no leader is
+// known it lets them stay, since they would do no better elsewhere, and can ask why.
+func (n *node) shedWhileUnwell(ctx context.Context, server *etcdapi.Server) {
+	for {
+		status, changed := n.Status()
+		server.Shed(!n.cfg.KeepStockClients && status.Leader != 0 && unwell(status))
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func unwell(s *service.Status) bool {
+	for _, m := range s.Members {
+		if m.ID == s.MemberID && m.Slow != "" {
+			return true
+		}
+	}
+	return !s.Serving
+}
+
+func (n *node) httpHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
+		status, _ := n.Status()
+		healthy := status.Serving && status.Leader != 0
+		if !healthy {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_ = json.NewEncoder(w).Encode(map[string]string{"health": strconv.FormatBool(healthy), "reason": status.Waiting})
+	})
+	if n.cfg.EnablePprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		http.Error(w, "steadyhand: "+r.URL.Path+" is not implemented", http.StatusNotImplemented)
+	})
+	return mux
+}
+
+// A rewoundConn gives back the bytes that were read to tell its protocol.
+type rewoundConn struct {
+	net.Conn
+	unread []byte
+}
+
+func (c *rewoundConn) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+// oneConn is a listener that yields one connection, already accepted.
+type oneConn struct {
+	conn    net.Conn
+	address net.Addr
+}
+
+func (l *oneConn) Accept() (conn net.Conn, err error) {
+	if conn, l.conn = l.conn, nil; conn == nil {
+		return nil, net.ErrClosed
+	}
+	return conn, nil
+}
+
+func (l *oneConn) Close() error   { return nil }
+func (l *oneConn) Addr() net.Addr { return l.address }

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/replica"
+)
+
+// Config is what `steadyhand serve` is told. The names are those of etcd's flags.
+type Config struct {
+	Name, DataDir                            string
+	ListenClientURLs, AdvertiseClientURLs    []string
+	ListenPeerURLs, InitialAdvertisePeerURLs []string
+	InitialCluster, InitialClusterToken      string
+
+	Limits             replica.Limits
+	WatchProgressEvery time.Duration
+	TrustDisk          bool
+	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow
+	EnablePprof        bool
+
+	Log *slog.Logger
+}
+
+// A cluster is the membership that --initial-cluster describes.
+type cluster struct {
+	id, self  uint64
+	members   []replica.Member // in order of name
+	peerURLs  map[uint64][]string
+	addresses map[uint64]string // of the other members
+}
+
+// parseCluster derives the IDs from the names, the peer URLs and the token, so that two
+// clusters never take each other's members or data folders for their own.
+func (c *Config) parseCluster() (*cluster, error) {
+	urls := map[string][]string{}
+	owners := map[string]string{}
+	for item := range strings.SplitSeq(cmp.Or(c.InitialCluster, c.aloneCluster()), ",") {
+		name, peerURL, ok := strings.Cut(strings.TrimSpace(item), "=")
+		if !ok || name == "" {
+			return nil, fmt.Errorf("--initial-cluster: %q is not name=URL", item)
+		}
+		address, err := hostPort(peerURL)
+		if err != nil {
+			return nil, fmt.Errorf("--initial-cluster: %w", err)
+		}
+		if other, taken := owners[address]; taken {
+			return nil, fmt.Errorf("--initial-cluster: %s and %s both have the address %s", other, name, address)
+		}
+		urls[name], owners[address] = append(urls[name], peerURL), name
+	}
+	if urls[c.Name] == nil {
+		return nil, fmt.Errorf("--name %q is not in --initial-cluster", c.Name)
+	}
+	if n := len(urls); n%2 == 0 || n > 7 {
+		return nil, fmt.Errorf("--initial-cluster has %d members; it must have 1, 3, 5 or 7", n)
+	}
+	for _, advertised := range c.InitialAdvertisePeerURLs {
+		if !slices.Contains(urls[c.Name], advertised) {
+			return nil, fmt.Errorf("--initial-advertise-peer-urls has %s, but --initial-cluster gives %s the URLs %v", advertised, c.Name, urls[c.Name])
+		}
+	}
+
+	parsed := &cluster{peerURLs: map[uint64][]string{}, addresses: map[uint64]string{}}
+	var everything []string
+	for name, peerURLs := range urls {
+		id := hashID(append([]string{c.InitialClusterToken, name}, slices.Sorted(slices.Values(peerURLs))...))
+		parsed.members, parsed.peerURLs[id] = append(parsed.members, replica.Member{ID: id, Name: name}), peerURLs
+		if everything = append(everything, strconv.FormatUint(id, 16)); name == c.Name {
+			parsed.self = id
+		} else {
+			parsed.addresses[id], _ = hostPort(peerURLs[0])
+		}
+	}
+	slices.SortFunc(parsed.members, func(a, b replica.Member) int { return cmp.Compare(a.Name, b.Name) })
+	slices.Sort(everything)
+	parsed.id = hashID(everything)
+	return parsed, nil
+}
+
+func (c *Config) aloneCluster() string {
+	urls := c.InitialAdvertisePeerURLs
+	if len(urls) == 0 {
+		urls = c.ListenPeerURLs
+	}
+	return c.Name + "=" + strings.Join(urls, ","+c.Name+"=")
+}
+
+// hashID returns an ID that is not zero, nor among the highest, which raft reserves.
+func hashID(parts []string) uint64 {
+	sum := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
+	return binary.BigEndian.Uint64(sum[:])>>1 | 1
+}
+
+func hostPort(rawURL string) (string, error) {
+	u, err := url.Parse(rawURL)
+	switch {
+	case err != nil:
+		return "", err
+	case u.Scheme == "https":
+		return "", fmt.Errorf("%s: this version does not speak TLS; use http://", rawURL)
+	case u.Scheme != "http" || u.Port() == "" || strings.Trim(u.Path, "/") != "":
+		return "", fmt.Errorf("%q is not of the form http://host:port", rawURL)
+	}
+	return net.JoinHostPort(u.Hostname(), u.Port()), nil
+}

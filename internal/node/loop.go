@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	eventOverhead = 256
+	// handOverTime is the longest that a stopping replica stays to finish calls and hand over.
+	handOverTime = time.Second
+	statusEvery  = 10 * time.Millisecond
+)
+
+// An event is a peer's message, a client's call, or anything else that the loop should do.
+type event struct {
+	from    uint64
+	message *wire.Message
+
+	call *service.Call
+	kind store.Kind
+
+	do func(now time.Duration)
+}
+
+// loop feeds the replica until it has stopped, or its disk has failed.
+func (n *node) loop(ctx context.Context) error {
+	var events []event
+	defer n.refuseRemaining()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	stop, stopBy, publishedAt := ctx.Done(), time.Duration(0), time.Duration(0)
+	for {
+		events = n.inbox.Take(events)
+		now := n.now()
+		for i := range events {
+			switch e := &events[i]; {
+			case e.message != nil:
+				n.replica.Receive(e.from, e.message, now)
+			case e.call != nil:
+				n.replica.Submit(e.call, e.kind, now)
+			default:
+				e.do(now)
+			}
+		}
+		next := n.replica.Step(n.now())
+		if changed := n.replica.StatusChanged(); changed || now-publishedAt >= statusEvery {
+			n.publish(n.replica.Status(), changed)
+			publishedAt = now
+		}
+		if stop == nil && (n.replica.Idle() || now >= stopBy) {
+			return nil
+		}
+
+		timer.Reset(next - n.now())
+		select {
+		case <-n.inbox.Ready():
+		case <-timer.C:
+		case err := <-n.writer.failed:
+			return err
+		case <-stop:
+			n.log.Info("stopping")
+			n.replica.Stop()
+			stop, stopBy = nil, n.now()+handOverTime
+		}
+	}
+}
+
+// refuseRemaining answers every call that the loop has left unanswered.
+func (n *node) refuseRemaining() {
+	n.publishIdle("stopped")
+	n.inbox.Close()
+	for _, e := range n.inbox.Take(nil) {
+		if e.call != nil {
+			e.call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+		}
+	}
+	n.replica.Close()
+}

@@ -1,0 +1,151 @@
+// Package node runs a replica for real. It is the only place that joins the protocol to
+// goroutines, sockets, disks and the clock.
+//
+// One goroutine, the loop, owns the replica. Everything that can block has a goroutine of
+// its own, and speaks to the loop through a bounded queue.
+package node
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/peer"
+	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// inboxBytes bounds the events that wait for the loop. When it is full, peers' connections
+// wait and clients' calls are refused.
+const inboxBytes = 32 << 20
+
+type node struct {
+	cfg     Config
+	log     *slog.Logger
+	cluster *cluster
+	started time.Time
+
+	inbox     *queue.Queue[event]
+	status    atomic.Pointer[publishedStatus]
+	transport *peer.Transport
+	writer    *writer
+
+	replica *replica.Replica // the loop's alone
+}
+
+// Run serves until ctx ends, and then hands over and stops. It returns early, with the
+// reason, if the replica cannot start or its disk fails.
+func Run(ctx context.Context, cfg Config) error {
+	cluster, err := cfg.parseCluster()
+	if err != nil {
+		return err
+	}
+	for _, advertised := range cfg.AdvertiseClientURLs {
+		if _, err := hostPort(advertised); err != nil {
+			return fmt.Errorf("--advertise-client-urls: %w", err)
+		}
+	}
+	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](inboxBytes)}
+	n.transport = peer.New(peer.Config{
+		ClusterID: cluster.id, ID: cluster.self, ClientURLs: cfg.AdvertiseClientURLs, Peers: cluster.addresses, Log: n.log,
+		Deliver: func(from uint64, m *wire.Message, bytes int) {
+			n.inbox.Put(event{from: from, message: m}, bytes+eventOverhead)
+		},
+	})
+	n.publishIdle("starting: reading the data folder")
+
+	folder, err := disk.OS(cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	clientListeners, err := listen("--listen-client-urls", cfg.ListenClientURLs)
+	defer closeAll(clientListeners)
+	if err != nil {
+		return err
+	}
+	peerListeners, err := listen("--listen-peer-urls", cfg.ListenPeerURLs)
+	defer closeAll(peerListeners)
+	if err != nil {
+		return err
+	}
+	return n.run(ctx, folder, clientListeners, peerListeners)
+}
+
+func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerListeners []net.Listener) error {
+	// The others outlive ctx, since handing over needs them.
+	running, stop := context.WithCancel(context.Background())
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer stop()
+	defer n.inbox.Close()
+	others.Go(func() { n.serveClients(running, clientListeners) })
+
+	st := store.New()
+	defer st.Close()
+	files, recovered, err := n.recoverState(ctx, folder, st)
+	if err != nil {
+		return err
+	}
+	n.writer = newWriter(files, n)
+	var seed [32]byte
+	_, _ = crand.Read(seed[:])
+	n.replica, err = replica.New(replica.Config{
+		ClusterID: n.cluster.id, ID: n.cluster.self, Members: n.cluster.members, Limits: n.cfg.Limits,
+		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer},
+	}, st, recovered, n.now())
+	if err != nil {
+		return errors.Join(err, files.Close())
+	}
+	n.log.Info("started", "name", n.cfg.Name, "member", fmt.Sprintf("%x", n.cluster.self),
+		"cluster", fmt.Sprintf("%x", n.cluster.id), "index", recovered.State.Commit, "took", time.Since(n.started))
+
+	others.Go(func() { n.writer.run(running) })
+	others.Go(func() { n.transport.Run(running) })
+	others.Go(func() { accept(running, peerListeners, func(conn net.Conn) { n.transport.ServeConn(running, conn) }) })
+	return n.loop(ctx)
+}
+
+// recoverState loads the data folder into st, waiting for room if the disk is full.
+func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store) (*storage.Storage, storage.Recovered, error) {
+	identity := storage.Identity{ClusterID: n.cluster.id, MemberID: n.cluster.self, Name: n.cfg.Name}
+	for {
+		files, recovered, err := storage.Open(folder, identity, storage.Options{TailBytes: n.cfg.Limits.TailBytes / 4}, replica.Machine(st))
+		for _, damage := range recovered.Damage {
+			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)
+		}
+		if !errors.Is(err, disk.ErrFull) {
+			if err != nil {
+				err = fmt.Errorf("data folder %s: %w", n.cfg.DataDir, err)
+			}
+			return files, recovered, err
+		}
+		n.log.Error("the disk is full; waiting for room", "folder", n.cfg.DataDir)
+		n.publishIdle("starting: the disk is full")
+		st.Reset()
+		select {
+		case <-ctx.Done():
+			return nil, recovered, err
+		case <-time.After(2 * fullDiskRetry):
+		}
+	}
+}
+
+func (n *node) now() time.Duration { return time.Since(n.started) }
+
+type effects struct {
+	*peer.Transport
+	*writer
+}

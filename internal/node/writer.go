@@ -1,0 +1,146 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/wal"
+)
+
+const (
+	fullDiskRetry = 250 * time.Millisecond
+	prepareEvery  = 20 * time.Millisecond
+)
+
+// A writer does the replica's disk work: the log, the log's spare segments, and checkpoints,
+// each on its own goroutine. The replica bounds what it queues.
+type writer struct {
+	node    *node
+	files   *storage.Storage
+	records *queue.Queue[logWork]
+	chunks  *queue.Queue[replica.Chunk]
+	failed  chan error // the log cannot be trusted any more
+}
+
+type logWork struct {
+	number  uint64 // zero if there is no record
+	record  wal.Record
+	release uint64
+}
+
+func newWriter(files *storage.Storage, n *node) *writer {
+	return &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[replica.Chunk](0), failed: make(chan error, 1)}
+}
+
+func (w *writer) WriteLog(number uint64, r wal.Record) {
+	w.records.Force(logWork{number: number, record: r})
+}
+func (w *writer) ReleaseLog(index uint64)    { w.records.Force(logWork{release: index}) }
+func (w *writer) WriteChunk(c replica.Chunk) { w.chunks.Force(c) }
+
+// run works until ctx ends, and then closes the files.
+func (w *writer) run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { w.prepareSegments(ctx) })
+	wg.Go(func() { w.writeCheckpoints(ctx) })
+	if err := w.writeLog(ctx); ctx.Err() == nil {
+		// After a failed sync, nobody knows what the disk holds. Only reading it afresh can tell.
+		w.failed <- fmt.Errorf("the log in %s cannot be written; check the disk, then start again: %w", w.node.cfg.DataDir, err)
+	}
+	wg.Wait()
+	_ = w.files.Close()
+}
+
+// writeLog commits all the records that are waiting with one sync.
+func (w *writer) writeLog(ctx context.Context) error {
+	var work []logWork
+	var records []wal.Record
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-w.records.Ready():
+		}
+		var last, release uint64
+		work = w.records.Take(work)
+		for _, item := range work {
+			if release = max(release, item.release); item.number != 0 {
+				records, last = append(records, item.record), item.number
+			}
+		}
+		if release != 0 {
+			if err := w.files.Log.Release(release); err != nil {
+				return err
+			}
+		}
+		if last == 0 {
+			continue
+		}
+		if err := w.writeWhenRoom(ctx, records); err != nil {
+			return err
+		}
+		if err := w.files.Log.Sync(); err != nil {
+			return err
+		}
+		w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.LogSynced(last, now) }})
+		clear(records)
+		records = records[:0]
+	}
+}
+
+// writeWhenRoom makes a full disk look like a hung one, which the cluster already does without.
+func (w *writer) writeWhenRoom(ctx context.Context, records []wal.Record) error {
+	err := w.files.Log.Write(records)
+	if !errors.Is(err, disk.ErrFull) {
+		return err
+	}
+	w.node.log.Error("the disk is full; this replica is out of the quorum until there is room", "folder", w.node.cfg.DataDir)
+	for errors.Is(err, disk.ErrFull) {
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(fullDiskRetry):
+		}
+		err = w.files.Log.Write(records)
+	}
+	w.node.log.Info("the disk has room again")
+	return err
+}
+
+func (w *writer) prepareSegments(ctx context.Context) {
+	for {
+		pause := prepareEvery
+		if w.files.Log.Prepare() != nil { // if it matters, the log's next write fails too
+			pause = fullDiskRetry
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (w *writer) writeCheckpoints(ctx context.Context) {
+	var chunks []replica.Chunk
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.chunks.Ready():
+		}
+		chunks = w.chunks.Take(chunks)
+		for _, chunk := range chunks {
+			err := chunk.WriteTo(w.files.Checkpoints)
+			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, now) }})
+		}
+		clear(chunks)
+	}
+}

@@ -1,0 +1,77 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// preface opens every connection, in both directions. Its last byte is the protocol's version.
+const preface = "steadyp\x01"
+
+const (
+	maxHelloBytes = 16 << 10
+	// maxFrameBytes allows for the last piece of a catch-up, which has every lease and kept result.
+	maxFrameBytes = 256 << 20
+)
+
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVTUnsafe([]byte) error
+}
+
+// appendFrame appends m, after its length.
+func appendFrame(buffer []byte, m message) []byte {
+	size := m.SizeVT()
+	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, 4+size), uint32(size))
+	if _, err := m.MarshalToSizedBufferVT(buffer[len(buffer) : len(buffer)+size]); err != nil {
+		panic(err)
+	}
+	return buffer[:len(buffer)+size]
+}
+
+var errMalformed = errors.New("malformed message")
+
+// readFrame reads the next frame into m, which keeps the frame's memory.
+func readFrame(r *bufio.Reader, m message, limit int) (size int, err error) {
+	header, err := r.Peek(4)
+	if err != nil {
+		return 0, err
+	}
+	if size = int(binary.BigEndian.Uint32(header)); size > limit {
+		return 0, fmt.Errorf("%w: %d bytes is over the limit of %d", errMalformed, size, limit)
+	}
+	_, _ = r.Discard(4)
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return 0, err
+	}
+	if err := m.UnmarshalVTUnsafe(frame); err != nil {
+		return 0, fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	return size, nil
+}
+
+func writeHello(w io.Writer, h *wire.Hello) error {
+	_, err := w.Write(appendFrame([]byte(preface), h))
+	return err
+}
+
+func readHello(r *bufio.Reader) (*wire.Hello, error) {
+	var got [len(preface)]byte
+	if _, err := io.ReadFull(r, got[:]); err != nil {
+		return nil, err
+	}
+	if string(got[:]) != preface {
+		return nil, fmt.Errorf("%w: not this version of Steadyhand's peer protocol", errMalformed)
+	}
+	h := new(wire.Hello)
+	_, err := readFrame(r, h, maxHelloBytes)
+	return h, err
+}

@@ -1,0 +1,214 @@
+// Package peer carries messages between replicas. Each lane to each peer has a connection,
+// a bounded queue and a goroutine of its own, so that a slow peer holds up nothing else.
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	helloTimeout = 2 * time.Second
+	redialEvery  = 50 * time.Millisecond
+	// A connection whose data goes unacknowledged for this long is made anew, rather than
+	// left to TCP's ever longer pauses.
+	stuckTimeout = 3 * time.Second
+
+	readBufferBytes = 16 << 10
+	writeBytes      = 512 << 10 // gathered for one system call
+	complainEvery   = 10 * time.Second
+)
+
+// laneBytes is how much may wait for each lane of each peer. Beyond it messages are dropped.
+var laneBytes = [wire.Lanes]int{wire.Control: 1 << 20, wire.Log: 32 << 20, wire.Bulk: 16 << 20}
+
+// Config describes one replica's end of the network.
+type Config struct {
+	ClusterID, ID uint64
+	ClientURLs    []string          // told to peers
+	Peers         map[uint64]string // host:port, by member ID
+	Log           *slog.Logger
+
+	// Deliver takes a message of the given size. It may block, which slows that one connection.
+	Deliver func(from uint64, m *wire.Message, bytes int)
+}
+
+// A Transport sends and receives one replica's messages.
+type Transport struct {
+	cfg   Config
+	lanes map[uint64]*[wire.Lanes]*queue.Queue[*wire.Message]
+
+	mu           sync.Mutex
+	clientURLs   map[uint64][]string
+	complainedAt time.Time
+}
+
+// New returns a transport, which does nothing until Run.
+func New(cfg Config) *Transport {
+	t := &Transport{
+		cfg: cfg, lanes: map[uint64]*[wire.Lanes]*queue.Queue[*wire.Message]{},
+		clientURLs: map[uint64][]string{cfg.ID: cfg.ClientURLs},
+	}
+	for id := range cfg.Peers {
+		t.lanes[id] = new([wire.Lanes]*queue.Queue[*wire.Message])
+		for lane, limit := range laneBytes {
+			t.lanes[id][lane] = queue.New[*wire.Message](limit)
+		}
+	}
+	return t
+}
+
+// Send queues a message, or drops it if the lane is full. It never blocks.
+func (t *Transport) Send(to uint64, lane wire.Lane, m *wire.Message) {
+	const overhead = 256
+	t.lanes[to][lane].Offer(m, m.SizeVT()+overhead)
+}
+
+// ClientURLs returns where a member has said that it serves clients.
+func (t *Transport) ClientURLs(id uint64) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.clientURLs[id]
+}
+
+// Run keeps the outgoing connections up until ctx ends.
+func (t *Transport) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	for id, lanes := range t.lanes {
+		for _, outbox := range lanes {
+			wg.Go(func() {
+				for ctx.Err() == nil {
+					t.complain(t.cfg.Peers[id], t.connectAndSend(ctx, id, outbox))
+					select {
+					case <-ctx.Done():
+					case <-time.After(redialEvery):
+					}
+				}
+			})
+		}
+	}
+	wg.Wait()
+}
+
+var errRefused = errors.New("refused")
+
+func (t *Transport) connectAndSend(ctx context.Context, to uint64, outbox *queue.Queue[*wire.Message]) error {
+	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
+	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: limitStuckTime}
+	conn, err := dialer.DialContext(ctx, "tcp", t.cfg.Peers[to])
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+
+	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	if err := writeHello(conn, &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to, ClientUrls: t.cfg.ClientURLs}); err != nil {
+		return err
+	}
+	if answer, err := readHello(bufio.NewReader(conn)); err != nil {
+		return err
+	} else if answer.Refusal != "" {
+		return fmt.Errorf("%w: %s", errRefused, answer.Refusal)
+	}
+	_ = conn.SetDeadline(time.Time{})
+
+	// Nothing more comes this way, so a read ends only when the connection does.
+	broken := make(chan error, 1)
+	go func() { _, err := conn.Read(make([]byte, 1)); broken <- err }()
+	var messages []*wire.Message
+	var buffer []byte
+	for {
+		select {
+		case err := <-broken:
+			return err
+		case <-outbox.Ready():
+		}
+		messages = outbox.Take(messages)
+		for i, m := range messages {
+			if buffer = appendFrame(buffer, m); len(buffer) < writeBytes && i+1 < len(messages) {
+				continue
+			}
+			if _, err := conn.Write(buffer); err != nil {
+				return err
+			}
+			if buffer = buffer[:0]; cap(buffer) > 8*writeBytes {
+				buffer = nil
+			}
+		}
+		clear(messages)
+	}
+}
+
+// ServeConn delivers what arrives on an incoming connection, until it or ctx ends.
+func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	t.complain(conn.RemoteAddr().String(), t.receive(conn))
+}
+
+func (t *Transport) receive(conn net.Conn) error {
+	reader := bufio.NewReaderSize(conn, readBufferBytes)
+	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	hello, err := readHello(reader)
+	if err != nil {
+		return err
+	}
+	answer := &wire.Hello{Refusal: t.refusal(hello)}
+	if err := writeHello(conn, answer); err != nil {
+		return err
+	}
+	if answer.Refusal != "" {
+		return fmt.Errorf("%w: %s", errRefused, answer.Refusal)
+	}
+	_ = conn.SetDeadline(time.Time{})
+	t.mu.Lock()
+	t.clientURLs[hello.From] = hello.ClientUrls
+	t.mu.Unlock()
+
+	for {
+		m := new(wire.Message)
+		size, err := readFrame(reader, m, maxFrameBytes)
+		if err != nil {
+			return err
+		}
+		t.cfg.Deliver(hello.From, m, size)
+	}
+}
+
+func (t *Transport) refusal(h *wire.Hello) string {
+	switch {
+	case h.ClusterId != t.cfg.ClusterID:
+		return fmt.Sprintf("cluster %x called cluster %x; every member needs the same --initial-cluster and --initial-cluster-token", h.ClusterId, t.cfg.ClusterID)
+	case h.To != t.cfg.ID:
+		return fmt.Sprintf("member %x was called, but this address is member %x", h.To, t.cfg.ID)
+	case t.lanes[h.From] == nil:
+		return fmt.Sprintf("%x is not a peer of this member", h.From)
+	}
+	return ""
+}
+
+// complain logs why a connection ended, if an operator must fix it, but not each time.
+func (t *Transport) complain(address string, err error) {
+	if !errors.Is(err, errMalformed) && !errors.Is(err, errRefused) {
+		return
+	}
+	t.mu.Lock()
+	repeat := time.Since(t.complainedAt) < complainEvery
+	if !repeat {
+		t.complainedAt = time.Now()
+	}
+	t.mu.Unlock()
+	if !repeat {
+		t.cfg.Log.Warn("bad peer connection", "address", address, "error", err)
+	}
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"sort"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/watch"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// Records that one step may scan for lagging watchers, and free from trimmed history.
+	watchBudget = 1024
+	tidyBudget  = 512
+
+	// Progress is remembered at this grain, and for so many marks.
+	markEvery = time.Millisecond
+	maxMarks  = 1024
+)
+
+// An applier feeds committed entries to the store.
+type applier struct {
+	tickAt time.Duration // when the logged clock last moved
+	marks  []mark        // recent progress, by which others' lag is measured
+}
+
+type mark struct {
+	index uint64
+	at    time.Duration
+}
+
+func (r *Replica) applied() uint64 {
+	if r.puller.importing() {
+		return r.puller.leftAt
+	}
+	index, _ := r.store.Applied()
+	return index
+}
+
+// decodeEntry returns nil for an entry that holds nothing, or nothing readable. Every
+// replica then skips it alike.
+func decodeEntry(e *raftpb.Entry) *wire.Entry {
+	decoded := new(wire.Entry)
+	if len(e.Data) == 0 || decoded.UnmarshalVTUnsafe(e.Data) != nil {
+		return nil
+	}
+	return decoded
+}
+
+func (r *Replica) stepApply() {
+	if r.puller.importing() {
+		return
+	}
+	before, commands := r.applied(), 0
+	for budget := r.limits.BatchBytes; budget > 0 && r.applied() < r.commit; {
+		e := r.tail.at(r.applied() + 1)
+		commands += r.apply(e)
+		budget -= entryBytes(e)
+		r.noteWrites(entryBytes(e))
+	}
+	if r.applied() > before {
+		r.markProgress()
+		r.tail.trim(min(r.applied(), r.commit), r.limits.TailBytes)
+	}
+	// Watchers see each change before its record can be freed.
+	watchesLag := r.watches.Pump(r.now, watchBudget)
+	if untidy := r.store.Tidy(tidyBudget + 2*commands); untidy || watchesLag || r.applied() < r.commit {
+		r.again()
+	}
+}
+
+func (r *Replica) apply(e *raftpb.Entry) (commands int) {
+	decoded := decodeEntry(e)
+	if r.gossip.diverged {
+		r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
+		return 0
+	}
+	r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, r.answerWrite)
+	for _, b := range decoded.GetBatches() {
+		r.noteBatchApplied(b)
+		r.gossip.busyAt, commands = r.now, commands+len(b.Commands)
+	}
+	if decoded.GetTick() != nil {
+		r.applier.tickAt = r.now
+		r.noteHash(e.GetIndex())
+		r.again() // the leader may owe the next
+	}
+	r.noteApplied(e.GetTerm(), decoded)
+	return commands
+}
+
+// noteStateReplaced is told that the store has jumped ahead, perhaps past ticks and past
+// this door's own writes.
+func (r *Replica) noteStateReplaced() {
+	r.applier.tickAt = r.now
+	r.resendCalls()
+}
+
+func (r *Replica) markProgress() {
+	a := &r.applier
+	if n := len(a.marks); n > 0 && r.now-a.marks[n-1].at < markEvery {
+		a.marks[n-1].index = r.applied()
+		return
+	}
+	if a.marks = append(a.marks, mark{r.applied(), r.now}); len(a.marks) > maxMarks {
+		a.marks = a.marks[1:]
+	}
+}
+
+// lagOf is how long ago this replica applied what comes after index.
+func (r *Replica) lagOf(index uint64) time.Duration {
+	marks := r.applier.marks
+	if i := sort.Search(len(marks), func(i int) bool { return marks[i].index > index }); i < len(marks) {
+		return r.now - marks[i].at
+	}
+	return 0
+}
+
+// OpenWatch starts a watch stream, whose methods are events like any other. It returns nil,
+// having ended the sink, if the replica is not serving.
+func (r *Replica) OpenWatch(sink service.WatchSink) *watch.Stream {
+	if !r.serving {
+		sink.End(api.ErrNotServing)
+		return nil
+	}
+	return r.watches.Open(sink)
+}

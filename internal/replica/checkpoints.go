@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+const (
+	// chunksInFlight is how many chunks of its own state a replica queues for the disk.
+	chunksInFlight = 4
+	// checkpointRetry is the pause after a checkpoint has failed, as on a full disk.
+	checkpointRetry = time.Second
+	// overdueFactor times the largest log between checkpoints stops the replica taking
+	// entries, which lets the checkpoint finish and bounds the use of the disk.
+	overdueFactor = 4
+)
+
+// checkpoints copies the store to disk, a chunk at a time between applies. A file holds
+// what changed since the one before, until the chain is long enough to be worth starting again.
+type checkpoints struct {
+	latest     checkpoint.Meta
+	chainBytes int64
+	logBytes   int64 // of log written since latest
+
+	file    checkpointFile
+	queued  []Chunk // with the disk
+	failed  bool    // the file has been abandoned
+	retryAt time.Duration
+
+	exporting bool
+	cursor    store.Cursor
+	spare     [][]byte
+	pacer     pacer
+}
+
+type checkpointFile struct {
+	base, begun bool
+	bytes       int64
+	covers      int64 // what logBytes was when it ended
+}
+
+func (r *Replica) startCheckpoints(from storage.Recovered) {
+	r.checkpoints = checkpoints{latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: r.now}
+}
+
+func (r *Replica) noteLogGrowth(bytes int) { r.checkpoints.logBytes += int64(bytes) }
+
+// checkpointOverdue is false when no checkpoint could help, because nothing new is applied.
+func (r *Replica) checkpointOverdue() bool {
+	c := &r.checkpoints
+	return c.logBytes > overdueFactor*r.limits.MaxLogBytes && r.applied() > c.latest.Index
+}
+
+// checkpointDue staggers the replicas, so that a quorum is seldom busy with them at once.
+func (r *Replica) checkpointDue() bool {
+	c := &r.checkpoints
+	limit := min(max(r.store.Bytes()/2, r.limits.MinLogBytes), r.limits.MaxLogBytes)
+	limit -= limit * int64(r.rank(r.cfg.ID)) / int64(2*len(r.cfg.Members))
+	return c.logBytes >= limit && r.applied() > c.latest.Index
+}
+
+func (r *Replica) stepCheckpoints() {
+	c := &r.checkpoints
+	if r.puller.importing() || r.gossip.diverged || c.failed {
+		c.exporting = false
+	}
+	if !c.exporting {
+		if r.puller.importing() || r.gossip.diverged || !r.checkpointDue() || !r.checkpointsIdle() {
+			return
+		}
+		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
+	}
+	if len(c.queued) >= chunksInFlight || !r.mayCopy(&c.pacer) {
+		return
+	}
+	var buffer []byte
+	if n := len(c.spare); n > 0 {
+		buffer, c.spare = c.spare[n-1], c.spare[:n-1]
+	} else {
+		buffer = make([]byte, 0, r.limits.BatchBytes)
+	}
+	chunk, err := r.store.Export(c.cursor, buffer)
+	switch {
+	case errors.Is(err, store.ErrCursorTooOld):
+		c.exporting, c.latest.Cursor = false, nil // the next file is a base
+	case err != nil:
+		r.log.Error("the state cannot be exported", "error", err)
+		r.diverge()
+	default:
+		c.cursor, c.exporting = chunk.Next, !chunk.Final
+		c.pacer.credit -= len(chunk.Data)
+		r.writeChunk(chunk)
+	}
+	r.again()
+}
+
+// checkpointsIdle reports whether a file may begin.
+func (r *Replica) checkpointsIdle() bool {
+	return len(r.checkpoints.queued) == 0 && r.due(r.checkpoints.retryAt)
+}
+
+// beginFile starts a checkpoint file, and returns the cursor that its chunks must start from.
+func (r *Replica) beginFile(base bool) store.Cursor {
+	c := &r.checkpoints
+	base = base || len(c.latest.Cursor) == 0
+	c.file, c.failed, c.exporting = checkpointFile{base: base}, false, false
+	if base {
+		return nil
+	}
+	return c.latest.Cursor
+}
+
+// writeChunk adds to the file. A final chunk must describe the store as it is now.
+func (r *Replica) writeChunk(chunk store.Chunk) {
+	c := &r.checkpoints
+	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data}
+	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
+	if chunk.Final {
+		index, term := r.store.Applied()
+		write.Commit, c.file.covers = &checkpoint.Meta{Index: index, Term: term, Cursor: chunk.Next}, c.logBytes
+	}
+	c.queued = append(c.queued, write)
+	r.cfg.Effects.WriteChunk(write)
+}
+
+// ChunkWritten reports the outcome of the oldest chunk not yet reported.
+func (r *Replica) ChunkWritten(err error, now time.Duration) {
+	r.advance(now)
+	c := &r.checkpoints
+	done := c.queued[0]
+	c.queued[0], c.queued = Chunk{}, c.queued[1:]
+	if c.exporting && cap(done.Data) >= r.limits.BatchBytes && len(c.spare) < chunksInFlight {
+		c.spare = append(c.spare, done.Data[:0:r.limits.BatchBytes])
+	}
+	switch {
+	case c.failed:
+	case err != nil:
+		c.failed, c.retryAt = true, now+checkpointRetry
+		r.log.Warn("a checkpoint failed, and will be tried again", "error", err)
+	case done.Commit != nil:
+		if c.file.base {
+			c.chainBytes = 0
+		}
+		c.latest, c.chainBytes, c.logBytes = *done.Commit, c.chainBytes+c.file.bytes, c.logBytes-c.file.covers
+		r.cfg.Effects.ReleaseLog(c.latest.Index)
+		r.log.Info("checkpoint written", "index", c.latest.Index, "bytes", c.file.bytes, "base", c.file.base)
+	}
+}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/wal"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// Config describes one run of one replica.
+type Config struct {
+	ClusterID, ID uint64
+	Members       []Member // this replica included, in the same order everywhere
+	Limits        Limits
+
+	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
+	// plain Raft. It is safe only where a disk can never go back to an earlier state.
+	TrustDisk bool
+	// WatchProgressEvery, if not zero, is the time between a watch's progress notices.
+	WatchProgressEvery time.Duration
+
+	// Rand must differ from run to run, since it names the run.
+	Rand    *rand.Rand
+	Log     *slog.Logger
+	Effects Effects
+}
+
+// A Member is one replica of the cluster.
+type Member struct {
+	ID   uint64
+	Name string
+}
+
+// Effects is all that a replica does to the world. No method may block or call back.
+type Effects interface {
+	// Send passes on a message, or drops it. Nobody modifies the message afterwards.
+	Send(to uint64, lane wire.Lane, m *wire.Message)
+	// WriteLog queues a record for the write-ahead log. Records are numbered from 1, are
+	// written in order, and are reported to LogSynced once durable.
+	WriteLog(number uint64, r wal.Record)
+	// ReleaseLog says that a durable checkpoint covers the entries up to index.
+	ReleaseLog(index uint64)
+	// WriteChunk queues part of a checkpoint. Chunks are written in order, and each is
+	// reported to ChunkWritten.
+	WriteChunk(Chunk)
+}
+
+// A Chunk is one step in writing a checkpoint file.
+type Chunk struct {
+	Begin, Base bool // it starts a file; that file needs no earlier one
+	Data        []byte
+	Commit      *checkpoint.Meta // it ends the file
+}
+
+// WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
+func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
+	if c.Begin {
+		if err := chain.Begin(c.Base); err != nil {
+			return err
+		}
+	}
+	if err := chain.Append(c.Data); err != nil || c.Commit == nil {
+		return err
+	}
+	return chain.Commit(*c.Commit)
+}
+
+// Limits bounds every queue of a replica, and sets its pace.
+type Limits struct {
+	// DoorBytes bounds the calls that a replica has taken and not answered. Beyond it they
+	// are refused.
+	DoorBytes int
+	// BatchBytes is the size of a batch, a piece of catch-up or a chunk of a checkpoint,
+	// unless one command or record is larger.
+	BatchBytes int
+	// WindowBytes bounds what the leader has sent to one follower unacknowledged, and the
+	// entries that a replica holds unapplied. Beyond it no more are sent, or accepted.
+	WindowBytes int
+	// BacklogBytes bounds the log that waits for this replica's disk. Beyond it the
+	// replica accepts no entries, gives up leading, and catches up later.
+	BacklogBytes int
+	// TailBytes is how much applied log is kept in memory for those who lag.
+	TailBytes int
+	// FetchBytes is how much a donor sends for one request.
+	FetchBytes int
+	// CopyBytesASecond is the pace of a checkpoint or a catch-up in an idle cluster. It
+	// rises with the rate of writes, which it has to outrun.
+	CopyBytesASecond int
+	// A checkpoint starts when the log since the last has grown to half the state's size,
+	// kept between these two.
+	MinLogBytes, MaxLogBytes int64
+
+	// HistoryBytes and QuotaBytes bound the store. The leader's apply to all.
+	HistoryBytes, QuotaBytes int64
+
+	// BatchSpacing is the least time between two batches, entries or read rounds.
+	BatchSpacing time.Duration
+	// Probes go out this often while there are clients' requests, and while there are none.
+	BusyProbeEvery, IdleProbeEvery time.Duration
+	// CallTimeout is the longest that a call is kept.
+	CallTimeout time.Duration
+}
+
+// DefaultLimits suits 60 MB of writes a second on a few gigabytes.
+func DefaultLimits() Limits {
+	return Limits{
+		DoorBytes:        24 << 20,
+		BatchBytes:       256 << 10,
+		WindowBytes:      64 << 20,
+		BacklogBytes:     128 << 20,
+		TailBytes:        128 << 20,
+		FetchBytes:       8 << 20,
+		CopyBytesASecond: 100 << 20,
+		MinLogBytes:      64 << 20,
+		MaxLogBytes:      1 << 30,
+		HistoryBytes:     256 << 20,
+		QuotaBytes:       8 << 30,
+		BatchSpacing:     300 * time.Microsecond,
+		BusyProbeEvery:   5 * time.Millisecond,
+		IdleProbeEvery:   50 * time.Millisecond,
+		CallTimeout:      7 * time.Second,
+	}
+}
+
+func (c *Config) check() error {
+	l := c.Limits
+	switch {
+	case !slices.ContainsFunc(c.Members, func(m Member) bool { return m.ID == c.ID }):
+		return errors.New("the replica is not among the members")
+	case min(l.DoorBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
+		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
+		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
+		return errors.New("every limit must be positive")
+	case l.WindowBytes < 2*l.BatchBytes:
+		return errors.New("the window must hold two batches")
+	case l.BacklogBytes <= l.WindowBytes:
+		return errors.New("the backlog must exceed the window, or slow disks everywhere would unseat the leader")
+	case l.MaxLogBytes < l.MinLogBytes:
+		return errors.New("the log's upper limit is below its lower one")
+	case l.IdleProbeEvery < l.BusyProbeEvery || l.IdleProbeEvery > health.Freshness/2:
+		return errors.New("idle probes must be rarer than busy ones, yet keep reports fresh")
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+package replica
+
+import (
+	"io"
+	"log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/wal"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	heartbeatEvery = 50 * time.Millisecond
+	// leaderTimeout is how long a follower believes in a silent leader, and a leader in a
+	// silent quorum. It is the fallback: a verdict normally acts thirty times sooner.
+	leaderTimeout = time.Second
+
+	// repeatAfter is how long an identical append or acknowledgement is not sent again.
+	// Raft repeats them for each heartbeat, and every round of reads is one.
+	repeatAfter = 80 * time.Millisecond
+)
+
+// consensus is the raft library, and what it last said of itself.
+type consensus struct {
+	raft *raft.RawNode
+	tail tail
+
+	role         raft.StateType
+	leader       uint64
+	term, commit uint64
+}
+
+// A link remembers what was last sent to one peer, so that repeats can be dropped.
+type link struct {
+	term                 uint64
+	first, end, commit   uint64 // of the appends
+	entriesAt, appendsAt time.Duration
+	acked                uint64
+	ackedAt              time.Duration
+}
+
+func (r *Replica) startConsensus(from storage.Recovered, voters []uint64) (err error) {
+	state := r.journal.state
+	r.term, r.commit = state.Term, state.Commit
+	r.tail = tail{
+		base:    from.Base,
+		initial: &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit},
+		voters:  raftpb.EnsureConfState(&raftpb.ConfState{Voters: voters}),
+	}
+	r.tail.append(from.Entries)
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        r.cfg.ID,
+		Storage:                   &r.tail,
+		Applied:                   state.Commit,
+		HeartbeatTick:             1,
+		ElectionTick:              int(leaderTimeout / heartbeatEvery),
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             uint64(2 * r.limits.BatchBytes),
+		MaxCommittedSizePerReady:  uint64(r.limits.WindowBytes),
+		MaxInflightMsgs:           8192,
+		MaxInflightBytes:          uint64(r.limits.WindowBytes),
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, // it still panics
+	})
+	r.election.retryAt = r.now + r.jitter(campaignRetry)
+	return err
+}
+
+// receiveRaft lets a peer's message through to raft, if it is sound and this replica may act on it.
+func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
+	m := envelope.Raft
+	kind := raftpb.MessageType(m.Type)
+	if m.Term == 0 {
+		return // raft would take it for a local order
+	}
+	switch kind {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		r.receiveVoteRequest(p, envelope)
+		return
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		r.receiveVote(p, envelope)
+		return
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+	default:
+		return
+	}
+	if !r.standing.admitted() {
+		return
+	}
+	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
+	if fromLeader && r.fenced(m.Term) {
+		return
+	}
+	if fromLeader && m.Term >= r.term {
+		r.election.heardLeaderAt = r.now
+	}
+	switch last := r.tail.last().Index; {
+	case kind == raftpb.MsgApp && (r.puller.importing() || len(m.Entries) > 0 && !r.hasRoom()):
+	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
+	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
+	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && len(m.Context) != 8:
+	default:
+		r.stepRaft(r.fromWire(p.ID, m))
+		if fromLeader {
+			r.drainRaft() // keeps the tail, by which the next message is judged, up to date
+		}
+	}
+}
+
+// hasRoom reports whether the replica can take more entries into its log. Those not yet
+// committed are bounded by the leader.
+func (r *Replica) hasRoom() bool {
+	return !r.diskOverwhelmed() && r.tail.total(r.commit)-r.tail.total(r.applied()) < r.limits.WindowBytes
+}
+
+func (r *Replica) diskOverwhelmed() bool {
+	return r.journal.backlog >= r.limits.BacklogBytes || r.checkpointOverdue()
+}
+
+func (r *Replica) stepRaft(m *raftpb.Message) {
+	_ = r.raft.Step(m) // it fails only for messages that are rightly ignored
+}
+
+// adoptTerm moves to a later term, as a follower without a leader.
+func (r *Replica) adoptTerm(term uint64) {
+	if term > r.term {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.cfg.ID, Term: &term})
+		r.drainRaft()
+	}
+}
+
+// drainRaft carries out all that raft wants done.
+func (r *Replica) drainRaft() {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		role, leader, term := r.role, r.leader, r.term
+		if s := ready.SoftState; s != nil {
+			r.role, r.leader = s.RaftState, s.Lead
+		}
+		if s := ready.HardState; !raft.IsEmptyHardState(s) {
+			r.term, r.commit = s.GetTerm(), s.GetCommit()
+		}
+		var voteRequests []*raftpb.Message
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.storeAppend(m)
+			case raftpb.MsgStorageApply:
+				// Entries are applied from the tail, at a pace of our own, which keeps them until then.
+				r.stepRaft(m.Responses[0])
+				r.again()
+			case raftpb.MsgVote:
+				voteRequests = append(voteRequests, m)
+			default:
+				r.sendRaft(m, 0)
+			}
+		}
+		// Raft would send these before the new term is durable, and so could win one term twice.
+		for _, m := range voteRequests {
+			r.holdUntilSynced(m)
+		}
+		for _, s := range ready.ReadStates {
+			r.finishReadRound(s)
+		}
+		if role != r.role || leader != r.leader || term != r.term {
+			r.leadershipChanged()
+		}
+	}
+}
+
+// storeAppend puts entries in the tail and queues them for the disk. Raft is told at once
+// that they are stored, so that applying them waits for a quorum's disks and not for this
+// one. Only the messages that vouch for this disk wait for it.
+func (r *Replica) storeAppend(m *raftpb.Message) {
+	record := wal.Record{Entries: m.Entries}
+	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
+		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
+		r.tail.reset(*record.Reset)
+	}
+	r.tail.append(m.Entries)
+	state := r.journal.state
+	if m.Term != nil {
+		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+	}
+	r.writeLog(record, state)
+
+	for _, response := range m.Responses {
+		switch response.GetType() {
+		case raftpb.MsgStorageAppendResp, raftpb.MsgPreVoteResp:
+			r.sendRaft(response, r.election.asker)
+		default:
+			r.holdUntilSynced(response)
+		}
+	}
+}
+
+func (r *Replica) leadershipChanged() {
+	r.statusChanged, r.gossip.urgent = true, true
+	r.resetElection()
+	r.resetOffice()
+	r.resendCalls()
+	r.resendReads()
+	r.again()
+	if r.leader != raft.None {
+		r.log.Info("leader known", "leader", r.name(r.leader), "term", r.term)
+	}
+}
+
+// sendRaft delivers one of raft's messages, which may be to itself. An answer to a vote
+// request goes only to the run, toBoot, that asked.
+func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
+	p := r.peer(m.GetTo())
+	if p == nil {
+		r.stepRaft(m)
+		return
+	}
+	lane, unanimous := wire.Log, false
+	switch m.GetType() {
+	case raftpb.MsgVote:
+		lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term
+	case raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		lane = wire.Control
+	case raftpb.MsgApp:
+		if !r.wantsEntries(p) || p.link.repeatsAppend(m, r.now) {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if !r.standing.admitted() || p.link.repeatsAck(m, r.now) {
+			return
+		}
+	}
+	r.send(p, lane, &wire.Message{ToBoot: toBoot, Raft: &wire.Raft{
+		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
+		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
+		Context: m.Context, Entries: entriesToWire(m.Entries), Unanimous: unanimous,
+	}})
+}
+
+// wantsEntries reports whether p would do anything but drop an append.
+func (r *Replica) wantsEntries(p *peer) bool {
+	return !p.report.Importing && (p.report.Standing != wire.Standing_STANDING_UNCONFIRMED || r.electedBy(p))
+}
+
+func (l *link) enter(term uint64) {
+	if l.term != term {
+		*l = link{term: term, entriesAt: longAgo, appendsAt: longAgo, ackedAt: longAgo}
+	}
+}
+
+func (l *link) repeatsAppend(m *raftpb.Message, now time.Duration) bool {
+	l.enter(m.GetTerm())
+	if len(m.Entries) > 0 {
+		if m.GetIndex() == l.first && now-l.entriesAt < repeatAfter {
+			return true
+		}
+		l.first, l.entriesAt = m.GetIndex(), now
+	} else if m.GetIndex() == l.end && m.GetCommit() <= l.commit && now-l.appendsAt < repeatAfter {
+		return true
+	}
+	l.end, l.commit, l.appendsAt = m.GetIndex()+uint64(len(m.Entries)), m.GetCommit(), now
+	return false
+}
+
+func (l *link) repeatsAck(m *raftpb.Message, now time.Duration) bool {
+	l.enter(m.GetTerm())
+	if m.GetReject() {
+		l.ackedAt = longAgo // the leader will probe, and must hear the answer
+		return false
+	}
+	if m.GetIndex() == l.acked && now-l.ackedAt < repeatAfter {
+		return true
+	}
+	l.acked, l.ackedAt = m.GetIndex(), now
+	return false
+}
+
+func (r *Replica) fromWire(from uint64, m *wire.Raft) *raftpb.Message {
+	return &raftpb.Message{
+		Type: raftpb.MessageType(m.Type).Enum(), From: &from, To: &r.cfg.ID,
+		Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
+		Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
+		Entries: entriesFromWire(m.Index, m.Entries),
+	}
+}
+
+func entriesToWire(entries []*raftpb.Entry) []*wire.LogEntry {
+	converted := make([]*wire.LogEntry, len(entries))
+	for i, e := range entries {
+		converted[i] = &wire.LogEntry{Term: e.GetTerm(), Data: e.Data}
+	}
+	return converted
+}
+
+func entriesFromWire(after uint64, entries []*wire.LogEntry) []*raftpb.Entry {
+	converted := make([]*raftpb.Entry, len(entries))
+	for i, e := range entries {
+		converted[i] = &raftpb.Entry{Index: new(after + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
+	}
+	return converted
+}

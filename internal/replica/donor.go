@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// A donor answers the fetches of replicas that are catching up. It sends from memory, at
+// its own pace, one window for each request, and pins nothing: a receiver that is slow or
+// gone costs it nothing more.
+type donor struct {
+	gifts []gift // at most one for each peer, served in turn
+	pacer pacer
+}
+
+type gift struct {
+	to     *peer
+	boot   uint64
+	fetch  uint64
+	state  bool
+	after  uint64
+	cursor store.Cursor
+	pieces uint64
+	room   int // bytes left in the window
+}
+
+func (r *Replica) receiveFetch(p *peer, boot uint64, f *wire.Fetch) {
+	d := &r.donor
+	d.gifts = slices.DeleteFunc(d.gifts, func(g gift) bool { return g.to == p })
+	d.gifts = append(d.gifts, gift{
+		to: p, boot: boot, fetch: f.Number, state: f.State, after: f.After, cursor: f.Cursor, room: r.limits.FetchBytes})
+}
+
+func (r *Replica) stepDonor() {
+	d := &r.donor
+	if len(d.gifts) == 0 || !r.mayCopy(&d.pacer) {
+		return
+	}
+	g := d.gifts[0]
+	d.gifts = slices.Delete(d.gifts, 0, 1)
+	piece := &wire.Piece{Fetch: g.fetch, Number: g.pieces, Term: r.term}
+	switch {
+	case r.puller.importing() || r.gossip.diverged || r.applied() < g.after:
+		piece.End = wire.Piece_END_UNABLE
+	case g.state:
+		r.giveState(&g, piece)
+	default:
+		r.giveEntries(&g, piece)
+	}
+	size := piece.SizeVT()
+	d.pacer.credit -= size / (len(d.gifts) + 1) // each receiver has to outrun the writes
+	if g.pieces, g.room = g.pieces+1, g.room-size; piece.End == wire.Piece_END_NONE && g.room <= 0 {
+		piece.End = wire.Piece_END_WINDOW
+	}
+	if piece.End == wire.Piece_END_NONE {
+		d.gifts = append(d.gifts, g)
+	}
+	r.send(g.to, wire.Bulk, &wire.Message{ToBoot: g.boot, Piece: piece})
+	r.again()
+}
+
+func (r *Replica) giveEntries(g *gift, piece *wire.Piece) {
+	head := min(r.applied(), r.commit)
+	term, err := r.tail.Term(g.after)
+	switch {
+	case g.after > head:
+		piece.End = wire.Piece_END_UNABLE
+		return
+	case err != nil:
+		piece.End = wire.Piece_END_TOO_OLD
+		return
+	}
+	entries, _ := r.tail.Entries(g.after+1, head+1, uint64(r.limits.BatchBytes))
+	piece.After, piece.AfterTerm, piece.Entries = g.after, term, entriesToWire(entries)
+	if g.after += uint64(len(entries)); g.after == head {
+		piece.End = wire.Piece_END_HEAD
+	}
+}
+
+func (r *Replica) giveState(g *gift, piece *wire.Piece) {
+	chunk, err := r.store.Export(g.cursor, make([]byte, 0, r.limits.BatchBytes))
+	switch {
+	case errors.Is(err, store.ErrCursorTooOld):
+		piece.End = wire.Piece_END_TOO_OLD
+	case err != nil:
+		piece.End = wire.Piece_END_UNABLE
+	case chunk.Final:
+		piece.Chunk, piece.End = chunk.Data, wire.Piece_END_HEAD
+	default:
+		piece.Chunk, g.cursor = chunk.Data, chunk.Next
+	}
+}

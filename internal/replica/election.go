@@ -1,0 +1,251 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/wal"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// campaignRetry doubles with each failure, up to maxRetryDoublings times.
+	campaignRetry     = 30 * time.Millisecond
+	maxRetryDoublings = 4
+
+	// riskLasts is how long an operator's acceptance of risk waits for an election.
+	riskLasts = 30 * time.Second
+)
+
+// election is the timers of elections, and the gate on who may vote in them. Raft's own
+// timers draw from a source that cannot be replayed, so only a leader ever ticks.
+type election struct {
+	heardLeaderAt time.Duration
+	retryAt       time.Duration
+	failures      int
+	asker         uint64 // the run whose vote request is being answered
+	riskUntil     time.Duration
+
+	unanimous unanimousVote
+}
+
+// A unanimousVote is an election for when fewer than a quorum are confirmed, as after a
+// power cut. Any voter may have forgotten something, but not all who held any one thing. So
+// if every one of them finds the candidate's log at least as good as its own, it lacks nothing.
+type unanimousVote struct {
+	term     uint64
+	needed   int
+	electors []uint64          // the boots that have granted
+	grants   []*raftpb.Message // kept from raft until all have
+}
+
+func (r *Replica) stepElection() {
+	e := &r.election
+	if r.role == raft.StateLeader {
+		return
+	}
+	if r.leader != raft.None {
+		if r.due(e.heardLeaderAt + leaderTimeout) {
+			r.forgetLeader()
+		}
+		return
+	}
+	if !r.due(e.retryAt) {
+		return
+	}
+	if r.journal.written == r.journal.synced { // a campaign cannot start before the disk is free
+		if voters, obstacle := r.unanimousVoters(); voters != nil && obstacle == "" {
+			r.campaignUnanimously(voters)
+		} else if r.standing.confirmed() && !r.stopping && !r.gossip.diverged {
+			e.failures++
+			_ = r.raft.Campaign()
+		}
+	}
+	r.postponeCampaign()
+}
+
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader()
+	r.drainRaft()
+}
+
+// postponeCampaign leaves time for an election in progress: two round trips and two syncs.
+func (r *Replica) postponeCampaign() {
+	var disks time.Duration
+	if usual := r.health.UsualDisk(r.now); usual < time.Minute {
+		disks = 4 * (usual + min(r.health.UsualReply(r.now), heartbeatEvery))
+	}
+	wait := campaignRetry<<min(r.election.failures, maxRetryDoublings) + disks
+	if r.unfit() || r.health.Slow(r.cfg.ID) {
+		wait *= 3
+	}
+	r.election.retryAt = r.now + wait + r.jitter(wait)
+	r.due(r.election.retryAt)
+}
+
+func (r *Replica) resetElection() {
+	e := &r.election
+	if r.leader != raft.None {
+		e.failures, e.riskUntil, e.heardLeaderAt = 0, 0, r.now
+	}
+	if r.role == raft.StateLeader && r.term == e.unanimous.term {
+		r.noteElectors(r.term, e.unanimous.electors)
+	}
+	r.postponeCampaign()
+}
+
+// campaignNow skips the pre-vote, and the voters' loyalty to the present leader.
+func (r *Replica) campaignNow() {
+	r.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &r.cfg.ID, Term: new(r.term)})
+	r.drainRaft()
+}
+
+// unanimousVoters returns the peers present, if only a unanimous election can give the
+// cluster a leader, and what stands in the way of one.
+func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
+	if r.reportedLeader() != nil {
+		return nil, ""
+	}
+	voters = []*peer{}
+	var missing, emptied []string
+	confirmed, founding, risk := 0, true, false
+	count := func(name string, report *wire.Report) {
+		if report.Standing == wire.Standing_STANDING_CONFIRMED {
+			confirmed++
+		}
+		if !report.Whole {
+			emptied = append(emptied, name)
+		}
+		founding = founding && report.LastIndex == 0 && (report.Whole || report.Term == 0)
+		risk = risk || report.RiskAccepted
+	}
+	count(r.name(r.cfg.ID), r.report())
+	for _, p := range r.peers {
+		if p.present(r.now) {
+			voters = append(voters, p)
+			count(p.Name, p.report)
+		} else {
+			missing = append(missing, p.Name)
+		}
+	}
+	switch {
+	case confirmed >= r.quorum:
+		return nil, ""
+	case len(voters)+1 < r.quorum:
+		obstacle = fmt.Sprintf("waiting for a majority: %s cannot be reached", strings.Join(missing, ", "))
+	case risk:
+	case len(missing) > 0 && founding:
+		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
+	case len(missing) > 0:
+		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s",
+			strings.Join(missing, ", "), confirmed, len(r.cfg.Members), riskAdvice)
+	case !founding && len(emptied) > len(r.cfg.Members)-r.quorum:
+		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged, which is a majority%s", strings.Join(emptied, ", "), riskAdvice)
+	}
+	return voters, obstacle
+}
+
+const riskAdvice = "; `steadyhand accept-risk` goes on with those present, and may lose writes"
+
+// AcceptRisk lets the members now present elect a leader, if that is what they wait for.
+func (r *Replica) AcceptRisk(now time.Duration) error {
+	r.advance(now)
+	switch _, obstacle := r.unanimousVoters(); {
+	case obstacle == "" || r.role == raft.StateLeader:
+		return errors.New("the cluster is not waiting for an operator")
+	case !strings.HasSuffix(obstacle, riskAdvice):
+		return errors.New(obstacle)
+	}
+	r.election.riskUntil, r.gossip.urgent = now+riskLasts, true
+	r.log.Warn("an operator accepted the risk of losing writes")
+	return nil
+}
+
+// campaignUnanimously stands for election if no voter has a better log.
+func (r *Replica) campaignUnanimously(voters []*peer) {
+	mine, term := r.report(), r.term
+	for _, p := range voters {
+		if cmp.Or(compareLogs(p.report, mine), cmp.Compare(r.cfg.ID, p.ID)) > 0 {
+			return
+		}
+		term = max(term, p.report.Term)
+	}
+	r.election.failures++
+	if mine.LastIndex == 0 {
+		r.markWhole() // founding: there is nothing to have lost
+	}
+	// The term must be new to every voter, or this replica might have led it before its disk went back.
+	if r.adoptTerm(term); r.role != raft.StateFollower {
+		r.adoptTerm(term + 1) // only a follower can be made to campaign
+	}
+	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
+	r.campaignNow()
+}
+
+func compareLogs(a, b *wire.Report) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
+// electedBy reports whether p's present run elected this replica unanimously in this term.
+func (r *Replica) electedBy(p *peer) bool {
+	for _, boot := range r.electors() {
+		if boot == p.boot {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) electors() []uint64 {
+	if u := &r.election.unanimous; r.role == raft.StateLeader && r.term == u.term {
+		return u.electors
+	}
+	return nil
+}
+
+func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
+	m := envelope.Raft
+	unanimous := m.Unanimous && envelope.ToBoot == r.boot && raftpb.MessageType(m.Type) == raftpb.MsgVote
+	if !r.standing.confirmed() && !unanimous {
+		return
+	}
+	r.drainRaft()
+	if unanimous && m.Index == 0 && r.tail.last() == (wal.Position{}) {
+		r.markWhole()
+	}
+	r.election.asker = envelope.Boot
+	r.stepRaft(r.fromWire(p.ID, m))
+	r.drainRaft()
+	r.election.asker = 0
+}
+
+func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
+	if envelope.ToBoot != r.boot {
+		return // it was earned by an earlier run's log
+	}
+	m, u := r.fromWire(p.ID, envelope.Raft), &r.election.unanimous
+	if m.GetType() != raftpb.MsgVoteResp || m.GetTerm() != u.term || m.GetReject() {
+		r.stepRaft(m)
+		return
+	}
+	for _, grant := range u.grants {
+		if grant.GetFrom() == p.ID {
+			return
+		}
+	}
+	if len(u.grants) == u.needed {
+		return
+	}
+	u.grants, u.electors = append(u.grants, m), append(u.electors, envelope.Boot)
+	if len(u.grants) == u.needed {
+		for _, grant := range u.grants {
+			r.stepRaft(grant)
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// busyFor is how long after a client's request probes keep their fast pace.
+	busyFor = 5 * time.Second
+	// assessEvery is the least time between two looks at the evidence.
+	assessEvery = time.Millisecond
+	// loopDelayWindow is how long, at least, a delay of this replica's loop is reported.
+	loopDelayWindow = 500 * time.Millisecond
+	// maxHashes is how many recent hashes are kept to compare with peers'.
+	maxHashes = 64
+)
+
+// A peer is what this replica knows of another.
+type peer struct {
+	Member
+	boot    uint64
+	report  *wire.Report // its latest; never nil
+	heardAt time.Duration
+	knowsMe bool // the report was made after this run began
+	differs bool // its state's hash was not ours when last compared
+
+	link link
+}
+
+// present reports whether p and this run have lately heard each other.
+func (p *peer) present(now time.Duration) bool { return p.knowsMe && now-p.heardAt < health.Freshness }
+
+// gossip sends every peer a report many times a second. Reports double as probes, and go
+// the way of real requests: through both loops and the log's connection.
+type gossip struct {
+	probedAt   time.Duration
+	reportedAt time.Duration // makes the times on reports distinct
+	urgent     bool          // something has changed that the others should hear now
+	busyAt     time.Duration
+
+	assessedAt   time.Duration
+	newTestimony bool
+	loopDelays   [2]time.Duration // the worst of this window and of the last
+	windowEnd    time.Duration
+
+	hashes   []stateHash
+	diverged bool
+}
+
+type stateHash struct{ index, hash uint64 }
+
+func (r *Replica) peer(id uint64) *peer {
+	for _, p := range r.peers {
+		if p.ID == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *Replica) rank(id uint64) int {
+	return slices.IndexFunc(r.cfg.Members, func(m Member) bool { return m.ID == id })
+}
+
+func (r *Replica) name(id uint64) string { return r.cfg.Members[r.rank(id)].Name }
+
+// reportedLeader returns the peer that says it leads, in a term no older than ours. It is
+// how a replica that takes no part in consensus knows of a leader.
+func (r *Replica) reportedLeader() (leader *peer) {
+	for _, p := range r.peers {
+		if p.report.Leading && p.present(r.now) && p.report.Term >= r.term && (leader == nil || p.report.Term > leader.report.Term) {
+			leader = p
+		}
+	}
+	return leader
+}
+
+// report describes this replica, leaving out what depends on the recipient.
+func (r *Replica) report() *wire.Report {
+	last := r.tail.last()
+	report := &wire.Report{
+		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
+		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
+		Standing: r.standing.level, Whole: r.journal.state.Whole,
+		Importing: r.puller.importing(), Unfit: r.unfit(),
+		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil,
+		WantsChange:  r.replacement.wantsIn,
+		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()),
+	}
+	if r.fenced(r.term) {
+		report.Fenced = r.term
+	}
+	if n := len(r.gossip.hashes); n > 0 {
+		report.HashIndex, report.Hash = r.gossip.hashes[n-1].index, r.gossip.hashes[n-1].hash
+	}
+	for _, a := range r.health.Accusations() {
+		report.Accusations = append(report.Accusations,
+			&wire.Accusation{Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual)})
+	}
+	return report
+}
+
+func (r *Replica) stepGossip() {
+	g := &r.gossip
+	every := r.limits.IdleProbeEvery
+	if r.now-g.busyAt < busyFor {
+		every = r.limits.BusyProbeEvery
+	}
+	if g.urgent {
+		g.urgent = false
+		r.broadcast(wire.Control)
+	}
+	if len(r.peers) > 0 && r.due(g.probedAt+every) {
+		g.probedAt = r.now
+		r.due(r.now + every)
+		r.broadcast(wire.Log)
+	}
+}
+
+func (r *Replica) broadcast(lane wire.Lane) {
+	g := &r.gossip
+	g.reportedAt = max(r.now, g.reportedAt+1)
+	var behind []uint64
+	if r.role == raft.StateLeader {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if progress.Next <= r.tail.base.Index {
+				behind = append(behind, id)
+			}
+		})
+	}
+	for _, p := range r.peers {
+		report := r.report()
+		report.SentAt, report.Probe, report.YouAreBehind = int64(g.reportedAt), lane == wire.Log, slices.Contains(behind, p.ID)
+		if report.Probe {
+			r.health.Probed(p.ID, g.reportedAt)
+		}
+		r.send(p, lane, &wire.Message{Report: report})
+	}
+}
+
+func (r *Replica) receiveReport(p *peer, m *wire.Message) {
+	report := m.Report
+	if report.Probe {
+		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
+	}
+	if m.Boot != p.boot {
+		p.boot, p.differs, r.gossip.urgent = m.Boot, false, true
+		r.health.Restarted(p.ID, r.now)
+	} else if report.SentAt <= p.report.SentAt {
+		return
+	}
+	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
+	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
+
+	testimony := health.Testimony{DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay)}
+	for _, a := range report.Accusations {
+		testimony.Accusations = append(testimony.Accusations, health.Accusation{
+			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual)})
+	}
+	r.health.Heard(p.ID, testimony, r.lagOf(report.Applied), r.now)
+
+	if report.Leading {
+		r.noteElectors(report.Term, report.Electors)
+	}
+	if r.role == raft.StateLeader {
+		r.adoptTerm(report.Term) // an unconfirmed replica in a later term has no other way to say so
+	}
+	r.compareHash(p)
+}
+
+func (r *Replica) noteLoopDelay(late, now time.Duration) {
+	r.gossip.loopDelays[0] = max(r.gossip.loopDelays[0], late)
+	r.health.Paused(late, now)
+}
+
+func (r *Replica) loopDelay() time.Duration {
+	return max(r.gossip.loopDelays[0], r.gossip.loopDelays[1])
+}
+
+func (r *Replica) assessHealth() {
+	g := &r.gossip
+	if !g.newTestimony && r.now-g.assessedAt < assessEvery {
+		return
+	}
+	g.assessedAt, g.newTestimony = r.now, false
+	if r.now >= g.windowEnd {
+		g.loopDelays, g.windowEnd = [2]time.Duration{0, g.loopDelays[0]}, r.now+loopDelayWindow
+	}
+	accusations, changed := r.health.Update(r.diskDelay(), r.loopDelay(), r.now)
+	g.urgent = g.urgent || accusations
+	for _, id := range changed {
+		r.statusChanged = true
+		if v := r.health.Verdict(id); v.Resource == health.None {
+			r.log.Info("replica is healthy again", "replica", r.name(id))
+		} else {
+			r.log.Warn("replica is slow", "replica", r.name(id), "resource", v.Resource.String(), "evidence", v.Evidence())
+		}
+	}
+}
+
+func (r *Replica) noteHash(index uint64) {
+	g := &r.gossip
+	if g.hashes = append(g.hashes, stateHash{index, r.store.Hash()}); len(g.hashes) > maxHashes {
+		g.hashes = g.hashes[1:]
+	}
+}
+
+// compareHash takes this replica out of service once a quorum's state differs from its own.
+func (r *Replica) compareHash(p *peer) {
+	for _, mine := range slices.Backward(r.gossip.hashes) {
+		if mine.index == p.report.HashIndex {
+			p.differs = mine.hash != p.report.Hash
+			break
+		}
+	}
+	differing := 0
+	for _, p := range r.peers {
+		if p.differs {
+			differing++
+		}
+	}
+	if differing >= r.quorum {
+		r.diverge()
+	}
+}
+
+func (r *Replica) diverge() {
+	if !r.gossip.diverged {
+		r.gossip.diverged, r.gossip.urgent = true, true
+		r.log.Error(divergedAdvice, "index", r.applied())
+	}
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/wal"
+)
+
+// maxHeld bounds the messages to peers that wait for the disk. Beyond it they are lost,
+// which raft allows.
+const maxHeld = 1 << 15
+
+// A journal tracks the records on their way to the write-ahead log, and holds the messages
+// that must not leave before them.
+type journal struct {
+	state   wal.State // its Commit may be newer than the last record's
+	written uint64    // the number of the last record queued
+	synced  uint64
+
+	unsynced []int // the size of each record after synced
+	backlog  int   // their sum
+	held     []heldMessage
+
+	syncStarted time.Duration
+	lastSync    time.Duration // how long the latest took
+}
+
+type heldMessage struct {
+	*raftpb.Message
+	after  uint64 // a record's number
+	toBoot uint64
+}
+
+func (r *Replica) startJournal(from storage.Recovered) {
+	r.journal.state = from.State
+	if len(from.Damage) > 0 && from.State.Term == 0 {
+		// Never let a disk that has lost everything pass for a new one, which may found a cluster.
+		r.writeLog(wal.Record{}, wal.State{Term: 1})
+	}
+}
+
+// writeLog queues a record. A new commit index alone is not worth a sync, since it can be
+// learnt again, so it waits for the next record.
+func (r *Replica) writeLog(record wal.Record, state wal.State) {
+	j := &r.journal
+	j.state.Commit = state.Commit
+	if state == j.state && record.Reset == nil && len(record.Entries) == 0 {
+		return
+	}
+	j.state, record.State = state, &state
+	size := entryOverhead
+	for _, e := range record.Entries {
+		size += entryBytes(e)
+	}
+	if j.written == j.synced {
+		j.syncStarted = r.now
+	}
+	j.written++
+	j.unsynced, j.backlog = append(j.unsynced, size), j.backlog+size
+	r.noteLogGrowth(size)
+	r.cfg.Effects.WriteLog(j.written, record)
+}
+
+// markWhole records that this disk holds all that the replica has ever vouched for.
+func (r *Replica) markWhole() {
+	state := r.journal.state
+	state.Whole = true
+	r.writeLog(wal.Record{}, state)
+}
+
+// holdUntilSynced sends m once every record queued so far is durable.
+func (r *Replica) holdUntilSynced(m *raftpb.Message) {
+	j := &r.journal
+	next := heldMessage{m, j.written, r.election.asker}
+	switch n := len(j.held); {
+	case j.written == j.synced:
+		r.sendRaft(m, next.toBoot)
+	case n > 0 && j.held[n-1].after == next.after && supersedes(m, j.held[n-1].Message):
+		j.held[n-1] = next
+	case n < maxHeld || m.GetTo() == r.cfg.ID:
+		j.held = append(j.held, next)
+	}
+}
+
+// supersedes reports whether later acknowledges all that earlier does.
+func supersedes(later, earlier *raftpb.Message) bool {
+	isAck := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+	return isAck(later) && isAck(earlier) && later.GetTo() == earlier.GetTo() &&
+		later.GetTerm() == earlier.GetTerm() && later.GetIndex() >= earlier.GetIndex()
+}
+
+// LogSynced reports that the records up to number are durable.
+func (r *Replica) LogSynced(number uint64, now time.Duration) {
+	r.advance(now)
+	j := &r.journal
+	for ; j.synced < number; j.synced++ {
+		j.backlog, j.unsynced = j.backlog-j.unsynced[0], j.unsynced[1:]
+	}
+	j.lastSync, j.syncStarted = now-j.syncStarted, now
+
+	n := 0
+	for n < len(j.held) && j.held[n].after <= number {
+		n++
+	}
+	for i, m := range j.held[:n] {
+		if i+1 == n || !supersedes(j.held[i+1].Message, m.Message) {
+			r.sendRaft(m.Message, m.toBoot)
+		}
+	}
+	clear(j.held[:n])
+	j.held = j.held[n:]
+}
+
+// diskDelay is how long the latest sync took, or the one in progress if that is longer.
+func (r *Replica) diskDelay() time.Duration {
+	j := &r.journal
+	if j.written == j.synced {
+		return j.lastSync
+	}
+	return max(j.lastSync, r.now-j.syncStarted)
+}

@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// The logged clock advances this often while there are leases, and while there are none.
+	tickEvery     = 100 * time.Millisecond
+	idleTickEvery = store.MaxTickMillis * time.Millisecond
+
+	// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
+	// have skipped the last, by copying state.
+	rejoinEvery = 100 * time.Millisecond
+
+	// maxReadRounds bounds the rounds that await a quorum. Further requests share the next.
+	maxReadRounds = 16
+	// batchesAnEntry is how many full batches one entry may hold.
+	batchesAnEntry = 4
+)
+
+// office is what a replica does while it leads. It starts afresh with each term.
+type office struct {
+	batches    []*wire.Batch // to be proposed
+	batchBytes int
+	proposedAt time.Duration
+	encoded    []byte
+
+	heartbeatAt time.Duration
+	tickIndex   uint64 // of the latest tick proposed
+	tickedAt    time.Duration
+	rejoinsAt   time.Duration
+
+	readRequests []readRequest // at most one for each replica
+	readRounds   []leaderRound
+	readNumber   uint64
+}
+
+type readRequest struct{ from, boot, number uint64 }
+
+type leaderRound struct {
+	number   uint64
+	requests []readRequest
+}
+
+func (r *Replica) resetOffice() {
+	r.office = office{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, readNumber: r.office.readNumber}
+}
+
+// takeBatch queues a front door's batch for the log. With no room it drops the batch, and
+// the door sends the commands again.
+func (r *Replica) takeBatch(b *wire.Batch) {
+	o := &r.office
+	if r.role != raft.StateLeader || r.puller.importing() || r.diskOverwhelmed() ||
+		o.batchBytes+r.tail.bytesAfter(r.applied()) >= r.limits.WindowBytes {
+		return
+	}
+	o.batches, o.batchBytes = append(o.batches, b), o.batchBytes+b.SizeVT()+entryOverhead
+}
+
+func (r *Replica) takeReadRequest(request readRequest) {
+	if r.role != raft.StateLeader {
+		return
+	}
+	r.gossip.busyAt = r.now
+	o := &r.office
+	switch i := slices.IndexFunc(o.readRequests, func(q readRequest) bool { return q.from == request.from }); {
+	case i < 0:
+		o.readRequests = append(o.readRequests, request)
+	case o.readRequests[i].boot != request.boot || o.readRequests[i].number < request.number:
+		o.readRequests[i] = request
+	}
+}
+
+func (r *Replica) stepOffice() {
+	if r.role != raft.StateLeader {
+		return
+	}
+	o := &r.office
+	if r.due(o.heartbeatAt) {
+		o.heartbeatAt = r.now + heartbeatEvery
+		r.raft.Tick()
+		if r.drainRaft(); r.role != raft.StateLeader {
+			return
+		}
+	}
+	r.proposeUpkeep()
+
+	// Reads and writes leave together, so that they share system calls.
+	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()
+	if (len(o.batches) > 0 || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
+		o.proposedAt = r.now
+		if canRead {
+			r.startReadRound()
+		}
+		for len(o.batches) > 0 {
+			r.proposeBatches()
+		}
+	}
+}
+
+// committedInTerm reports whether the leader's commit index covers all earlier leaders'.
+func (r *Replica) committedInTerm() bool {
+	term, _ := r.tail.Term(r.commit)
+	return term == r.term
+}
+
+func (r *Replica) proposeBatches() {
+	o := &r.office
+	n := 0
+	for size := 0; n < len(o.batches) && size < batchesAnEntry*r.limits.BatchBytes; n++ {
+		size += o.batches[n].SizeVT()
+	}
+	r.propose(&wire.Entry{Batches: o.batches[:n]})
+	if o.batches = slices.Delete(o.batches, 0, n); len(o.batches) == 0 {
+		o.batchBytes = 0
+	}
+}
+
+func (r *Replica) propose(e *wire.Entry) {
+	o := &r.office
+	size := e.SizeVT()
+	o.encoded = slices.Grow(o.encoded[:0], size)[:size]
+	if _, err := e.MarshalToSizedBufferVT(o.encoded); err != nil {
+		panic(err)
+	}
+	_ = r.raft.Propose(o.encoded) // raft copies it; if it is dropped, whoever wants it asks again
+}
+
+// proposeUpkeep logs the passing of time, and the return of restarted replicas.
+func (r *Replica) proposeUpkeep() {
+	o := &r.office
+	if r.diskOverwhelmed() || !r.committedInTerm() {
+		return
+	}
+	e := wire.Entry{Tick: r.nextTick()}
+	if r.now >= o.rejoinsAt && r.tail.bytesAfter(r.commit) < r.limits.WindowBytes {
+		for _, p := range r.peers {
+			if p.present(r.now) && !p.report.Importing && !r.wantsEntries(p) {
+				e.Rejoins, o.rejoinsAt = append(e.Rejoins, p.boot), r.now+rejoinEvery
+			}
+		}
+	}
+	if e.Tick == nil && e.Rejoins == nil {
+		return
+	}
+	r.propose(&e)
+	if r.drainRaft(); e.Tick != nil {
+		o.tickIndex = r.tail.last().Index
+	}
+}
+
+// nextTick returns a tick if one is due. It counts the time since this leader proposed the
+// previous one, or since it applied its predecessor's: never more than has really passed,
+// and with next to nothing lost to a change of leader.
+func (r *Replica) nextTick() *wire.Tick {
+	if _, term := r.store.Applied(); r.puller.importing() || term != r.term || r.applied() < r.office.tickIndex {
+		return nil
+	}
+	every := idleTickEvery
+	if r.store.Overdue() {
+		every = tickEvery / 10
+	} else if r.store.Leases() > 0 {
+		every = tickEvery
+	}
+	since := r.applier.tickAt
+	if r.office.tickIndex != 0 {
+		if since = r.office.tickedAt; !r.due(since + every) {
+			return nil
+		}
+	}
+	elapsed := (r.now - since).Milliseconds()
+	r.office.tickedAt = since + time.Duration(elapsed)*time.Millisecond
+	return &wire.Tick{
+		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
+		HistoryBytes: r.limits.HistoryBytes, QuotaBytes: r.limits.QuotaBytes,
+	}
+}
+
+func (r *Replica) startReadRound() {
+	o := &r.office
+	o.readNumber++
+	o.readRounds, o.readRequests = append(o.readRounds, leaderRound{o.readNumber, o.readRequests}), nil
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, o.readNumber))
+}
+
+// finishReadRound tells those who asked that a quorum has confirmed this leader since.
+func (r *Replica) finishReadRound(s raft.ReadState) {
+	o := &r.office
+	for number := binary.BigEndian.Uint64(s.RequestCtx); len(o.readRounds) > 0 && o.readRounds[0].number <= number; {
+		for _, q := range o.readRounds[0].requests {
+			if p := r.peer(q.from); p != nil {
+				r.send(p, wire.Log, &wire.Message{ToBoot: q.boot, ReadReply: &wire.ReadRound{Number: q.number, Index: s.Index}})
+			} else {
+				r.confirmReads(q.number, s.Index)
+			}
+		}
+		o.readRounds = slices.Delete(o.readRounds, 0, 1)
+	}
+}

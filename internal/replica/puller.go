@@ -1,0 +1,235 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wal"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// pieceTimeout is how long a donor may stay silent before another is asked.
+	pieceTimeout = time.Second
+	// fetchRest is the pause after a donor had nothing, or nothing more, to give.
+	fetchRest = 10 * time.Millisecond
+)
+
+type pullPhase uint8
+
+const (
+	pullingEntries pullPhase = iota // whenever the leader cannot, or may not, send them
+	awaitingDisk                    // state is needed; the checkpoint in progress must drain first
+	copyingState
+	savingState // it is all in memory, but may not be vouched for until it is on disk
+)
+
+// A puller catches this replica up, from a follower if it can, so that the leader does no
+// extra work. It asks for committed entries; if the donor no longer has them, for the
+// records that changed since this replica's last checkpoint; failing that, for all. State
+// goes to the store and to a checkpoint file as it arrives, and the copy carries on from
+// any donor at the same cursor.
+type puller struct {
+	phase  pullPhase
+	leftAt uint64 // the applied index when copying began
+	cursor store.Cursor
+	afresh bool // copy everything
+	// stateTerm is the term that the donor of the latest chunk was in.
+	stateTerm uint64
+
+	donor     *peer
+	number    uint64 // of the fetch
+	fetching  bool
+	nextPiece uint64
+	askAt     time.Duration // also the deadline of a fetch in progress
+}
+
+// importing reports whether the store is being replaced, and so must be left alone.
+func (p *puller) importing() bool { return p.phase != pullingEntries }
+
+func (r *Replica) stepPuller() {
+	p := &r.puller
+	if (p.phase == copyingState || p.phase == savingState) && r.checkpoints.failed {
+		r.restartImport(true)
+	}
+	switch p.phase {
+	case pullingEntries:
+		leader := r.reportedLeader()
+		if leader == nil || r.gossip.diverged || r.standing.admitted() && !leader.report.YouAreBehind {
+			p.fetching = false
+		} else if r.hasRoom() {
+			r.fetch()
+		}
+	case awaitingDisk:
+		if r.checkpointsIdle() {
+			if p.cursor = r.beginFile(p.afresh); len(p.cursor) == 0 {
+				r.store.Reset()
+			}
+			p.phase = copyingState
+			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", len(p.cursor) == 0)
+			r.again()
+		}
+	case copyingState:
+		if len(r.checkpoints.queued)*r.limits.BatchBytes <= r.limits.FetchBytes {
+			r.fetch()
+		}
+	case savingState:
+		if len(r.checkpoints.queued) == 0 {
+			r.installState()
+		}
+	}
+}
+
+// fetch asks for the next window, unless one is on its way.
+func (r *Replica) fetch() {
+	p := &r.puller
+	if p.fetching && r.unsuitableDonor(p.donor) && !r.unsuitableDonor(r.nextDonor()) {
+		p.askAt = r.now
+	}
+	if !r.due(p.askAt) {
+		return
+	}
+	if p.fetching || p.donor == nil || r.unsuitableDonor(p.donor) {
+		if p.donor = r.nextDonor(); p.donor == nil {
+			p.fetching, p.askAt = false, r.now+fetchRest
+			return
+		}
+	}
+	p.number, p.fetching, p.nextPiece, p.askAt = p.number+1, true, 0, r.now+pieceTimeout
+	f := &wire.Fetch{Number: p.number, After: r.commit}
+	if p.importing() {
+		f.After, f.State, f.Cursor = p.leftAt, true, p.cursor
+	}
+	r.send(p.donor, wire.Control, &wire.Message{Fetch: f})
+}
+
+// unsuitableDonor reports whether p should be asked only for want of anyone better.
+func (r *Replica) unsuitableDonor(p *peer) bool {
+	return p == nil || !p.present(r.now) || p.report.Unfit || p.report.Leading || r.health.Slow(p.ID) ||
+		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < r.applied()
+}
+
+// nextDonor goes round the peers, starting at a different one on each replica.
+func (r *Replica) nextDonor() (fallback *peer) {
+	start := r.rank(r.cfg.ID)
+	for i, p := range r.peers {
+		if p == r.puller.donor {
+			start = i + 1
+		}
+	}
+	for i := range r.peers {
+		p := r.peers[(start+i)%len(r.peers)]
+		if !r.unsuitableDonor(p) {
+			return p
+		}
+		if p.present(r.now) && !p.report.Importing && (fallback == nil || p.report.Applied > fallback.report.Applied) {
+			fallback = p
+		}
+	}
+	return fallback
+}
+
+func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
+	p := &r.puller
+	if !p.fetching || from != p.donor || piece.Fetch != p.number || piece.Number < p.nextPiece {
+		return
+	}
+	if piece.Number > p.nextPiece { // one was lost
+		p.fetching, p.askAt = false, r.now
+		return
+	}
+	p.nextPiece, p.askAt = p.nextPiece+1, r.now+pieceTimeout
+	if piece.End != wire.Piece_END_NONE {
+		p.fetching, p.askAt = false, r.now
+	}
+	switch {
+	case piece.End == wire.Piece_END_UNABLE:
+		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
+	case piece.End == wire.Piece_END_TOO_OLD && p.importing():
+		r.restartImport(true)
+	case piece.End == wire.Piece_END_TOO_OLD:
+		p.leftAt = r.applied()
+		r.restartImport(false)
+		r.updateServing()
+	case p.importing():
+		p.stateTerm = piece.Term
+		r.importChunk(piece.Chunk)
+	default:
+		r.appendFetched(piece)
+	}
+}
+
+func (r *Replica) restartImport(afresh bool) {
+	p := &r.puller
+	p.phase, p.afresh, p.fetching, p.askAt, r.gossip.urgent = awaitingDisk, afresh, false, r.now, true
+}
+
+// appendFetched hands raft committed entries as if the leader had sent them. That leader's
+// log has them too, since they were committed in its term or before.
+func (r *Replica) appendFetched(piece *wire.Piece) {
+	p, leader := &r.puller, r.reportedLeader()
+	if term, err := r.tail.Term(piece.After); err == nil && piece.After <= r.commit && term != piece.AfterTerm {
+		r.diverge() // the others went on without this replica, on an operator's word
+		return
+	}
+	usable := leader != nil && leader.report.Term >= piece.Term && r.hasRoom()
+	if !usable || piece.End == wire.Piece_END_HEAD {
+		p.fetching, p.askAt = false, r.now+fetchRest
+	}
+	if !usable {
+		return
+	}
+	r.election.heardLeaderAt = r.now
+	r.stepRaft(r.fromWire(leader.ID, &wire.Raft{
+		Type: int32(raftpb.MsgApp), Term: leader.report.Term, Index: piece.After, LogTerm: piece.AfterTerm,
+		Entries: piece.Entries, Commit: piece.After + uint64(len(piece.Entries)),
+	}))
+	r.drainRaft()
+}
+
+// repeatAck tells the leader how far this replica's log is committed, which restarts replication.
+func (r *Replica) repeatAck() {
+	if r.role == raft.StateFollower && r.leader != raft.None {
+		r.stepRaft(r.fromWire(r.leader, &wire.Raft{Type: int32(raftpb.MsgApp), Term: r.term}))
+	}
+}
+
+func (r *Replica) importChunk(data []byte) {
+	next, final, err := r.store.Import(data)
+	if err != nil {
+		r.log.Warn("copied state does not fit; starting again from nothing", "error", err)
+		r.restartImport(true)
+		return
+	}
+	r.writeChunk(store.Chunk{Data: data, Next: next, Final: final})
+	if r.puller.cursor = next; final {
+		r.puller.phase, r.puller.fetching = savingState, false
+	}
+}
+
+// installState moves raft's log up to the state that is now in the store and on the disk.
+func (r *Replica) installState() {
+	index, term := r.store.Applied()
+	if index > r.commit && !r.tail.holds(wal.Position{Index: index, Term: term}) {
+		// Only a leader elected since the state's last entry was committed is sure to have it.
+		leader := r.reportedLeader()
+		if leader == nil || leader.report.Term < r.puller.stateTerm {
+			return
+		}
+		r.election.heardLeaderAt = r.now
+		r.stepRaft(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: &leader.ID, To: &r.cfg.ID, Term: new(leader.report.Term),
+			Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: r.tail.voters}},
+		})
+		if r.drainRaft(); r.commit < index {
+			return
+		}
+	}
+	r.puller.phase, r.puller.askAt, r.gossip.urgent = pullingEntries, r.now, true
+	r.noteStateReplaced()
+	r.log.Info("state copied", "index", index, "bytes", r.checkpoints.file.bytes)
+	r.again()
+}

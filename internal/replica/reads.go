@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// A read first gets to visit so many keys. If that is not enough it joins the long
+	// ones, which share longReadBudget in each step.
+	shortReadBudget = 128
+	longReadBudget  = 512
+	// readsAStep bounds the reads started in one step.
+	readsAStep = 256
+	// maxLongReads bounds the partial results in memory. Further long reads wait their turn.
+	maxLongReads = 8
+)
+
+// reads takes each linearizable read through three queues: it waits for a round to start,
+// for the leader to name an index, and for that index to be applied here. A read never
+// joins a round that has started, but a later round's index is good for an earlier one's
+// reads, so a lost round is made up for by the next.
+type reads struct {
+	waiting []*call
+	rounds  []readRound
+	number  uint64
+	askedAt time.Duration
+	askNow  bool
+
+	ready []*call
+	long  []longRead
+}
+
+type readRound struct {
+	number    uint64
+	confirmed bool
+	index     uint64
+	calls     []*call
+}
+
+type longRead struct {
+	*call
+	reading *store.Reading
+}
+
+func (r *Replica) takeRead(c *call, kind store.Kind) {
+	if kind == store.StaleRead {
+		r.reads.ready = append(r.reads.ready, c)
+	} else {
+		r.reads.waiting = append(r.reads.waiting, c)
+	}
+}
+
+func (r *Replica) resendReads() { r.reads.askNow = true }
+
+func (r *Replica) stepReadRounds() {
+	q := &r.reads
+	unconfirmed := len(q.rounds) > 0 && !q.rounds[len(q.rounds)-1].confirmed
+	switch {
+	case r.leader == raft.None:
+		return
+	case len(q.waiting) > 0:
+		// A round goes with a batch if there is one, to share its system call.
+		if r.door.sentAt != r.now && !r.due(max(q.askedAt, r.door.sentAt)+r.limits.BatchSpacing) {
+			return
+		}
+	case !unconfirmed || !q.askNow && !r.due(q.askedAt+nudgeAfter):
+		return
+	}
+	q.number, q.askedAt, q.askNow = q.number+1, r.now, false
+	if len(q.waiting) > 0 {
+		q.rounds, q.waiting = append(q.rounds, readRound{number: q.number, calls: q.waiting}), nil
+	}
+	if p := r.peer(r.leader); p != nil {
+		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: q.number}})
+	} else {
+		r.takeReadRequest(readRequest{from: r.cfg.ID, boot: r.boot, number: q.number})
+	}
+}
+
+func (r *Replica) confirmReads(number, index uint64) {
+	for i := range r.reads.rounds {
+		round := &r.reads.rounds[i]
+		if round.number > number {
+			break
+		}
+		if !round.confirmed {
+			round.confirmed, round.index = true, index
+		}
+	}
+	r.again()
+}
+
+func (r *Replica) stepReads() {
+	q := &r.reads
+	if r.puller.importing() || r.gossip.diverged {
+		return
+	}
+	for len(q.rounds) > 0 && q.rounds[0].confirmed && q.rounds[0].index <= r.applied() {
+		q.ready = append(q.ready, q.rounds[0].calls...)
+		q.rounds[0], q.rounds = readRound{}, q.rounds[1:]
+	}
+	n := min(len(q.ready), readsAStep)
+	for _, c := range q.ready[:n] {
+		if long := (longRead{c, r.store.Read(c.Command.Op, c.Command.Body)}); !r.continueRead(long, shortReadBudget) {
+			if len(q.long) >= maxLongReads {
+				long.reading.Close()
+				long.reading = nil
+			}
+			q.long = append(q.long, long)
+		}
+	}
+	q.ready = slices.Delete(q.ready, 0, n)
+
+	if len(q.long) > 0 {
+		i := r.cfg.Rand.IntN(min(len(q.long), maxLongReads))
+		long := &q.long[i]
+		if long.reading == nil {
+			long.reading = r.store.Read(long.Command.Op, long.Command.Body)
+		}
+		if r.continueRead(*long, longReadBudget) {
+			q.long = slices.Delete(q.long, i, i+1)
+		}
+	}
+	if len(q.ready)+len(q.long) > 0 {
+		r.again()
+	}
+}
+
+func (r *Replica) continueRead(read longRead, budget int) (done bool) {
+	result, done := read.reading.Step(budget)
+	if done {
+		r.answer(read.call, service.Answer{Body: result.Body, Err: result.Err})
+	}
+	return done
+}
+
+func (r *Replica) expireReads() {
+	r.dropReads(rpctypes.ErrGRPCTimeout, func(c *call) bool { return r.now >= c.deadline })
+}
+
+// refuseReads sends every read elsewhere, which costs a read nothing.
+func (r *Replica) refuseReads() { r.dropReads(api.ErrNotServing, func(*call) bool { return true }) }
+
+func (r *Replica) dropReads(err error, unwanted func(*call) bool) {
+	q := &r.reads
+	drop := func(c *call) bool {
+		if unwanted(c) {
+			r.answer(c, service.Answer{Err: err, Outcome: service.Refused})
+		}
+		return answered(c)
+	}
+	q.waiting, q.ready = slices.DeleteFunc(q.waiting, drop), slices.DeleteFunc(q.ready, drop)
+	for i := range q.rounds {
+		q.rounds[i].calls = slices.DeleteFunc(q.rounds[i].calls, drop)
+	}
+	q.rounds = slices.DeleteFunc(q.rounds, func(round readRound) bool { return len(round.calls) == 0 })
+	q.long = slices.DeleteFunc(q.long, func(long longRead) bool {
+		dropped := drop(long.call)
+		if dropped && long.reading != nil {
+			long.reading.Close()
+		}
+		return dropped
+	})
+}

@@ -1,0 +1,209 @@
+// Package replica is Steadyhand's protocol: one replica's part in consensus, rejoining,
+// replacing a slow leader, catching up and checkpointing, and its front door for clients.
+//
+// It does no I/O, starts no goroutine and reads no clock. Its owner reports events by
+// calling its methods from one goroutine, calls Step after each lot of them, and carries
+// out the Effects. So the same code runs in a server and in the simulator, and nothing in
+// it can wait for a disk or a peer. Times are offsets on any monotonic clock.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/watch"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// longAgo is earlier than any event, and far enough from overflow to subtract from.
+const longAgo = -1000 * time.Hour
+
+// A Replica is one run of one member. Each of its parts has a file of its own, and only
+// that file changes the part.
+type Replica struct {
+	cfg    Config
+	limits Limits
+	log    *slog.Logger
+	boot   uint64 // names this run
+	quorum int
+
+	now    time.Duration
+	wakeAt time.Duration // when Step next has work to do
+
+	store   *store.Store
+	watches *watch.Hub
+	health  *health.Detector
+	peers   []*peer
+
+	consensus
+	journal     journal
+	standing    standing
+	election    election
+	replacement replacement
+	office      office
+	door        door
+	reads       reads
+	applier     applier
+	gossip      gossip
+	puller      puller
+	donor       donor
+	checkpoints checkpoints
+
+	stopping      bool
+	serving       bool
+	statusChanged bool
+}
+
+// New starts a replica from what storage.Open recovered into st, by way of Machine.
+func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration) (*Replica, error) {
+	if err := cfg.check(); err != nil {
+		return nil, fmt.Errorf("replica: %w", err)
+	}
+	r := &Replica{
+		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, now: now, wakeAt: now,
+		boot: cfg.Rand.Uint64() | 1, quorum: len(cfg.Members)/2 + 1, statusChanged: true,
+	}
+	var ids []uint64
+	for _, m := range cfg.Members {
+		if ids = append(ids, m.ID); m.ID != cfg.ID {
+			r.peers = append(r.peers, &peer{Member: m, report: new(wire.Report), heardAt: longAgo})
+		}
+	}
+	r.health = health.NewDetector(cfg.ID, ids, now)
+	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
+	if cfg.WatchProgressEvery > 0 {
+		r.watches.ProgressEvery = cfg.WatchProgressEvery
+	}
+	r.door.calls = map[identity]*call{}
+	r.applier.tickAt, r.gossip.busyAt = now, longAgo
+	r.startJournal(from)
+	r.startStanding(from)
+	r.startCheckpoints(from)
+	if err := r.startConsensus(from, ids); err != nil {
+		return nil, fmt.Errorf("replica: %w", err)
+	}
+	return r, nil
+}
+
+// Receive handles a message from a peer. It ignores one that makes no sense.
+func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
+	r.advance(now)
+	p := r.peer(from)
+	forMe := m.ToBoot == r.boot
+	switch {
+	case p == nil:
+	case m.Raft != nil:
+		r.receiveRaft(p, m)
+	case m.Report != nil:
+		r.receiveReport(p, m)
+	case m.Forward != nil:
+		r.takeBatch(m.Forward)
+	case m.ReadRequest != nil:
+		r.takeReadRequest(readRequest{from: from, boot: m.Boot, number: m.ReadRequest.Number})
+	case m.Fetch != nil:
+		r.receiveFetch(p, m.Boot, m.Fetch)
+	case m.ReadReply != nil && forMe:
+		r.confirmReads(m.ReadReply.Number, m.ReadReply.Index)
+	case m.Echo != nil && forMe:
+		r.health.Echoed(from, time.Duration(m.Echo.SentAt), now)
+	case m.Piece != nil && forMe:
+		r.receivePiece(p, m.Piece)
+	}
+}
+
+// Step does the work that events and the passing of time have made due, in a bounded
+// amount. It returns when it wants to be called again, which may be now.
+func (r *Replica) Step(now time.Duration) (next time.Duration) {
+	r.advance(now)
+	r.wakeAt = now + r.limits.IdleProbeEvery
+	r.drainRaft()
+
+	r.assessHealth()
+	r.stepReplacement()
+	r.stepElection()
+	r.stepDoor()
+	r.stepReadRounds()
+	r.stepOffice()
+	r.drainRaft()
+
+	r.stepApply()
+	r.stepStanding()
+	r.stepReads()
+	r.stepPuller()
+	r.stepDonor()
+	r.stepCheckpoints()
+	r.drainRaft()
+
+	r.updateServing()
+	r.stepGossip()
+	return r.wakeAt
+}
+
+// Stop makes the replica refuse new calls and hand over its leadership. It goes on working.
+func (r *Replica) Stop() { r.stopping, r.gossip.urgent = true, true }
+
+// Idle reports whether the replica could now vanish unnoticed.
+func (r *Replica) Idle() bool {
+	return r.door.bytes == 0 && (len(r.peers) == 0 || r.role != raft.StateLeader)
+}
+
+// Close ends every call and watch. The replica must not be used afterwards.
+func (r *Replica) Close() {
+	r.Stop()
+	r.updateServing()
+	r.now += r.limits.CallTimeout
+	r.expireWrites()
+}
+
+// advance moves the clock, and notes whether the loop has been kept waiting.
+func (r *Replica) advance(now time.Duration) {
+	if late := now - max(r.now, r.wakeAt); late > 0 {
+		r.noteLoopDelay(late, now)
+	}
+	r.now = max(r.now, now)
+}
+
+// due reports whether the time has come, and otherwise asks for a Step when it does.
+func (r *Replica) due(at time.Duration) bool {
+	if r.now < at {
+		r.wakeAt = min(r.wakeAt, at)
+	}
+	return r.now >= at
+}
+
+// again asks for another Step at once.
+func (r *Replica) again() { r.wakeAt = r.now }
+
+func (r *Replica) jitter(upTo time.Duration) time.Duration {
+	return time.Duration(r.cfg.Rand.Int64N(int64(upTo) + 1))
+}
+
+func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
+	if m.Boot = r.boot; m.ToBoot == 0 {
+		m.ToBoot = p.boot
+	}
+	r.cfg.Effects.Send(p.ID, lane, m)
+}
+
+// Machine returns the adapter through which storage.Open recovers into st.
+func Machine(st *store.Store) storage.Machine { return machine{st} }
+
+type machine struct{ *store.Store }
+
+func (m machine) Import(chunk []byte) error {
+	_, _, err := m.Store.Import(chunk)
+	return err
+}
+
+func (m machine) ApplyEntry(e *raftpb.Entry) {
+	m.Apply(e.GetIndex(), e.GetTerm(), decodeEntry(e), nil)
+	for m.Tidy(tidyBudget) {
+	}
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// standing is how far this run is trusted. A replica cannot tell that its disk is old, so
+// every run starts unconfirmed, and has two ways in:
+//
+//   - The others commit an entry that names this run. That entry is later than anything an
+//     earlier run acknowledged, and its quorum rules out any election that an earlier run's
+//     vote could still decide. With it on its disk, the replica has forgotten nothing that matters.
+//   - This run helps to elect a leader unanimously. Then no earlier promise can be
+//     outstanding, so its acknowledgements count at once. Its vote counts when it holds an
+//     entry of that leader's, and with it everything committed before.
+type standing struct {
+	level wire.Standing
+
+	admittedIn uint64 // the term of the unanimous election, if any
+	caughtUp   bool
+	durableAt  uint64 // the log record by which all that caughtUp stands for is on disk
+}
+
+func (s *standing) admitted() bool  { return s.level != wire.Standing_STANDING_UNCONFIRMED }
+func (s *standing) confirmed() bool { return s.level == wire.Standing_STANDING_CONFIRMED }
+
+func (r *Replica) startStanding(from storage.Recovered) {
+	if r.cfg.TrustDisk && from.State.Whole {
+		r.standing.level = wire.Standing_STANDING_CONFIRMED
+	}
+}
+
+// noteElectors admits this run if it is among those who elected the leader of term.
+func (r *Replica) noteElectors(term uint64, electors []uint64) {
+	if s := &r.standing; !s.admitted() && slices.Contains(electors, r.boot) {
+		s.level, s.admittedIn, r.gossip.urgent = wire.Standing_STANDING_ADMITTED, term, true
+	}
+}
+
+// noteApplied looks in a committed entry for what this run is waiting for.
+func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
+	s := &r.standing
+	if s.confirmed() || s.caughtUp {
+		return
+	}
+	if s.admitted() && term >= s.admittedIn || slices.Contains(e.GetRejoins(), r.boot) {
+		r.markWhole()
+		s.caughtUp, s.durableAt = true, r.journal.written
+	}
+}
+
+func (r *Replica) stepStanding() {
+	if s := &r.standing; !s.confirmed() && s.caughtUp && r.journal.synced >= s.durableAt {
+		s.level, r.gossip.urgent = wire.Standing_STANDING_CONFIRMED, true
+		r.election.heardLeaderAt = r.now
+		r.repeatAck()
+		r.log.Info("caught up and confirmed", "index", r.applied())
+	}
+}

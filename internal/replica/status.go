@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
+
+// whyNotServing returns what keeps the replica from answering, if anything does.
+func (r *Replica) whyNotServing() string {
+	switch leader := r.reportedLeader(); {
+	case r.stopping:
+		return "stopping"
+	case r.gossip.diverged:
+		return divergedAdvice
+	case r.puller.importing():
+		return "catching up: copying state from a peer"
+	case !r.standing.confirmed():
+		return "restarted: waiting to catch up and be confirmed by the others"
+	case leader != nil && leader.report.FirstIndex > r.tail.last().Index+1:
+		return "catching up: too far behind the leader"
+	}
+	return ""
+}
+
+func (r *Replica) updateServing() {
+	serving := r.whyNotServing() == ""
+	if serving == r.serving {
+		return
+	}
+	r.serving, r.statusChanged = serving, true
+	if !serving {
+		// Writes stay: only their results can tell a client what became of them.
+		r.refuseReads()
+		r.watches.EndAll(api.ErrNotServing)
+	}
+}
+
+// StatusChanged reports whether anything that clients act on has changed since Status.
+func (r *Replica) StatusChanged() bool { return r.statusChanged }
+
+// Status describes the replica and its view of the cluster, except for members' URLs.
+func (r *Replica) Status() *service.Status {
+	r.statusChanged = false
+	s := &service.Status{
+		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
+		Commit: r.commit, Applied: r.applied(), Revision: r.store.Revision(),
+		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes,
+		Serving: r.serving, Waiting: r.whyNotServing(),
+	}
+	if r.leader == raft.None && !r.stopping && !r.gossip.diverged {
+		if _, obstacle := r.unanimousVoters(); obstacle != "" {
+			s.Waiting = obstacle
+		} else if s.Waiting == "" {
+			s.Waiting = "electing a leader"
+		}
+	}
+	for _, m := range r.cfg.Members {
+		v := r.health.Verdict(m.ID)
+		s.Members = append(s.Members, service.Member{ID: m.ID, Name: m.Name, Slow: v.Resource.String(), Evidence: v.Evidence()})
+	}
+	return s
+}

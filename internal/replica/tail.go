@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/wal"
+)
+
+// entryOverhead is about what an entry costs in memory beyond its data.
+const entryOverhead = 128
+
+func entryBytes(e *raftpb.Entry) int { return len(e.Data) + entryOverhead }
+
+// A tail is the end of the log, in memory. It is all the log that raft sees, so the loop
+// never reads a disk for a laggard; and it has no snapshot, so the leader never sends one.
+type tail struct {
+	base    wal.Position // just before the first entry
+	entries []*raftpb.Entry
+	ends    []int // the running total of bytes, up to and including each entry
+	start   int   // that total before the first entry
+
+	initial *raftpb.HardState
+	voters  *raftpb.ConfState
+}
+
+func (t *tail) last() wal.Position {
+	if len(t.entries) == 0 {
+		return t.base
+	}
+	e := t.entries[len(t.entries)-1]
+	return wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+}
+
+func (t *tail) at(index uint64) *raftpb.Entry { return t.entries[index-t.base.Index-1] }
+
+func (t *tail) holds(p wal.Position) bool {
+	term, err := t.Term(p.Index)
+	return err == nil && term == p.Term
+}
+
+// total is the running total of bytes at index, or at the nearest index held.
+func (t *tail) total(index uint64) int {
+	if index = min(index, t.last().Index); index <= t.base.Index {
+		return t.start
+	}
+	return t.ends[index-t.base.Index-1]
+}
+
+func (t *tail) bytesAfter(index uint64) int { return t.total(t.last().Index) - t.total(index) }
+
+// append adds entries, replacing any from the first one's index on.
+func (t *tail) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	keep := entries[0].GetIndex() - t.base.Index - 1
+	clear(t.entries[keep:])
+	t.entries, t.ends = t.entries[:keep], t.ends[:keep]
+	total := t.total(t.last().Index)
+	for _, e := range entries {
+		total += entryBytes(e)
+		t.entries, t.ends = append(t.entries, e), append(t.ends, total)
+	}
+}
+
+// trim drops the oldest entries until those up to applied fit in keepBytes.
+func (t *tail) trim(applied uint64, keepBytes int) {
+	for end := t.total(applied); end-t.start > keepBytes; {
+		t.base = wal.Position{Index: t.base.Index + 1, Term: t.entries[0].GetTerm()}
+		t.start, t.entries[0] = t.ends[0], nil
+		t.entries, t.ends = t.entries[1:], t.ends[1:]
+	}
+}
+
+func (t *tail) reset(base wal.Position) { t.base, t.entries, t.ends = base, nil, nil }
+
+// The remaining methods are raft.Storage.
+
+func (t *tail) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return t.initial, t.voters, nil
+}
+
+func (t *tail) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if lo <= t.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	if hi > t.last().Index+1 {
+		return nil, raft.ErrUnavailable
+	}
+	end := min(lo+1, hi)
+	for before := t.total(lo - 1); end < hi && uint64(t.total(end)-before) <= maxBytes; {
+		end++
+	}
+	from, to := lo-t.base.Index-1, end-t.base.Index-1
+	return t.entries[from:to:to], nil
+}
+
+func (t *tail) Term(index uint64) (uint64, error) {
+	switch {
+	case index < t.base.Index:
+		return 0, raft.ErrCompacted
+	case index == t.base.Index:
+		return t.base.Term, nil
+	case index > t.last().Index:
+		return 0, raft.ErrUnavailable
+	}
+	return t.at(index).GetTerm(), nil
+}
+
+func (t *tail) LastIndex() (uint64, error)  { return t.last().Index, nil }
+func (t *tail) FirstIndex() (uint64, error) { return t.base.Index + 1, nil }
+
+func (t *tail) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
