@@ -218,3 +218,25 @@ func FuzzIdentity(f *testing.F) {
 		}
 	})
 }
+
+func TestCommitDoesNotCoverLaterEntries(t *testing.T) {
+	mem := disk.NewMem()
+	s, _ := open(t, mem)
+	must(t, s.Log.Write([]wal.Record{{Entries: []*raftpb.Entry{entryAt(1, 1)}, State: &wal.State{Term: 1, Commit: 100}}}))
+	for i := uint64(2); i <= 30; i++ { // several segments, each of which repeats the state
+		must(t, s.Log.Write([]wal.Record{{Entries: []*raftpb.Entry{entryAt(i, 1)}}}), s.Log.Sync())
+	}
+	if got := reopen(t, mem); got.State.Commit != 1 {
+		t.Errorf("commit %d", got.State.Commit)
+	}
+}
+
+func TestResetBelowWhatWasAppliedStartsOver(t *testing.T) {
+	mem := disk.NewMem()
+	fill(t, mem, ones(10))
+	s, _ := open(t, mem)
+	must(t, s.Log.Write([]wal.Record{{Reset: &wal.Position{Index: 10, Term: 1}}}), s.Close())
+	if got := reopen(t, mem); got.State.Commit != 10 || len(got.Entries) != 0 || got.Damage != nil {
+		t.Errorf("commit %d, %d entries, damage %q", got.State.Commit, len(got.Entries), got.Damage)
+	}
+}
