@@ -13,7 +13,7 @@ import (
 const (
 	sampleKeys      = 200
 	sampleOpsPerKey = 5000
-	searchTimeLimit = 2 * time.Second // for one key
+	searchTimeLimit = time.Second // for one key
 	maxUndecided    = 10
 )
 
@@ -54,7 +54,9 @@ var register = porcupine.Model{
 
 // search asks porcupine for an order of each sampled key's ops that real time allows.
 func (c *checker) search() {
-	for _, key := range sortedKeys(c.sample) {
+	keys := sortedKeys(c.sample)
+	slices.SortStableFunc(keys, func(a, b Key) int { return len(c.sample[a]) - len(c.sample[b]) }) // the easy ones first
+	for _, key := range keys {
 		if c.UndecidedKeys == maxUndecided {
 			return
 		}

@@ -93,7 +93,7 @@ func Run(ctx context.Context, o Options, out io.Writer) (result *Result, err err
 func (p *plan) makeFolders() (err error) {
 	parent := p.Dir
 	var memory unix.Statfs_t
-	if parent == "" && unix.Statfs(memoryDir, &memory) == nil && int64(memory.Bavail)*int64(memory.Bsize) >= memoryDirBytes {
+	if parent == "" && unix.Statfs(memoryDir, &memory) == nil && memory.Bavail*uint64(memory.Bsize) >= memoryDirBytes {
 		parent, p.BaseSync = memoryDir, memorySync
 	}
 	if p.Logs == "" {

@@ -127,7 +127,7 @@ func (m *ruler) measure(d *Disturbance, span scenario.Span, onset time.Duration,
 	end = max(end, onset)
 	d.Recovery, d.Stalled = m.recovery(onset, end), meter.Millis(m.Stalled(onset, end))
 	d.SettledP99 = meter.Millis(m.Between(onset+min(settleTime, (end-onset)/2), end).P99)
-	d.Goodput = perSecond(m.Between(onset, end).Answered, end-onset)
+	d.Goodput = m.Goodput(onset, end)
 	if after := m.next(span.End() - 1); span.End() < after {
 		d.RecoveryAfter = m.recovery(span.End(), after)
 	}
@@ -150,7 +150,7 @@ func (r *Result) measure(g *load.Generator, faultStarts []time.Duration) *ruler 
 	healthy, all := m.Between(warmUp, m.next(-1)), m.Between(warmUp, m.length)
 	m.baseline = healthy.P99
 	r.Scenario, r.Seed, r.Stats = s.Name, s.Seed, g.Stats()
-	r.Offered, r.Goodput = perSecond(all.Answered+all.Failed, m.length-warmUp), perSecond(all.Answered, m.length-warmUp)
+	r.Offered, r.Goodput = perSecond(all.Answered+all.Failed, m.length-warmUp), m.Goodput(warmUp, m.length)
 	r.Failed = all.Failed + m.Between(0, warmUp).Failed
 	r.HealthyP50, r.HealthyP99 = meter.Millis(healthy.P50), meter.Millis(healthy.P99)
 	r.P99, r.P999, r.Stalled = meter.Millis(all.P99), meter.Millis(all.P999), meter.Millis(m.Stalled(warmUp, m.length))

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/history"
 )
 
@@ -32,9 +33,11 @@ func (g *Generator) perform(cli *clientv3.Client, j job) error {
 		c.resends, retries = retries, 0
 	}
 	if !g.Stock && j.command == "counter" {
-		// Counters exist to test exactly-once, so one in four hangs up while its command is
-		// on its way, and asks again.
-		if c.resends = max(c.resends, 2); j.dice%4 == 0 {
+		// Counters exist to test exactly-once, so they always ask again, and one in four hangs
+		// up while its command is on its way.
+		c.resends = max(c.resends, 1)
+		if j.dice%4 == 0 {
+			c.resends++
 			c.haste = time.Duration(100+j.dice/4%2000) * time.Microsecond
 		}
 	}
@@ -71,12 +74,7 @@ func (c caller) command(j job) (err error) {
 
 // attempt makes a request, and fills in o's times and outcome.
 func (c caller) attempt(o *history.Op, request func(context.Context) error) (err error) {
-	ctx := c.ctx
-	if c.resends > 0 {
-		var release func()
-		ctx, release = identify(ctx, c.Client)
-		defer release()
-	}
+	ctx, identified := c.ctx, false
 	o.Sent = c.now()
 	for n := 0; n <= c.resends; n++ {
 		timeout := c.timeout
@@ -87,12 +85,19 @@ func (c caller) attempt(o *history.Op, request func(context.Context) error) (err
 		}
 		once, cancel := context.WithTimeout(ctx, timeout)
 		err = request(once)
-		if cancel(); err == nil {
+		cancel()
+		if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
+			ctx, identified = client.WithIdentity(c.ctx, unknown.Identity), true
+		} else if !errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
 	}
-	// Any error counts as an unknown outcome: the client library may have sent the request before.
-	if o.Done = c.now(); err != nil {
+	o.Done = c.now()
+	switch {
+	case err == nil:
+	case !c.Stock && !identified && o.Kind != history.Renew && errors.Is(err, context.DeadlineExceeded):
+		o.Outcome = history.Refused // the native client says so, and the checker holds it to that
+	default:
 		o.Outcome = history.Unknown
 	}
 	return err
@@ -321,8 +326,8 @@ func (c caller) renew() error {
 
 // background returns a caller for traffic that is checked but not timed. Its requests outlive
 // the load, so that the end of a run does not leave outcomes unknown.
-func (g *Generator) background(client int) caller {
-	return caller{Generator: g, Client: g.clients[client%len(g.clients)], ctx: context.Background(), timeout: g.Scenario.Timeout.Duration()}
+func (g *Generator) background(n int) caller {
+	return caller{Generator: g, Client: g.clients[n%len(g.clients)], ctx: context.Background(), timeout: g.Scenario.Timeout.Duration()}
 }
 
 // abandonLeases keeps a few short leases running out. Each gets a key, which is read until it is gone.
@@ -333,8 +338,8 @@ func (g *Generator) abandonLeases(ctx context.Context) {
 		wg.Go(func() {
 			key := witnessKeys + history.Key(g.Part*holders+holder)
 			sleep(ctx, time.Duration(holder)*ttl*time.Second/holders)
-			for client := holder; sleep(ctx, poll); client++ {
-				c := g.background(client)
+			for n := holder; sleep(ctx, poll); n++ {
+				c := g.background(n)
 				if resp, err := c.read(key, 1); err != nil || len(resp.Kvs) > 0 {
 					continue
 				}

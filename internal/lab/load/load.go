@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/history"
 	"github.com/quarrystone/steadyhand/internal/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/lab/scenario"
@@ -82,8 +83,12 @@ func New(c Config) (*Generator, error) {
 	if renewals := s.Rate * s.Mix["renew"] / sum; renewals > 0 {
 		g.leases = make([]atomic.Int64, max(1, min(s.Leases, int(renewals*float64(s.LeaseTTL)/4))))
 	}
+	dial := client.New
+	if c.Stock {
+		dial = clientv3.New
+	}
 	for range s.Clients {
-		cli, err := dial(clientv3.Config{Endpoints: c.Endpoints, Logger: zap.NewNop()}, c.Stock)
+		cli, err := dial(clientv3.Config{Endpoints: c.Endpoints, Logger: zap.NewNop()})
 		if err != nil {
 			g.Close()
 			return nil, err
@@ -119,6 +124,9 @@ func (g *Generator) now() time.Duration {
 
 func (g *Generator) noteFailure(err error) {
 	text := fmt.Sprintf("%.100s", err)
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
+		text = fmt.Sprintf("outcome unknown: %.100s", unknown.Cause) // without its identity
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.failures[text] == 0 && len(g.failures) >= maxFailureKinds {
@@ -155,9 +163,9 @@ type job struct {
 var errBacklog = errors.New("not sent: the client had too many commands in flight")
 
 // drive sends one client's commands on a Poisson schedule that never waits for an answer.
-func (g *Generator) drive(ctx context.Context, client int, start time.Time) {
+func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
 	s := g.Scenario
-	rng := rand.New(rand.NewPCG(s.Seed, uint64(g.Part)<<32|uint64(client)))
+	rng := rand.New(rand.NewPCG(s.Seed, uint64(g.Part)<<32|uint64(n)))
 	drawKey := func() uint64 { return rng.Uint64N(uint64(s.Keys)) }
 	if s.Zipf > 1 {
 		zipf := rand.NewZipf(rng, s.Zipf, 1, uint64(s.Keys-1))
@@ -185,7 +193,7 @@ func (g *Generator) drive(ctx context.Context, client int, start time.Time) {
 			started++
 			senders.Go(func() {
 				for j, more := next, true; more; j, more = <-jobs {
-					if err := g.perform(g.clients[client], j); err != nil {
+					if err := g.perform(g.clients[n], j); err != nil {
 						g.Meter.Add(j.due, meter.Never)
 						g.noteFailure(err)
 					} else {
@@ -216,9 +224,9 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 // insist repeats a request, each time as a new one, until it is answered.
-func (g *Generator) insist(ctx context.Context, request func(caller) error, client int) error {
-	for end := time.Now().Add(patience); ; client++ {
-		err := request(caller{Generator: g, Client: g.clients[client%len(g.clients)], ctx: ctx, timeout: 10 * time.Second})
+func (g *Generator) insist(ctx context.Context, request func(caller) error, n int) error {
+	for end := time.Now().Add(patience); ; n++ {
+		err := request(caller{Generator: g, Client: g.clients[n%len(g.clients)], ctx: ctx, timeout: 10 * time.Second})
 		if err == nil || time.Now().After(end) || !sleep(ctx, 200*time.Millisecond) {
 			return err
 		}

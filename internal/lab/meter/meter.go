@@ -27,6 +27,8 @@ type Meter struct {
 	mu     sync.Mutex
 	slots  [][]uint32 // microseconds, by when the command was due
 	recent []uint32
+	// answers counts commands by when they were answered.
+	answers []int
 }
 
 // Add notes one command.
@@ -40,6 +42,13 @@ func (m *Meter) Add(due, latency time.Duration) {
 	}
 	m.slots[i] = append(m.slots[i], micros)
 	m.recent = append(m.recent, micros)
+	if latency != Never {
+		i = int((due + latency) / slotLength)
+		for len(m.answers) <= i {
+			m.answers = append(m.answers, 0)
+		}
+		m.answers[i]++
+	}
 }
 
 // A Summary describes a set of commands.
@@ -84,6 +93,17 @@ func (m *Meter) window(from, to time.Duration) [][]uint32 {
 // Between describes the commands that were due in [from, to).
 func (m *Meter) Between(from, to time.Duration) Summary {
 	return summarize(slices.Concat(m.window(from, to)...))
+}
+
+// Goodput is how many answers a second arrived in [from, to), whenever they were due.
+func (m *Meter) Goodput(from, to time.Duration) float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := 0
+	for i := int(from / slotLength); i < min(int(to/slotLength), len(m.answers)); i++ {
+		n += m.answers[i]
+	}
+	return math.Round(float64(n) / max(to-from, slotLength).Seconds())
 }
 
 // excess is positive if the p99 of [from, to) is above limit. It adds up over adjacent spans.

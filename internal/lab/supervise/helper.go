@@ -112,6 +112,8 @@ func (h *helper) filter() error {
 		return errno
 	}
 	h.listener = fd
+	// Linux 6.6 can hand a call over without a trip through the scheduler. Older ones are just slower.
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	return nil
 }
 

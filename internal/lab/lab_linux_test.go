@@ -1,0 +1,41 @@
+package lab
+
+import (
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+// TestRandomFaults runs the real program through the "ci" scenario. Without root it has fewer
+// kinds of fault. It asserts nothing about speed.
+func TestRandomFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes about a minute")
+	}
+	program := filepath.Join(t.TempDir(), "steadyhand")
+	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/steadyhand").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	cmd := exec.CommandContext(t.Context(), program, "lab", "run", "ci")
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s%s", err, out, &stderr)
+	}
+	var r Result
+	lines := bytes.Split(bytes.TrimSpace(out), []byte("\n"))
+	if err := json.Unmarshal(lines[len(lines)-1], &r); err != nil || r.Verdict == nil {
+		t.Fatalf("no result: %v\n%s", err, out)
+	}
+	injected := slices.DeleteFunc(r.Faults, func(d Disturbance) bool { return d.Skipped != "" })
+	for what, n := range map[string]int{"faults": len(injected), "writes": r.Writes, "watch events": r.WatchEvents,
+		"expiries": r.Expiries, "fenced writes": r.FencedWrites, "digests": r.Digests, "keys for porcupine": r.SearchedKeys} {
+		if n == 0 {
+			t.Errorf("the run had no %s, so it proves too little\n%s", what, out)
+		}
+	}
+}
