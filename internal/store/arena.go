@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -64,6 +65,15 @@ func sizeClass(n int) (class, slotBytes uint32) {
 }
 
 func (a *arena) at(r ref) []byte { return a.memory[r>>32][uint32(r):] }
+
+// view returns the T in a slot. T must hold no pointers.
+func view[T any](a *arena, r ref) *T { return (*T)(unsafe.Pointer(&a.memory[r>>32][uint32(r)])) }
+
+// allocate returns a slot for a T followed by extra bytes.
+func allocate[T any](a *arena, extra int) ref {
+	var sample *T
+	return a.alloc(int(unsafe.Sizeof(*sample)) + extra)
+}
 
 // alloc returns a slot of at least n bytes, aligned to 16 and not cleared.
 func (a *arena) alloc(n int) ref {
@@ -170,6 +180,7 @@ func (a *arena) emptyPage(large bool) uint32 {
 // reset frees every slot.
 func (a *arena) reset() {
 	clear(a.open)
+	clear(a.pages)
 	a.pools[0].empty, a.pools[1].empty = nil, nil
 	for number := len(a.pages) - 1; number > 0; number-- {
 		a.retire(uint32(number))

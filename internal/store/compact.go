@@ -10,7 +10,7 @@ const (
 	// extraTrimPerApply lets trimming catch up gradually after the history limit is lowered.
 	extraTrimPerApply = 256
 	// markerOverhead is the memory of a deleted key, beside the key itself.
-	markerOverhead = recordBytes + entryBytes + 80
+	markerOverhead = recordBytes + entryBytes + 96
 	// minHeldBytes is the least that unfinished readings may hold back from Tidy.
 	minHeldBytes = 64 << 20
 )
@@ -30,7 +30,7 @@ func (s *Store) compact(rev int64) error {
 	s.explicit = rev
 	if rev > s.compacted {
 		s.compacted, s.historySeq = rev, s.seqAfter(rev)
-		if last, ok := s.bySeq.Get(s.historySeq - 1); ok {
+		if last, ok := s.bySeq.get(s.historySeq - 1); ok {
 			s.compactedSpent = s.record(last).spent
 		}
 	}
@@ -43,7 +43,7 @@ func (s *Store) seqAfter(rev int64) uint64 {
 	// Searching backwards keeps the cost down for the recent revisions that are usual.
 	span := uint64(1)
 	after := func(back uint64) bool {
-		r, ok := s.bySeq.Get(s.nextSeq - back)
+		r, ok := s.bySeq.get(s.nextSeq - back)
 		return ok && s.record(r).rev > rev
 	}
 	for span < s.nextSeq && after(span) {
@@ -59,7 +59,7 @@ func (s *Store) trim(written int) {
 		return
 	}
 	steps := 2*written + extraTrimPerApply
-	s.bySeq.Ascend(s.historySeq, func(seq uint64, at ref) bool {
+	s.bySeq.ascend(s.historySeq, func(seq uint64, at ref) bool {
 		r := s.record(at)
 		if r.rev != s.compacted && (steps <= 0 || s.spent-s.compactedSpent <= s.historyLimit) {
 			return false
@@ -86,7 +86,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 	budget = max(budget, 1)
 	s.batch = s.batch[:0]
 	if s.tidiedSeq < s.historySeq || s.partial {
-		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
+		s.bySeq.ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
 			r := s.record(at)
 			if r.rev > limit || r.rev == limit && r.prevRev == limit {
 				return false
@@ -96,6 +96,9 @@ func (s *Store) Tidy(budget int) (more bool) {
 			}
 			return !more
 		})
+	}
+	for _, at := range s.batch {
+		s.touch(s.record(at).prev)
 	}
 	for _, at := range s.batch {
 		s.settle(at)
@@ -115,7 +118,7 @@ func (s *Store) tidyLimit() int64 {
 			break
 		}
 		var held int64
-		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
+		s.bySeq.ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
 			if r := s.record(at); r.rev >= oldest.long.oldest { // else Tidy is merely behind
 				held = s.compactedSpent - r.spent
 			}
@@ -141,14 +144,14 @@ func (s *Store) settle(at ref) {
 	}
 	if r.deleted() && r.until == 0 {
 		s.markers.Load(r.seq, at)
-		s.markerBytes += markerOverhead + s.entry(r.entry).size
+		s.markerBytes += markerOverhead + s.entry(r.entry).size()
 	}
 	s.tidiedSeq = r.seq + 1
 }
 
 func (s *Store) unlistMarker(r *record) {
 	if _, listed := s.markers.Delete(r.seq); listed {
-		s.markerBytes -= markerOverhead + s.entry(r.entry).size
+		s.markerBytes -= markerOverhead + s.entry(r.entry).size()
 	}
 }
 

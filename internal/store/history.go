@@ -78,7 +78,7 @@ func (s *Store) PositionOf(rev int64) uint64 { return s.seqAfter(rev - 1) }
 // Changes yields the changes held, in order, from a position.
 func (s *Store) Changes(from uint64) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		s.bySeq.Ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.record(at)}) })
+		s.bySeq.ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.record(at)}) })
 	}
 }
 
@@ -111,7 +111,7 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 	s := v.s
 	left := max(budget, 1)
 	if v.resume != 0 {
-		at, held := s.bySeq.Get(v.resume)
+		at, held := s.bySeq.get(v.resume)
 		if v.gap = v.gap || !held; held {
 			v.follow(at, &left)
 		}
@@ -187,7 +187,7 @@ func (v *Survey) Result(dst []Change) (changes []Change, through int64, ok bool)
 	}
 	v.sort()
 	for _, p := range v.found {
-		at, held := v.s.bySeq.Get(p.seq)
+		at, held := v.s.bySeq.get(p.seq)
 		if !held {
 			return dst, 0, false
 		}

@@ -109,9 +109,9 @@ const (
 )
 
 func (t *table) kvSize(r *record, d detail) int {
-	n := nestedSize(int(t.entry(r.entry).size)) + intSize(r.create) + intSize(r.rev) + intSize(r.version)
-	if d == whole && r.size > 0 {
-		n += nestedSize(int(r.size))
+	n := nestedSize(int(t.entry(r.entry).size())) + intSize(r.create) + intSize(r.rev) + intSize(r.version)
+	if d == whole && r.size() > 0 {
+		n += nestedSize(int(r.size()))
 	}
 	if d != withoutValueOrLease {
 		n += intSize(r.lease)
@@ -125,7 +125,7 @@ func (t *table) appendKV(b []byte, field byte, r *record, d detail) []byte {
 	b = appendInt(b, 2, r.create)
 	b = appendInt(b, 3, r.rev)
 	b = appendInt(b, 4, r.version)
-	if d == whole && r.size > 0 {
+	if d == whole && r.size() > 0 {
 		b = appendBytes(b, 5, r.value())
 	}
 	if d != withoutValueOrLease {

@@ -114,6 +114,9 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	firstSeq := s.nextSeq
 	for _, b := range e.GetBatches() {
 		for i, c := range b.GetCommands() {
+			if i%prefetchWindow == 0 && len(b.Commands) > 1 {
+				s.prefetch(b.Commands[i:min(i+prefetchWindow, len(b.Commands))])
+			}
 			result := s.command(c)
 			if done != nil {
 				done(b, i, result)

@@ -7,11 +7,10 @@ import (
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/btree"
 )
 
 // A record is one version of a key, or a marker of its deletion. It lives in the arena,
-// followed by its value. Only until and prev change after it is written.
+// followed by its value. Only until, prev and cell change after it is written.
 type record struct {
 	rev     int64
 	until   int64 // revision of the record that replaced it, or 0
@@ -19,7 +18,8 @@ type record struct {
 	prev    ref   // the key's previous record, while that is held
 	entry   ref
 	seq     uint64 // counts all records ever written, so it is the same on every replica
-	size    int64  // of the value
+	length  uint32 // of the value
+	cell    uint32 // its place in the seqIndex
 	spent   int64  // history cost of all records up to and including this one
 	create  int64
 	lease   int64
@@ -29,74 +29,59 @@ type record struct {
 
 func (r *record) deleted() bool { return r.version == 0 }
 
+func (r *record) size() int64 { return int64(r.length) }
+
 func (r *record) value() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordBytes+r.size)[recordBytes:]
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordBytes+r.size())[recordBytes:]
 }
 
 // An entry is a key that has at least one record. It lives in the arena, followed by the key.
 type entry struct {
-	head                 ref // the newest record
-	collision            ref // the next entry whose key has the same hash
-	leasePrev, leaseNext ref // the other keys attached to head's lease
-	size                 int64
+	head                 ref    // the newest record
+	collision            ref    // the next entry in its bucket of the hashIndex
+	leasePrev, leaseNext ref    // the other keys attached to head's lease
+	length, hash         uint32 // of the key
 }
 
+func (e *entry) size() int64 { return int64(e.length) }
+
 func (e *entry) key() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(e)), entryBytes+e.size)[entryBytes:]
+	return unsafe.Slice((*byte)(unsafe.Pointer(e)), entryBytes+e.size())[entryBytes:]
 }
 
 const (
 	recordBytes = int64(unsafe.Sizeof(record{}))
 	entryBytes  = int64(unsafe.Sizeof(entry{}))
-	treeDegree  = 64
 )
 
 // A table holds the records and their indexes, none of which contains a pointer per key.
 type table struct {
 	arena    arena
-	seed     maphash.Seed
-	byHash   map[uint64]ref          // entries, for finding one key
-	byKey    *btree.BTreeG[ref]      // entries, for ranges; overwrites leave it alone
-	probe    []byte                  // the key that the nil ref stands for in byKey
-	bySeq    *btree.Map[uint64, ref] // records, in the order written
-	attached map[int64]ref           // by lease: the first entry attached to it
+	byHash   hashIndex     // entries, for finding one key
+	byKey    keyIndex      // entries, for ranges; overwrites leave it alone
+	bySeq    seqIndex      // records, in the order written
+	attached map[int64]ref // by lease: the first entry attached to it
 
 	liveBytes int64
 	liveHash  uint64 // sum over the keys that exist
+	touched   int64  // keeps the compiler from dropping prefetches
 }
 
 func (t *table) reset() {
 	t.arena.reset()
 	*t = table{
 		arena:    t.arena,
-		seed:     maphash.MakeSeed(),
-		byHash:   map[uint64]ref{},
-		bySeq:    btree.NewMap[uint64, ref](treeDegree),
+		byHash:   hashIndex{arena: &t.arena, seed: maphash.MakeSeed()},
+		byKey:    keyIndex{arena: &t.arena},
+		bySeq:    seqIndex{arena: &t.arena},
 		attached: map[int64]ref{},
 	}
-	t.byKey = btree.NewBTreeGOptions(t.less, btree.Options{Degree: treeDegree, NoLocks: true})
 }
 
-func (t *table) less(a, b ref) bool { return bytes.Compare(t.sortKey(a), t.sortKey(b)) < 0 }
-
-func (t *table) sortKey(e ref) []byte {
-	if e == 0 {
-		return t.probe
-	}
-	return t.entry(e).key()
-}
-
-func (t *table) record(r ref) *record   { return (*record)(unsafe.Pointer(&t.arena.at(r)[0])) }
-func (t *table) entry(e ref) *entry     { return (*entry)(unsafe.Pointer(&t.arena.at(e)[0])) }
+func (t *table) record(r ref) *record   { return view[record](&t.arena, r) }
+func (t *table) entry(e ref) *entry     { return view[entry](&t.arena, e) }
 func (t *table) keyOf(r *record) []byte { return t.entry(r.entry).key() }
-
-func (t *table) find(key []byte) ref {
-	e := t.byHash[maphash.Bytes(t.seed, key)]
-	for e != 0 && !bytes.Equal(t.entry(e).key(), key) {
-		e = t.entry(e).collision
-	}
-	return e
-}
+func (t *table) find(key []byte) ref    { return t.byHash.find(key) }
 
 // live returns the present version of an entry, or nil if there is no such entry or the key
 // is deleted.
@@ -135,73 +120,59 @@ func (t *table) each(key, end []byte, visit func(e ref) bool) {
 		return
 	}
 	unbounded := len(end) == 1 && end[0] == 0
-	t.probe = key
-	t.byKey.Ascend(0, func(e ref) bool {
+	t.byKey.ascend(key, func(e ref) bool {
 		return (unbounded || bytes.Compare(t.entry(e).key(), end) < 0) && visit(e)
 	})
-	t.probe = nil
 }
 
 // addEntry indexes a new key, for which the caller must then add a record.
 func (t *table) addEntry(key []byte) ref {
-	e := t.arena.alloc(int(entryBytes) + len(key))
-	hash := maphash.Bytes(t.seed, key)
-	*t.entry(e) = entry{collision: t.byHash[hash], size: int64(len(key))}
+	e := allocate[entry](&t.arena, len(key))
+	*t.entry(e) = entry{length: uint32(len(key))}
 	copy(t.entry(e).key(), key)
-	t.byHash[hash] = e
-	t.byKey.Set(e)
+	t.byHash.add(e)
+	t.byKey.add(e)
 	return e
 }
 
 func (t *table) removeEntry(e ref) {
-	t.byKey.Delete(e)
-	hash, next := maphash.Bytes(t.seed, t.entry(e).key()), t.entry(e).collision
-	switch before := t.byHash[hash]; {
-	case before != e:
-		for t.entry(before).collision != e {
-			before = t.entry(before).collision
-		}
-		t.entry(before).collision = next
-	case next != 0:
-		t.byHash[hash] = next
-	default:
-		delete(t.byHash, hash)
-	}
+	t.byKey.remove(e)
+	t.byHash.remove(e)
 	t.arena.free(e)
 }
 
 // addRecord makes a copy of r the newest record of its entry and of the table.
 func (t *table) addRecord(r *record, value []byte) {
 	e := t.entry(r.entry)
-	r.prev, r.size = e.head, int64(len(value))
+	r.prev, r.length = e.head, uint32(len(value))
 	var oldLease int64
 	if e.head != 0 {
 		old := t.record(e.head)
 		old.until = r.rev
 		if !old.deleted() {
 			oldLease = old.lease
-			t.liveBytes -= e.size + old.size
+			t.liveBytes -= e.size() + old.size()
 			t.liveHash -= old.hash
 		}
 	}
 	if !r.deleted() {
 		r.hash = mix(xxhash.Sum64(e.key()), xxhash.Sum64(value), uint64(r.rev), uint64(r.create), uint64(r.version), uint64(r.lease))
-		t.liveBytes += e.size + r.size
+		t.liveBytes += e.size() + r.size()
 		t.liveHash += r.hash
 	}
 	if oldLease != r.lease {
 		t.detach(r.entry, oldLease)
 		t.attach(r.entry, r.lease)
 	}
-	e.head = t.arena.alloc(int(recordBytes + r.size))
+	e.head = allocate[record](&t.arena, len(value))
 	stored := t.record(e.head)
 	*stored = *r
 	copy(stored.value(), value)
-	t.bySeq.Load(r.seq, e.head)
+	t.bySeq.add(e.head)
 }
 
 func (t *table) removeRecord(r ref) {
-	t.bySeq.Delete(t.record(r).seq)
+	t.bySeq.remove(t.record(r))
 	t.arena.free(r)
 }
 

@@ -128,13 +128,13 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next uint64) {
 	next = s.nextSeq
 	start := len(b)
-	s.bySeq.Ascend(from, func(seq uint64, at ref) bool {
+	s.bySeq.ascend(from, func(seq uint64, at ref) bool {
 		r := s.record(at)
 		if r.until != 0 && obsolete(r.rev, r.until, s.compacted) {
 			return true
 		}
 		key := s.keyOf(r)
-		if len(b) > start && len(b)-start+maxRecordPrefix+len(key)+int(r.size) > room {
+		if len(b) > start && len(b)-start+maxRecordPrefix+len(key)+int(r.size()) > room {
 			next = seq
 			return false
 		}

@@ -74,10 +74,10 @@ func (s *Store) change(e ref, r record, value []byte) {
 	cost := int64(len(value))
 	if head := s.entry(e).head; head != 0 {
 		old := s.record(head)
-		r.prevRev, cost = old.rev, max(cost, old.size)
+		r.prevRev, cost = old.rev, max(cost, old.size())
 	}
 	s.nextSeq++
-	s.spent += recordBytes + s.entry(e).size + cost
+	s.spent += recordBytes + s.entry(e).size() + cost
 	r.spent = s.spent
 	s.addRecord(&r, value)
 }
@@ -104,7 +104,7 @@ func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
 	case o.ignoreValue:
 		return 0, nil
 	default:
-		return int64(len(o.value)) - old.size, nil
+		return int64(len(o.value)) - old.size(), nil
 	}
 }
 
@@ -128,7 +128,7 @@ func (w *writer) put(o *operation, e ref) {
 		if o.ignoreLease {
 			r.lease = old.lease
 		}
-		if o.prevKV && w.fits(int(old.size)) {
+		if o.prevKV && w.fits(int(old.size())) {
 			w.out = w.appendKV(w.out, 2, old, whole)
 		}
 	}
@@ -154,7 +154,7 @@ func (w *writer) deleteRange(o *operation) {
 	})
 	w.out = appendInt(appendHeader(w.out, s.rev), 2, deleted)
 	for _, old := range victims {
-		if w.fits(int(old.size)) {
+		if w.fits(int(old.size())) {
 			w.out = s.appendKV(w.out, 3, old, whole)
 		}
 	}

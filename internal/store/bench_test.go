@@ -1,0 +1,197 @@
+package store
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	benchKeys     = 2_000_000
+	benchSessions = 3000
+	benchLeases   = 40_000
+	benchBatch    = 32
+)
+
+// A load applies commands in batches, from many sessions, and tidies as a replica does.
+type load struct {
+	s     *Store
+	entry *wire.Entry
+	sent  uint64
+}
+
+func newLoad(s *Store) *load {
+	commands := make([]*api.Command, benchBatch)
+	for i := range commands {
+		commands[i] = new(api.Command)
+	}
+	return &load{s: s, entry: entryOf(commands...)}
+}
+
+func (l *load) send(op api.Op, body []byte) {
+	c := l.entry.Batches[0].Commands[l.sent%benchBatch]
+	c.Op, c.Body = op, append(c.Body[:0], body...)
+	c.Session, c.Sequence = 1+l.sent%benchSessions, 1+l.sent/benchSessions
+	c.LowestUnanswered = c.Sequence
+	if l.sent++; l.sent%benchBatch == 0 {
+		l.s.Apply(l.s.index+1, 1, l.entry, nil)
+		l.s.Tidy(4 * benchBatch)
+	}
+}
+
+// setKey overwrites the number in keyName(0) at the start of a put or range request.
+func setKey(body []byte, n int) []byte {
+	for i := 2 + len(keyName(0)) - 1; body[i] != '/'; i-- {
+		body[i], n = '0'+byte(n%10), n/10
+	}
+	return body
+}
+
+// bigLoad is 2M keys of 1 KB, written in random order, with a full history and 40,000 leases.
+var bigLoad = sync.OnceValue(func() *load {
+	l := newLoad(New())
+	body := command(putOf(keyName(0), 1024)).Body
+	for _, n := range rand.Perm(benchKeys) {
+		l.send(api.Op_OP_PUT, setKey(body, n))
+	}
+	for range benchKeys {
+		l.send(api.Op_OP_PUT, setKey(body, rand.IntN(benchKeys)))
+	}
+	for id := range benchLeases {
+		l.send(api.Op_OP_LEASE_GRANT, command(&pb.LeaseGrantRequest{ID: int64(mix(uint64(id)) >> 1), TTL: 1e6}).Body)
+	}
+	return l
+})
+
+func BenchmarkPut(b *testing.B) {
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, benchKeys-1)
+	for name, next := range map[string]func() int{
+		"uniform": func() int { return rand.IntN(benchKeys) },
+		"zipf":    func() int { return int(mix(zipf.Uint64()) % benchKeys) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			l, body := bigLoad(), command(putOf(keyName(0), 1024)).Body
+			b.ReportAllocs()
+			for b.Loop() {
+				l.send(api.Op_OP_PUT, setKey(body, next()))
+			}
+		})
+	}
+}
+
+func BenchmarkCompareAndSwap(b *testing.B) {
+	l := bigLoad()
+	bodies := make([][]byte, 1<<14)
+	for i := range bodies {
+		key := keyName(rand.IntN(benchKeys))
+		bodies[i] = command(&pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, Result: pb.Compare_GREATER}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(key, 1024)}}},
+			Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+		}).Body
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		l.send(api.Op_OP_TXN, bodies[i%len(bodies)])
+	}
+}
+
+func BenchmarkGet(b *testing.B) {
+	s, body := bigLoad().s, command(&pb.RangeRequest{Key: keyName(0)}).Body
+	b.ReportAllocs()
+	for b.Loop() {
+		s.Read(api.Op_OP_RANGE, setKey(body, rand.IntN(benchKeys))).Step(100)
+	}
+}
+
+func BenchmarkCountAll(b *testing.B) {
+	s, request := bigLoad().s, everything()
+	request.CountOnly = true
+	for b.Loop() {
+		finish(s.Read(api.Op_OP_RANGE, command(request).Body), 1000)
+	}
+}
+
+func BenchmarkRenew(b *testing.B) {
+	l := bigLoad()
+	bodies := make([][]byte, benchLeases)
+	for id := range bodies {
+		bodies[id] = command(&pb.LeaseKeepAliveRequest{ID: int64(mix(uint64(id)) >> 1)}).Body
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		if i%1200 == 0 {
+			elapse(l.s, 1)
+		}
+		l.send(api.Op_OP_LEASE_RENEW, bodies[i%benchLeases])
+	}
+}
+
+func BenchmarkCheckPut(b *testing.B) {
+	body := command(putOf(keyName(0), 1024)).Body
+	b.ReportAllocs()
+	for b.Loop() {
+		Check(api.Op_OP_PUT, body)
+	}
+}
+
+func BenchmarkTransfer(b *testing.B) {
+	from, to, buf := bigLoad().s, newStore(b), make([]byte, 0, 1<<20)
+	var exporting, importing time.Duration
+	var total int
+	for b.Loop() {
+		to.Reset()
+		for at, final := Cursor(nil), false; !final; {
+			start := time.Now()
+			chunk, err := from.Export(at, buf)
+			exported := time.Now()
+			if err == nil {
+				at, final, err = to.Import(chunk.Data)
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+			exporting, importing, total = exporting+exported.Sub(start), importing+time.Since(exported), total+len(chunk.Data)
+		}
+	}
+	b.ReportMetric(float64(total)/1e6/exporting.Seconds(), "export-MB/s")
+	b.ReportMetric(float64(total)/1e6/importing.Seconds(), "import-MB/s")
+}
+
+func BenchmarkFinalChunk(b *testing.B) {
+	s, buf := bigLoad().s, make([]byte, 0, 2<<20)
+	for b.Loop() {
+		s.Export(s.Cursor(), buf)
+	}
+}
+
+// BenchmarkCollect times a whole garbage collection beside the big store, and reports the
+// store's memory as a multiple of its keys, values and history.
+func BenchmarkCollect(b *testing.B) {
+	s := bigLoad().s
+	for b.Loop() {
+		runtime.GC()
+	}
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	b.ReportMetric(float64(m.HeapAlloc)/1e6, "heap-MB")
+	b.ReportMetric(float64(m.HeapObjects), "objects")
+	b.ReportMetric((float64(m.HeapAlloc)+float64(s.arena.mapped))/float64(s.Bytes()+s.historyLimit), "memory/data")
+}
+
+func BenchmarkTinyStore(b *testing.B) {
+	e := entryOf(command(putOf(keyName(0), 8)))
+	b.ReportAllocs()
+	for b.Loop() {
+		s := New()
+		s.Apply(1, 1, e, nil)
+		s.Close()
+	}
+}
