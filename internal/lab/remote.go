@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -71,7 +72,7 @@ func (p *progress) line(format string, args ...any) {
 	p.mu.Unlock()
 	text := fmt.Sprintf(format, args...)
 	if len(events) > 0 {
-		text += "  [" + strings.Join(events, "] [") + "]"
+		text += "  [" + strings.Join(slices.Compact(events), "] [") + "]"
 	}
 	fmt.Fprintln(p.out, time.Now().Format(time.TimeOnly), text)
 }
