@@ -171,38 +171,68 @@ func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
 		zipf := rand.NewZipf(rng, s.Zipf, 1, uint64(s.Keys-1))
 		drawKey = func() uint64 { return zipf.Uint64() * 2654435761 % uint64(s.Keys) } // scatters the hot keys
 	}
-	// Senders are kept, because a fresh goroutine would grow its stack anew for each command.
-	var senders sync.WaitGroup
-	jobs, started := make(chan job), 0
-	defer senders.Wait()
-	defer close(jobs)
+	send := func(j job) {
+		if err := g.perform(g.clients[n], j); err != nil {
+			g.Meter.Add(j.due, meter.Never)
+			g.noteFailure(err)
+		} else {
+			g.Meter.Add(j.due, time.Since(start)-j.due)
+		}
+	}
+	// Renewals have a lane of their own, so that a holder keeps trying while its other commands are stuck.
+	commands, renewals := newLane(send), newLane(send)
+	defer commands.close()
+	defer renewals.close()
 	for due := time.Duration(0); ; {
 		due += scenario.Seconds(rng.ExpFloat64() * float64(s.Clients) / s.RateAt(due)).Duration()
 		if due >= s.Seconds.Duration() || !sleep(ctx, due-time.Since(start)) {
 			return
 		}
-		next := job{due, g.drawCommand(rng), history.Key(drawKey()), rng.Uint32()}
-		select {
-		case jobs <- next:
-		default:
-			if started == maxInFlight {
-				g.Meter.Add(due, meter.Never)
-				g.noteFailure(errBacklog)
-				continue
-			}
-			started++
-			senders.Go(func() {
-				for j, more := next, true; more; j, more = <-jobs {
-					if err := g.perform(g.clients[n], j); err != nil {
-						g.Meter.Add(j.due, meter.Never)
-						g.noteFailure(err)
-					} else {
-						g.Meter.Add(j.due, time.Since(start)-j.due)
-					}
-				}
-			})
+		next, lane := job{due, g.drawCommand(rng), history.Key(drawKey()), rng.Uint32()}, commands
+		if next.command == "renew" {
+			lane = renewals
+		}
+		if !lane.offer(next) {
+			g.Meter.Add(due, meter.Never)
+			g.noteFailure(errBacklog)
 		}
 	}
+}
+
+// A lane runs up to maxInFlight jobs at once. It keeps its goroutines, because a fresh one
+// would grow its stack anew for each command.
+type lane struct {
+	send    func(job)
+	jobs    chan job
+	started int
+	senders sync.WaitGroup
+}
+
+func newLane(send func(job)) *lane { return &lane{send: send, jobs: make(chan job)} }
+
+// offer never blocks. It reports false if the lane is full.
+func (l *lane) offer(first job) bool {
+	select {
+	case l.jobs <- first:
+		return true
+	default:
+	}
+	if l.started == maxInFlight {
+		return false
+	}
+	l.started++
+	l.senders.Go(func() {
+		for j, more := first, true; more; j, more = <-l.jobs {
+			l.send(j)
+		}
+	})
+	return true
+}
+
+// close waits for the jobs in flight.
+func (l *lane) close() {
+	close(l.jobs)
+	l.senders.Wait()
 }
 
 func (g *Generator) drawCommand(rng *rand.Rand) string {
