@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 1, "the first seed")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds to run; 0 suits the machine")
+	replay    = flag.Uint64("replay", 0, "run only this seed, and print its faults and logs")
+	messages  = flag.Bool("messages", false, "with -replay, print every message too")
+	maxFailed = flag.Int("failures", 5, "stop after so many seeds have failed")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // the heap is small, and nearly all garbage
+	os.Exit(m.Run())
+}
+
+// enoughToReachAll is the number of seeds from which every rare path must have been taken.
+const enoughToReachAll = 200
+
+var rarePaths = []string{}
+
+func seedsToRun() uint64 {
+	n := 100 * uint64(runtime.GOMAXPROCS(0))
+	switch {
+	case *seedCount != 0:
+		return *seedCount
+	case testing.Short() || raceDetector:
+		return n / 20
+	}
+	return n
+}
+
+func TestSeeds(t *testing.T) {
+	if *replay != 0 {
+		if v := Seed(*replay, os.Stdout, *messages).Violation; v != nil {
+			t.Fatal(v)
+		}
+		return
+	}
+	var (
+		taken   atomic.Uint64
+		workers sync.WaitGroup
+		mu      sync.Mutex
+		times   = map[string]int{}
+		seeds   = map[string]int{}
+		failed  = map[uint64]*Violation{}
+		ran     int
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for stop := false; !stop; {
+				n := taken.Add(1) - 1
+				if n >= seedsToRun() {
+					return
+				}
+				result := Seed(*firstSeed+n, nil, false)
+				mu.Lock()
+				for path, count := range result.Reached {
+					times[path], seeds[path] = times[path]+count, seeds[path]+min(count, 1)
+				}
+				if ran++; result.Violation != nil {
+					failed[*firstSeed+n] = result.Violation
+				}
+				stop = len(failed) >= *maxFailed
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+
+	var table strings.Builder
+	for _, path := range slices.Sorted(maps.Keys(times)) {
+		fmt.Fprintf(&table, "\n%10d times in %7d seeds: %s", times[path], seeds[path], path)
+	}
+	for _, seed := range slices.Sorted(maps.Keys(failed)) {
+		t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -replay %d", seed, failed[seed], seed)
+	}
+	if t.Failed() {
+		t.Fatalf("%d of %d seeds failed", len(failed), ran)
+	}
+	t.Logf("%d seeds from %d, no violation%s", ran, *firstSeed, &table)
+	for _, path := range rarePaths {
+		if times[path] == 0 && ran >= enoughToReachAll {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
+func TestReplayIsExact(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := uint64(1); seed <= 8; seed++ {
+		var first, second strings.Builder
+		a, b := Seed(seed, &first, false), Seed(seed, &second, false)
+		if quiet := Seed(seed, nil, false); a.Digest != b.Digest || a.Digest != quiet.Digest || first.String() != second.String() {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+		digests[a.Digest] = true
+	}
+	if len(digests) < 6 { // a lone replica sends nothing
+		t.Errorf("8 seeds gave only %d different runs", len(digests))
+	}
+}

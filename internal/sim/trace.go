@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// A logTap takes a replica's log, counts its lines as paths reached, and traces them.
+type logTap struct{ m *Machine }
+
+func (logTap) Enabled(context.Context, slog.Level) bool { return true }
+func (t logTap) WithAttrs([]slog.Attr) slog.Handler     { return t }
+func (t logTap) WithGroup(string) slog.Handler          { return t }
+
+func (t logTap) Handle(_ context.Context, r slog.Record) error {
+	c, path, line := t.m.c, r.Message, r.Message
+	for a := range r.Attrs {
+		if a.Key == "resource" || a.Value.Kind() == slog.KindBool {
+			path += ", " + a.String()
+		}
+		line += " " + a.String()
+	}
+	c.Reached[path]++
+	c.trace(t.m.name, "%s", line)
+	if r.Level >= slog.LevelError && !t.m.tainted {
+		c.fail("no divergence", "%s logged: %s", t.m.name, line)
+	}
+	return nil
+}
+
+// summary describes a message without its bulk.
+func summary(m *wire.Message) string {
+	switch r, p := m.Raft, m.Piece; {
+	case r != nil:
+		return fmt.Sprintf("%v term %d after %d/%d +%d commit %d reject %v unanimous %v",
+			raftpb.MessageType(r.Type), r.Term, r.Index, r.LogTerm, len(r.Entries), r.Commit, r.Reject, r.Unanimous)
+	case p != nil:
+		return fmt.Sprintf("piece %d.%d %v term %d after %d/%d +%d, %d bytes of state", p.Fetch, p.Number, p.End, p.Term, p.After, p.AfterTerm, len(p.Entries), len(p.Chunk))
+	case m.Forward != nil:
+		return fmt.Sprintf("batch %d of %d", m.Forward.Number, len(m.Forward.Commands))
+	}
+	return m.String()
+}
