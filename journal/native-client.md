@@ -31,8 +31,8 @@ nobody wins: ten 40 ms stalls moved nobody and caused no dial. With home frozen,
 about 12 ms each and the rest 3 ms.
 
 **A third replica is dialled only after 60 ms.** Sooner would have most clients dial during every change
-of leader. The price: when both connections freeze, the first write takes about 63 ms and the next
-two about 21 ms. A ping answered off the replica's loop could tell the two cases apart; not built.
+of leader. The price: when both connections freeze, the first write takes 60-65 ms and the next
+two under 25 ms. A ping answered off the replica's loop could tell the two cases apart; not built.
 
 **Retries: 5%, a probe every 0.9 s, and doubling once it is calm.** A plain ratio cannot clear a backlog
 quickly, and paying for retries with successes amplifies a partial overload. So successes pay only
