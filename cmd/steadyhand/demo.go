@@ -35,8 +35,10 @@ It needs no privileges and no set-up. Ctrl-C ends the replicas and deletes their
 
 func runDemo(ctx context.Context, out io.Writer) (err error) {
 	// Clean up after a closed terminal too, and in spite of a second Ctrl-C.
-	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGPIPE, os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	// Otherwise printing to a closed pipe would end the process before it has cleaned up.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	binary, err := os.Executable()
 	if err != nil {
