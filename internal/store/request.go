@@ -114,10 +114,17 @@ func (r *request) clear() {
 	*r = request{txn: txn{compares: t.compares[:0], success: t.success[:0], failure: t.failure[:0]}}
 }
 
+// parse checks the size last, and only of what would go into the log, as etcd does. The servers
+// bound what they read.
 func (r *request) parse(op api.Op, body []byte) (Kind, error) {
-	if len(body) > service.MaxRequestBytes {
+	kind, err := r.parseAnySize(op, body)
+	if err == nil && kind == Write && len(body) > service.MaxRequestBytes {
 		return Write, rpctypes.ErrGRPCRequestTooLarge
 	}
+	return kind, err
+}
+
+func (r *request) parseAnySize(op api.Op, body []byte) (Kind, error) {
 	r.clear()
 	switch op {
 	case api.Op_OP_RANGE:
