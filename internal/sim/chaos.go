@@ -135,8 +135,10 @@ func (x *chaos) rollBack(m *Machine, d time.Duration) {
 	}
 }
 
+// flipBit waits for the founding. Before it the other disks are empty, and one damaged disk
+// among empty ones looks just like a cluster that has lost a majority, which needs an operator.
 func (x *chaos) flipBit(m *Machine, d time.Duration) {
-	if x.mayLose(m) {
+	if x.mayLose(m) && x.Elections() > 0 {
 		m.FlipBit()
 		m.StartAfter(d / 4)
 	}

@@ -43,6 +43,7 @@ type witness struct {
 	backlog   int
 	mustReach uint64 // the index to apply before it may vote or answer
 	applied   uint64
+	furthest  uint64   // that it has applied; copying the whole state starts again from nothing
 	invitedIn []uint64 // the terms of the unanimous elections that it was asked into
 	donor     uint64   // of the state that it is copying
 }
@@ -165,7 +166,7 @@ func (l *ledger) stepped(p *process) {
 	if index, term := p.store.Applied(); p.store.Whole() && index != w.applied {
 		e := l.find(p, wal.Position{Index: index, Term: term})
 		l.commit(e)
-		if w.applied = index; l.committed[index] != e {
+		if w.applied, w.furthest = index, max(w.furthest, index); l.committed[index] != e {
 			l.c.fail("one entry an index", "%s applied %v, where %v was committed", p.name, e.Position, l.committed[index].Position)
 		}
 		if p.store.Hash() != e.hash && !p.tainted {
@@ -189,7 +190,7 @@ func (l *ledger) leads(p *process, term uint64) {
 // requireCaughtUp holds a restarted replica to having applied something that was committed
 // after it started, and so everything that it may have forgotten.
 func (l *ledger) requireCaughtUp(p *process, does string) {
-	if index, _ := p.store.Applied(); max(index, p.witness.applied) < p.witness.mustReach {
+	if index, _ := p.store.Applied(); max(index, p.witness.furthest) < p.witness.mustReach {
 		l.c.fail("catch up first", "%s %s at index %d, but %d were committed before it started", p.name, does, index, p.witness.mustReach-1)
 	}
 }
