@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// pieceTimeout is how long a donor may stay silent before another is asked.
-	pieceTimeout = time.Second
+	// A donor may stay silent for four times as long as the last piece took, within these
+	// limits, before another is asked. Each silence doubles that, so a large piece gets through.
+	minPieceTimeout = 100 * time.Millisecond
+	maxPieceTimeout = 10 * time.Second
 	// fetchRest is the pause after a donor had nothing, or nothing more, to give.
 	fetchRest = 10 * time.Millisecond
 )
@@ -45,6 +47,13 @@ type puller struct {
 	fetching  bool
 	nextPiece uint64
 	askAt     time.Duration // also the deadline of a fetch in progress
+	timeout   time.Duration
+	waitingAt time.Duration // since when the next piece has been awaited
+}
+
+func (p *puller) await(timeout, now time.Duration) {
+	p.timeout = min(max(timeout, minPieceTimeout), maxPieceTimeout)
+	p.waitingAt, p.askAt = now, now+p.timeout
 }
 
 // importing reports whether the store is being replaced, and so must be left alone.
@@ -86,11 +95,14 @@ func (r *Replica) stepPuller() {
 // fetch asks for the next window, unless one is on its way.
 func (r *Replica) fetch() {
 	p := &r.puller
-	if p.fetching && r.unsuitableDonor(p.donor) && !r.unsuitableDonor(r.nextDonor()) {
+	if p.fetching && (!p.donor.present(r.now) || r.unsuitableDonor(p.donor) && !r.unsuitableDonor(r.nextDonor())) {
 		p.askAt = r.now
 	}
 	if !r.due(p.askAt) {
 		return
+	}
+	if p.fetching && r.now >= p.waitingAt+p.timeout {
+		p.timeout *= 2
 	}
 	if p.fetching || p.donor == nil || r.unsuitableDonor(p.donor) {
 		if p.donor = r.nextDonor(); p.donor == nil {
@@ -98,7 +110,8 @@ func (r *Replica) fetch() {
 			return
 		}
 	}
-	p.number, p.fetching, p.nextPiece, p.askAt = p.number+1, true, 0, r.now+pieceTimeout
+	p.number, p.fetching, p.nextPiece = p.number+1, true, 0
+	p.await(p.timeout, r.now)
 	f := &wire.Fetch{Number: p.number, After: r.commit}
 	if p.importing() {
 		f.After, f.State, f.Cursor = p.leftAt, true, p.cursor
@@ -108,8 +121,12 @@ func (r *Replica) fetch() {
 
 // unsuitableDonor reports whether p should be asked only for want of anyone better.
 func (r *Replica) unsuitableDonor(p *peer) bool {
+	needed := r.applied()
+	if leader := r.reportedLeader(); leader != nil {
+		needed = max(needed, leader.report.FirstIndex-1) // or laggards could ask each other for ever
+	}
 	return p == nil || !p.present(r.now) || p.report.Unfit || p.report.Leading || r.health.Slow(p.ID) ||
-		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < r.applied()
+		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < needed
 }
 
 // nextDonor goes round the peers, starting at a different one on each replica.
@@ -141,7 +158,8 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		p.fetching, p.askAt = false, r.now
 		return
 	}
-	p.nextPiece, p.askAt = p.nextPiece+1, r.now+pieceTimeout
+	p.nextPiece++
+	p.await(4*(r.now-p.waitingAt), r.now)
 	if piece.End != wire.Piece_END_NONE {
 		p.fetching, p.askAt = false, r.now
 	}
