@@ -118,6 +118,8 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 		})
 	}
 	c.run(ctx, g, start, c.sample)
+	c.sample()
+	c.summarizeUsage(time.Since(start))
 	if injecting.Wait(); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -137,7 +139,6 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 		c.result.Faults = append(c.result.Faults, d)
 	}
 	c.result.LeaderChanges = c.cluster.LeaderChanges() - changesBefore
-	c.summarizeUsage()
 	return nil
 }
 
@@ -152,12 +153,12 @@ func (c *conductor) sample() string {
 	return fmt.Sprintf("  %s leads, most MiB: %d memory, %d disk", c.cluster.Leader(), memory, disk)
 }
 
-func (c *conductor) summarizeUsage() {
-	step, seconds := (len(c.usage)+usageSamples-1)/usageSamples, max(1, len(c.usage)-1)
+func (c *conductor) summarizeUsage(elapsed time.Duration) {
+	step := (len(c.usage) + usageSamples - 1) / usageSamples
 	c.result.SampleSeconds = step
 	for i := range c.Scenario.Replicas {
 		cpu := c.usage[len(c.usage)-1][i].CPU - c.usage[0][i].CPU
-		r := ReplicaUsage{Cores: math.Round(100*cpu.Seconds()/float64(seconds)) / 100}
+		r := ReplicaUsage{Cores: math.Round(100*cpu.Seconds()/elapsed.Seconds()) / 100}
 		for span := range slices.Chunk(c.usage, step) {
 			var memory, disk int
 			for _, second := range span {

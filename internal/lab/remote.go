@@ -101,7 +101,8 @@ func (p *progress) run(ctx context.Context, g *load.Generator, start time.Time, 
 		defer close(done)
 		g.Run(ctx, start)
 	}()
-	for second := 1; ; second++ {
+	for {
+		second := int(time.Since(start)/time.Second) + 1 // a starved generator skips lines
 		select {
 		case <-done:
 			return

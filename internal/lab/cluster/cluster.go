@@ -243,7 +243,7 @@ func (c *Cluster) Endpoints() (urls []string) {
 	return urls
 }
 
-// Usage reports on each replica.
+// Usage reports on each replica. Only one goroutine may call it.
 func (c *Cluster) Usage() (all []Usage) {
 	for _, r := range c.replicas {
 		all = append(all, r.usage())

@@ -42,8 +42,9 @@ func (c *Cluster) Inject(ctx context.Context, f scenario.Fault, start time.Time)
 	for _, r := range targets {
 		in.Replicas = append(in.Replicas, r.name)
 	}
-	c.Note("+ %v: %s", f, strings.Join(in.Replicas, " "))
-	defer c.Note("- %s", f.Kind)
+	names := strings.Join(in.Replicas, " ")
+	c.Note("+ %v: %s", f, names)
+	defer c.Note("- %s: %s", f.Kind, names)
 
 	end := start.Add(min(f.End(), c.Scenario.Seconds.Duration()))
 	for again := true; again; {

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -33,6 +34,11 @@ type replica struct {
 	group   *cgroup.Group // nil if there are none to be had
 	direct  *clientv3.Client
 	crashes atomic.Int32
+	pid     atomic.Int64 // of the latest process
+
+	// Only for usage.
+	sampledPID             int64
+	sampledCPU, earlierCPU time.Duration
 
 	// Guarded by cluster.mu.
 	claimed   bool // by a fault, which alone may then change the host, the volume and the group
@@ -43,8 +49,6 @@ type replica struct {
 	process    *supervise.Process // nil while it is meant to be down
 	disk       supervise.Disk     // without the cluster's BaseSync
 	syncFailed bool               // in this process's life, so it is right to exit
-	cpu        time.Duration      // used by earlier processes
-	lastCPU    time.Duration      // used by this one, when last seen
 }
 
 func (r *replica) argv() []string {
@@ -90,7 +94,7 @@ func (r *replica) startLocked() error {
 		return err
 	}
 	r.process, r.syncFailed = p, r.disk.FailSyncs
-	r.cpu, r.lastCPU = r.cpu+r.lastCPU, 0
+	r.pid.Store(int64(p.Pid))
 	c.running.Go(func() { r.restartAfter(p) })
 	if r.group != nil {
 		// A process that has already exited cannot be added, and restartAfter will say so.
@@ -167,19 +171,20 @@ type Usage struct {
 	CPU                time.Duration // so far
 }
 
+// usage takes no lock, so that a slow restart or a disk being copied does not hold up the sampling.
+// Only one goroutine may call it.
 func (r *replica) usage() Usage {
 	u := Usage{DiskMiB: int(r.volume.Used() >> 20)}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.process != nil {
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.process.Pid))
-		// The fields are counted from the one after the command's name, which may hold spaces.
-		const user, system, resident, tick = 11, 12, 21, 10 * time.Millisecond
-		if fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])); len(fields) > resident {
-			number := func(i int) int { n, _ := strconv.Atoi(fields[i]); return n }
-			u.MemoryMiB, r.lastCPU = number(resident)*os.Getpagesize()>>20, time.Duration(number(user)+number(system))*tick
-		}
+	if pid := r.pid.Load(); pid != r.sampledPID {
+		r.sampledPID, r.earlierCPU, r.sampledCPU = pid, r.earlierCPU+r.sampledCPU, 0
 	}
-	u.CPU = r.cpu + r.lastCPU
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.sampledPID))
+	// The fields are counted from the one after the command's name, which may hold spaces.
+	const user, system, resident, tick = 11, 12, 21, 10 * time.Millisecond
+	if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) > resident {
+		number := func(i int) int { n, _ := strconv.Atoi(fields[i]); return n }
+		u.MemoryMiB, r.sampledCPU = number(resident)*os.Getpagesize()>>20, time.Duration(number(user)+number(system))*tick
+	}
+	u.CPU = r.earlierCPU + r.sampledCPU
 	return u
 }
