@@ -48,7 +48,7 @@ func (l *load) send(op api.Op, body []byte) {
 
 // setKey overwrites the number in keyName(0) at the start of a put or range request.
 func setKey(body []byte, n int) []byte {
-	for i := 2 + len(keyName(0)) - 1; body[i] != '/'; i-- {
+	for i := 1 + int(body[1]); body[i] != '/'; i-- {
 		body[i], n = '0'+byte(n%10), n/10
 	}
 	return body

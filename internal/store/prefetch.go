@@ -1,8 +1,6 @@
 package store
 
-import (
-	"github.com/quarrystone/steadyhand/api"
-)
+import "github.com/quarrystone/steadyhand/api"
 
 // In a large store, most of a write's time goes on waiting for memory, one dependent load
 // after another. Making each of those loads for several commands in a tight loop lets the
@@ -48,6 +46,25 @@ func (t *table) prefetch(commands []*api.Command) {
 			t.touch(t.entry(e).head)
 		}
 	}
+}
+
+// prefetchFrom brings into the cache some records from seq on, and their keys. It returns
+// the position after them.
+func (t *table) prefetchFrom(seq uint64) (next uint64) {
+	var records [prefetchWindow]ref
+	n := 0
+	t.bySeq.ascend(seq, func(seq uint64, at ref) bool {
+		records[n], next = at, seq+1
+		n++
+		return n < len(records)
+	})
+	for _, at := range records[:n] {
+		t.touch(at)
+	}
+	for _, at := range records[:n] {
+		t.touched += t.entry(t.record(at).entry).size()
+	}
+	return next
 }
 
 // touch loads both ends of a record's header.

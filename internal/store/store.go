@@ -93,7 +93,7 @@ func (s *Store) Reset() {
 		tidiedSeq: 1,
 		epoch:     s.epoch + 1,
 	}
-	s.table.reset()
+	s.resetTable()
 	s.leases.reset()
 	s.sessions.reset()
 }

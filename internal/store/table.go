@@ -67,7 +67,7 @@ type table struct {
 	touched   int64  // keeps the compiler from dropping prefetches
 }
 
-func (t *table) reset() {
+func (t *table) resetTable() {
 	t.arena.reset()
 	*t = table{
 		arena:    t.arena,

@@ -127,19 +127,28 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 
 func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next uint64) {
 	next = s.nextSeq
-	start := len(b)
+	used, unfetched := 0, from
 	s.bySeq.ascend(from, func(seq uint64, at ref) bool {
-		r := s.record(at)
-		if r.until != 0 && obsolete(r.rev, r.until, s.compacted) {
-			return true
+		if seq >= unfetched {
+			unfetched = s.prefetchFrom(seq)
 		}
-		key := s.keyOf(r)
-		if len(b) > start && len(b)-start+maxRecordPrefix+len(key)+int(r.size()) > room {
+		r := s.record(at)
+		skip := r.until != 0 && obsolete(r.rev, r.until, s.compacted)
+		size := maxRecordPrefix // even if skipped, so that the work of one call is bounded
+		if !skip {
+			size += len(s.keyOf(r)) + int(r.size())
+		}
+		if used > 0 && used+size > room {
 			next = seq
 			return false
 		}
-		b = appendNumbers(b, int64(seq), r.rev, r.create, r.version, r.lease, r.spent, r.prevRev)
-		b = appendBlob(appendBlob(b, key), r.value())
+		if !skip {
+			before := len(b)
+			b = appendNumbers(b, int64(seq), r.rev, r.create, r.version, r.lease, r.spent, r.prevRev)
+			b = appendBlob(appendBlob(b, s.keyOf(r)), r.value())
+			size = len(b) - before
+		}
+		used += size
 		return true
 	})
 	return b, next

@@ -1,0 +1,19 @@
+# The lease clock in the store
+
+**Problem.** Expiry must be the same on every replica, must never take a lease that was renewed on
+time, and must not be put off by changes of leader.
+
+**Choice.** The store has no clock but the sum of the ticks in the log. A tick names the time it was
+measured from, and is ignored if that is not the present time, so two leaders cannot both count one
+stretch. It is capped at 500 ms, so a leader that was paused cannot expire everything on waking.
+Timers on the leader, as in etcd, were not tried: they restart with each leader unless checkpointed.
+
+**Slack.** The tick after a renewal may include up to 500 ms from before it. So a deadline is the
+clock, plus the TTL, plus 1,000 ms; the other 500 ms allows the leader's clock to run fast by that
+much over one TTL (5% at 10 s, 0.8% at 60 s). `TimeToLive` leaves the slack out.
+
+**Cost.** Leases are in a map and in a tree ordered by deadline and ID, which also fixes the order of
+expiry and of export. A renewal among 40,000 leases took 1.1 to 1.5 µs, session included. A tick expires
+at most 5,000, and `Overdue` tells the leader that more are waiting; the time of such a tick was not
+measured. Keys are attached by links between their entries, kept up by the same code for writes and for
+imports, so the end of an import has nothing to rebuild.
