@@ -24,6 +24,11 @@ While designing it I first took the exporter's tidying position as that horizon.
 different times, so a second donor could send a value whose deletion the cursor had been told it did
 not need. Export now skips what compaction has made obsolete, whether or not it has been freed.
 
+The property test then found a second hole, once it was run 1,000 times instead of 100. An export from
+nothing, imported onto a store that was not empty, could lose a deletion that was forgotten midway. If
+the key had been created again, the final hash agreed and only past reads were wrong. The importer now
+applies the same rule to what it really holds, at every chunk, and refuses with `ErrCursorTooOld`.
+
 **Measured** on 2M keys of 1 KB, written in random order, on a busy VM; single runs.
 
 | | |

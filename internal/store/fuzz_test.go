@@ -111,3 +111,29 @@ func TestImportRefusesDamage(t *testing.T) {
 		t.Errorf("importing an older state gave %v", err)
 	}
 }
+
+// The key comes back before the end, so the final hash would not reveal the lost deletion.
+func TestImportNoticesADeletionForgottenMidway(t *testing.T) {
+	from, s := newStore(t), newStore(t)
+	for _, s := range []*Store{from, s} {
+		setLimits(s, 400, 0)
+		fill(s, 4, 1)
+	}
+	must[proto.Message](t, from, &pb.DeleteRangeRequest{Key: keyName(3)})
+	for range 5 {
+		must[proto.Message](t, from, putOf(keyName(2), 1))
+	}
+	first, _ := from.Export(nil, make([]byte, 0, 1))
+	if _, _, err := s.Import(first.Data); err != nil {
+		t.Fatal(err)
+	}
+	tidy(from)
+	must[proto.Message](t, from, putOf(keyName(3), 1))
+	rest, err := from.Export(first.Next, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := s.Import(rest.Data); !errors.Is(err, ErrCursorTooOld) {
+		t.Errorf("got %v", err)
+	}
+}

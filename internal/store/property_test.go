@@ -158,7 +158,8 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 		for _, s := range c.replicas {
 			defer s.Close()
 		}
-		var at Cursor // of the importer, replicas[2], which may well be ahead of it
+		var at Cursor        // of the importer, replicas[2], which may well be ahead of it
+		var unsafeStart bool // the transfer began from nothing, but the importer was not empty
 		var truth []position
 		var keys []string
 		for range 500 {
@@ -193,9 +194,13 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				} else if err != nil {
 					t.Fatalf("Export: %v", err)
 				}
+				if at == nil {
+					unsafeStart = importer.nextSeq > 1
+				}
 				next, final, err := importer.Import(chunk.Data)
-				if errors.Is(err, ErrCursorTooOld) && at == nil { // it was not empty
+				if errors.Is(err, ErrCursorTooOld) && unsafeStart {
 					importer.Reset()
+					at = nil
 					continue
 				}
 				if err != nil || final != chunk.Final || final != importer.Whole() || !bytes.Equal(next, chunk.Next) {

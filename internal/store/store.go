@@ -46,7 +46,7 @@ type Store struct {
 	readings    []*Reading // those under way, which hold Tidy back
 	epoch       uint64     // changes when readings lose their ground
 	partial     bool
-	importIndex uint64 // the newest applied index among the exporters of imported chunks
+	imported    cursor // what the store holds while it is partial
 
 	writeRev int64 // the revision that the running command writes at
 	request  request

@@ -43,6 +43,9 @@ type cursor struct {
 	Index   uint64 // applied by the exporter
 }
 
+// needs reports whether the importer may lack a deletion at or before a position.
+func (c cursor) needs(p position) bool { return p.seq >= c.Seq && p.rev >= c.Horizon }
+
 func (c cursor) encode() Cursor {
 	b, _ := binary.Append(nil, binary.LittleEndian, c) // cannot fail: the size is fixed
 	return b
@@ -102,7 +105,7 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	switch {
 	case s.partial || at.Index > s.index || at.Seq > s.nextSeq:
 		return Chunk{}, ErrCursorAhead
-	case s.forgotten.seq >= at.Seq && s.forgotten.rev >= at.Horizon:
+	case at.needs(s.forgotten):
 		return Chunk{}, ErrCursorTooOld
 	}
 	room := cap(buf)
@@ -162,17 +165,24 @@ func (s *Store) Import(data []byte) (next Cursor, final bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
+	held := s.imported
+	if !s.partial {
+		held = cursor{Seq: s.nextSeq, Index: s.index}
+		if s.nextSeq == 1 {
+			held.Horizon = h.Next.Horizon
+		}
+	}
 	switch {
 	case h.From > s.nextSeq:
 		return nil, false, fmt.Errorf("%w: the chunk starts at record %d, but this store ends before %d", ErrCorrupt, h.From, s.nextSeq)
-	case h.Final && (h.Next.Index < max(s.index, s.importIndex) || h.Next.Seq < s.nextSeq):
+	case h.Final && (h.Next.Index < held.Index || h.Next.Seq < s.nextSeq):
 		return nil, false, ErrCursorAhead
-	case !s.partial && s.nextSeq > 1 && h.ForgottenSeq >= s.nextSeq:
+	case held.needs(position{rev: h.ForgottenRev, seq: h.ForgottenSeq}):
+		// The exporter checked only its own cursor, but this store may hold older keys.
 		return nil, false, ErrCursorTooOld
 	}
 	s.partial, s.readings = true, nil
 	s.epoch++
-	s.importIndex = max(s.importIndex, h.Next.Index)
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
 
@@ -181,6 +191,7 @@ func (s *Store) Import(data []byte) (next Cursor, final bool, err error) {
 		return nil, false, err
 	}
 	s.nextSeq = max(s.nextSeq, h.Next.Seq)
+	s.imported = cursor{Seq: s.nextSeq, Horizon: min(held.Horizon, h.Next.Horizon), Index: max(held.Index, h.Next.Index)}
 	s.Tidy(2*added + extraTrimPerApply)
 	if h.Final {
 		if err := s.importSmallState(body[h.RecordBytes:]); err != nil {
