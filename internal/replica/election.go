@@ -29,6 +29,8 @@ type election struct {
 	heardLeaderAt time.Duration
 	retryAt       time.Duration
 	failures      int
+	term          uint64
+	barrenTerms   int    // begun since there was last a leader
 	asker         uint64 // the run whose vote request is being answered
 	riskUntil     time.Duration
 
@@ -79,6 +81,8 @@ func (r *Replica) forgetLeader() {
 func (r *Replica) postponeCampaign() {
 	var disks time.Duration
 	if usual := r.health.UsualDisk(r.now); usual < time.Minute {
+		// The latest sync may have been one long hang, so it is believed only as elections fail.
+		usual = min(usual, heartbeatEvery<<min(r.election.barrenTerms, 10))
 		disks = 4 * (usual + min(r.health.UsualReply(r.now), heartbeatEvery))
 	}
 	wait := campaignRetry<<min(r.election.failures, maxRetryDoublings) + disks
@@ -91,8 +95,11 @@ func (r *Replica) postponeCampaign() {
 
 func (r *Replica) resetElection() {
 	e := &r.election
+	if e.term != r.term {
+		e.term, e.barrenTerms = r.term, e.barrenTerms+1
+	}
 	if r.leader != raft.None {
-		e.failures, e.riskUntil, e.heardLeaderAt = 0, 0, r.now
+		e.failures, e.barrenTerms, e.riskUntil, e.heardLeaderAt = 0, 0, 0, r.now
 	}
 	if r.role == raft.StateLeader && r.term == e.unanimous.term {
 		r.noteElectors(r.term, e.unanimous.electors)

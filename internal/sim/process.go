@@ -22,6 +22,7 @@ const (
 	// maxIdleTurns in a row, each asking at once for the next, is a loop that spins.
 	maxIdleTurns = 5000
 
+	statusEvery   = 10 * time.Millisecond
 	handOverTime  = time.Second
 	fullDiskRetry = 250 * time.Millisecond
 	prepareEvery  = 100 * time.Millisecond
@@ -36,7 +37,7 @@ type process struct {
 	status  *service.Status
 	witness witness
 
-	startedAt, jumped time.Duration
+	startedAt, jumped, statusAt time.Duration
 
 	inbox     []input
 	turnAt    time.Duration // when the loop next runs
@@ -115,8 +116,8 @@ func (p *process) turn() {
 	clear(p.inbox)
 	p.inbox = p.inbox[:0]
 	next := p.replica.Step(now)
-	if p.replica.StatusChanged() {
-		p.status = p.replica.Status()
+	if p.replica.StatusChanged() || now-p.statusAt >= statusEvery {
+		p.status, p.statusAt = p.replica.Status(), now
 	}
 	c.ledger.stepped(p)
 
