@@ -168,7 +168,8 @@ func (r *Replica) nextTick() *wire.Tick {
 	if r.store.Overdue() {
 		every = tickEvery / 10
 	} else if r.store.Leases() > 0 {
-		every = tickEvery
+		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
+		every = min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
 	}
 	since := r.applier.tickAt
 	if r.office.tickIndex != 0 {

@@ -34,8 +34,9 @@ type Replica struct {
 	boot   uint64 // names this run
 	quorum int
 
-	now    time.Duration
-	wakeAt time.Duration // when Step next has work to do
+	startedAt time.Duration
+	now       time.Duration
+	wakeAt    time.Duration // when Step next has work to do
 
 	store   *store.Store
 	watches *watch.Hub
@@ -67,7 +68,7 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 		return nil, fmt.Errorf("replica: %w", err)
 	}
 	r := &Replica{
-		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, now: now, wakeAt: now,
+		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, startedAt: now, now: now, wakeAt: now,
 		boot: cfg.Rand.Uint64() | 1, quorum: len(cfg.Members)/2 + 1, statusChanged: true,
 	}
 	var ids []uint64
