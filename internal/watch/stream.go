@@ -259,11 +259,13 @@ func (st *Stream) remove(w *watcher) {
 }
 
 // answerProgress answers a progress request if it now can. The client resumes every watcher
-// from the revision after the one announced, so none may be lagging, or yet to start.
+// from the revision after the one announced, so none may be lagging, or start later than that.
+// etcd waits one revision more, which leaves a watch that has just resumed unanswered until
+// the next write.
 func (st *Stream) answerProgress() {
 	switch {
 	case st.watchers.Len() == 0: // etcd does not answer
-	case st.full || st.lagging.Len() > 0 || st.latestStart > st.hub.revision:
+	case st.full || st.lagging.Len() > 0 || st.latestStart > st.hub.revision+1:
 		return
 	default:
 		st.reply(head{id: wholeStream})

@@ -175,7 +175,7 @@ func TestProgress(t *testing.T) {
 	r.ProgressEvery = time.Second
 	c := r.client()
 	c.askProgress()
-	c.watch(on("k", 2))
+	c.watch(on("k", 3)) // Unanswered at revision 1; answered at 2, after which a client resumes at 3.
 	c.askProgress()
 	r.settle()
 	c.expect(t, &pb.WatchResponse{Created: true})
