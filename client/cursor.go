@@ -47,6 +47,8 @@ func (c *cursor) take(resp *pb.WatchResponse) (out clientv3.WatchResponse, show 
 	}
 	out.Header = resp.Header
 	switch {
+	case resp.Created && resp.Canceled && resp.CancelReason != "":
+		return refusedWatch(resp.CancelReason), true
 	case resp.Canceled || resp.CompactRevision != 0:
 		out.Canceled, out.CompactRevision, out.CancelReason = true, resp.CompactRevision, resp.CancelReason
 		return out, true

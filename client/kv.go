@@ -79,6 +79,9 @@ func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
 	if s.request = nil; request == nil {
 		return nil, io.EOF
 	}
+	if err := api.CheckRangeStream(request); err != nil {
+		return nil, err
+	}
 	resp, err := s.kv.Range(s.ctx, request)
 	if err != nil {
 		return nil, err

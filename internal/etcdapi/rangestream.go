@@ -2,10 +2,7 @@ package etcdapi
 
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -25,7 +22,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 	if err := stream.RecvMsg(req); err != nil {
 		return err
 	}
-	if err := checkStreamable(req); err != nil {
+	if err := api.CheckRangeStream(req); err != nil {
 		return err
 	}
 	var first *pb.RangeResponse
@@ -76,21 +73,4 @@ func (g *generation) readPage(stream grpc.ServerStream, req *pb.RangeRequest) (p
 	}
 	page = new(pb.RangeResponse)
 	return page, int64(len(body)), proto.Unmarshal(body, page)
-}
-
-// checkStreamable refuses, in etcd's words, requests that cannot be read a page at a time.
-func checkStreamable(r *pb.RangeRequest) error {
-	if len(r.Key) == 0 {
-		return rpctypes.ErrGRPCEmptyKey
-	}
-	if pb.RangeRequest_SortTarget_name[int32(r.SortTarget)] == "" || pb.RangeRequest_SortOrder_name[int32(r.SortOrder)] == "" {
-		return rpctypes.ErrGRPCInvalidSortOption
-	}
-	if r.SortTarget != pb.RangeRequest_KEY || r.SortOrder == pb.RangeRequest_DESCEND {
-		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
-	}
-	if r.MinModRevision|r.MaxModRevision|r.MinCreateRevision|r.MaxCreateRevision != 0 {
-		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
-	}
-	return nil
 }
