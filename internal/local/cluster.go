@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -241,28 +240,19 @@ type reservation struct {
 
 func (r reservation) address() string { return fmt.Sprintf("127.0.0.1:%d", r.port) }
 
-// reservePorts finds n free ports: the first from first on, or any if first is zero.
-func reservePorts(n, first int) ([]reservation, error) {
-	var listeners []net.Listener
-	for port := first; len(listeners) < n; {
-		l, err := net.Listen("tcp4", reservation{port: port}.address())
+// reservePorts finds n free ports: the first from first on, or any if first is zero. On failure
+// it returns those that it has reserved.
+func reservePorts(n, first int) (ports []reservation, err error) {
+	for port := first; len(ports) < n; {
+		r, err := reserve(port)
 		if err == nil {
-			listeners = append(listeners, l)
+			ports = append(ports, r)
 		} else if port == 0 {
-			for _, l := range listeners {
-				l.Close()
-			}
-			return nil, fmt.Errorf("finding a free port: %w", err)
+			return ports, fmt.Errorf("finding a free port: %w", err)
 		}
 		if port != 0 {
 			port = (port + 1) % (1 << 16)
 		}
-	}
-	ports := make([]reservation, n)
-	for i, l := range listeners {
-		port := l.Addr().(*net.TCPAddr).Port
-		l.Close()
-		ports[i] = reservation{port, holdPort(port)}
 	}
 	return ports, nil
 }

@@ -8,15 +8,25 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-// holdPort keeps the kernel from giving a port to another program, for a listener or an
-// outgoing connection, while the replica that owns it is down. A socket that is bound but not
-// listening does that, and still lets the replica listen. On failure the port is merely not held.
-func holdPort(port int) (release func()) {
+// reserve takes a port, any if it is zero, and keeps the kernel from giving it to another program
+// while its replica is starting or down. A socket that is bound but never listens does that,
+// and still lets the replica listen.
+func reserve(port int) (reservation, error) {
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return func() {}
+		return reservation{}, err
 	}
-	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
-	_ = syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
-	return func() { _ = syscall.Close(fd) }
+	release := func() { _ = syscall.Close(fd) }
+	var bound syscall.Sockaddr
+	if err = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
+		err = syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
+	}
+	if err == nil {
+		bound, err = syscall.Getsockname(fd)
+	}
+	if err != nil {
+		release()
+		return reservation{}, err
+	}
+	return reservation{bound.(*syscall.SockaddrInet4).Port, release}, nil
 }
