@@ -1,0 +1,228 @@
+package differential
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	gocmp "github.com/google/go-cmp/cmp"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/testing/protocmp"
+
+	"github.com/quarrystone/steadyhand/conformance/internal/target"
+)
+
+// patience is how long any one answer may take. It only turns a hang into a failure.
+const patience = time.Minute
+
+// plainGRPC is the third way of connecting, beside the two clients.
+const plainGRPC target.Client = "grpc"
+
+var ways = []target.Client{plainGRPC, target.Stock, target.Native}
+
+// A side is one of the two servers.
+type side struct {
+	name string
+	driver
+	raw     *rawDriver
+	watcher *watcher
+}
+
+// A pair is a new etcd and a new Steadyhand, which are given the same requests. It fails the
+// test at their first difference.
+type pair struct {
+	t               *testing.T
+	etcd, steady    *side
+	started         time.Time
+	revision        int64
+	latestStart     int64 // of any watch
+	events, refused int   // how much has been compared
+}
+
+func newPair(t *testing.T, way target.Client) *pair {
+	etcdWay := way
+	if way == target.Native {
+		etcdWay = target.Stock
+	}
+	return &pair{
+		t:        t,
+		etcd:     newSide(t, "etcd", etcdWay, target.Etcd(t, target.Options{})),
+		steady:   newSide(t, "Steadyhand", way, target.Steadyhand(t, target.Options{})),
+		started:  time.Now(),
+		revision: 1,
+	}
+}
+
+func newSide(t *testing.T, name string, way target.Client, endpoints []string) *side {
+	s := &side{name: name, raw: newRawDriver(t, endpoints)}
+	if s.driver = s.raw; way != plainGRPC {
+		s.driver = clientDriver{way.Connect(t, endpoints), s.raw}
+	}
+	s.watcher = &watcher{
+		responses: make(chan *pb.WatchResponse, 1024),
+		open:      map[int64]*watchState{},
+		recreated: map[int64]bool{},
+		record:    map[int64][]*pb.WatchResponse{},
+	}
+	var err error
+	if s.watcher.send, err = s.watch(t.Context(), s.watcher.responses); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func (p *pair) onBoth(f func(*side) error) {
+	p.t.Helper()
+	for _, s := range []*side{p.etcd, p.steady} {
+		if err := f(s); err != nil {
+			p.t.Fatalf("%s, at revision %d: %v", s.name, p.revision, err)
+		}
+	}
+}
+
+// do sends a request to both servers, and returns their answer: nil if it is an error.
+func (p *pair) do(req proto.Message) proto.Message {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.t.Context(), patience)
+	defer cancel()
+	if mayBeStale(req) {
+		p.settle()
+	}
+	want, wantErr := p.etcd.do(ctx, req)
+	got, gotErr := p.steady.do(ctx, req)
+	if ctx.Err() != nil || describeError(wantErr) != describeError(gotErr) {
+		p.t.Fatalf("at revision %d, %s\n      etcd: %s\nSteadyhand: %s", p.revision, describe(req), describeError(wantErr), describeError(gotErr))
+	}
+	if wantErr != nil {
+		p.refused++
+		return nil
+	}
+	p.compare(req, want, got)
+	p.revision = max(p.revision, headerOf(want).GetRevision())
+	return want
+}
+
+// compare takes the request, or words, for what is being compared.
+func (p *pair) compare(what any, want, got proto.Message) {
+	p.t.Helper()
+	p.normalize(want)
+	p.normalize(got)
+	if !proto.Equal(want, got) {
+		if req, ok := what.(proto.Message); ok {
+			what = describe(req)
+		}
+		p.t.Fatalf("at revision %d, %s\n(-etcd +Steadyhand):\n%.4000s", p.revision, what, gocmp.Diff(want, got, protocmp.Transform()))
+	}
+}
+
+// normalize removes what two etcd clusters would not agree on either.
+func (p *pair) normalize(resp proto.Message) {
+	if h := headerOf(resp); h != nil {
+		h.ClusterId, h.MemberId, h.RaftTerm = min(h.ClusterId, 1), min(h.MemberId, 1), min(h.RaftTerm, 1)
+	}
+	switch r := resp.(type) {
+	case *pb.LeaseTimeToLiveResponse:
+		slices.SortFunc(r.Keys, bytes.Compare)
+		if used := r.GrantedTTL - r.TTL; r.TTL > 0 && used >= 0 && used <= int64(time.Since(p.started).Seconds())+1 {
+			r.TTL = r.GrantedTTL
+		}
+	case *pb.LeaseLeasesResponse:
+		slices.SortFunc(r.Leases, func(a, b *pb.LeaseStatus) int { return cmp.Compare(a.ID, b.ID) })
+	}
+}
+
+// mayBeStale reports whether etcd lets a follower answer from a state that is a little old.
+func mayBeStale(req proto.Message) bool {
+	switch r := req.(type) {
+	case *pb.RangeRequest:
+		return r.Serializable
+	case *rangeStream:
+		return r.Serializable
+	case *pb.TxnRequest:
+		return !slices.ContainsFunc(slices.Concat(r.Success, r.Failure), func(op *pb.RequestOp) bool {
+			return !op.GetRequestRange().GetSerializable()
+		})
+	}
+	return false
+}
+
+// settle waits until every replica has applied everything, as the single etcd always has.
+func (p *pair) settle() {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.t.Context(), patience)
+	defer cancel()
+	for _, conn := range p.steady.raw.conns {
+		if _, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("a")}); err != nil {
+			p.t.Fatal(err)
+		}
+	}
+}
+
+func (p *pair) createWatch(r *pb.WatchCreateRequest) {
+	p.t.Helper()
+	p.settle()
+	var acks []*pb.WatchResponse
+	p.onBoth(func(s *side) error {
+		ack, err := s.watcher.create(r)
+		acks = append(acks, ack)
+		return err
+	})
+	p.compare(r, acks[0], acks[1])
+	p.latestStart = max(p.latestStart, r.StartRevision)
+}
+
+// compareWatches brings every watch up to date, and compares what they have received.
+func (p *pair) compareWatches() {
+	p.t.Helper()
+	// A new revision tells this round's progress notices from the last one's, and etcd sends
+	// none while a watch starts in the future.
+	for goal := max(p.revision+1, p.latestStart); p.revision < goal; {
+		if p.do(&pb.PutRequest{Key: []byte("c"), Value: []byte("barrier")}) == nil {
+			p.t.Fatal("a plain put was refused")
+		}
+	}
+	p.onBoth(func(s *side) error { return s.watcher.drain(p.revision) })
+
+	want, got := p.etcd.watcher.record, p.steady.watcher.record
+	for _, id := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got))) {
+		for i := range max(len(want[id]), len(got[id])) {
+			p.compare(fmt.Sprintf("response %d of watch %d", i, id), at(want[id], i), at(got[id], i))
+			p.events++
+		}
+		delete(want, id)
+		delete(got, id)
+	}
+}
+
+func at(responses []*pb.WatchResponse, i int) *pb.WatchResponse {
+	if i < len(responses) {
+		return responses[i]
+	}
+	return nil
+}
+
+func headerOf(resp proto.Message) *pb.ResponseHeader {
+	return resp.(interface{ GetHeader() *pb.ResponseHeader }).GetHeader()
+}
+
+var filler = regexp.MustCompile(`[xy]{20,}`)
+
+func describe(m proto.Message) string {
+	return fmt.Sprintf("%T %.3000s", m, filler.ReplaceAllString(fmt.Sprint(m), "..."))
+}
+
+// describeError includes the type, on which errors.Is with etcd's client depends.
+func describeError(err error) string {
+	if err == nil {
+		return "no error"
+	}
+	return fmt.Sprintf("%T %v: %v", err, status.Code(err), err)
+}

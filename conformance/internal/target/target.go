@@ -1,0 +1,93 @@
+// Package target starts the servers that the conformance suites run against, and connects to
+// them.
+package target
+
+import (
+	"flag"
+	"net/url"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+)
+
+var control = flag.Bool("control", false, "put etcd in Steadyhand's place, to test the tests")
+
+// IsControl reports whether etcd is standing in for Steadyhand.
+func IsControl() bool { return *control }
+
+// Options are the settings that both servers have.
+type Options struct {
+	// ProgressInterval is the time between a quiet watch's progress notices. Zero means the
+	// server's default.
+	ProgressInterval time.Duration
+}
+
+// Steadyhand starts a new three-replica cluster and returns its endpoints.
+func Steadyhand(t *testing.T, opts Options) []string {
+	t.Helper()
+	if *control {
+		return Etcd(t, opts)
+	}
+	// On a busy test machine replicas really are slow now and then. Sending clients away would
+	// end gRPC streams, and make etcd's client replay a revision when it resumes a watch.
+	flags := []string{"--keep-stock-clients"}
+	if opts.ProgressInterval != 0 {
+		flags = append(flags, "--watch-progress-notify-interval", opts.ProgressInterval.String())
+	}
+	return localtest.Start(t, 3, flags...).Endpoints()
+}
+
+// Etcd starts a new single etcd server in this process and returns its endpoint.
+func Etcd(t *testing.T, opts Options) []string {
+	t.Helper()
+	cfg := embed.NewConfig()
+	cfg.Dir = t.TempDir()
+	cfg.UnsafeNoFsync = true
+	cfg.WatchProgressNotifyInterval = opts.ProgressInterval
+	cfg.LogLevel = "panic"
+	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = anyPort, anyPort
+	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = anyPort, anyPort
+	cfg.InitialCluster = cfg.InitialClusterFromName(cfg.Name)
+	cfg.EnableGRPCGateway = false
+	server, err := embed.StartEtcd(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	select {
+	case <-server.Server.ReadyNotify():
+	case <-time.After(time.Minute):
+		t.Fatal("etcd did not start")
+	}
+	return []string{server.Clients[0].Addr().String()}
+}
+
+// A Client is a way of making a *clientv3.Client.
+type Client string
+
+const (
+	Stock  Client = "stock"  // etcd's own
+	Native Client = "native" // Steadyhand's
+)
+
+// Connect returns a client that is closed when the test ends.
+func (c Client) Connect(t *testing.T, endpoints []string) *clientv3.Client {
+	t.Helper()
+	connect := clientv3.New
+	if c == Native && !*control {
+		connect = client.New
+	}
+	cli, err := connect(clientv3.Config{Endpoints: endpoints, DialTimeout: time.Minute, Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cli.Close() })
+	return cli
+}
