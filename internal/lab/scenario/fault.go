@@ -137,7 +137,8 @@ func (s *Scenario) draw(kinds []Kind) (faults []Fault) {
 		if s.Minority() > 0 || !k.Damages() && k != Partial {
 			minor = append(minor, k)
 		}
-		if slices.Contains([]Kind{Kill, Power, Pause, Partition, Fsync}, k) {
+		// A partition into two sides is no outage, since one of them is a majority.
+		if slices.Contains([]Kind{Kill, Power, Pause, Fsync}, k) || k == Partial && s.Replicas > 1 {
 			major = append(major, k)
 		}
 	}
@@ -197,9 +198,9 @@ func (d dealer) fault(kind Kind, span Span, count int, s *Scenario) Fault {
 	case Corrupt:
 		f.Amount = d.oneOf(1, 3, 50)
 	case Partial:
-		f.Count = max(2, count)
-	case Partition:
-		f.Count = min(count, max(1, s.Replicas-1))
+		if f.Count = 2; count > s.Minority() {
+			f.Count = s.Replicas
+		}
 	}
 	if f.Count == s.Replicas {
 		f.Target, f.Count = All, 0
