@@ -77,9 +77,6 @@ func (r *Replica) startConsensus(from storage.Recovered, voters []uint64) (err e
 func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	m := envelope.Raft
 	kind := raftpb.MessageType(m.Type)
-	if m.Term == 0 {
-		return // raft would take it for a local order
-	}
 	switch kind {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		r.receiveVoteRequest(p, envelope)
@@ -146,6 +143,9 @@ func (r *Replica) drainRaft() {
 		}
 		if s := ready.HardState; !raft.IsEmptyHardState(s) {
 			r.term, r.commit = s.GetTerm(), s.GetCommit()
+		}
+		if role != r.role && r.electors() != nil {
+			r.broadcast(wire.Log) // electors drop the first append unless they have heard that they count
 		}
 		var voteRequests []*raftpb.Message
 		for _, m := range ready.Messages {

@@ -21,6 +21,9 @@ const (
 
 	// riskLasts is how long an operator's acceptance of risk waits for an election.
 	riskLasts = 30 * time.Second
+	// An election at the operator's risk skips to a new era of this many terms, since the
+	// missing members may have used the next few for other entries.
+	termsAnEra = 1 << 32
 )
 
 // election is the timers of elections, and the gate on who may vote in them. Raft's own
@@ -176,12 +179,16 @@ func (r *Replica) AcceptRisk(now time.Duration) error {
 
 // campaignUnanimously stands for election if no voter has a better log.
 func (r *Replica) campaignUnanimously(voters []*peer) {
-	mine, term := r.report(), r.term
+	mine := r.report()
+	term, risk := r.term, mine.RiskAccepted
 	for _, p := range voters {
 		if cmp.Or(compareLogs(p.report, mine), cmp.Compare(r.cfg.ID, p.ID)) > 0 {
 			return
 		}
-		term = max(term, p.report.Term)
+		term, risk = max(term, p.report.Term), risk || p.report.RiskAccepted
+	}
+	if risk {
+		term += termsAnEra - term%termsAnEra
 	}
 	r.election.failures++
 	if mine.LastIndex == 0 {

@@ -97,9 +97,11 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.advance(now)
 	p := r.peer(from)
-	forMe := m.ToBoot == r.boot
-	switch {
-	case p == nil:
+	if p == nil || !wellFormed(m) {
+		return
+	}
+	r.noteTerm(max(m.Raft.GetTerm(), m.Report.GetTerm()))
+	switch forMe := m.ToBoot == r.boot; {
 	case m.Raft != nil:
 		r.receiveRaft(p, m)
 	case m.Report != nil:

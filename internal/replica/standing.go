@@ -33,6 +33,15 @@ func (r *Replica) startStanding(from storage.Recovered) {
 	}
 }
 
+// noteTerm ends the trust in this run if others have gone on without it, on an operator's
+// word. Its history may conflict with theirs, which catching up will show.
+func (r *Replica) noteTerm(term uint64) {
+	if r.standing.admitted() && term/termsAnEra > r.term/termsAnEra {
+		r.standing, r.gossip.urgent = standing{}, true
+		r.updateServing()
+	}
+}
+
 // noteElectors admits this run if it is among those who elected the leader of term.
 func (r *Replica) noteElectors(term uint64, electors []uint64) {
 	if s := &r.standing; !s.admitted() && slices.Contains(electors, r.boot) {
