@@ -181,6 +181,9 @@ func (c *Cluster) fail(check, format string, args ...any) {
 	c.cfg.Fail(Violation{check, c.now, fmt.Sprintf(format, args...)})
 }
 
+// stopChecking is for when promises no longer hold.
+func (c *Cluster) stopChecking() { c.cfg.Fail, c.ledger.closed = func(Violation) {}, true }
+
 func (c *Cluster) trace(who, format string, args ...any) {
 	if c.cfg.Trace != nil {
 		fmt.Fprintf(c.cfg.Trace, "%11.6f %s %s\n", c.now.Seconds(), who, fmt.Sprintf(format, args...))

@@ -187,8 +187,7 @@ func (m *Machine) AcceptRisk() error {
 	p := m.process
 	err := p.replica.AcceptRisk(p.clock())
 	if p.wake(m.c.now); err == nil {
-		m.c.cfg.Fail = func(Violation) {}
-		m.c.ledger.closed = true
+		m.c.stopChecking()
 	}
 	return err
 }

@@ -36,6 +36,7 @@ type process struct {
 	files   *storage.Storage
 	status  *service.Status
 	witness witness
+	boot    uint64 // as its messages give it
 
 	startedAt, jumped, statusAt time.Duration
 
@@ -144,6 +145,7 @@ func (p *process) close() {
 
 // Send implements replica.Effects.
 func (p *process) Send(to uint64, lane wire.Lane, m *wire.Message) {
+	p.boot = m.Boot
 	p.c.ledger.sent(p, to, m)
 	p.c.transmit(p.Machine, p.c.Machines[to-1], lane, m, max(p.c.now, p.busyUntil))
 }

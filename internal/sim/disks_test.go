@@ -1,0 +1,349 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const ms = time.Millisecond
+
+var traced = flag.Bool("logs", false, "print the replicas' logs in scripted tests")
+
+// newCluster returns five replicas, unless cfg says otherwise, that have just started.
+func newCluster(t testing.TB, cfg Config) *Cluster {
+	if cfg.Replicas == 0 {
+		cfg.Replicas = 5
+	}
+	if *traced {
+		cfg.Trace, cfg.Verbose = os.Stdout, *messages
+	}
+	cfg.Fail = func(v Violation) { t.Fatal(v) }
+	c := New(cfg)
+	t.Cleanup(c.Close)
+	return c
+}
+
+// founded returns a cluster in which every replica serves.
+func founded(t testing.TB, cfg Config) *Cluster {
+	t.Helper()
+	c := newCluster(t, cfg)
+	within(t, c, 2*time.Second, "the founding", c.Whole)
+	return c
+}
+
+func within(t testing.TB, c *Cluster, limit time.Duration, what string, done func() bool) {
+	t.Helper()
+	if !c.RunUntil(limit, done) {
+		t.Fatalf("%s took over %v%s", what, limit, c.describe())
+	}
+}
+
+func followers(c *Cluster) []*Machine {
+	leader := c.Leader()
+	return slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return m == leader })
+}
+
+func isolate(c *Cluster, cut bool, machines ...*Machine) {
+	for _, m := range machines {
+		for _, l := range c.Links(m) {
+			l.Cut = cut
+		}
+	}
+}
+
+func mustPut(t *testing.T, c *Cluster, m *Machine, key uint8) uint64 {
+	t.Helper()
+	value := c.Put(m, key)
+	if value == 0 {
+		t.Fatalf("%s did not acknowledge a write%s", m.name, c.describe())
+	}
+	return value
+}
+
+func requireValue(t *testing.T, c *Cluster, key uint8, want uint64) {
+	t.Helper()
+	for _, m := range c.Machines {
+		if got, answered := c.Get(m, key); !answered || got != want {
+			t.Errorf("%s: read %d (answered: %v), want %d", m.name, got, answered, want)
+		}
+	}
+}
+
+func requireWaiting(t *testing.T, m *Machine, words ...string) {
+	t.Helper()
+	for _, word := range words {
+		if s := m.Status(); s.Leader != 0 || !strings.Contains(s.Waiting, word) {
+			t.Errorf("%s has leader %d and is waiting for %q; want no leader, and %q", m.name, s.Leader, s.Waiting, word)
+		}
+	}
+}
+
+func TestTwoDisksLostWithTheOnlyOtherCopyOnASlowThird(t *testing.T) {
+	for _, loss := range []string{"wiped", "rolled back"} {
+		t.Run(loss, func(t *testing.T) {
+			c := founded(t, Config{})
+			leader, f := c.Leader(), followers(c)
+			lost, holder, ignorant := []*Machine{leader, f[0]}, f[1], f[2:]
+			mustPut(t, c, leader, 1)
+			disks := []*disk.Mem{disk.NewMem(), disk.NewMem()}
+			if loss == "rolled back" {
+				disks = []*disk.Mem{lost[0].Disk.Clone(), lost[1].Disk.Clone()}
+			}
+			isolate(c, true, ignorant...)
+			value := mustPut(t, c, leader, 1)
+
+			holder.Pause(10 * time.Second)
+			holder.Fsync = 100 * ms
+			for i, m := range lost {
+				m.Replace(disks[i])
+				m.Start()
+			}
+			isolate(c, false, ignorant...)
+			c.Run(9 * time.Second)
+			requireWaiting(t, ignorant[0], holder.name) // four are up, and none has the write
+
+			within(t, c, 5*time.Second, "the recovery", c.Whole)
+			requireValue(t, c, 1, value)
+			c.Finish()
+		})
+	}
+}
+
+func TestAWipedMinorityFoundsNothing(t *testing.T) {
+	c := founded(t, Config{})
+	value := mustPut(t, c, c.Leader(), 1)
+	wiped, rest := c.Machines[:2], c.Machines[2:]
+	for _, m := range rest {
+		m.PowerOff()
+	}
+	for _, m := range wiped {
+		m.Replace(disk.NewMem())
+		m.Start()
+	}
+	c.Run(20 * time.Second)
+	requireWaiting(t, wiped[0], "majority")
+	if wiped[0].AcceptRisk() == nil {
+		t.Fatal("an operator could make a minority go on")
+	}
+	rest[0].Start()
+	c.Run(20 * time.Second)
+	requireWaiting(t, wiped[0], rest[1].name, rest[2].name)
+
+	rest[1].Start()
+	rest[2].Start()
+	within(t, c, 2*time.Second, "the recovery", c.Whole)
+	requireValue(t, c, 1, value)
+	c.Finish()
+}
+
+func TestAllReturnFromAPowerCut(t *testing.T) {
+	c := founded(t, Config{Load: Load{Every: 2 * ms, MaxOutstanding: 50, Watchers: 2, LeaseHolders: 2}})
+	for range 5 {
+		c.Run(700 * ms)
+		for _, m := range c.Machines {
+			m.PowerOff()
+			m.StartAfter(c.upTo(time.Second))
+		}
+		within(t, c, 2*time.Second, "the return", c.Whole)
+	}
+	c.Finish() // which finds any lost write
+}
+
+func TestAMissingMemberIsWaitedForUntilTheRiskIsAccepted(t *testing.T) {
+	c := founded(t, Config{})
+	value, missing, m := mustPut(t, c, c.Leader(), 1), c.Machines[4], c.Machines[0]
+	if m.AcceptRisk() == nil {
+		t.Fatal("a healthy cluster accepted a risk")
+	}
+	for _, m := range c.Machines {
+		if m.PowerOff(); m != missing {
+			m.Start()
+		}
+	}
+	c.Run(time.Minute)
+	requireWaiting(t, m, missing.name, "accept-risk")
+	if _, answered := c.Get(m, 1); answered {
+		t.Fatal("an unconfirmed replica answered")
+	}
+
+	if err := m.AcceptRisk(); err != nil {
+		t.Fatal(err)
+	}
+	within(t, c, 2*time.Second, "going on", func() bool { return m.Status().Serving })
+	missing.Start()
+	within(t, c, 2*time.Second, "the member's return", c.Whole)
+	requireValue(t, c, 1, value)
+}
+
+// The missing member has the only copy of some writes, and the others go on without them.
+func TestAMemberWithAConflictingHistoryNeverAnswersFromIt(t *testing.T) {
+	for variant := range 16 {
+		shortTail, restarts, lostTerms, laterWrites := variant&1 != 0, variant&2 != 0, variant>>2&1, 100*(variant>>3)
+		t.Run(fmt.Sprintf("short tail %v, restarts %v, %d terms lost, %d later writes", shortTail, restarts, lostTerms, laterWrites), func(t *testing.T) {
+			t.Parallel()
+			limits := replica.DefaultLimits()
+			if shortTail {
+				limits.TailBytes, limits.MinLogBytes = 1<<10, 1<<10
+			}
+			c := founded(t, Config{Limits: limits})
+			want := mustPut(t, c, c.Leader(), 1)
+			missing := forgetWrites(t, c, lostTerms)
+			for range laterWrites {
+				mustPut(t, c, c.Leader(), 2)
+			}
+			if isolate(c, false, missing); restarts {
+				missing.PowerOff()
+				missing.Start()
+			}
+			for end := c.Now() + 5*time.Second; c.Now() < end; {
+				if got, answered := c.Get(missing, 1); answered && got != want {
+					t.Fatalf("%s answered %d, where the others say %d", missing.name, got, want)
+				}
+			}
+			if s := missing.Status(); !s.Serving && !strings.Contains(s.Waiting, "differs") {
+				t.Errorf("%s neither serves nor says that it differs: %q", missing.name, s.Waiting)
+			}
+			mustPut(t, c, c.Leader(), 2)
+		})
+	}
+}
+
+// forgetWrites overwrites key 1, and has all but one replica forget that and go on.
+func forgetWrites(t *testing.T, c *Cluster, terms int) (missing *Machine) {
+	c.Run(100 * ms)
+	var old []*disk.Mem
+	for _, m := range c.Machines {
+		old = append(old, m.Disk.Clone())
+	}
+	for range terms {
+		leader := c.Leader()
+		leader.Stop(leader.Start)
+		c.Run(time.Second)
+	}
+	for range 20 {
+		mustPut(t, c, c.Leader(), 1)
+	}
+	missing = c.Machines[4]
+	isolate(c, true, missing)
+	for i, m := range c.Machines[:4] {
+		m.Replace(old[i])
+		m.Start()
+	}
+	c.Run(time.Second)
+	if err := c.Machines[0].AcceptRisk(); err != nil {
+		t.Fatal(err)
+	}
+	c.Run(2 * time.Second)
+	return missing
+}
+
+func TestADivergedReplicaStopsAnswering(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			c := founded(t, Config{Load: Load{Every: 10 * ms, MaxOutstanding: 50}})
+			m := c.Leader()
+			if role == "follower" {
+				m = followers(c)[0]
+			}
+			m.tainted = true
+			index, term := m.store.Applied()
+			stray := command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: -1, TTL: 1000})
+			m.store.Apply(index, term, &wire.Entry{Batches: []*wire.Batch{{Commands: []*api.Command{stray}}}}, nil)
+
+			within(t, c, time.Second, "noticing", func() bool { return strings.Contains(m.Status().Waiting, "differs") })
+			c.Run(time.Second)
+			if _, answered := c.Get(m, 1); answered || c.Leader() == m {
+				t.Fatalf("it goes on%s", c.describe())
+			}
+			mustPut(t, c, c.Leader(), 1)
+
+			m.Replace(disk.NewMem()) // as it advises
+			m.tainted = false
+			m.Start()
+			c.Finish()
+		})
+	}
+}
+
+// tight has limits that a few seconds of heavyLoad pass many times over.
+func tight() Config {
+	l := replica.DefaultLimits()
+	l.BatchBytes, l.WindowBytes, l.BacklogBytes, l.TailBytes, l.FetchBytes = 4<<10, 32<<10, 64<<10, 64<<10, 16<<10
+	l.MinLogBytes, l.MaxLogBytes, l.HistoryBytes, l.DoorBytes = 64<<10, 128<<10, 128<<10, 64<<10
+	l.BusyProbeEvery = 20 * ms
+	return Config{Limits: l, SegmentBytes: 32 << 10, Load: Load{Every: 3 * ms, MaxOutstanding: 100, ValueBytes: 1000, HedgeAfter: 20 * ms, Watchers: 1}}
+}
+
+func TestAFullDiskLeavesTheQuorumAndReturns(t *testing.T) {
+	c := founded(t, tight())
+	c.Run(time.Second)
+	m := c.Leader()
+	m.Disk.SetCapacity(1)
+	c.Run(3 * time.Second)
+	if c.Reached["log waits for room"] == 0 || c.Leader() == m {
+		t.Fatalf("the disk did not fill, or its replica still leads%s", c.describe())
+	}
+	if p99 := c.Measure(time.Second); p99 > 10*ms {
+		t.Errorf("p99 is %v with one disk full", p99)
+	}
+	m.Disk.SetCapacity(0)
+	within(t, c, 2*time.Second, "the return", c.Whole)
+
+	for _, other := range slices.DeleteFunc(followers(c), func(f *Machine) bool { return f == m })[:2] {
+		other.HangDisk(3 * time.Second)
+	}
+	mustPut(t, c, c.Leader(), 1) // so its disk counts again
+	c.Finish()
+}
+
+// The ledger holds every replica's log in memory, and its backlog, to the limits throughout.
+func TestALaggardCostsBoundedMemoryAndDisk(t *testing.T) {
+	for name, lag := range map[string]func(*Machine, time.Duration){"paused": (*Machine).Pause, "hung disk": (*Machine).HangDisk} {
+		t.Run(name, func(t *testing.T) {
+			c := founded(t, tight())
+			lag(followers(c)[0], 15*time.Second)
+			c.Run(15 * time.Second)
+			written := c.ledger.committed[len(c.ledger.committed)-1].total
+			for _, m := range c.Machines {
+				if used := m.Disk.Used(); used > 1<<20 || written < 2<<20 {
+					t.Errorf("%s uses %d bytes of disk, after %d of log", m.name, used, written)
+				}
+			}
+			c.Finish()
+			if c.Reached["state copied"] == 0 {
+				t.Error("somebody kept the whole log for the laggard")
+			}
+		})
+	}
+}
+
+func TestAnElectionNeedsNoPatienceAfterDisksHaveHung(t *testing.T) {
+	c := founded(t, Config{})
+	leader := c.Leader()
+	for _, m := range c.Machines {
+		m.HangDisk(20 * time.Second)
+	}
+	c.Run(19 * time.Second)
+	leader.Kill()
+	c.Run(time.Second)
+	within(t, c, 3*time.Second, "the election", func() bool { return c.Leader() != nil })
+}
+
+func TestUniformlyDreadfulDisksStillElect(t *testing.T) {
+	c := newCluster(t, Config{Fsync: 2 * time.Second})
+	within(t, c, time.Minute, "the founding", c.Whole)
+	c.Leader().Kill()
+	within(t, c, time.Minute, "an election", func() bool { return c.Leader() != nil })
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// FuzzPeerMessages feeds a running cluster messages that no replica would send. It need not
+// stay correct, but nothing may panic. Besides the fuzzer's bytes it gets messages made up
+// from the seed, whose numbers are near enough to the truth to get past the first checks.
+func FuzzPeerMessages(f *testing.F) {
+	for seed := range uint64(200) {
+		f.Add(seed, []byte{0x1a, 0x04, 0x08, byte(seed % 24), 0x10, 0x01})
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, raw []byte) {
+		cfg := randomConfig(seed)
+		cfg.Replicas, cfg.Noise, cfg.Fsync = 3, Noise{}, ms
+		c := founded(t, cfg)
+		c.stopChecking()
+		if seed%2 == 0 { // so that one is catching up
+			c.Machines[2].Kill()
+			c.Run(300 * ms)
+			c.Machines[2].Start()
+		}
+		given := new(wire.Message)
+		if given.UnmarshalVTUnsafe(raw) == nil {
+			forge(c, given)
+		}
+		for range 100 {
+			m := new(wire.Message)
+			fields := m.ProtoReflect().Descriptor().Fields()
+			body := fields.Get(2 + c.rand.IntN(fields.Len()-2))
+			if c.chance(0.4) {
+				body = fields.ByName("raft")
+			}
+			s := pick(c.rand, c.Machines...).Status()
+			invent(c.rand, m.ProtoReflect().Mutable(body).Message(), []uint64{s.Term, s.Commit})
+			forge(c, m)
+			c.Run(c.upTo(10 * ms))
+		}
+		c.Run(2 * time.Second)
+	})
+}
+
+// forge delivers m to any replica, as if from the present run of any other.
+func forge(c *Cluster, m *wire.Message) {
+	from, to := pick(c.rand, c.Machines...), pick(c.rand, c.Machines...)
+	if from.process != nil && to.process != nil {
+		m = proto.CloneOf(m)
+		m.Boot, m.ToBoot = from.process.boot, to.process.boot
+		to.process.post(input{from: from.id, message: m})
+	}
+}
+
+// invent fills m at random, mostly with numbers that are small or near the likely ones.
+func invent(r *rand.Rand, m protoreflect.Message, likely []uint64) {
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		switch field := fields.Get(i); {
+		case r.IntN(4) == 0:
+		case field.IsList():
+			list := m.Mutable(field).List()
+			for range r.IntN(4) {
+				list.Append(inventValue(r, field, list.NewElement(), likely))
+			}
+		default:
+			m.Set(field, inventValue(r, field, m.NewField(field), likely))
+		}
+	}
+}
+
+func inventValue(r *rand.Rand, field protoreflect.FieldDescriptor, blank protoreflect.Value, likely []uint64) protoreflect.Value {
+	near := pick(r, likely...)
+	n := pick(r, near, near, near, near+1, near-1, near+r.Uint64N(20), r.Uint64N(8), r.Uint64N(8), pick(r, r.Uint64(), math.MaxUint64, math.MaxInt64))
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		invent(r, blank.Message(), likely)
+		return blank
+	case protoreflect.BoolKind:
+		return protoreflect.ValueOf(r.IntN(2) == 0)
+	case protoreflect.EnumKind:
+		return protoreflect.ValueOf(protoreflect.EnumNumber(r.IntN(12)))
+	case protoreflect.Int32Kind:
+		return protoreflect.ValueOf(r.Int32N(20))
+	case protoreflect.Uint32Kind:
+		return protoreflect.ValueOf(uint32(n))
+	case protoreflect.Int64Kind:
+		return protoreflect.ValueOf(int64(n))
+	case protoreflect.BytesKind:
+		b := make([]byte, pick(r, 0, 1, 8, 8, 24))
+		for i := range b {
+			b[i] = byte(pick(r, 0, 0, r.Uint32()))
+		}
+		return protoreflect.ValueOf(b)
+	}
+	return protoreflect.ValueOf(n)
+}
