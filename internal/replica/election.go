@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// campaignRetry doubles with each failure, up to maxRetryDoublings times.
 	campaignRetry     = 30 * time.Millisecond
 	maxRetryDoublings = 4
+	// maxPatienceDoublings bounds the further wait for a slow disk whose vote is needed.
+	maxPatienceDoublings = 10
 
 	// riskLasts is how long an operator's acceptance of risk waits for an election.
 	riskLasts = 30 * time.Second
@@ -61,7 +64,7 @@ func (r *Replica) stepElection() {
 		}
 		return
 	}
-	if !r.due(e.retryAt) {
+	if !r.due(e.retryAt) || !r.due(e.retryAt+r.patienceForVotes()) {
 		return
 	}
 	if r.journal.written == r.journal.synced { // a campaign cannot start before the disk is free
@@ -94,6 +97,32 @@ func (r *Replica) postponeCampaign() {
 	}
 	r.election.retryAt = r.now + wait + r.jitter(wait)
 	r.due(r.election.retryAt)
+}
+
+// patienceForVotes is how much longer to wait, after failures, when no election can do without
+// some slow disk. Otherwise each campaign would end the last before that disk's vote arrived.
+func (r *Replica) patienceForVotes() time.Duration {
+	if r.election.failures == 0 {
+		return 0
+	}
+	var confirmed []time.Duration
+	var needed time.Duration // a unanimous election needs the slowest
+	count := func(standing wire.Standing, delay time.Duration) {
+		if needed = max(needed, delay); standing == wire.Standing_STANDING_CONFIRMED {
+			confirmed = append(confirmed, delay)
+		}
+	}
+	count(r.standing.level, r.diskDelay())
+	for _, p := range r.peers {
+		if p.present(r.now) {
+			count(p.report.Standing, time.Duration(p.report.DiskDelay))
+		}
+	}
+	if len(confirmed) >= r.quorum {
+		slices.Sort(confirmed)
+		needed = confirmed[r.quorum-1]
+	}
+	return min(3*needed, campaignRetry<<min(r.election.failures, maxPatienceDoublings))
 }
 
 func (r *Replica) resetElection() {
