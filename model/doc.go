@@ -1,8 +1,8 @@
 // Package model holds rejoin.pml, a Promela model of elections, rejoining and the return from
 // a power cut, and the tests that check it with spin. They need spin and a C compiler.
 //
-//	go test ./model                          the searches that fit in a minute or so
-//	go test ./model -v -deep -timeout 1h     wider bounds too, in up to 16 GB
+//	go test ./model                          the searches that fit in a minute or two
+//	go test ./model -v -deep -timeout 1h     wider bounds too, in about 4 GB
 //
 // The model is written by hand, so a change to the rules in internal/replica must be made
 // here as well. journal/rejoin.md gives the rules, the bounds and what is left out.
