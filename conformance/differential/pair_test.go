@@ -13,6 +13,7 @@ import (
 
 	gocmp "github.com/google/go-cmp/cmp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/testing/protocmp"
@@ -43,8 +44,9 @@ type pair struct {
 	etcd, steady    *side
 	started         time.Time
 	revision        int64
-	latestStart     int64 // of any watch
-	events, refused int   // how much has been compared
+	latestStart     int64          // of any watch
+	replayingPrev   map[int64]bool // the new watches that start at a revision and want previous values
+	events, refused int            // how much has been compared
 }
 
 func newPair(t *testing.T, way target.Client) *pair {
@@ -53,11 +55,12 @@ func newPair(t *testing.T, way target.Client) *pair {
 		etcdWay = target.Stock
 	}
 	return &pair{
-		t:        t,
-		etcd:     newSide(t, "etcd", etcdWay, target.Etcd(t, target.Options{})),
-		steady:   newSide(t, "Steadyhand", way, target.Steadyhand(t, target.Options{})),
-		started:  time.Now(),
-		revision: 1,
+		t:             t,
+		etcd:          newSide(t, "etcd", etcdWay, target.Etcd(t, target.Options{})),
+		steady:        newSide(t, "Steadyhand", way, target.Steadyhand(t, target.Options{})),
+		started:       time.Now(),
+		revision:      1,
+		replayingPrev: map[int64]bool{},
 	}
 }
 
@@ -176,6 +179,7 @@ func (p *pair) createWatch(r *pb.WatchCreateRequest) {
 		return err
 	})
 	p.compare(r, acks[0], acks[1])
+	p.replayingPrev[acks[0].WatchId] = r.PrevKv && r.StartRevision > 0
 	p.latestStart = max(p.latestStart, r.StartRevision)
 }
 
@@ -194,11 +198,29 @@ func (p *pair) compareWatches() {
 	want, got := p.etcd.watcher.record, p.steady.watcher.record
 	for _, id := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got))) {
 		for i := range max(len(want[id]), len(got[id])) {
+			if p.replayingPrev[id] {
+				p.completePrevious(at(want[id], i).GetEvents())
+			}
 			p.compare(fmt.Sprintf("response %d of watch %d", i, id), at(want[id], i), at(got[id], i))
 			p.events++
 		}
 		delete(want, id)
 		delete(got, id)
+	}
+	clear(p.replayingPrev)
+}
+
+// completePrevious makes up for a race in etcd, which starts a watch before noting that it wants
+// previous values. On a busy machine its first events can lack them, so this asks etcd for them.
+func (p *pair) completePrevious(events []*mvccpb.Event) {
+	for _, e := range events {
+		if e.PrevKv != nil || e.Kv.CreateRevision == e.Kv.ModRevision {
+			continue
+		}
+		resp, err := pb.NewKVClient(p.etcd.raw.next()).Range(p.t.Context(), &pb.RangeRequest{Key: e.Kv.Key, Revision: e.Kv.ModRevision - 1})
+		if err == nil && len(resp.Kvs) == 1 {
+			e.PrevKv = resp.Kvs[0]
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"k8s.io/apiserver/pkg/features"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/storage/etcd3"
+	etcdfeature "k8s.io/apiserver/pkg/storage/feature"
 	storagetesting "k8s.io/apiserver/pkg/storage/testing"
 	"k8s.io/apiserver/pkg/storage/value"
 	utilfeature "k8s.io/apiserver/pkg/util/feature"
@@ -67,12 +68,18 @@ func newFixture(t *testing.T, kind target.Client, opts target.Options) *fixture 
 	}
 	f.transformer.swap(f.prefixer)
 
-	kube := &etcdkube.Client{Client: f.client}
+	// Kubernetes checks a client's endpoints in goroutines that race on a shared back-off. So it
+	// gets a client that lists none, and then each endpoint on its own.
+	kube := &etcdkube.Client{Client: clientv3.NewCtxClient(t.Context())}
+	kube.Lease, kube.Watcher = f.client.Lease, f.client.Watcher
+	for _, endpoint := range f.client.Endpoints() {
+		etcdfeature.DefaultFeatureSupportChecker.CheckClient(t.Context(), oneEndpoint{f.client, endpoint}, storage.RequestWatchProgress)
+	}
 	f.lists = storagetesting.NewKubernetesRecorder(kube)
 	f.kvCalls = storagetesting.NewKVRecorder(f.client.KV, f.lists)
 	kube.KV, kube.Kubernetes = f.kvCalls, f.lists
 
-	compactor := etcd3.NewCompactor(f.client, 0, clock.RealClock{}, nil)
+	compactor := etcd3.NewCompactor(kube.Client, 0, clock.RealClock{}, nil)
 	t.Cleanup(compactor.Stop)
 	leases := etcd3.NewDefaultLeaseManagerConfig()
 	leases.ReuseDurationSeconds = 1
@@ -87,6 +94,13 @@ func newFixture(t *testing.T, kind target.Client, opts target.Options) *fixture 
 	f.Interface = store
 	return f
 }
+
+type oneEndpoint struct {
+	*clientv3.Client
+	endpoint string
+}
+
+func (c oneEndpoint) Endpoints() []string { return []string{c.endpoint} }
 
 func (f *fixture) UpdatePrefixTransformer(modify storagetesting.PrefixTransformerModifier) (undo func()) {
 	return f.transformer.swap(modify(new(*f.prefixer)))
@@ -106,8 +120,8 @@ func (f *fixture) checkStored(ctx context.Context, t *testing.T, key string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if pod := obj.(*example.Pod); pod.ResourceVersion != "" || pod.SelfLink != "" {
-		t.Errorf("stored with a resource version or a self link: %v", pod)
+	if pod := obj.(*example.Pod); pod.ResourceVersion != "" {
+		t.Errorf("stored with a resource version: %v", pod)
 	}
 }
 

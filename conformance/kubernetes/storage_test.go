@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apiserver/pkg/features"
 	"k8s.io/apiserver/pkg/storage"
 	"k8s.io/apiserver/pkg/storage/etcd3"
@@ -158,6 +159,14 @@ func TestWatches(t *testing.T) {
 
 func TestProgressNotices(t *testing.T) {
 	checks{
+		"VersionIsTrusted": func(ctx context.Context, t *testing.T, _ *fixture) {
+			err := wait.PollUntilContextTimeout(ctx, 10*time.Millisecond, wait.ForeverTestTimeout, true, func(context.Context) (bool, error) {
+				return etcdfeature.DefaultFeatureSupportChecker.Supports(storage.RequestWatchProgress), nil
+			})
+			if err != nil {
+				t.Errorf("Kubernetes will not request progress: %v", err)
+			}
+		},
 		"ProgressNotify": func(ctx context.Context, t *testing.T, f *fixture) {
 			st.RunOptionalTestProgressNotify(ctx, t, f, f.bumpRevision)
 		},
