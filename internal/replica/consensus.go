@@ -99,10 +99,10 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 		r.election.heardLeaderAt = r.now
 	}
 	switch last := r.tail.last().Index; {
-	case kind == raftpb.MsgApp && (r.puller.importing() || len(m.Entries) > 0 && !r.hasRoom()):
+	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
 	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
 	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
-	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && len(m.Context) != 8:
+	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.startedReadRound(m.Context):
 	default:
 		r.stepRaft(r.fromWire(p.ID, m))
 		if fromLeader {
@@ -243,9 +243,10 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	}})
 }
 
-// wantsEntries reports whether p would do anything but drop an append.
+// wantsEntries reports whether p would do anything but drop an append. One that is copying
+// state takes them too: its donor may be unable to commit what it needs without it.
 func (r *Replica) wantsEntries(p *peer) bool {
-	return !p.report.Importing && (p.report.Standing != wire.Standing_STANDING_UNCONFIRMED || r.electedBy(p))
+	return p.report.Standing != wire.Standing_STANDING_UNCONFIRMED || r.electedBy(p)
 }
 
 func (l *link) enter(term uint64) {

@@ -51,7 +51,7 @@ type leaderRound struct {
 }
 
 func (r *Replica) resetOffice() {
-	r.office = office{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, readNumber: r.office.readNumber}
+	r.office = office{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery}
 }
 
 // takeBatch queues a front door's batch for the log. With no room it drops the batch, and
@@ -190,6 +190,12 @@ func (r *Replica) startReadRound() {
 	o.readNumber++
 	o.readRounds, o.readRequests = append(o.readRounds, leaderRound{o.readNumber, o.readRequests}), nil
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, o.readNumber))
+}
+
+// startedReadRound reports whether a heartbeat's context, which is raft's own count of this
+// term's rounds, names one of them.
+func (r *Replica) startedReadRound(context []byte) bool {
+	return len(context) == 8 && binary.LittleEndian.Uint64(context) <= r.office.readNumber
 }
 
 // finishReadRound tells those who asked that a quorum has confirmed this leader since.

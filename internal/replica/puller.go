@@ -16,6 +16,9 @@ const (
 	// limits, before another is asked. Each silence doubles that, so a large piece gets through.
 	minPieceTimeout = 100 * time.Millisecond
 	maxPieceTimeout = 10 * time.Second
+	// orphanedAfter is how long a copy waits for anyone to get as far as its last donor had.
+	// Then it starts again, since the others may need this replica in order to get there.
+	orphanedAfter = 2 * time.Second
 	// fetchRest is the pause after a donor had nothing, or nothing more, to give.
 	fetchRest = 10 * time.Millisecond
 )
@@ -40,7 +43,8 @@ type puller struct {
 	cursor store.Cursor
 	afresh bool // copy everything
 	// stateTerm is the term that the donor of the latest chunk was in.
-	stateTerm uint64
+	stateTerm  uint64
+	importedAt time.Duration
 
 	donor     *peer
 	number    uint64 // of the fetch
@@ -126,7 +130,12 @@ func (r *Replica) unsuitableDonor(p *peer) bool {
 		needed = max(needed, leader.report.FirstIndex-1) // or laggards could ask each other for ever
 	}
 	return p == nil || !p.present(r.now) || p.report.Unfit || p.report.Leading || r.health.Slow(p.ID) ||
-		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < needed
+		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < needed || r.needlesslyShort(p)
+}
+
+// needlesslyShort reports whether p could offer only state, while the leader has the entries.
+func (r *Replica) needlesslyShort(p *peer) bool {
+	return !r.puller.importing() && p.report.FirstIndex > r.commit+1 && r.leaderCanSend()
 }
 
 // nextDonor goes round the peers, starting at a different one on each replica.
@@ -142,7 +151,7 @@ func (r *Replica) nextDonor() (fallback *peer) {
 		if !r.unsuitableDonor(p) {
 			return p
 		}
-		if p.present(r.now) && !p.report.Importing && (fallback == nil || p.report.Applied > fallback.report.Applied) {
+		if p.present(r.now) && !p.report.Importing && !r.needlesslyShort(p) && (fallback == nil || p.report.Applied > fallback.report.Applied) {
 			fallback = p
 		}
 	}
@@ -164,20 +173,31 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		p.fetching, p.askAt = false, r.now
 	}
 	switch {
+	case piece.End == wire.Piece_END_UNABLE && !r.store.Whole() && from.report.Leading && r.now-p.importedAt > orphanedAfter:
+		r.restartImport(true)
 	case piece.End == wire.Piece_END_UNABLE:
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD && p.importing():
 		r.restartImport(true)
+	case piece.End == wire.Piece_END_TOO_OLD && r.leaderCanSend():
+		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD:
 		p.leftAt = r.applied()
 		r.restartImport(false)
 		r.updateServing()
 	case p.importing():
-		p.stateTerm = piece.Term
+		p.stateTerm, p.importedAt = piece.Term, r.now
 		r.importChunk(piece.Chunk)
 	default:
 		r.appendFetched(piece)
 	}
+}
+
+// leaderCanSend reports whether the leader's tail follows on from what is committed here.
+// Copying state would then put this replica's own at risk for nothing.
+func (r *Replica) leaderCanSend() bool {
+	leader := r.reportedLeader()
+	return leader != nil && leader.report.FirstIndex <= r.commit+1
 }
 
 func (r *Replica) restartImport(afresh bool) {

@@ -558,7 +558,7 @@ type Report struct {
 	Applied      uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	Standing     Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
 	Whole        bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`                                   // its disk is not known to have lost anything
-	Importing    bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                           // it is replacing its state, and wants no entries
+	Importing    bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                           // it is replacing its state
 	Unfit        bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                                   // it should not lead: it is stopping, diverged or short of state
 	RiskAccepted bool                   `protobuf:"varint,13,opt,name=risk_accepted,json=riskAccepted,proto3" json:"risk_accepted,omitempty"` // an operator lets those present elect a leader
 	// From the leader only.
