@@ -98,7 +98,13 @@ type History struct {
 	ClockError time.Duration
 	// Exclusive says that nobody else wrote to the store, so each revision can be accounted for.
 	Exclusive bool
+	// Outages are the times, if known, when a majority was not running. They must not overlap.
+	// Without them, one that is over within a slot of 100 ms counts against abandoned leases.
+	Outages []Outage
 }
+
+// An Outage is a stretch of time without a quorum.
+type Outage struct{ From, To time.Duration }
 
 // A Promise names what a Violation breaks.
 type Promise string

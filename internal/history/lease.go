@@ -69,11 +69,18 @@ func (b *leaseBook) holding(value uint64) (*lease, bool) {
 	return b.byID[id], ok
 }
 
-// healthyTime is the length of the healthy slots that lie wholly between two times.
-func (b *leaseBook) healthyTime(from, to time.Duration) time.Duration {
+// healthyTime is the length of the healthy slots that lie wholly between two times, less
+// the outages within them.
+func (b *leaseBook) healthyTime(from, to time.Duration, outages []Outage) time.Duration {
 	i, _ := slices.BinarySearch(b.healthy, from)
 	j, _ := slices.BinarySearch(b.healthy, to-healthSlot)
-	return time.Duration(max(0, j-i)) * healthSlot
+	total := time.Duration(max(0, j-i)) * healthSlot
+	for _, outage := range outages {
+		for _, slot := range b.healthy[i:max(i, j)] {
+			total -= max(0, min(outage.To, slot+healthSlot)-max(outage.From, slot))
+		}
+	}
+	return total
 }
 
 // checkOverstay requires that a value which o saw does not belong to a lease long abandoned.
@@ -82,7 +89,7 @@ func (c *checker) checkOverstay(o *Op, value uint64) {
 	if !leased || l.ttl == 0 || l.reported {
 		return
 	}
-	if lived := c.leases.healthyTime(l.abandoned, o.Sent); lived > l.ttl+ExpiryGrace+c.ClockError {
+	if lived := c.leases.healthyTime(l.abandoned, o.Sent, c.Outages); lived > l.ttl+ExpiryGrace+c.ClockError {
 		l.reported = true
 		c.fail(Leases, "%v found the key of a %v lease that was abandoned %v earlier, %v of it with a healthy quorum",
 			o, l.ttl, o.Sent-l.abandoned, lived)
