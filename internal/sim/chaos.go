@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
@@ -22,6 +21,7 @@ var faults = []fault{
 	{"wipe", (*chaos).wipe},
 	{"rollback", (*chaos).rollBack},
 	{"bit flip", (*chaos).flipBit},
+	{"loss of a whole minority", (*chaos).loseMinority},
 	{"failed fsync", func(_ *chaos, m *Machine, _ time.Duration) { m.Disk.FailNextSync() }},
 	{"full disk", (*chaos).fillDisk},
 	{"hung disk", func(_ *chaos, m *Machine, d time.Duration) { m.HangDisk(d) }},
@@ -57,7 +57,7 @@ func newChaos(c *Cluster) *chaos {
 	x := &chaos{
 		Cluster: c, backups: make([][]*disk.Mem, len(c.Machines)),
 		meanGap: pick(c.rand, 100*time.Millisecond, 300*time.Millisecond, time.Second),
-		end:     pick(c.rand, 3*time.Second, 5*time.Second, 8*time.Second),
+		end:     pick(c.rand, 3*time.Second, 5*time.Second, 10*time.Second),
 	}
 	for _, i := range c.rand.Perm(len(faults))[:pick(c.rand, 2, 4, 8, len(faults))] {
 		x.kinds = append(x.kinds, faults[i])
@@ -69,11 +69,19 @@ func (x *chaos) run() {
 	if x.chance(0.8) { // or else the faults meet the founding
 		x.RunUntil(time.Second, x.Whole)
 	}
-	for elections := 0; x.now < x.end; elections = x.Elections() {
-		// The moments after an election are the most delicate, so they get more than their share.
-		pounce := x.chance(0.3)
-		if x.RunUntil(x.gap(x.meanGap), func() bool { return x.now >= x.end || pounce && x.Elections() > elections }); x.now < x.end {
-			x.strike()
+	for eagerness := pick(x.rand, 0.1, 0.4, 0.8); x.now < x.end; {
+		// Delicate moments are short, so some faults lie in wait for one.
+		pounce := x.chance(eagerness)
+		x.eventful = nil
+		x.RunUntil(x.gap(x.meanGap), func() bool { return x.now >= x.end || pounce && x.eventful != nil })
+		switch leader := x.Leader(); {
+		case x.now >= x.end:
+		case pounce && x.eventful != nil && x.chance(0.7):
+			x.strike(x.eventful)
+		case leader != nil && x.chance(0.4):
+			x.strike(leader)
+		default:
+			x.strike(pick(x.rand, x.Machines...))
 		}
 	}
 	x.trace("--", "the faults end")
@@ -82,23 +90,15 @@ func (x *chaos) run() {
 	}
 }
 
-func (x *chaos) strike() {
-	f, m := pick(x.rand, x.kinds...), pick(x.rand, x.Machines...)
-	if leader := x.Leader(); leader != nil && x.chance(0.4) {
-		m = leader
-	}
+func (x *chaos) strike(m *Machine) {
+	f := pick(x.rand, x.kinds...)
 	d := min(x.upTo(pick(x.rand, 20*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond, 5*time.Second)), x.end-x.now)
 	x.trace("--", "%s: %s, for %v", f.name, m.name, d)
 	x.Reached["fault: "+f.name]++
 	f.strike(x, m, d)
 
-	if m = pick(x.rand, x.Machines...); x.has("rollback") {
-		x.backups[m.index] = append(x.backups[m.index], m.Disk.Clone())
-	}
-}
-
-func (x *chaos) has(name string) bool {
-	return slices.ContainsFunc(x.kinds, func(f fault) bool { return f.name == name })
+	m = pick(x.rand, x.Machines...)
+	x.backups[m.index] = append(x.backups[m.index], m.Disk.Clone())
 }
 
 func (x *chaos) blackout(_ *Machine, d time.Duration) {
@@ -141,6 +141,12 @@ func (x *chaos) flipBit(m *Machine, d time.Duration) {
 	if x.mayLose(m) && x.Elections() > 0 {
 		m.FlipBit()
 		m.StartAfter(d / 4)
+	}
+}
+
+func (x *chaos) loseMinority(m *Machine, d time.Duration) {
+	for i := range x.Machines {
+		pick(x.rand, x.wipe, x.rollBack, x.rollBack)(x.Machines[(m.index+i)%len(x.Machines)], x.upTo(d))
 	}
 }
 

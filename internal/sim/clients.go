@@ -255,7 +255,7 @@ func (cs *clients) end(r *request, outcome history.Outcome) {
 	if s := r.session; s != nil {
 		s.unanswered = slices.DeleteFunc(s.unanswered, func(n uint64) bool { return n == r.command.Sequence })
 	}
-	if outcome == history.OK {
+	if outcome == history.OK && cs.c.tamper == nil {
 		r.finish(&r.op, r.answer)
 	}
 	cs.history = append(cs.history, r.op)
@@ -279,7 +279,7 @@ func (c *Cluster) Measure(d time.Duration) time.Duration {
 }
 
 func (cs *clients) check() {
-	verdict := history.Check(history.History{Ops: slices.Values(cs.history), Exclusive: true})
+	verdict := history.Check(history.History{Ops: slices.Values(cs.history), Exclusive: true, Outages: cs.c.outages})
 	if verdict.Violations > 0 {
 		first := verdict.Examples[0]
 		cs.c.fail(string(first.Promise), "%s", first.Detail)

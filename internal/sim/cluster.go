@@ -16,7 +16,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/history"
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // Config describes a cluster in good health. Only Replicas and Fail are required.
@@ -64,6 +66,12 @@ type Cluster struct {
 	members []replica.Member
 	links   [][]Link
 	digest  uint64 // of every message and its time
+	// eventful is the machine that last did something delicate, such as voting or copying state.
+	eventful *Machine
+	tamper   func(*wire.Message) // if not nil, it alters each message that arrives, and clients believe no answer
+
+	running int // processes
+	outages []history.Outage
 
 	ledger  ledger
 	clients clients
@@ -167,6 +175,17 @@ func (c *Cluster) Finish() {
 		return !slices.ContainsFunc(c.Machines, func(m *Machine) bool { return m.store.Revision() < revision }) && c.clients.watchersReach(revision)
 	})
 	c.clients.check()
+}
+
+// countProcesses notes one more or one fewer, and with it the times when no majority runs.
+func (c *Cluster) countProcesses(change int) {
+	quorum := len(c.Machines)/2 + 1
+	switch c.running += change; {
+	case change < 0 && c.running == quorum-1:
+		c.outages = append(c.outages, history.Outage{From: c.now})
+	case change > 0 && c.running == quorum && len(c.outages) > 0:
+		c.outages[len(c.outages)-1].To = c.now
+	}
 }
 
 func (c *Cluster) describe() (text string) {

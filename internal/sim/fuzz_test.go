@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 
 // FuzzPeerMessages feeds a running cluster messages that no replica would send. It need not
 // stay correct, but nothing may panic. Besides the fuzzer's bytes it gets messages made up
-// from the seed, whose numbers are near enough to the truth to get past the first checks.
+// from the seed, whose numbers are near enough to the truth to get past the first checks,
+// and real ones with one field changed.
 func FuzzPeerMessages(f *testing.F) {
 	for seed := range uint64(200) {
 		f.Add(seed, []byte{0x1a, 0x04, 0x08, byte(seed % 24), 0x10, 0x01})
@@ -24,16 +26,19 @@ func FuzzPeerMessages(f *testing.F) {
 		cfg.Replicas, cfg.Noise, cfg.Fsync = 3, Noise{}, ms
 		c := founded(t, cfg)
 		c.stopChecking()
-		if seed%2 == 0 { // so that one is catching up
-			c.Machines[2].Kill()
-			c.Run(300 * ms)
-			c.Machines[2].Start()
+		c.Machines[2].Kill() // so that it has to catch up
+		c.Machines[2].StartAfter(c.upTo(time.Second))
+		odds := pick(c.rand, 0, 0.02, 0.3)
+		c.tamper = func(m *wire.Message) {
+			if c.chance(odds) {
+				alter(c.rand, m.ProtoReflect())
+			}
 		}
 		given := new(wire.Message)
 		if given.UnmarshalVTUnsafe(raw) == nil {
 			forge(c, given)
 		}
-		for range 100 {
+		for range pick(c.rand, 0, 10, 100) {
 			m := new(wire.Message)
 			fields := m.ProtoReflect().Descriptor().Fields()
 			body := fields.Get(2 + c.rand.IntN(fields.Len()-2))
@@ -56,6 +61,32 @@ func forge(c *Cluster, m *wire.Message) {
 		m = proto.CloneOf(m)
 		m.Boot, m.ToBoot = from.process.boot, to.process.boot
 		to.process.post(input{from: from.id, message: m})
+	}
+}
+
+// alter changes one field of m, or of a message within it.
+func alter(r *rand.Rand, m protoreflect.Message) {
+	fields := m.Descriptor().Fields()
+	field := fields.Get(r.IntN(fields.Len()))
+	for i := range fields.Len() {
+		if inner := fields.Get(i); inner.Message() != nil && m.Has(inner) && (!inner.IsList() || r.IntN(4) == 0) {
+			field = inner
+		}
+	}
+	switch was := m.Get(field); {
+	case field.IsList() && field.Message() != nil && m.Has(field):
+		alter(r, was.List().Get(r.IntN(was.List().Len())).Message())
+	case field.IsList():
+		m.Clear(field)
+	case field.Message() != nil:
+		alter(r, m.Mutable(field).Message())
+	case field.Kind() == protoreflect.BytesKind && m.Has(field):
+		b := slices.Clone(was.Bytes())
+		b[r.IntN(len(b))] ^= 1 << r.IntN(8)
+		m.Set(field, protoreflect.ValueOf(b))
+	default:
+		number, _ := was.Interface().(uint64)
+		m.Set(field, inventValue(r, field, was, []uint64{number}))
 	}
 }
 

@@ -84,6 +84,7 @@ func (m *Machine) Start() {
 	}
 	p := &process{Machine: m, files: files, startedAt: c.now, status: downStatus}
 	m.process = p
+	c.countProcesses(+1)
 	c.ledger.started(p, recovered)
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Members: c.members, Limits: c.cfg.Limits, TrustDisk: c.cfg.TrustDisk,
@@ -129,7 +130,10 @@ func (m *Machine) exit(err error) {
 
 // Kill ends the process. What it wrote without syncing stays in the cache.
 func (m *Machine) Kill() {
-	m.c.trace(m.name, "ends")
+	if m.process != nil {
+		m.c.trace(m.name, "ends")
+		m.c.countProcesses(-1)
+	}
 	m.process, m.pausedUntil = nil, 0
 	m.starts++
 	m.Disk.Kill()

@@ -4,6 +4,8 @@ import (
 	"hash/crc32"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -53,6 +55,9 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	if c.cfg.Verbose {
 		c.trace(from.name, "-> %s %s", to.name, summary(m))
 	}
+	if kind := raftpb.MessageType(m.Raft.GetType()); kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp {
+		c.eventful = from
+	}
 	l, noise := c.Link(from, to), c.cfg.Noise
 	if l.Cut || c.chance(noise.Loss) {
 		return
@@ -66,6 +71,9 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 			received := new(wire.Message)
 			if err := received.UnmarshalVTUnsafe(data); err != nil {
 				panic(err)
+			}
+			if c.tamper != nil {
+				c.tamper(received)
 			}
 			p.post(input{from: from.id, message: received, bytes: len(data)})
 		}

@@ -28,12 +28,27 @@ func TestMain(m *testing.M) {
 }
 
 // enoughToReachAll is the number of seeds from which every rare path must have been taken.
-const enoughToReachAll = 200
+const enoughToReachAll = 400
 
-var rarePaths = []string{}
+var rarePaths = []string{
+	"cluster of 1", "cluster of 3", "cluster of 5", "cluster of 7",
+	"disk wiped", "disk rolled back", "damage found", "clock jumped", "exit on a failed sync", "log waits for room",
+	"power cut within a disk operation", "recovery interrupted",
+	"unanimous vote asked", "caught up and confirmed", "log suffix replaced", "backlog near its limit",
+	"checkpoint written, base=true", "checkpoint written, base=false", "a checkpoint failed, and will be tried again",
+	"follower beyond the leader's tail", "piece END_WINDOW", "piece END_TOO_OLD", "piece END_UNABLE",
+	"copying state from a peer, everything=true", "copying state from a peer, everything=false",
+	"state copy goes on from another donor", "log reset to copied state",
+	"replacing the leader, resource=disk", "replacing the leader, resource=cpu", "replacing the leader, resource=network",
+	"replacing the leader, resource=", // it had called itself unfit
+	"replica is slow, resource=behind", "replica is slow, resource=silent", "replica is healthy again",
+	"call refused by a full door", "door nudges the leader", "outcome unknown", "second copy got the first's result",
+	"request hedged", "client moved by a verdict",
+	"write acknowledged", "watch event checked", "watch resumed", "watch compacted", "lease expiry checked",
+}
 
 func seedsToRun() uint64 {
-	n := 100 * uint64(runtime.GOMAXPROCS(0))
+	n := 150 * uint64(runtime.GOMAXPROCS(0))
 	switch {
 	case *seedCount != 0:
 		return *seedCount

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -25,9 +27,12 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 		}
 		line += " " + a.String()
 	}
-	c.Reached[path]++
+	if c.Reached[path]++; r.Level == slog.LevelInfo && r.Message != "checkpoint written" {
+		c.eventful = t.m
+	}
 	c.trace(t.m.name, "%s", line)
-	if r.Level >= slog.LevelError && !t.m.tainted {
+	// A copy that fails the store's own checks is made again, which would hide the bug.
+	if (r.Level >= slog.LevelError || strings.Contains(line, store.ErrCorrupt.Error())) && !t.m.tainted {
 		c.fail("no divergence", "%s logged: %s", t.m.name, line)
 	}
 	return nil

@@ -87,7 +87,7 @@ func (s *sink) onLoop(f func(*watch.Stream)) {
 // Send implements service.WatchSink.
 func (s *sink) Send(head, events []byte) (room bool) {
 	c := s.cs.c
-	if s.sink != s {
+	if s.sink != s || c.tamper != nil {
 		return true
 	}
 	response := decode(slices.Concat(head, events), new(pb.WatchResponse))
