@@ -117,6 +117,18 @@ func (r *FrameReader) Next() (Kind, []byte, error) {
 	return kind, message, nil
 }
 
+// Buffered reports whether bytes of the next frame have already been taken from the stream.
+func (r *FrameReader) Buffered() bool { return r.in.Buffered() > 0 }
+
+// CutFrame splits off the first frame of data, if all of it is there.
+func CutFrame(data []byte) (kind Kind, message, rest []byte, ok bool) {
+	if len(data) < headerBytes || uint64(binary.BigEndian.Uint32(data)) > uint64(len(data)-headerBytes) {
+		return 0, nil, data, false
+	}
+	end := headerBytes + int(binary.BigEndian.Uint32(data))
+	return Kind(data[4]), data[headerBytes:end], data[end:], true
+}
+
 // readLarge grows the message as its bytes arrive.
 func (r *FrameReader) readLarge(size int) ([]byte, error) {
 	message, filled := make([]byte, min(size, firstChunkBytes)), 0

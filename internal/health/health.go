@@ -67,6 +67,8 @@ type Testimony struct {
 	// slow CPU from a slow network.
 	LoopDelay   time.Duration
 	Accusations []Accusation
+	// Convicts are the members that it holds to be slow or on probation.
+	Convicts []uint64
 }
 
 const (
@@ -235,7 +237,7 @@ func (m *member) diagnose(now time.Duration) Accusation {
 func (d *Detector) judge(now time.Duration) (changed []uint64) {
 	slow := 0
 	for _, m := range d.members {
-		m.sentence.update(d.majorityCharge(m, now), now)
+		m.sentence.update(d.majorityCharge(m, now), d.upheld(m, now), now)
 		if m.sentence.Resource != None {
 			slow++
 		}
@@ -253,6 +255,28 @@ func (d *Detector) judge(now time.Duration) (changed []uint64) {
 		}
 	}
 	return changed
+}
+
+// upheld reports whether a majority, with this replica, holds m to be slow. Each keeps its
+// own count of relapses, so without this one of them could insist long after the others.
+func (d *Detector) upheld(m *member, now time.Duration) bool {
+	judges := 1
+	for _, judge := range d.members {
+		if judge.fresh(now) && slices.Contains(judge.testimony.Convicts, m.id) {
+			judges++
+		}
+	}
+	return judges >= d.quorum
+}
+
+// Convicts returns the members against which there is a verdict.
+func (d *Detector) Convicts() (ids []uint64) {
+	for _, m := range d.members {
+		if m.sentence.Resource != None {
+			ids = append(ids, m.id)
+		}
+	}
+	return ids
 }
 
 // majorityCharge returns what a majority holds against m, in the words of the first accuser.

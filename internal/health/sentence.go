@@ -7,6 +7,8 @@ const (
 	maxProbation   = time.Minute
 	// A replica convicted again within this time of its release serves twice as long.
 	relapseWindow = 30 * time.Second
+	// A verdict names another resource once the accusers have for this long.
+	renameAfter = 500 * time.Millisecond
 )
 
 // A sentence is the verdict on one replica over time. It outlasts the accusations by a
@@ -17,13 +19,14 @@ type sentence struct {
 	accused    bool
 	since      time.Duration
 	accusedAt  time.Duration
+	namedAt    time.Duration // when the accusers last agreed with Resource
 	releasedAt time.Duration
 	probation  time.Duration
 }
 
-func (s *sentence) update(charge Accusation, now time.Duration) {
+func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 	if s.accused = charge.Resource != None; !s.accused {
-		if s.Resource != None && now-s.accusedAt >= s.probation {
+		if served := now - s.accusedAt; s.Resource != None && (served >= s.probation || served >= firstProbation && !upheld) {
 			s.release(now)
 		}
 		return
@@ -37,7 +40,10 @@ func (s *sentence) update(charge Accusation, now time.Duration) {
 			s.probation = min(2*s.probation, maxProbation)
 		}
 	}
-	s.Accusation, s.accusedAt = charge, now
+	if s.Resource == None || s.Resource == charge.Resource || now-s.namedAt >= renameAfter {
+		s.Accusation, s.namedAt = charge, now
+	}
+	s.accusedAt = now
 }
 
 func (s *sentence) release(now time.Duration) { s.Accusation, s.releasedAt = Accusation{}, now }

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -27,7 +28,9 @@ const (
 type conn struct {
 	server *Server
 	socket net.Conn
-	wake   chan struct{} // tells the writer to look at the queue
+	raw    *rawSocket // nil if only blocking calls will do
+	poller *poller    // likewise
+	turn   int        // for its periodic notice
 
 	request api.Request // the reader's scratch space
 
@@ -36,6 +39,8 @@ type conn struct {
 	readable         sync.Cond // signalled when the reader may be able to go on
 	closed           bool
 	calls, callBytes int
+	writing          bool             // someone is sending, and will look at the queue again
+	listed           [prompt + 1]bool // in which of the flusher's queues it is
 	queue            []outgoing
 	unsentBytes      int // in queue, or with the writer
 	// Only the newest notice matters, so notices replace each other instead of queueing.
@@ -45,20 +50,21 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, wake: make(chan struct{}, 1)}
+	c := &conn{server: s, socket: socket, raw: newRawSocket(socket)}
 	c.readable.L = &c.mu
 	return c
 }
 
-// serve runs the reader and the writer until either fails or the server closes.
-func (c *conn) serve() {
-	defer context.AfterFunc(c.server.ctx, c.close)()
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		c.writeLoop()
-	}()
-	if violation := c.readLoop(); violation != nil {
+// read is the connection's reader, starting with bytes already taken from the socket, until it
+// can leave the job to the poller. Whoever reads last ends the connection.
+func (c *conn) read(taken []byte, violation error) {
+	if violation == nil {
+		var parked bool
+		if parked, violation = c.readLoop(bytes.NewReader(taken)); parked {
+			return
+		}
+	}
+	if violation != nil {
 		c.server.log.Warn("closing a client connection", "client", c.socket.RemoteAddr(), "error", violation)
 		c.mu.Lock()
 		c.enqueue(outgoing{kind: api.Kind_KIND_GOODBYE, err: violation})
@@ -66,8 +72,9 @@ func (c *conn) serve() {
 		c.linger()
 	}
 	c.close()
-	<-written
+	_ = c.socket.Close()
 	c.release()
+	c.server.remove(c)
 }
 
 // linger discards input for a while. Closing a socket with unread input resets it, which can
@@ -82,9 +89,13 @@ func (c *conn) close() {
 	c.mu.Lock()
 	c.closed = true
 	c.readable.Signal()
-	c.wakeWriter()
 	c.mu.Unlock()
-	_ = c.socket.Close()
+	if c.raw == nil {
+		_ = c.socket.Close()
+		return
+	}
+	// The poller may hold the descriptor, and hears of this as the end of the input.
+	_, _ = c.raw.CloseRead(), c.raw.CloseWrite()
 }
 
 // release returns what a closed connection held.
@@ -100,33 +111,65 @@ func (c *conn) release() {
 	}
 }
 
-// readLoop handles frames until the connection ends. It returns an error only if the client broke
-// the protocol.
-func (c *conn) readLoop() (violation error) {
-	frames := api.NewFrameReader(c.socket, api.MaxClientFrameBytes)
-	for c.awaitRoom() {
+// readLoop handles frames until the connection ends or is parked. It returns an error only if
+// the client broke the protocol.
+func (c *conn) readLoop(taken *bytes.Reader) (parked bool, violation error) {
+	frames := api.NewFrameReader(io.MultiReader(taken, c.socket), api.MaxClientFrameBytes)
+	for first := true; c.awaitRoom(); first = false {
+		if !first && taken.Len() == 0 && !frames.Buffered() && c.poller.park(c) {
+			return true, nil
+		}
 		kind, message, err := frames.Next()
 		if errors.Is(err, api.ErrFrameTooLarge) {
-			return status.Errorf(codes.ResourceExhausted, "steadyhand: %v", err)
+			return false, status.Errorf(codes.ResourceExhausted, "steadyhand: %v", err)
 		} else if err != nil {
-			return nil
+			return false, nil
 		}
 		if err := c.handle(kind, frames.Keep(message)); err != nil {
-			return status.Errorf(codes.InvalidArgument, "steadyhand: bad frame of kind %v: %v", kind, err)
+			return false, badFrame(kind, err)
 		}
 	}
-	return nil
+	return false, nil
+}
+
+// handleWhole handles the frames at the start of data that need no waiting, and returns the rest.
+func (c *conn) handleWhole(data []byte) (rest []byte, violation error) {
+	for {
+		kind, message, rest, ok := api.CutFrame(data)
+		if !ok || kind == api.Kind_KIND_ACCEPT_RISK {
+			return data, nil
+		}
+		c.mu.Lock()
+		wait := c.closed || c.overLimit()
+		c.mu.Unlock()
+		if wait {
+			return data, nil
+		}
+		if err := c.handle(kind, bytes.Clone(message)); err != nil {
+			return nil, badFrame(kind, err)
+		}
+		data = rest
+	}
+}
+
+func badFrame(kind api.Kind, err error) error {
+	return status.Errorf(codes.InvalidArgument, "steadyhand: bad frame of kind %v: %v", kind, err)
 }
 
 // awaitRoom blocks while the connection is over a limit, and reports whether it is still open.
 func (c *conn) awaitRoom() bool {
-	l := &c.server.limits
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !c.closed && (c.calls >= l.calls || c.callBytes >= l.callBytes || c.congested()) {
+	for !c.closed && c.overLimit() {
 		c.readable.Wait()
 	}
 	return !c.closed
+}
+
+// overLimit needs c.mu.
+func (c *conn) overLimit() bool {
+	l := &c.server.limits
+	return c.calls >= l.calls || c.callBytes >= l.callBytes || c.congested()
 }
 
 // congested needs c.mu. It is only ever true with something unsent, so the writer will run again

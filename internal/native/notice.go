@@ -13,38 +13,49 @@ import (
 const (
 	noticePeriod = time.Second
 	noticeTurns  = 50
+
+	// electionTime is how long the lack of a leader is kept from clients. They need not know
+	// who leads, and telling thousands of them would slow the election that it is about.
+	electionTime = 200 * time.Millisecond
 )
 
 // announce sends notices until the server closes.
 func (s *Server) announce() {
 	ticker := time.NewTicker(noticePeriod / noticeTurns)
 	defer ticker.Stop()
-	changed := s.broadcast(0, true)
+	changed := s.broadcast(0)
 	for turn := 0; ; {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-changed:
-			changed = s.broadcast(turn, true)
+			changed = s.broadcast(turn)
 		case <-ticker.C:
 			// The old channel is kept: a change just before this tick must still reach everyone.
 			turn = (turn + 1) % noticeTurns
-			s.broadcast(turn, false)
+			s.broadcast(turn)
 		}
 	}
 }
 
-// broadcast sends the current status to everyone, or else to the connections whose turn it is.
-// It returns the channel that reports the next change.
-func (s *Server) broadcast(turn int, everyone bool) <-chan struct{} {
+// broadcast sends the current status to everyone if it gives clients a reason to move, and
+// otherwise to those whose turn it is. It returns the channel that reports the next change.
+func (s *Server) broadcast(turn int) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status, changed := s.backend.Status()
-	withMembers := !slices.EqualFunc(s.roster, status.Members, sameToClients)
-	s.roster = status.Members
-	audience := s.turns[turn : turn+1]
-	if everyone || withMembers {
-		audience = s.turns[:]
+	if status.Leader != 0 {
+		s.ledAt = time.Now()
+	}
+	before, audience := s.announced, s.turns[turn:turn+1]
+	if status.Leader == 0 && before != nil && time.Since(s.ledAt) < electionTime {
+		held := *status
+		held.Leader, status = before.Leader, &held
+	}
+	withMembers := before == nil || !slices.EqualFunc(before.Members, status.Members, sameAddress)
+	if withMembers || before.Serving != status.Serving || (before.Leader == 0) != (status.Leader == 0) ||
+		!slices.EqualFunc(before.Members, status.Members, equallySlow) {
+		audience, s.announced = s.turns[:], status
 	}
 	frame := noticeFrame(status, withMembers)
 	for _, conns := range audience {
@@ -55,10 +66,11 @@ func (s *Server) broadcast(turn int, everyone bool) <-chan struct{} {
 	return changed
 }
 
-// sameToClients ignores the evidence, whose figures change all the time.
-func sameToClients(a, b service.Member) bool {
-	return a.ID == b.ID && a.Name == b.Name && a.Slow == b.Slow && slices.Equal(a.ClientURLs, b.ClientURLs)
+func sameAddress(a, b service.Member) bool {
+	return a.ID == b.ID && a.Name == b.Name && slices.Equal(a.ClientURLs, b.ClientURLs)
 }
+
+func equallySlow(a, b service.Member) bool { return (a.Slow == "") == (b.Slow == "") }
 
 func noticeFrame(s *service.Status, withMembers bool) []byte {
 	n := &api.Notice{

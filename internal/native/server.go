@@ -1,8 +1,10 @@
 // Package native serves the protocol of package api on top of a replica.
 //
-// Each connection has a reader, which hands requests to the backend, and a writer, which encodes
-// and sends whatever has been queued since its last write. The replica's loop only ever appends
-// to a queue, so no client can delay it.
+// A connection at rest has no goroutine: one poller reads them all, and one flusher writes to
+// them all. Thousands of stacks would lengthen every garbage collection, and thousands of
+// goroutines woken at once would queue ahead of the replica's loop. Only a connection that must
+// wait, for the rest of a frame or for room, gets a goroutine for as long as it does. The loop
+// only ever appends to a queue, so no client can delay it.
 package native
 
 import (
@@ -52,65 +54,89 @@ type Server struct {
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
-	running sync.WaitGroup
+	running sync.WaitGroup // connections, and all goroutines but the poller's
+	polling sync.WaitGroup
+	flusher *flusher
 
 	unsentBytes, streams atomic.Int64 // over all connections
 
-	mu       sync.Mutex
-	turns    [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
-	accepted int
-	roster   []service.Member // as last announced to every connection
+	mu        sync.Mutex
+	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
+	poller    *poller                         // started with the first connection that can use it
+	accepted  int
+	ledAt     time.Time       // when a leader was last known
+	announced *service.Status // the last that went to every connection
 }
 
 // NewServer returns a server for b. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
-	s := &Server{backend: b, log: log, limits: defaultLimits}
+	s := &Server{backend: b, log: log, limits: defaultLimits, flusher: newFlusher()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for i := range s.turns {
 		s.turns[i] = map[*conn]struct{}{}
 	}
 	s.running.Go(s.announce)
+	s.running.Go(func() { s.flusher.run(s.ctx) })
 	return s
 }
 
-// ServeConn serves a connection whose preface has been read. It returns when the connection has
-// ended, and closes it.
+// ServeConn takes over a connection whose preface has been read. It may return before the
+// connection has ended.
 func (s *Server) ServeConn(socket net.Conn) {
-	c := newConn(s, socket)
-	turn, ok := s.add(c)
-	if !ok {
+	switch c := newConn(s, socket); {
+	case !s.add(c):
 		_ = socket.Close()
-		return
+	case !c.poller.park(c):
+		c.read(nil, nil)
 	}
-	defer s.running.Done()
-	c.serve()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.turns[turn], c)
 }
 
 // add registers c and queues its first notice, under one lock so that it misses no change.
-func (s *Server) add(c *conn) (turn int, ok bool) {
+func (s *Server) add(c *conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
-		return 0, false
+		return false
+	}
+	if c.raw != nil && s.poller == nil {
+		s.poller = newPoller()
+		s.polling.Go(s.poller.run)
+	}
+	if c.raw != nil {
+		c.poller = s.poller
 	}
 	s.running.Add(1)
 	s.accepted++
-	turn = s.accepted % noticeTurns
-	s.turns[turn][c] = struct{}{}
+	c.turn = s.accepted % noticeTurns
+	s.turns[c.turn][c] = struct{}{}
 	status, _ := s.backend.Status()
 	c.notify(noticeFrame(status, true), true)
-	return turn, true
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wakeWriter(prompt)
+	return true
+}
+
+func (s *Server) remove(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.turns[c.turn], c)
+	s.running.Done()
 }
 
 // Close ends every connection and waits for them. Clients retry their unanswered calls elsewhere.
 func (s *Server) Close() {
 	s.mu.Lock()
 	s.cancel()
+	for _, conns := range s.turns {
+		for c := range conns {
+			c.close()
+		}
+	}
 	s.mu.Unlock()
 	s.running.Wait()
+	s.poller.close()
+	s.polling.Wait()
 }
 
 // Clients returns the number of open connections.

@@ -3,6 +3,7 @@ package native
 import (
 	"bufio"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -43,7 +44,11 @@ func (c *conn) enqueue(o outgoing) {
 	c.queue = append(c.queue, o)
 	c.unsentBytes += o.cost()
 	c.server.unsentBytes.Add(int64(o.cost()))
-	c.wakeWriter()
+	if o.kind == api.Kind_KIND_WATCH_DATA {
+		c.wakeWriter(background)
+	} else {
+		c.wakeWriter(prompt)
+	}
 }
 
 // notify has an encoded notice sent ahead of the queue.
@@ -55,50 +60,99 @@ func (c *conn) notify(frame []byte, withMembers bool) {
 	} else {
 		c.briefNotice = frame
 	}
-	c.wakeWriter()
+	c.wakeWriter(background)
 }
 
-func (c *conn) wakeWriter() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
+// wakeWriter sees to it that what is queued gets sent. It needs c.mu.
+func (c *conn) wakeWriter(u urgency) {
+	switch {
+	case c.closed || c.writing:
+	case c.raw == nil || c.unsentBytes > writeBytes:
+		c.writing = true
+		c.server.running.Go(func() { c.drain(nil, nil) })
+	case !c.listed[u]:
+		c.listed[u] = true
+		c.server.flusher.queues[u].Force(c)
 	}
 }
 
-// writeLoop sends all that is queued each time it wakes, until the connection closes.
-func (c *conn) writeLoop() {
-	defer c.close()
-	socket := &impatientWriter{conn: c.socket, stall: c.server.limits.writeStall}
-	var batch []outgoing
-	for range c.wake {
-		c.mu.Lock()
-		closed, full, brief := c.closed, c.fullNotice, c.briefNotice
-		batch, c.queue, c.fullNotice, c.briefNotice = c.queue, batch, nil, nil
+// A batch is all that was waiting to be sent.
+type batch struct {
+	fullNotice, briefNotice []byte
+	frames                  []outgoing
+}
+
+// takeBatch makes its caller the writer if there is anything to send, and otherwise nobody. It needs c.mu.
+func (c *conn) takeBatch() (b batch, ok bool) {
+	if c.writing = !c.closed && len(c.queue)+len(c.fullNotice)+len(c.briefNotice) > 0; c.writing {
+		b = batch{c.fullNotice, c.briefNotice, c.queue}
+		c.fullNotice, c.briefNotice, c.queue = nil, nil, nil
+	}
+	return b, c.writing
+}
+
+// flush sends what is queued, on the flusher's goroutine, so without waiting.
+func (c *conn) flush(u urgency, socket *eagerWriter) {
+	c.mu.Lock()
+	c.listed[u] = false
+	if c.writing {
 		c.mu.Unlock()
-		if closed {
-			return
-		}
-		if err := writeBatch(socket, full, brief, batch); err != nil {
-			if errors.Is(err, os.ErrDeadlineExceeded) {
-				c.server.log.Warn("closing a client that has stopped reading", "client", c.socket.RemoteAddr())
-			}
-			return
-		}
-		c.sent(batch)
-		clear(batch)
-		if batch = batch[:0]; cap(batch) > keptFrames {
-			batch = nil
-		}
+		return
 	}
+	b, ok := c.takeBatch()
+	c.mu.Unlock()
+	if !ok {
+		return
+	}
+	*socket = eagerWriter{socket: c.raw}
+	_ = b.writeTo(socket)
+	if rest := socket.rest; len(rest) > 0 {
+		c.server.running.Go(func() { c.drain(rest, b.frames) })
+		return
+	}
+	c.sent(b.frames)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writing = false; len(c.queue)+len(c.fullNotice)+len(c.briefNotice) > 0 {
+		c.wakeWriter(prompt)
+	}
+}
+
+// drain sends the rest of a batch, and then all that is queued, waiting for the client to read.
+func (c *conn) drain(rest []byte, frames []outgoing) {
+	socket := &impatientWriter{conn: c.socket, stall: c.server.limits.writeStall}
+	_, err := socket.Write(rest)
+	for err == nil {
+		c.sent(frames)
+		c.mu.Lock()
+		b, ok := c.takeBatch()
+		c.mu.Unlock()
+		if !ok {
+			return
+		}
+		frames, err = b.frames, b.writeTo(socket)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.server.log.Warn("closing a client that has stopped reading", "client", c.socket.RemoteAddr())
+	}
+	c.close()
 }
 
 // sent frees a batch's share of the limits, and wakes whoever waited for it.
-func (c *conn) sent(batch []outgoing) {
+func (c *conn) sent(frames []outgoing) {
 	bytes := 0
-	for i := range batch {
-		bytes += batch[i].cost()
+	for i := range frames {
+		bytes += frames[i].cost()
 	}
+	clear(frames)
 	c.mu.Lock()
+	if c.closed { // release settles the account
+		c.mu.Unlock()
+		return
+	}
+	if c.queue == nil && cap(frames) <= keptFrames {
+		c.queue = frames[:0]
+	}
 	c.unsentBytes -= bytes
 	c.server.unsentBytes.Add(-int64(bytes))
 	c.readable.Signal()
@@ -127,14 +181,14 @@ var wireOutcomes = [...]api.Outcome{
 	service.Unknown: api.Outcome_OUTCOME_UNKNOWN,
 }
 
-func writeBatch(socket *impatientWriter, fullNotice, briefNotice []byte, batch []outgoing) error {
+func (b batch) writeTo(socket io.Writer) error {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	e.out.Reset(socket)
 	defer e.out.Reset(nil)
-	e.write(fullNotice, briefNotice)
-	for i := range batch {
-		o := &batch[i]
+	e.write(b.fullNotice, b.briefNotice)
+	for i := range b.frames {
+		o := &b.frames[i]
 		e.write(e.head(o), o.body, o.tail)
 	}
 	return e.out.Flush()

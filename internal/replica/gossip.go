@@ -92,7 +92,7 @@ func (r *Replica) report() *wire.Report {
 		Importing: r.puller.importing(), Unfit: r.unfit(),
 		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil,
 		WantsChange:  r.replacement.wantsIn,
-		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()),
+		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term
@@ -159,7 +159,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
 
-	testimony := health.Testimony{DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay)}
+	testimony := health.Testimony{DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay), Convicts: report.Convicts}
 	for _, a := range report.Accusations {
 		testimony.Accusations = append(testimony.Accusations, health.Accusation{
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual)})

@@ -570,6 +570,7 @@ type Report struct {
 	DiskDelay     int64         `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
 	LoopDelay     int64         `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
 	Accusations   []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
+	Convicts      []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	HashIndex     uint64        `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64        `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
 	unknownFields protoimpl.UnknownFields
@@ -742,6 +743,13 @@ func (x *Report) GetLoopDelay() int64 {
 func (x *Report) GetAccusations() []*Accusation {
 	if x != nil {
 		return x.Accusations
+	}
+	return nil
+}
+
+func (x *Report) GetConvicts() []uint64 {
+	if x != nil {
+		return x.Convicts
 	}
 	return nil
 }
@@ -1085,7 +1093,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaf\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcb\x05\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1111,7 +1119,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12\x1d\n" +
 	"\n" +
 	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12=\n" +
-	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1d\n" +
+	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
+	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
 	"\x04hash\x18\x16 \x01(\x06R\x04hash\"l\n" +
