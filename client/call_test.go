@@ -295,7 +295,8 @@ func TestRequireLeader(t *testing.T) {
 		c.update(func(s *service.Status) { s.Leader = 0 })
 		c.follow(ignore)
 		start := time.Now()
-		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) != noLeaderAfter {
+		const untold = 200 * time.Millisecond // a replica keeps so short an election to itself
+		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) < noLeaderAfter || time.Since(start) > noLeaderAfter+untold {
 			t.Errorf("the watch ended with %v after %v", resp.Err(), time.Since(start))
 		}
 		if _, err := cli.Put(ctx, "k", "v"); err != rpctypes.ErrNoLeader {

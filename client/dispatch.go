@@ -123,7 +123,13 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 		return time.Time{}
 	}
 	first := c.copies[0].at
+	spareDue := first.Add(max(minSpareDelay, spareFactor*c.delay))
 	if !r.hedges.ready() {
+		if !now.Before(spareDue) && now.After(r.spareUntil) {
+			// Another replica's notice may explain the silence, and costs no copy.
+			r.spareUntil = now.Add(spareLifetime)
+			r.reroute(now)
+		}
 		// Look again ever more rarely: in an outage every call is here.
 		c.notUntil = now.Add(max(3*now.Sub(first), c.delay))
 		return c.notUntil
@@ -138,8 +144,8 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 		r.reroute(now)
 	}
 	if len(c.copies) > 1 {
-		if due := first.Add(max(minSpareDelay, spareFactor*c.delay)); now.Before(due) {
-			return due
+		if now.Before(spareDue) {
+			return spareDue
 		}
 		r.spareUntil = now.Add(spareLifetime)
 		r.reroute(now)

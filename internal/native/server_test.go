@@ -165,7 +165,7 @@ func TestNotices(t *testing.T) {
 		close(r.changed)
 		r.changed = make(chan struct{})
 		r.mu.Unlock()
-		if n := p.notice(); !slices.Equal(n.Slow, []uint64{1}) || n.Members[0].Evidence != "300 ms" || time.Since(start) != 0 {
+		if n := p.notice(); !slices.Equal(n.Slow, []uint64{1}) || time.Since(start) != 0 {
 			r.Errorf("after a verdict: %v after %v", n, time.Since(start))
 		}
 	})

@@ -59,6 +59,7 @@ type Replica struct {
 
 	stopping      bool
 	serving       bool
+	cutOff        bool
 	statusChanged bool
 }
 

@@ -26,7 +26,21 @@ func (r *Replica) whyNotServing() string {
 	return ""
 }
 
+// hearsQuorum reports whether this replica is in touch with a majority.
+func (r *Replica) hearsQuorum() bool {
+	heard := 1
+	for _, p := range r.peers {
+		if p.present(r.now) {
+			heard++
+		}
+	}
+	return heard >= r.quorum
+}
+
 func (r *Replica) updateServing() {
+	if cutOff := !r.hearsQuorum(); cutOff != r.cutOff {
+		r.cutOff, r.statusChanged = cutOff, true
+	}
 	serving := r.whyNotServing() == ""
 	if serving == r.serving {
 		return
@@ -51,9 +65,14 @@ func (r *Replica) Status() *service.Status {
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes,
 		Serving: r.serving, Waiting: r.whyNotServing(),
 	}
-	if r.leader == raft.None && !r.stopping && !r.gossip.diverged {
+	if r.cutOff {
+		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
+	}
+	if s.Leader == raft.None && !r.stopping && !r.gossip.diverged {
 		if _, obstacle := r.unanimousVoters(); obstacle != "" {
 			s.Waiting = obstacle
+		} else if r.cutOff {
+			s.Waiting = "cut off from the majority"
 		} else if s.Waiting == "" {
 			s.Waiting = "electing a leader"
 		}
