@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/survey"
+)
+
+const (
+	// electionWait is as long as a replica remembers the operator's word.
+	electionWait = 30 * time.Second
+	electionPoll = 100 * time.Millisecond
+
+	riskWarning = `Acknowledged writes may be lost for good: those whose only remaining copies are on the missing
+members, which takes a member present whose disk is old, empty or damaged. Revisions, and so
+fencing tokens, may then be given out a second time, and a lock may have two holders.
+
+Empty the data folder of every missing member before it returns: its history may conflict
+with the new one.`
+)
+
+func init() { root.AddCommand(acceptRiskCommand()) }
+
+func acceptRiskCommand() *cobra.Command {
+	var target clusterFlags
+	cmd := &cobra.Command{
+		Use:   "accept-risk",
+		Short: "Go on without the members that a restarted cluster is waiting for, at the risk of losing writes",
+		Long: `After most replicas have restarted, the cluster waits for every member, because a restarted
+replica cannot tell whether its disk is old. Bringing the missing members back loses nothing.
+If they cannot come back, this command lets those present, who must be a majority, elect a
+leader. It does nothing unless the cluster is waiting for just that.
+
+` + riskWarning,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := target.check(); err != nil {
+				return err
+			}
+			return acceptRisk(cmd.Context(), cmd.OutOrStdout(), target)
+		},
+	}
+	target.register(cmd, 2*time.Second)
+	return cmd
+}
+
+func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
+	answers := survey.Ask(ctx, target.endpoints, target.timeout)
+	if survey.Mixed(answers) {
+		return errors.New("the endpoints belong to different clusters")
+	}
+	// A replica that is cut off may wait while the others work. Its view must not decide.
+	if leader := survey.Summarize(answers).Leader; leader != "" {
+		return fmt.Errorf("the cluster is not waiting for an operator: %s leads it", leader)
+	}
+	var refusals []string
+	for _, a := range answers {
+		if a.Err != nil {
+			refusals = append(refusals, a.Err.Error())
+			continue
+		}
+		// One replica is enough, since it tells the others.
+		asking, cancel := context.WithTimeout(ctx, target.timeout)
+		err := client.AcceptRisk(asking, a.Endpoint, nil)
+		cancel()
+		if err == nil {
+			waiting, _, _ := strings.Cut(a.Status.Waiting, ";")
+			fmt.Fprintf(out, "The cluster was %s.\nIt will now go on with the members present.\n\n%s\n\n", waiting, riskWarning)
+			return awaitLeader(ctx, out, target)
+		}
+		refusals = append(refusals, a.Endpoint+": "+status.Convert(err).Message())
+	}
+	return fmt.Errorf("no replica confirmed that it will go on:\n  %s", strings.Join(refusals, "\n  "))
+}
+
+func awaitLeader(ctx context.Context, out io.Writer, target clusterFlags) error {
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	for {
+		if leader := survey.Summarize(survey.Ask(ctx, target.endpoints, target.timeout)).Leader; leader != "" {
+			_, err := fmt.Fprintf(out, "%s now leads.\n", leader)
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New("the risk was accepted, but no leader has been seen since; `steadyhand status` says why")
+		case <-time.After(electionPoll):
+		}
+	}
+}
