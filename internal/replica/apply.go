@@ -64,7 +64,7 @@ func (r *Replica) stepApply() {
 	}
 	if r.applied() > before {
 		r.markProgress()
-		r.tail.trim(min(r.applied(), r.commit), r.limits.TailBytes)
+		r.tail.trim(r.applied(), r.limits.TailBytes)
 	}
 	// Watchers see each change before its record can be freed.
 	watchesLag := r.watches.Pump(r.now, watchBudget)
@@ -85,7 +85,9 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 		r.gossip.busyAt, commands = r.now, commands+len(b.Commands)
 	}
 	if decoded.GetTick() != nil {
-		r.applier.tickAt = r.now
+		if e.GetIndex() > r.tail.recovered { // or else it ended before this run began
+			r.applier.tickAt = r.now
+		}
 		r.noteHash(e.GetIndex())
 		r.again() // the leader may owe the next
 	}

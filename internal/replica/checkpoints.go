@@ -74,7 +74,9 @@ func (r *Replica) stepCheckpoints() {
 		}
 		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
 	}
-	if len(c.queued) >= chunksInFlight || !r.mayCopy(&c.pacer) {
+	// Better that clients feel the checkpoint than that it becomes overdue on every replica.
+	hurry := c.logBytes > overdueFactor/2*r.limits.MaxLogBytes
+	if len(c.queued) >= chunksInFlight || !hurry && !r.mayCopy(&c.pacer) {
 		return
 	}
 	var buffer []byte
@@ -92,7 +94,7 @@ func (r *Replica) stepCheckpoints() {
 		r.diverge()
 	default:
 		c.cursor, c.exporting = chunk.Next, !chunk.Final
-		c.pacer.credit -= len(chunk.Data)
+		c.pacer.credit = max(c.pacer.credit, 0) - len(chunk.Data)
 		r.writeChunk(chunk)
 	}
 	r.again()

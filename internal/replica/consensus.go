@@ -52,6 +52,7 @@ func (r *Replica) startConsensus(from storage.Recovered, voters []uint64) (err e
 		voters:  raftpb.EnsureConfState(&raftpb.ConfState{Voters: voters}),
 	}
 	r.tail.append(from.Entries)
+	r.tail.recovered = r.tail.last().Index
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
 		Storage:                   &r.tail,

@@ -28,6 +28,10 @@ type gift struct {
 }
 
 func (r *Replica) receiveFetch(p *peer, boot uint64, f *wire.Fetch) {
+	if p.fetchBoot == boot && f.Number <= p.fetchNumber {
+		return // a second series of pieces under one number would be mixed up with the first
+	}
+	p.fetchBoot, p.fetchNumber = boot, f.Number
 	d := &r.donor
 	d.gifts = slices.DeleteFunc(d.gifts, func(g gift) bool { return g.to == p })
 	d.gifts = append(d.gifts, gift{
@@ -63,7 +67,7 @@ func (r *Replica) stepDonor() {
 }
 
 func (r *Replica) giveEntries(g *gift, piece *wire.Piece) {
-	head := min(r.applied(), r.commit)
+	head := r.applied()
 	term, err := r.tail.Term(g.after)
 	switch {
 	case g.after > head:

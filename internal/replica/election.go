@@ -35,8 +35,6 @@ type election struct {
 	heardLeaderAt time.Duration
 	retryAt       time.Duration
 	failures      int
-	term          uint64
-	barrenTerms   int    // begun since there was last a leader
 	asker         uint64 // the run whose vote request is being answered
 	riskUntil     time.Duration
 
@@ -64,6 +62,7 @@ func (r *Replica) stepElection() {
 		}
 		return
 	}
+	r.retimeDisk()
 	if !r.due(e.retryAt) || !r.due(e.retryAt+r.patienceForVotes()) {
 		return
 	}
@@ -87,9 +86,8 @@ func (r *Replica) forgetLeader() {
 func (r *Replica) postponeCampaign() {
 	var disks time.Duration
 	if usual := r.health.UsualDisk(r.now); usual < time.Minute {
-		// The latest sync may have been one long hang, so it is believed only as elections fail.
-		usual = min(usual, heartbeatEvery<<min(r.election.barrenTerms, 10))
-		disks = 4 * (usual + min(r.health.UsualReply(r.now), heartbeatEvery))
+		// The latest sync may have been one long hang. Disks that stay slow get patienceForVotes.
+		disks = 4 * (min(usual, heartbeatEvery) + min(r.health.UsualReply(r.now), heartbeatEvery))
 	}
 	wait := campaignRetry<<min(r.election.failures, maxRetryDoublings) + disks
 	if r.unfit() || r.health.Slow(r.cfg.ID) {
@@ -127,11 +125,8 @@ func (r *Replica) patienceForVotes() time.Duration {
 
 func (r *Replica) resetElection() {
 	e := &r.election
-	if e.term != r.term {
-		e.term, e.barrenTerms = r.term, e.barrenTerms+1
-	}
 	if r.leader != raft.None {
-		e.failures, e.barrenTerms, e.riskUntil, e.heardLeaderAt = 0, 0, 0, r.now
+		e.failures, e.riskUntil, e.heardLeaderAt = 0, 0, r.now
 	}
 	if r.role == raft.StateLeader && r.term == e.unanimous.term {
 		r.noteElectors(r.term, e.unanimous.electors)

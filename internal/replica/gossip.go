@@ -32,6 +32,8 @@ type peer struct {
 	differs bool // its state's hash was not ours when last compared
 
 	link link
+
+	fetchBoot, fetchNumber uint64 // of its latest fetch
 }
 
 // present reports whether p and this run have lately heard each other.

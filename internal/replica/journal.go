@@ -26,6 +26,7 @@ type journal struct {
 
 	syncStarted time.Duration
 	lastSync    time.Duration // how long the latest took
+	retiming    uint64        // the latest record that was written only to be timed
 }
 
 type heldMessage struct {
@@ -50,6 +51,11 @@ func (r *Replica) writeLog(record wal.Record, state wal.State) {
 	if state == j.state && record.Reset == nil && len(record.Entries) == 0 {
 		return
 	}
+	r.queueRecord(record, state)
+}
+
+func (r *Replica) queueRecord(record wal.Record, state wal.State) {
+	j := &r.journal
 	j.state, record.State = state, &state
 	size := entryOverhead
 	for _, e := range record.Entries {
@@ -62,6 +68,16 @@ func (r *Replica) writeLog(record wal.Record, state wal.State) {
 	j.unsynced, j.backlog = append(j.unsynced, size), j.backlog+size
 	r.noteLogGrowth(size)
 	r.cfg.Effects.WriteLog(j.written, record)
+}
+
+// retimeDisk syncs once more if the latest sync was very slow and no other has followed.
+// Without a leader none would, and one hang would be held against the disk for good.
+func (r *Replica) retimeDisk() {
+	const verySlow = time.Second
+	if j := &r.journal; j.written == j.synced && j.written != j.retiming && j.lastSync > verySlow && r.due(j.syncStarted+verySlow) {
+		r.queueRecord(wal.Record{}, j.state)
+		j.retiming = j.written
+	}
 }
 
 // markWhole records that this disk holds all that the replica has ever vouched for.

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/store"
-	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -251,7 +250,7 @@ func (r *Replica) importChunk(data []byte) {
 // installState moves raft's log up to the state that is now in the store and on the disk.
 func (r *Replica) installState() {
 	index, term := r.store.Applied()
-	if index > r.commit && !r.tail.holds(wal.Position{Index: index, Term: term}) {
+	if index > r.commit {
 		// Only a leader elected since the state's last entry was committed is sure to have it.
 		leader := r.reportedLeader()
 		if leader == nil || leader.report.Term < r.puller.stateTerm {

@@ -28,7 +28,8 @@ func (s *standing) admitted() bool  { return s.level != wire.Standing_STANDING_U
 func (s *standing) confirmed() bool { return s.level == wire.Standing_STANDING_CONFIRMED }
 
 func (r *Replica) startStanding(from storage.Recovered) {
-	if r.cfg.TrustDisk && from.State.Whole {
+	// An empty log is not enough, or a founding that was cut short could go on without every member.
+	if r.cfg.TrustDisk && from.State.Whole && from.Base.Index+uint64(len(from.Entries)) > 0 {
 		r.standing.level = wire.Standing_STANDING_CONFIRMED
 	}
 }

@@ -19,6 +19,8 @@ type tail struct {
 	entries []*raftpb.Entry
 	ends    []int // the running total of bytes, up to and including each entry
 	start   int   // that total before the first entry
+	// recovered is the last index whose entry came from the disk when this run began.
+	recovered uint64
 
 	initial *raftpb.HardState
 	voters  *raftpb.ConfState
@@ -33,11 +35,6 @@ func (t *tail) last() wal.Position {
 }
 
 func (t *tail) at(index uint64) *raftpb.Entry { return t.entries[index-t.base.Index-1] }
-
-func (t *tail) holds(p wal.Position) bool {
-	term, err := t.Term(p.Index)
-	return err == nil && term == p.Term
-}
 
 // total is the running total of bytes at index, or at the nearest index held.
 func (t *tail) total(index uint64) int {
@@ -55,6 +52,7 @@ func (t *tail) append(entries []*raftpb.Entry) {
 		return
 	}
 	keep := entries[0].GetIndex() - t.base.Index - 1
+	t.recovered = min(t.recovered, t.base.Index+keep)
 	clear(t.entries[keep:])
 	t.entries, t.ends = t.entries[:keep], t.ends[:keep]
 	total := t.total(t.last().Index)
