@@ -19,7 +19,7 @@ type sentence struct {
 	accused    bool
 	since      time.Duration
 	accusedAt  time.Duration
-	namedAt    time.Duration // when the accusers last agreed with Resource
+	namedAt    time.Duration // when the accusers last did not dispute Resource
 	releasedAt time.Duration
 	probation  time.Duration
 }
@@ -29,6 +29,7 @@ func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 		if served := now - s.accusedAt; s.Resource != None && (served >= s.probation || served >= firstProbation && !upheld) {
 			s.release(now)
 		}
+		s.namedAt = now
 		return
 	}
 	if s.Resource == None {
@@ -40,7 +41,9 @@ func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 			s.probation = min(2*s.probation, maxProbation)
 		}
 	}
-	if s.Resource == None || s.Resource == charge.Resource || now-s.namedAt >= renameAfter {
+	// A stopped processor looks like a slow network until the replica wakes and says otherwise.
+	explained := s.Resource == Network && charge.Resource == CPU
+	if s.Resource == None || s.Resource == charge.Resource || explained || now-s.namedAt >= renameAfter {
 		s.Accusation, s.namedAt = charge, now
 	}
 	s.accusedAt = now

@@ -161,7 +161,11 @@ func (c *Cluster) Finish() {
 		}
 	}
 	c.clients.windDown()
+	healed := c.now
 	require("every replica to serve", c.Whole)
+	if c.now-healed > 5*time.Second {
+		c.Reached["recovery took over 5 s"]++
+	}
 	for _, m := range c.Machines {
 		require("a write through "+m.name, func() bool { return c.Put(m, 0) != 0 })
 	}

@@ -19,7 +19,10 @@ import (
 
 const ms = time.Millisecond
 
-var traced = flag.Bool("logs", false, "print the replicas' logs in scripted tests")
+var (
+	traced     = flag.Bool("logs", false, "print the replicas' logs in scripted tests")
+	scriptSeed = flag.Uint64("script-seed", 0, "vary the timing of scripted tests")
+)
 
 // newCluster returns five replicas, unless cfg says otherwise, that have just started.
 func newCluster(t testing.TB, cfg Config) *Cluster {
@@ -29,6 +32,7 @@ func newCluster(t testing.TB, cfg Config) *Cluster {
 	if *traced {
 		cfg.Trace, cfg.Verbose = os.Stdout, *messages
 	}
+	cfg.Seed += *scriptSeed
 	cfg.Fail = func(v Violation) { t.Fatal(v) }
 	c := New(cfg)
 	t.Cleanup(c.Close)
