@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -86,6 +87,66 @@ func BenchmarkPut(b *testing.B) {
 	}
 }
 
+// BenchmarkColdEntry is what a busy leader sees: entries of five batches of four puts, from
+// sessions in no order, with other work emptying the caches in between.
+func BenchmarkColdEntry(b *testing.B) {
+	const batches, perBatch, disturbed = 5, 4, 4 << 20
+	s, e, other := bigLoad().s, new(wire.Entry), make([]byte, 32*disturbed)
+	for range batches {
+		batch := new(wire.Batch)
+		for range perBatch {
+			batch.Commands = append(batch.Commands, command(putOf(keyName(0), 1024)))
+		}
+		e.Batches = append(e.Batches, batch)
+	}
+	var applying, tidying time.Duration
+	for n := 0; b.Loop(); n++ {
+		for j, batch := range e.Batches {
+			for k, c := range batch.Commands {
+				setKey(c.Body, rand.IntN(benchKeys))
+				sequence := s.index*batches*perBatch + uint64(j*perBatch+k)
+				c.Session, c.Sequence, c.LowestUnanswered = benchSessions+1+rand.Uint64N(benchSessions), sequence, sequence
+			}
+		}
+		for i := 0; i < disturbed; i += 64 {
+			other[n%32*disturbed+i]++
+		}
+		start := time.Now()
+		s.Apply(s.index+1, 1, e, nil)
+		applied := time.Now()
+		s.Tidy(4 * batches * perBatch)
+		applying, tidying = applying+applied.Sub(start), tidying+time.Since(applied)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(applying)/float64(b.N*batches*perBatch), "apply-ns/put")
+	b.ReportMetric(float64(tidying)/float64(b.N*batches*perBatch), "tidy-ns/put")
+}
+
+// BenchmarkExpiry times the ticks that end 40,000 leases, each with one key among many.
+func BenchmarkExpiry(b *testing.B) {
+	s := bigLoad().s
+	var ticks []time.Duration
+	for b.Loop() {
+		for range benchLeases {
+			put := putOf(keyName(rand.IntN(benchKeys)), 1024)
+			put.Lease = must[*pb.LeaseGrantResponse](b, s, &pb.LeaseGrantRequest{TTL: 2}).ID
+			apply(s, entryOf(command(put)))
+			s.Tidy(4)
+		}
+		elapse(s, 2000+leaseSlackMillis-1)
+		for s.Leases() > benchLeases {
+			start := time.Now()
+			elapse(s, 1)
+			ticks = append(ticks, time.Since(start))
+			tidy(s)
+		}
+	}
+	slices.Sort(ticks)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(ticks[len(ticks)/2].Seconds()*1000, "median-ms/tick")
+	b.ReportMetric(ticks[len(ticks)-1].Seconds()*1000, "max-ms/tick")
+}
+
 func BenchmarkCompareAndSwap(b *testing.B) {
 	l := bigLoad()
 	bodies := make([][]byte, 1<<14)
@@ -143,11 +204,17 @@ func BenchmarkCheckPut(b *testing.B) {
 }
 
 func BenchmarkTransfer(b *testing.B) {
-	from, to, buf := bigLoad().s, newStore(b), make([]byte, 0, 1<<20)
+	to := newStore(b)
+	b.Run("fresh memory", func(b *testing.B) { benchmarkTransfer(b, to, to.Close) })
+	b.Run("used memory", func(b *testing.B) { benchmarkTransfer(b, to, to.Reset) })
+}
+
+func benchmarkTransfer(b *testing.B, to *Store, empty func()) {
+	from, buf := bigLoad().s, make([]byte, 0, 1<<20)
 	var exporting, importing time.Duration
 	var total int
 	for b.Loop() {
-		to.Reset()
+		empty()
 		for at, final := Cursor(nil), false; !final; {
 			start := time.Now()
 			chunk, err := from.Export(at, buf)

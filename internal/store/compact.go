@@ -98,7 +98,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 		})
 	}
 	for _, at := range s.batch {
-		s.touch(s.record(at).prev)
+		s.prefetchRecord(s.record(at).prev)
 	}
 	for _, at := range s.batch {
 		s.settle(at)

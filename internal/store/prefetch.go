@@ -1,49 +1,97 @@
 package store
 
-import "github.com/quarrystone/steadyhand/api"
+import (
+	"unsafe"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
 
 // In a large store, most of a write's time goes on waiting for memory, one dependent load
-// after another. Making each of those loads for several commands in a tight loop lets the
-// processor wait for them together. None of this changes any state that matters.
+// after another. Asking for each of those loads for several commands at a time lets the
+// processor wait for them together. None of this changes any state.
 
-const prefetchWindow = 32
+const (
+	prefetchWindow = 32
+	// prefetchBodyBytes is as much of a request as is asked for. The processor notices a
+	// longer copy by itself.
+	prefetchBodyBytes = 1280
+)
 
-// prefetch brings into the cache the present versions of the keys that commands write first.
-func (t *table) prefetch(commands []*api.Command) {
+func prefetch[T any](p *T) { prefetchBytes(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+func prefetchSlice(b []byte, limit int) {
+	if len(b) > 0 {
+		prefetchBytes(unsafe.Pointer(&b[0]), uintptr(min(len(b), limit)))
+	}
+}
+
+// prefetchCommands brings into the cache the sessions and first keys of some commands, starting
+// after skip commands of the first batch. It returns how many.
+func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
+	var window [prefetchWindow]*api.Command
+	n := 0
+	for i := 0; i < len(batches) && n < len(window); i++ {
+		n += copy(window[n:], batches[i].GetCommands()[skip:])
+		skip = 0
+	}
+	sessions := &s.sessions.table
+	var sessionHashes, keyHashes [prefetchWindow]uint32
+	for i, c := range window[:n] {
+		sessionHashes[i] = sessions.hash(c.GetSession())
+		prefetch(sessions.slot(sessionHashes[i]))
+		prefetchSlice(c.GetBody(), 64)
+	}
+	keys := keyHashes[:0]
+	for _, c := range window[:n] {
+		if key := likelyKey(c); key != nil {
+			keys = append(keys, s.prefetchBucket(key))
+		}
+	}
+	for _, hash := range sessionHashes[:n] {
+		if slot := sessions.slot(sessions.probe(hash, hash)); slot.hash != 0 {
+			prefetch(sessions.at(slot.place))
+		}
+	}
+	s.prefetchKeys(keys)
+	for _, c := range window[:n] {
+		prefetchSlice(c.GetBody(), prefetchBodyBytes)
+	}
+	return n
+}
+
+// prefetchBucket begins what prefetchKeys finishes, and returns the key's hash.
+func (t *table) prefetchBucket(key []byte) uint32 {
+	hash := t.byHash.hash(key)
+	if t.byHash.entries > 0 {
+		prefetch(t.byHash.bucket(hash))
+	}
+	return hash
+}
+
+// prefetchKeys brings into the cache the entries and present versions of a window of keys.
+func (t *table) prefetchKeys(hashes []uint32) {
 	if t.byHash.entries == 0 {
 		return
 	}
-	var hashes [prefetchWindow]uint32
-	n := 0
-	for _, c := range commands {
-		if key := likelyKey(c); key != nil {
-			hashes[n] = t.byHash.hash(key)
-			n++
-		}
-	}
 	var entries [prefetchWindow]ref
-	for i, hash := range hashes[:n] {
+	for i, hash := range hashes {
 		entries[i] = *t.byHash.bucket(hash)
+		t.prefetchEntry(entries[i])
 	}
-	for range 2 { // few chains are longer
-		var seen [prefetchWindow]struct {
-			hash uint32
-			next ref
-		}
-		for i, e := range entries[:n] {
-			if e != 0 {
-				seen[i].hash, seen[i].next = t.entry(e).hash, t.entry(e).collision
+	for more := true; more; {
+		more = false
+		for i, at := range entries[:len(hashes)] {
+			if at == 0 {
+				continue
 			}
-		}
-		for i := range n {
-			if seen[i].hash != hashes[i] {
-				entries[i] = seen[i].next
+			if e := t.entry(at); e.hash == hashes[i] {
+				entries[i] = 0
+				t.prefetchRecord(e.head)
+			} else {
+				entries[i], more = e.collision, true
+				t.prefetchEntry(e.collision)
 			}
-		}
-	}
-	for _, e := range entries[:n] {
-		if e != 0 {
-			t.touch(t.entry(e).head)
 		}
 	}
 }
@@ -55,23 +103,27 @@ func (t *table) prefetchFrom(seq uint64) (next uint64) {
 	n := 0
 	t.bySeq.ascend(seq, func(seq uint64, at ref) bool {
 		records[n], next = at, seq+1
+		t.prefetchRecord(at)
 		n++
 		return n < len(records)
 	})
 	for _, at := range records[:n] {
-		t.touch(at)
-	}
-	for _, at := range records[:n] {
-		t.touched += t.entry(t.record(at).entry).size()
+		t.prefetchEntry(t.record(at).entry)
 	}
 	return next
 }
 
-// touch loads both ends of a record's header.
-func (t *table) touch(at ref) {
+// prefetchRecord asks for a record's header.
+func (t *table) prefetchRecord(at ref) {
 	if at != 0 {
-		r := t.record(at)
-		t.touched += r.rev + r.prevRev
+		prefetch(t.record(at))
+	}
+}
+
+// prefetchEntry asks for an entry and as much as most keys take.
+func (t *table) prefetchEntry(at ref) {
+	if at != 0 {
+		prefetchSlice(t.arena.at(at), int(entryBytes)+32)
 	}
 }
 

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"bytes"
+	"math/bits"
+
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -12,7 +15,13 @@ const (
 	maxSessions       = 100_000
 	maxIdlePerTick    = 1000
 
-	// Past maxKeptBytes the oldest results become stubs, which say only that the command ran.
+	// A session has room in itself for a few results as small as a put's, a renewal's or a
+	// successful swap's. Those are bounded by maxSessions; the others are said to spill.
+	inlineResults = 4
+	inlineBytes   = 24
+
+	// Past maxKeptBytes the oldest spilled results become stubs, which say only that the
+	// command ran.
 	maxKeptBytes   = 64 << 20
 	maxResultBytes = 2 << 20
 	resultOverhead = 128
@@ -27,27 +36,65 @@ const (
 // sessions remembers results, so that each command identity runs at most once.
 // The protocol is described in api/command.proto.
 type sessions struct {
-	byID      map[uint64]*node[session]
-	byUse     queue[session] // least recently used first
+	table     sessionTable
 	kept      queue[outcome] // oldest first
 	keptBytes int
 	stubs     queue[outcome] // oldest first
 	spare     queue[outcome]
 	minBorn   uint64 // exceeds the born of every command of a forgotten session
+	uses      uint64 // the highest use number given out
 	hash      uint64
+
+	usedSince int64 // no session has been idle for longer; may differ between replicas
 }
 
+// A session fills three cache lines, and an ordinary command touches nothing beyond them.
 type session struct {
 	id       uint64
+	use      uint64 // orders the sessions by their last commands
 	lowest   uint64 // sequence numbers below this are refused
 	minBorn  uint64 // sessions.minBorn when this one opened
 	maxBorn  uint64
 	lastUsed int64
-	results  btree.Map[uint64, *node[outcome]]
+	spilled  *btree.Map[uint64, *node[outcome]] // nil when it would be empty
+
+	held      uint8 // a bit for each inline result in use
+	sizes     [inlineResults]uint8
+	sequences [inlineResults]uint64
+	bodies    [inlineResults][inlineBytes]byte
 }
 
-func (s *session) hash() uint64 { return mix(s.id, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) }
+func (s *session) hash() uint64 {
+	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed))
+}
 
+func (s *session) holds(i int) bool { return s.held>>i&1 != 0 }
+
+func (s *session) body(i int) []byte { return s.bodies[i][:s.sizes[i]] }
+
+func (s *session) inlineHash(i int) uint64 { return mix(s.id, s.sequences[i], uint64(s.sizes[i]), 0) }
+
+// result returns what a copy of a command gets, if the command has run.
+func (s *session) result(sequence uint64) (_ Result, ran bool) {
+	for i := range inlineResults {
+		if s.holds(i) && s.sequences[i] == sequence {
+			return Result{Body: bytes.Clone(s.body(i))}, true
+		}
+	}
+	if s.spilled == nil {
+		return Result{}, false
+	}
+	switch n, ran := s.spilled.Get(sequence); {
+	case !ran:
+		return Result{}, false
+	case n.item.stub:
+		return Result{Err: api.ErrResultDropped}, true
+	default:
+		return n.item.result, true
+	}
+}
+
+// An outcome is a spilled result.
 type outcome struct {
 	session  *session
 	sequence uint64
@@ -59,96 +106,108 @@ func (o *outcome) hash() uint64 {
 	return mix(o.session.id, o.sequence, uint64(len(o.result.Body)<<1)|uint64(boolInt(o.stub)))
 }
 
-func (ss *sessions) reset() { *ss = sessions{byID: map[uint64]*node[session]{}} }
+func (ss *sessions) reset() { *ss = sessions{table: newSessionTable()} }
 
 // admit returns the command's session if the command should run, or else its result.
 func (ss *sessions) admit(c *api.Command, index uint64, clock int64) (*session, Result) {
-	n := ss.byID[c.Session]
+	s := ss.table.find(c.Session)
 	minBorn := ss.minBorn
-	if n != nil {
-		minBorn = n.item.minBorn
+	if s != nil {
+		minBorn = s.minBorn
 	}
 	// A born from the future would, once the session is forgotten, shut everyone else out.
 	if c.Born < minBorn || c.Born > index {
 		return nil, Result{Err: api.ErrForgotten}
 	}
-	if n == nil {
-		n = ss.open(session{id: c.Session, minBorn: minBorn})
-		if ss.byUse.len > maxSessions {
-			ss.forget(ss.byUse.first)
+	if s == nil {
+		if ss.table.len >= maxSessions {
+			ss.forget(ss.table.oldest())
 		}
+		s = ss.open(session{id: c.Session, minBorn: minBorn})
 	}
-	ss.byUse.remove(n)
-	ss.byUse.push(n)
-	s := &n.item
+	ss.uses++
 	ss.hash -= s.hash()
-	s.lastUsed, s.maxBorn, s.lowest = clock, max(s.maxBorn, c.Born), max(s.lowest, c.LowestUnanswered)
+	s.use, s.lastUsed = ss.uses, clock
+	s.maxBorn, s.lowest = max(s.maxBorn, c.Born), max(s.lowest, c.LowestUnanswered)
 	ss.hash += s.hash()
 
-	earlier, ran := s.results.Get(c.Sequence)
-	var result Result
+	result, ran := s.result(c.Sequence)
 	switch {
 	case c.Sequence < s.lowest:
-		result.Err = api.ErrForgotten
+		result = Result{Err: api.ErrForgotten}
 	case !ran:
 		return s, Result{}
-	case earlier.item.stub:
-		result.Err = api.ErrResultDropped
-	default:
-		result = earlier.item.result
 	}
-	ss.release(s)
+	ss.releaseInline(s)
+	ss.releaseSpilled(s)
 	return nil, result
 }
 
-// keep records the result of an admitted command. It releases acknowledged results only
+// keep records the result of an admitted command. It releases spilled results only
 // afterwards, because a tree that is emptied has to be allocated again.
 func (ss *sessions) keep(s *session, sequence uint64, result Result) {
-	o := outcome{session: s, sequence: sequence, result: result}
-	if len(result.Body) > maxResultBytes {
-		o.stub, o.result = true, Result{}
+	ss.releaseInline(s)
+	switch {
+	case result.Err == nil && ss.addInline(s, sequence, result.Body):
+	case len(result.Body) > maxResultBytes:
+		ss.spill(outcome{session: s, sequence: sequence, stub: true})
+	default:
+		ss.spill(outcome{session: s, sequence: sequence, result: result})
 	}
-	ss.add(o)
-	ss.release(s)
-	if s.results.Len() > maxResultsPerSession {
-		_, first, _ := s.results.Min()
-		ss.giveUp(first.item)
+	ss.releaseSpilled(s)
+	if s.spilled != nil && s.spilled.Len()+bits.OnesCount8(s.held) > maxResultsPerSession {
+		first, _, _ := s.spilled.Min()
+		for i := range inlineResults {
+			if s.holds(i) {
+				first = min(first, s.sequences[i])
+			}
+		}
+		ss.giveUp(s, first)
 	}
 	for ss.keptBytes > maxKeptBytes {
 		oldest := ss.kept.first.item
-		ss.remove(ss.kept.first)
-		ss.add(outcome{session: oldest.session, sequence: oldest.sequence, stub: true})
+		ss.unlist(ss.kept.first)
+		ss.spill(outcome{session: oldest.session, sequence: oldest.sequence, stub: true})
 	}
 	for ss.stubs.len > maxStubs {
-		ss.giveUp(ss.stubs.first.item)
+		ss.giveUp(ss.stubs.first.item.session, ss.stubs.first.item.sequence)
 	}
 }
 
-// giveUp acts as if the client had acknowledged everything up to an outcome.
-func (ss *sessions) giveUp(o outcome) {
-	s := o.session
-	if o.sequence+1 == 0 { // no number is higher, so only the born can refuse it
-		ss.forget(ss.byID[s.id])
+// giveUp acts as if the client had acknowledged everything up to a sequence number.
+func (ss *sessions) giveUp(s *session, sequence uint64) {
+	if sequence+1 == 0 { // no number is higher, so only the born can refuse it
+		ss.forget(s)
 		return
 	}
 	ss.hash -= s.hash()
-	s.lowest = o.sequence + 1
+	s.lowest = sequence + 1
 	ss.hash += s.hash()
-	ss.release(s)
+	ss.releaseInline(s)
+	ss.releaseSpilled(s)
 }
 
-func (ss *sessions) release(s *session) {
-	for {
-		sequence, n, ok := s.results.Min()
-		if !ok || sequence >= s.lowest {
-			return
+func (ss *sessions) addInline(s *session, sequence uint64, body []byte) (fits bool) {
+	i := bits.TrailingZeros8(^s.held)
+	if i >= inlineResults || len(body) > inlineBytes {
+		return false
+	}
+	s.held |= 1 << i
+	s.sequences[i], s.sizes[i] = sequence, uint8(copy(s.bodies[i][:], body))
+	ss.hash += s.inlineHash(i)
+	return true
+}
+
+func (ss *sessions) releaseInline(s *session) {
+	for i := range inlineResults {
+		if s.holds(i) && s.sequences[i] < s.lowest {
+			s.held &^= 1 << i
+			ss.hash -= s.inlineHash(i)
 		}
-		s.results.PopMin()
-		ss.remove(n)
 	}
 }
 
-func (ss *sessions) add(o outcome) {
+func (ss *sessions) spill(o outcome) {
 	n := ss.spare.last
 	if n == nil {
 		n = new(node[outcome])
@@ -156,7 +215,10 @@ func (ss *sessions) add(o outcome) {
 		ss.spare.remove(n)
 	}
 	n.item = o
-	o.session.results.Set(o.sequence, n)
+	if o.session.spilled == nil {
+		o.session.spilled = new(btree.Map[uint64, *node[outcome]])
+	}
+	o.session.spilled.Set(o.sequence, n)
 	ss.hash += o.hash()
 	if o.stub {
 		ss.stubs.push(n)
@@ -166,8 +228,21 @@ func (ss *sessions) add(o outcome) {
 	}
 }
 
-// remove undoes add, except in the session's own tree.
-func (ss *sessions) remove(n *node[outcome]) {
+func (ss *sessions) releaseSpilled(s *session) {
+	for s.spilled != nil {
+		sequence, n, _ := s.spilled.Min()
+		if sequence >= s.lowest {
+			return
+		}
+		ss.unlist(n)
+		if s.spilled.PopMin(); s.spilled.Len() == 0 {
+			s.spilled = nil
+		}
+	}
+}
+
+// unlist undoes spill, except in the session's own tree.
+func (ss *sessions) unlist(n *node[outcome]) {
 	ss.hash -= n.item.hash()
 	if n.item.stub {
 		ss.stubs.remove(n)
@@ -181,32 +256,34 @@ func (ss *sessions) remove(n *node[outcome]) {
 	}
 }
 
-func (ss *sessions) open(s session) *node[session] {
-	n := &node[session]{item: s}
-	ss.byID[s.id] = n
-	ss.byUse.push(n)
+func (ss *sessions) open(s session) *session {
 	ss.hash += s.hash()
-	return n
+	return ss.table.add(s)
 }
 
-func (ss *sessions) forget(n *node[session]) {
-	s := &n.item
-	s.results.Scan(func(_ uint64, o *node[outcome]) bool {
-		ss.remove(o)
-		return true
-	})
+func (ss *sessions) forget(s *session) {
+	for i := range inlineResults {
+		if s.holds(i) {
+			ss.hash -= s.inlineHash(i)
+		}
+	}
+	if s.spilled != nil {
+		s.spilled.Scan(func(_ uint64, n *node[outcome]) bool {
+			ss.unlist(n)
+			return true
+		})
+	}
 	ss.minBorn = max(ss.minBorn, s.maxBorn+1)
 	ss.hash -= s.hash()
-	ss.byUse.remove(n)
-	delete(ss.byID, s.id)
+	ss.table.remove(s)
 }
 
 func (ss *sessions) expire(clock int64) {
-	for range maxIdlePerTick {
-		oldest := ss.byUse.first
-		if oldest == nil || clock-oldest.item.lastUsed < sessionIdleMillis {
-			return
+	idle := func() bool { return clock-ss.usedSince >= sessionIdleMillis }
+	for n := 0; n < maxIdlePerTick && ss.table.len > 0 && idle(); n++ {
+		oldest := ss.table.oldest()
+		if ss.usedSince = oldest.lastUsed; idle() {
+			ss.forget(oldest)
 		}
-		ss.forget(oldest)
 	}
 }

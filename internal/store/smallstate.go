@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math/bits"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -48,10 +49,15 @@ func (s *Store) importSmallState(data []byte) error {
 
 // export keeps the order of each queue, which decides what is forgotten first.
 func (ss *sessions) export(b []byte) []byte {
-	b = appendNumbers(b, int64(ss.minBorn), int64(ss.byUse.len))
-	for n := ss.byUse.first; n != nil; n = n.next {
-		s := &n.item
-		b = appendNumbers(b, int64(s.id), int64(s.lowest), int64(s.minBorn), int64(s.maxBorn), s.lastUsed)
+	b = appendNumbers(b, int64(ss.minBorn), int64(ss.uses), int64(ss.table.len))
+	for s := range ss.table.all() {
+		b = appendNumbers(b, int64(s.id), int64(s.use), int64(s.lowest), int64(s.minBorn), int64(s.maxBorn), s.lastUsed,
+			int64(bits.OnesCount8(s.held)))
+		for i := range inlineResults {
+			if s.holds(i) {
+				b = appendBlob(appendNumbers(b, int64(s.sequences[i])), s.body(i))
+			}
+		}
 	}
 	for _, q := range []*queue[outcome]{&ss.kept, &ss.stubs} {
 		b = appendNumbers(b, int64(q.len))
@@ -70,30 +76,35 @@ func (ss *sessions) export(b []byte) []byte {
 
 func (ss *sessions) restore(d *decoder) (ok bool) {
 	ss.reset()
-	ss.minBorn = d.uint()
+	ss.minBorn, ss.uses = d.uint(), d.uint()
 	for n := d.count(); n > 0; n-- {
-		s := session{id: d.uint(), lowest: d.uint(), minBorn: d.uint(), maxBorn: d.uint(), lastUsed: d.int()}
-		if ss.byID[s.id] != nil {
+		s := session{id: d.uint(), use: d.uint(), lowest: d.uint(), minBorn: d.uint(), maxBorn: d.uint(), lastUsed: d.int()}
+		if s.id == 0 || s.use > ss.uses || ss.table.find(s.id) != nil {
 			return false
 		}
-		ss.open(s)
+		opened := ss.open(s)
+		for n := d.count(); n > 0; n-- {
+			if !ss.addInline(opened, d.uint(), d.blob()) {
+				return false
+			}
+		}
 	}
 	for _, stub := range []bool{false, true} {
 		for n := d.count(); n > 0; n-- {
-			owner, sequence, code := ss.byID[d.uint()], d.uint(), codes.Code(d.uint())
+			owner, sequence, code := ss.table.find(d.uint()), d.uint(), codes.Code(d.uint())
 			if owner == nil {
 				return false
 			}
-			if _, repeated := owner.item.results.Get(sequence); repeated {
+			if _, repeated := owner.result(sequence); repeated {
 				return false
 			}
-			o := outcome{session: &owner.item, sequence: sequence, stub: stub}
+			o := outcome{session: owner, sequence: sequence, stub: stub}
 			if code == codes.OK {
 				o.result.Body = d.ownBlob()
 			} else {
 				o.result.Err = restoreError(code, string(d.blob()))
 			}
-			ss.add(o)
+			ss.spill(o)
 		}
 	}
 	return true

@@ -112,11 +112,13 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	}
 	s.index, s.term = index, term
 	firstSeq := s.nextSeq
-	for _, b := range e.GetBatches() {
+	prefetched := 0
+	for j, b := range e.GetBatches() {
 		for i, c := range b.GetCommands() {
-			if i%prefetchWindow == 0 && len(b.Commands) > 1 {
-				s.prefetch(b.Commands[i:min(i+prefetchWindow, len(b.Commands))])
+			if prefetched == 0 {
+				prefetched = s.prefetchCommands(e.Batches[j:], i)
 			}
+			prefetched--
 			result := s.command(c)
 			if done != nil {
 				done(b, i, result)
@@ -180,7 +182,7 @@ func (s *Store) Quota() int64 { return s.quotaLimit }
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
-	return mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn,
+	return mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

@@ -64,7 +64,6 @@ type table struct {
 
 	liveBytes int64
 	liveHash  uint64 // sum over the keys that exist
-	touched   int64  // keeps the compiler from dropping prefetches
 }
 
 func (t *table) resetTable() {

@@ -65,7 +65,7 @@ type chunkHeader struct {
 }
 
 const (
-	chunkFormat       = 1
+	chunkFormat       = 2
 	defaultChunkBytes = 1 << 20
 	maxRecordPrefix   = 9 * binary.MaxVarintLen64
 )
