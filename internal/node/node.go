@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,7 +53,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	for _, advertised := range cfg.AdvertiseClientURLs {
-		if _, err := hostPort(advertised); err != nil {
+		// One that is also listened on may be only the default, and is checked under that flag.
+		if _, err := hostPort(advertised); err != nil && !slices.Contains(cfg.ListenClientURLs, advertised) {
 			return fmt.Errorf("--advertise-client-urls: %w", err)
 		}
 	}
