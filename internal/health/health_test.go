@@ -1,0 +1,236 @@
+package health
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	ms       = time.Millisecond
+	replicas = 5
+)
+
+// A machine is how one replica behaves. Its reply time applies to both ends of its links.
+type machine struct {
+	reply, disk, loop, lag time.Duration
+	frozen                 bool
+	slanders               []Accusation // said instead of its real accusations
+}
+
+// A world steps five detectors, numbered from 0, a millisecond at a time.
+type world struct {
+	now       time.Duration
+	machines  [replicas]machine
+	detectors [replicas]*Detector
+	echoes    []echo
+	convicted map[uint64]bool // ever, by anyone
+}
+
+type echo struct {
+	prober, target uint64
+	sentAt, due    time.Duration
+}
+
+func newWorld(usual machine) *world {
+	w := &world{convicted: map[uint64]bool{}}
+	for i := range w.machines {
+		w.machines[i], w.detectors[i] = usual, NewDetector(uint64(i), []uint64{0, 1, 2, 3, 4}, 0)
+	}
+	w.run(time.Second)
+	return w
+}
+
+var fast = machine{reply: ms, disk: ms}
+
+func (w *world) run(length time.Duration) {
+	for end := w.now + length; w.now < end; w.now += ms {
+		w.echoes = slices.DeleteFunc(w.echoes, func(e echo) bool {
+			if e.due <= w.now {
+				w.detectors[e.prober].Echoed(e.target, e.sentAt, w.now)
+			}
+			return e.due <= w.now
+		})
+		for i, m := range w.machines {
+			if m.frozen {
+				continue
+			}
+			w.detectors[i].Update(m.disk, m.loop, w.now)
+			for _, id := range w.detectors[i].Convicts() {
+				w.convicted[id] = true
+			}
+			if w.now%(5*ms) == 0 {
+				w.report(uint64(i))
+			}
+		}
+	}
+}
+
+func (w *world) report(from uint64) {
+	m, d := w.machines[from], w.detectors[from]
+	said := Testimony{DiskDelay: m.disk, LoopDelay: m.loop, Accusations: slices.Clone(d.Accusations()), Convicts: d.Convicts()}
+	if m.slanders != nil {
+		said.Accusations = m.slanders
+	}
+	for to := range uint64(replicas) {
+		if to == from {
+			continue
+		}
+		if d.Probed(to, w.now); !w.machines[to].frozen {
+			w.detectors[to].Heard(from, said, max(0, m.lag-w.machines[to].lag), w.now) // lag is behind the observer
+			w.echoes = append(w.echoes, echo{from, to, w.now, w.now + max(m.reply, w.machines[to].reply)})
+		}
+	}
+}
+
+// timeUntil runs until replica 0 holds that id is slow, or that it is not.
+func (w *world) timeUntil(t *testing.T, id uint64, slow bool) time.Duration {
+	t.Helper()
+	start := w.now
+	for w.detectors[0].Slow(id) != slow {
+		if w.run(ms); w.now-start > 2*maxProbation {
+			t.Fatalf("Slow(%d) never became %v", id, slow)
+		}
+	}
+	return w.now - start
+}
+
+func (w *world) everConvicted() []uint64 { return slices.Sorted(maps.Keys(w.convicted)) }
+
+func TestAVerdictNamesTheReplicaAndTheResource(t *testing.T) {
+	for name, c := range map[string]struct {
+		sick machine
+		want Resource
+	}{
+		"hung disk":         {machine{reply: ms, disk: 5 * time.Second}, Disk},
+		"mildly slow disk":  {machine{reply: ms, disk: 20 * ms}, Disk},
+		"starved":           {machine{reply: 80 * ms, disk: ms, loop: 80 * ms}, CPU},
+		"slow link":         {machine{reply: 80 * ms, disk: ms}, Network},
+		"mildly slow link":  {machine{reply: 15 * ms, disk: ms}, Network},
+		"lagging but alive": {machine{reply: ms, disk: ms, lag: time.Second}, Behind},
+		"frozen":            {machine{frozen: true}, Silent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(fast)
+			w.machines[3], w.machines[4] = c.sick, c.sick
+			w.run(3 * time.Second)
+			for _, d := range w.detectors[:3] {
+				if v := d.Verdict(4); v.Resource != c.want || v.Delay <= v.Usual || v.Evidence() == "" || !d.Accused(4) {
+					t.Errorf("the verdict is %q: %s", v.Resource, v.Evidence())
+				}
+			}
+			if got := w.everConvicted(); !slices.Equal(got, []uint64{3, 4}) {
+				t.Errorf("convicted %v", got)
+			}
+		})
+	}
+}
+
+func TestNobodyIsSlowWhenAMajorityIs(t *testing.T) {
+	dreadful := machine{reply: 100 * ms, disk: time.Second, loop: 50 * ms, lag: time.Second}
+	w := newWorld(fast)
+	w.machines[0], w.machines[1], w.machines[2] = dreadful, dreadful, dreadful
+	if w.run(5 * time.Second); len(w.convicted) > 0 {
+		t.Errorf("convicted %v", w.everConvicted())
+	}
+}
+
+func TestOnlyAMajorityConvictsAndOnlyAMinorityIsConvicted(t *testing.T) {
+	var everyone []Accusation
+	for id := range uint64(replicas) {
+		everyone = append(everyone, Accusation{id, Disk, time.Second, ms})
+	}
+	w := newWorld(fast)
+	w.machines[3].slanders, w.machines[4].slanders = everyone, everyone
+	if w.run(time.Second); len(w.convicted) > 0 {
+		t.Errorf("two accusers convicted %v", w.everConvicted())
+	}
+	w.machines[2].slanders = everyone
+	if w.run(time.Second); len(w.detectors[0].Convicts()) != replicas/2 {
+		t.Errorf("three accusers convicted %v", w.detectors[0].Convicts())
+	}
+}
+
+func TestBriefHiccupsAreForgivenAndFrequentOnesAreNot(t *testing.T) {
+	for every, want := range map[time.Duration][]uint64{5 * time.Second: nil, 100 * ms: {4}} {
+		w := newWorld(fast)
+		for range 20 {
+			w.machines[4].frozen = true
+			w.run(15 * ms)
+			w.machines[4].frozen = false
+			w.run(every)
+		}
+		if got := w.everConvicted(); !slices.Equal(got, want) {
+			t.Errorf("a hiccup every %v convicted %v", every, got)
+		}
+	}
+}
+
+func TestProbationGrowsWithRelapsesAndIsForgotten(t *testing.T) {
+	w := newWorld(fast)
+	episode := func() time.Duration {
+		w.machines[4].disk = time.Second
+		w.timeUntil(t, 4, true)
+		w.run(100 * ms)
+		w.machines[4].disk = ms
+		served := w.timeUntil(t, 4, false)
+		w.run(time.Second)
+		return served
+	}
+	first, second, third := episode(), episode(), episode()
+	w.run(relapseWindow)
+	later := episode()
+	if first < firstProbation || second < 2*firstProbation || third < 4*firstProbation || later >= 2*firstProbation {
+		t.Errorf("served %v, %v and %v, and much later %v", first, second, third, later)
+	}
+}
+
+func TestARestartClearsTheVerdict(t *testing.T) {
+	w := newWorld(fast)
+	w.machines[4].frozen = true
+	w.timeUntil(t, 4, true)
+	if w.detectors[0].Restarted(4, w.now); w.detectors[0].Slow(4) {
+		t.Error("the verdict outlived the run")
+	}
+}
+
+func TestAnObserverDoesNotBlameOthersForItsOwnPause(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		d := NewDetector(0, []uint64{0, 1, 2}, 0)
+		d.Probed(1, 0)
+		if paused {
+			d.Paused(200*ms, 200*ms)
+		}
+		if d.Update(ms, 0, 201*ms); (len(d.Accusations()) == 0) != paused {
+			t.Errorf("paused: %v; accusations: %v", paused, d.Accusations())
+		}
+	}
+}
+
+func TestPatienceGrowsWhileReplacementsDoNotHelp(t *testing.T) {
+	var p Patience
+	var now time.Duration
+	var term uint64
+	reign := func() time.Duration {
+		term++
+		start := now
+		for !p.Exhausted(term, true, now) {
+			now += ms
+		}
+		return now - start
+	}
+	got := []time.Duration{reign(), reign(), reign(), reign()}
+	if want := []time.Duration{0, firstHoldOff, 2 * firstHoldOff, 4 * firstHoldOff}; !slices.Equal(got, want) {
+		t.Errorf("accused leaders lasted %v, want %v", got, want)
+	}
+	term++
+	for end := now + honeymoon; now <= end; now += ms {
+		if p.Exhausted(term, false, now) {
+			t.Fatal("a leader that nobody accuses was to go")
+		}
+	}
+	if !p.Exhausted(term, true, now) {
+		t.Error("a good spell did not restore the prompt replacement")
+	}
+}

@@ -1,0 +1,87 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"testing/iotest"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+var samples = []*wire.Message{
+	{},
+	{Boot: 1, Raft: &wire.Raft{Type: 3, Term: 2, Entries: []*wire.LogEntry{{Term: 2, Data: []byte("entry")}}}},
+	{Forward: &wire.Batch{Number: 4, Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: []byte("body")}}}},
+	{Report: &wire.Report{Term: 2, Electors: []uint64{5, 6}, Accusations: []*wire.Accusation{{Member: 7, Delay: 8}}}},
+	{Piece: &wire.Piece{Chunk: bytes.Repeat([]byte("chunk"), 20)}},
+}
+
+func TestFramesSurviveAnySplittingAndKeepTheirMemory(t *testing.T) {
+	var stream []byte
+	for _, m := range samples {
+		stream = appendFrame(stream, m)
+	}
+	reader := bufio.NewReaderSize(iotest.OneByteReader(bytes.NewReader(stream)), 16)
+	got := make([]wire.Message, len(samples))
+	for i := range got {
+		if _, err := readFrame(reader, &got[i], samples[i].SizeVT()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range got {
+		if !proto.Equal(&got[i], samples[i]) {
+			t.Errorf("got %v, want %v", &got[i], samples[i])
+		}
+	}
+}
+
+func TestBadFrames(t *testing.T) {
+	for data, want := range map[string]error{
+		"\x00\x00\x00\x09":         errMalformed, // over the limit, whether or not the rest comes
+		"\xff\xff\xff\xff":         errMalformed,
+		"\x00\x00\x00\x02\xff\xff": errMalformed,
+		"\x00\x00\x00\x02\x1a":     io.ErrUnexpectedEOF,
+		"":                         io.EOF,
+	} {
+		if _, err := readFrame(bufio.NewReader(bytes.NewBufferString(data)), new(wire.Message), 8); !errors.Is(err, want) {
+			t.Errorf("%q: %v, want %v", data, err, want)
+		}
+	}
+	if _, err := readHello(bufio.NewReader(bytes.NewBufferString("steadyp\x02\x00\x00\x00\x00"))); !errors.Is(err, errMalformed) {
+		t.Errorf("another version's preface: %v", err)
+	}
+}
+
+// FuzzConnection decodes a connection's bytes. What is accepted must survive being passed on.
+func FuzzConnection(f *testing.F) {
+	for _, m := range samples {
+		var hello bytes.Buffer
+		_ = writeHello(&hello, &wire.Hello{ClusterId: 1, From: 2, To: 3, ClientUrls: []string{"http://a:1"}})
+		f.Add(appendFrame(hello.Bytes(), m))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reader := bufio.NewReader(bytes.NewReader(data))
+		if _, err := readHello(reader); err != nil {
+			return
+		}
+		for {
+			var first, second wire.Message
+			if _, err := readFrame(reader, &first, len(data)); err != nil {
+				return
+			}
+			frame := appendFrame(nil, &first)
+			if _, err := readFrame(bufio.NewReader(bytes.NewReader(frame)), &second, len(frame)); err != nil {
+				t.Fatalf("an accepted message cannot be passed on: %v", err)
+			}
+			if again := appendFrame(nil, &second); !bytes.Equal(frame, again) {
+				t.Fatalf("passing it on changed %x to %x", frame, again)
+			}
+		}
+	})
+}
