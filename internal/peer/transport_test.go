@@ -89,7 +89,7 @@ func TestBrokenConnectionsAreMadeAnew(t *testing.T) {
 	r := newReceiver(t)
 	sender := runSender(t, map[uint64]string{2: r.address})
 	for round := range uint64(3) {
-		for lane := range wire.Lane(wire.Lanes) {
+		for lane := range wire.Lanes {
 			r.repeatUntilDelivered(t, sender, lane, &wire.Message{Boot: 10*round + uint64(lane)})
 		}
 		for range len(r.conns) {
