@@ -243,10 +243,17 @@ func (d *Detector) judge(now time.Duration) (changed []uint64) {
 		}
 	}
 	for ; slow > len(d.members)-d.quorum; slow-- {
-		// Pardon whoever has behaved for longest, or else the latest to be convicted.
+		// Pardon whoever has behaved for longest; or else one that is merely behind, which a
+		// slow leader can cause; or else the latest to be convicted.
+		blame := func(m *member) int {
+			if m.sentence.Resource == Behind {
+				return 0
+			}
+			return 1
+		}
 		convicts := slices.DeleteFunc(slices.Clone(d.members), func(m *member) bool { return m.sentence.Resource == None })
 		slices.MinFunc(convicts, func(a, b *member) int {
-			return cmp.Or(cmp.Compare(a.sentence.accusedAt, b.sentence.accusedAt), cmp.Compare(b.sentence.since, a.sentence.since))
+			return cmp.Or(cmp.Compare(a.sentence.accusedAt, b.sentence.accusedAt), blame(a)-blame(b), cmp.Compare(b.sentence.since, a.sentence.since))
 		}).sentence.release(now)
 	}
 	for _, m := range d.members {
@@ -279,15 +286,23 @@ func (d *Detector) Convicts() (ids []uint64) {
 	return ids
 }
 
-// majorityCharge returns what a majority holds against m, in the words of the first accuser.
+// majorityCharge returns what a majority holds against m, in the words of the first accuser
+// to name the resource that most do.
 func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusation) {
+	var named [Silent + 1]int
+	var first [Silent + 1]Accusation
 	accusers := 0
 	for _, witness := range d.members {
 		i := slices.IndexFunc(witness.testimony.Accusations, func(a Accusation) bool { return a.Member == m.id })
-		if i >= 0 && witness.fresh(now) {
-			if accusers++; accusers == 1 {
-				charge = witness.testimony.Accusations[i]
-			}
+		if i < 0 || !witness.fresh(now) || witness.testimony.Accusations[i].Resource > Silent {
+			continue
+		}
+		a := witness.testimony.Accusations[i]
+		if named[a.Resource]++; named[a.Resource] == 1 {
+			first[a.Resource] = a
+		}
+		if accusers++; named[a.Resource] > named[charge.Resource] || accusers == 1 {
+			charge = first[a.Resource]
 		}
 	}
 	if accusers < d.quorum {

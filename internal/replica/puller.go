@@ -172,7 +172,7 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		p.fetching, p.askAt = false, r.now
 	}
 	switch {
-	case piece.End == wire.Piece_END_UNABLE && !r.store.Whole() && from.report.Leading && r.now-p.importedAt > orphanedAfter:
+	case piece.End == wire.Piece_END_UNABLE && r.orphaned(from):
 		r.restartImport(true)
 	case piece.End == wire.Piece_END_UNABLE:
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
@@ -190,6 +190,13 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	default:
 		r.appendFetched(piece)
 	}
+}
+
+// orphaned reports whether the copy has long been ahead of a donor that is level with the leader.
+func (r *Replica) orphaned(donor *peer) bool {
+	leader := r.reportedLeader()
+	return !r.store.Whole() && leader != nil && !donor.report.Importing && donor.report.Applied >= leader.report.Applied &&
+		r.now-r.puller.importedAt > orphanedAfter
 }
 
 // leaderCanSend reports whether the leader's tail follows on from what is committed here.
