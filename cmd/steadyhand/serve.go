@@ -47,10 +47,7 @@ func serveCommand() *cobra.Command {
 			defer output.Close()
 			cfg.Log = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: level}))
 
-			// The Go heap holds only what is in passing, and would be collected many times a
-			// second. Memory that is never touched costs nothing, and makes that rare.
-			ballast := make([]byte, 256<<20)
-			defer runtime.KeepAlive(ballast)
+			defer runtime.KeepAlive(node.TuneHeap())
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

@@ -121,7 +121,7 @@ func DefaultLimits() Limits {
 		MaxLogBytes:      1 << 30,
 		HistoryBytes:     256 << 20,
 		QuotaBytes:       8 << 30,
-		BatchSpacing:     300 * time.Microsecond,
+		BatchSpacing:     400 * time.Microsecond,
 		BusyProbeEvery:   5 * time.Millisecond,
 		IdleProbeEvery:   50 * time.Millisecond,
 		CallTimeout:      7 * time.Second,
