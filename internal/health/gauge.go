@@ -4,33 +4,44 @@ import "time"
 
 // A rule says when one kind of delay is too much, given what is usual.
 type rule struct {
-	// A single delay beyond acute, plus four times the usual, is enough.
+	// A single delay beyond acute, plus four times the usual, is enough. Zero means never.
 	acute time.Duration
 	// A delay beyond margin, plus twice the usual, is late. Being late for more than the
 	// tolerated share of the time is enough too, once the excess adds up to patience.
 	margin    time.Duration
 	tolerated float64
 	patience  time.Duration
+	// In each window only so much lateness counts: one bad moment is not a pattern.
+	mostAWindow time.Duration
 }
+
+const ms = time.Millisecond
 
 var (
 	// Healthy machines pause for 5 ms often and for 15 ms now and then. A replica that is
 	// late over 1% of the time is what a p99 sees.
-	replyRule = rule{acute: 30 * time.Millisecond, margin: 4 * time.Millisecond, tolerated: 0.01, patience: 60 * time.Millisecond}
+	pauseRule = rule{acute: 30 * ms, margin: 5 * ms, tolerated: 0.01, patience: 80 * ms, mostAWindow: 20 * ms}
+	// A small delay matters only if it is always there, when every request pays it twice.
+	dragRule = rule{margin: 2 * ms, tolerated: 0.75, patience: 200 * ms, mostAWindow: window}
 	// Lag follows every pause of the replica or its link, and takes a while to clear.
-	lagRule = rule{acute: 60 * time.Millisecond, margin: 5 * time.Millisecond, tolerated: 0.02, patience: 80 * time.Millisecond}
+	lagRule = rule{acute: 60 * ms, margin: 6 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
 	// A slow disk delays nobody while a quorum has good ones, and real disks are erratic.
-	diskRule = rule{acute: 150 * time.Millisecond, margin: 3 * time.Millisecond, tolerated: 0.1, patience: 80 * time.Millisecond}
+	diskRule = rule{acute: 150 * ms, margin: 3 * ms, tolerated: 0.2, patience: 200 * ms, mostAWindow: 50 * ms}
 )
 
 const (
 	// An accusation stands at least this long, so that those of a majority overlap.
-	accusationHold = 150 * time.Millisecond
-
-	// In each window only so much lateness counts: one bad moment is not a pattern.
-	window          = 100 * time.Millisecond
-	latenessAWindow = 20 * time.Millisecond
+	accusationHold = 150 * ms
+	window         = 100 * ms
 )
+
+// A norm is what a quorum of replicas does better than.
+type norm struct {
+	now time.Duration
+	// tail is the same for the worst hundredth of recent time. Where all machines pause
+	// now and then, clients' p99 already includes that, and pausing as much is no fault.
+	tail time.Duration
+}
 
 // A gauge watches one kind of delay of one replica. It is a leaky bucket that fills with
 // time spent late. An average would learn gradual decay as normal, and a count of slow
@@ -43,20 +54,34 @@ type gauge struct {
 	delay, usual time.Duration // the evidence: the latest delay that was late
 }
 
-func (g *gauge) observe(r rule, delay, usual, elapsed, now time.Duration) {
+func (g *gauge) observe(r rule, delay time.Duration, usual norm, elapsed, now time.Duration) {
 	if now >= g.windowEnd {
 		g.windowEnd, g.windowGain = now+window, 0
 	}
 	g.level = max(0, g.level-time.Duration(r.tolerated*float64(elapsed)))
-	if excess := delay - (r.margin + 2*usual); excess > 0 {
-		gain := min(elapsed, excess, latenessAWindow-g.windowGain)
+	if delay > r.margin+2*max(usual.now, usual.tail) {
+		gain := min(elapsed, r.mostAWindow-g.windowGain)
 		g.windowGain += gain
-		// The cap lets the level sink below patience within a second of recovery.
-		g.level = min(g.level+gain, r.patience+time.Duration(r.tolerated*float64(time.Second)))
-		g.delay, g.usual = delay, usual
+		// The cap lets the level sink below patience soon after recovery.
+		g.level = min(g.level+gain, r.patience+time.Duration(r.tolerated*float64(5*window)))
+		g.delay, g.usual = delay, usual.now
 	}
-	if g.level > r.patience || delay > r.acute+4*usual {
+	if g.level > r.patience || r.acute > 0 && delay > r.acute+max(4*usual.now, 2*usual.tail) {
 		g.until = now + accusationHold
+	}
+}
+
+// A tail estimates the delay that is exceeded a hundredth of the time, over a few seconds.
+// It rises 99 times as fast while it is exceeded as it sinks while it is not.
+type tail time.Duration
+
+func (t *tail) observe(delay, elapsed time.Duration) {
+	const sinkTime, floor, ceiling = 4 * time.Second, 100 * time.Microsecond, 50 * ms
+	estimate, step := max(time.Duration(*t), floor), float64(min(elapsed, 10*ms))/float64(sinkTime)
+	if delay > estimate {
+		*t = tail(min(estimate+time.Duration(99*step*float64(estimate)), delay, ceiling))
+	} else {
+		*t = tail(estimate - time.Duration(step*float64(estimate)))
 	}
 }
 

@@ -99,10 +99,11 @@ type member struct {
 	testimony Testimony
 	lag       time.Duration
 
-	reply, disk, behind gauge
-	charge              Accusation // this observer's own
-	sentence            sentence
-	announced           Resource
+	pauses, drag, disk, behind gauge
+	replyTail, lagTail         tail
+	charge                     Accusation // this observer's own
+	sentence                   sentence
+	announced                  Resource
 }
 
 // NewDetector returns the detector of replica self, which is among ids.
@@ -160,19 +161,27 @@ func (d *Detector) Paused(length, now time.Duration) {
 // hear at once, and the members whose verdicts have.
 func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verdicts []uint64) {
 	d.self.testimony, d.self.heardAt = Testimony{DiskDelay: disk, LoopDelay: loop}, now
-	usualReply, usualDisk := d.UsualReply(now), d.UsualDisk(now)
-	usualLag := d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) })
+	usualReply := norm{d.UsualReply(now), d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) })}
+	usualDisk := norm{now: d.UsualDisk(now)}
+	usualLag := norm{
+		d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
+		max(usualReply.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
+	}
 	elapsed := now - d.updated
 	d.updated = now
 
 	d.accusations = d.accusations[:0]
 	for _, m := range d.members {
-		m.reply.observe(replyRule, m.probes.delay(now), usualReply, elapsed, now)
+		reply := m.probes.delay(now)
+		m.pauses.observe(pauseRule, reply, usualReply, elapsed, now)
+		m.drag.observe(dragRule, reply, norm{now: usualReply.now}, elapsed, now)
+		m.replyTail.observe(reply, elapsed)
 		if m.fresh(now) {
+			m.lagTail.observe(m.lag, elapsed)
 			m.disk.observe(diskRule, m.testimony.DiskDelay, usualDisk, elapsed, now)
 			m.behind.observe(lagRule, m.lag, usualLag, elapsed, now)
 		}
-		charge := m.diagnose(now)
+		charge := m.diagnose(usualReply.tail, now)
 		accusations = accusations || (charge.Resource == None) != (m.charge.Resource == None)
 		if m.charge = charge; charge.Resource != None {
 			d.accusations = append(d.accusations, charge)
@@ -215,16 +224,19 @@ func (m *member) ifFresh(delay, now time.Duration) time.Duration {
 }
 
 // diagnose names the likeliest cause of whatever this observer holds against m.
-func (m *member) diagnose(now time.Duration) Accusation {
+func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 	charge := func(r Resource, g *gauge) Accusation { return Accusation{m.id, r, g.delay, g.usual} }
-	starved := m.testimony.LoopDelay > replyRule.margin
+	reply := &m.pauses
+	if !reply.tripped(now) {
+		reply = &m.drag
+	}
 	switch {
-	case m.reply.tripped(now) && !m.fresh(now) && m.probes.delay(now) > 4*Freshness:
-		return charge(Silent, &m.reply)
-	case m.reply.tripped(now) && starved && m.testimony.LoopDelay > m.reply.delay/8:
-		return charge(CPU, &m.reply)
-	case m.reply.tripped(now):
-		return charge(Network, &m.reply)
+	case reply.tripped(now) && !m.fresh(now) && m.probes.delay(now) > 4*Freshness:
+		return charge(Silent, reply)
+	case reply.tripped(now) && m.testimony.LoopDelay > max(pauseRule.margin+2*usualTail, reply.delay/8):
+		return charge(CPU, reply)
+	case reply.tripped(now):
+		return charge(Network, reply)
 	case m.disk.tripped(now):
 		return charge(Disk, &m.disk)
 	case m.behind.tripped(now):

@@ -4,9 +4,9 @@ import "time"
 
 const (
 	firstProbation = 1500 * time.Millisecond
-	maxProbation   = time.Minute
+	maxProbation   = 24 * time.Second
 	// A replica convicted again within this time of its release serves twice as long.
-	relapseWindow = 30 * time.Second
+	relapseWindow = 20 * time.Second
 	// A verdict names another resource once the accusers have for this long.
 	renameAfter = 500 * time.Millisecond
 )

@@ -63,6 +63,7 @@ func (r *Replica) stepApply() {
 		r.noteWrites(entryBytes(e))
 	}
 	if r.applied() > before {
+		r.tally.applied += commands
 		r.markProgress()
 		r.tail.trim(r.applied(), r.limits.TailBytes)
 	}

@@ -63,7 +63,9 @@ func callBytes(c *service.Call) int { return len(c.Command.Body) + callOverhead 
 func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Duration) {
 	r.advance(now)
 	r.gossip.busyAt = now
+	r.tally.received++
 	if refusal := r.admit(request); refusal != nil {
+		r.tally.refused++
 		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: refusalRest, Index: r.applied()})
 		return
 	}
@@ -111,6 +113,7 @@ func (r *Replica) takeWrite(c *call) {
 	if first := d.calls[id]; first != nil {
 		// The first copy is still on its way, so this one need not cross the log.
 		c.twin, first.twin, first.deadline = first.twin, c, max(first.deadline, c.deadline)
+		r.tally.twins++
 		return
 	}
 	d.calls[id], d.waiting = c, append(d.waiting, c)
@@ -158,7 +161,7 @@ func (r *Replica) resendBatches(n int) {
 	}
 	clear(d.sent[:n])
 	if d.sent = d.sent[n:]; len(again) > 0 {
-		d.waiting = append(again, d.waiting...)
+		d.waiting, r.tally.resent = append(again, d.waiting...), r.tally.resent+len(again)
 		r.again()
 	}
 }
@@ -217,6 +220,7 @@ func (r *Replica) expireWrites() {
 				a = service.Answer{Err: rpctypes.ErrGRPCNoLeader, Outcome: service.Refused}
 			}
 			r.answer(c, a)
+			r.tally.timedOut++
 		}
 		return answered(c)
 	}

@@ -166,7 +166,11 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		testimony.Accusations = append(testimony.Accusations, health.Accusation{
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual)})
 	}
-	r.health.Heard(p.ID, testimony, r.lagOf(report.Applied), r.now)
+	lag := r.lagOf(report.Applied)
+	if report.Leading {
+		lag = 0 // a new leader may have a backlog to apply, which is no reason for another change
+	}
+	r.health.Heard(p.ID, testimony, lag, r.now)
 
 	if report.Leading {
 		r.noteElectors(report.Term, report.Electors)

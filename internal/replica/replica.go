@@ -56,6 +56,7 @@ type Replica struct {
 	puller      puller
 	donor       donor
 	checkpoints checkpoints
+	tally       tally
 
 	stopping      bool
 	serving       bool
@@ -147,6 +148,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 
 	r.updateServing()
 	r.stepGossip()
+	r.stepTally()
 	return r.wakeAt
 }
 

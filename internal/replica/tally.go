@@ -1,0 +1,19 @@
+package replica
+
+import "time"
+
+// A tally counts one second's traffic, for the debug log.
+type tally struct {
+	since                                      time.Duration
+	received, refused, twins, resent, timedOut int
+	applied                                    int
+}
+
+func (r *Replica) stepTally() {
+	if t := &r.tally; r.now-t.since >= time.Second {
+		r.log.Debug("traffic", "received", t.received, "refused", t.refused, "twins", t.twins, "resent", t.resent,
+			"timed_out", t.timedOut, "applied", t.applied, "door_bytes", r.door.bytes, "backlog_bytes", r.journal.backlog,
+			"unapplied_bytes", r.tail.bytesAfter(r.applied()), "loop_delay", r.loopDelay())
+		*t = tally{since: r.now}
+	}
+}
