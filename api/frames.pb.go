@@ -153,7 +153,10 @@ type Request struct {
 	Id      uint64   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Command *Command `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// How much longer the client will wait. Zero leaves it to the replica.
-	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Another replica has been slow to answer this command. This one sends a notice at once, so
+	// that if the answer is late here too, the client knows that the cluster is, and not the replica.
+	Hedge         bool `protobuf:"varint,4,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +210,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *Request) GetHedge() bool {
+	if x != nil {
+		return x.Hedge
+	}
+	return false
 }
 
 type Answer struct {
@@ -824,12 +834,13 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\"k\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\"\x81\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xce\x01\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x14\n" +
+	"\x05hedge\x18\x04 \x01(\bR\x05hedge\"\xce\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +

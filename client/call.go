@@ -57,6 +57,7 @@ type call struct {
 	queued   bool      // waiting in a lane for that
 	rush     bool      // home has changed: send there now, whatever the budget
 	delay    time.Duration
+	excused  bool // its hedge has been put off once, because this process was late
 
 	done   bool
 	err    error
@@ -198,6 +199,9 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 
 func (r *router) recycle(c *call) {
 	delete(r.calls, c.id)
+	if r.scout == c {
+		r.scout = nil
+	}
 	r.laneOf(c).leave(c)
 	if len(r.idle) < maxIdleCalls {
 		clear(c.copies)

@@ -20,6 +20,9 @@ const (
 	// spareFactor hedge delays. It is longer than a change of leader, when all clients would.
 	minSpareDelay = 60 * time.Millisecond
 	spareFactor   = 6
+
+	// A timer that fires this late shows that the delay is at the client's end.
+	starvedAfter = 3 * time.Millisecond
 )
 
 // Renewals have a lane of their own, so that other commands cannot use up their retries.
@@ -117,40 +120,55 @@ func (r *router) payForRetry(c *call, now time.Time) bool {
 	return c.paid
 }
 
-// hedge sends a late call to one more replica.
+// hedge sends a late call to one more replica. When the whole cluster stalls, as in a change of
+// leader, every client is here at once, and what they do together must not be the next stall.
 func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 	if r.noHedging || len(c.copies) >= maxCopies {
 		return time.Time{}
 	}
+	if !c.notUntil.IsZero() && !c.excused && now.Sub(c.notUntil) > starvedAfter {
+		// This process is short of CPU, and the answer may well be waiting to be read.
+		c.excused, c.notUntil = true, now.Add(now.Sub(c.notUntil))
+		return c.notUntil
+	}
 	first := c.copies[0].at
+	if r.hedges.ready() && !r.hedgeUnanswered(c) {
+		if l, _ := r.pick(c, now); l != nil {
+			r.hedges.take()
+			r.scout = c
+			return r.send(ctx, c, l, now)
+		}
+	}
 	spareDue := first.Add(max(minSpareDelay, spareFactor*c.delay))
-	if !r.hedges.ready() {
+	if !r.heardSince(first) {
+		if now.Before(r.standbyAt) {
+			r.standbyAt = now
+			r.reroute(now)
+		}
 		if !now.Before(spareDue) && now.After(r.spareUntil) {
-			// Another replica's notice may explain the silence, and costs no copy.
 			r.spareUntil = now.Add(spareLifetime)
 			r.reroute(now)
 		}
-		// Look again ever more rarely: in an outage every call is here.
-		c.notUntil = now.Add(max(3*now.Sub(first), c.delay))
-		return c.notUntil
 	}
-	l, next := r.pick(c, now)
-	if l != nil {
-		r.hedges.take()
-		return r.send(ctx, c, l, now)
+	// Look again ever more rarely: in an outage every call is here. News wakes it sooner.
+	next := now.Add(max(now.Sub(first), c.delay))
+	if now.Before(spareDue) && spareDue.Before(next) {
+		next = spareDue
 	}
-	if now.Before(r.standbyAt) {
-		r.standbyAt = now
-		r.reroute(now)
-	}
-	if len(c.copies) > 1 {
-		if now.Before(spareDue) {
-			return spareDue
-		}
-		r.spareUntil = now.Add(spareLifetime)
-		r.reroute(now)
-	}
+	c.notUntil = time.Time{}
 	return next
+}
+
+// hedgeUnanswered reports whether another call has gone ahead to the standby, and has fared
+// no better there so far.
+func (r *router) hedgeUnanswered(c *call) bool {
+	return r.scout != nil && r.scout != c && !r.scout.done
+}
+
+// heardSince reports whether a replica in good standing has sent anything since t. Then it
+// is the cluster that is late, or a verdict will come, and more connections would not help.
+func (r *router) heardSince(t time.Time) bool {
+	return slices.ContainsFunc(r.links, func(l *link) bool { return l.grade == fit && l.lastHeard().After(t) })
 }
 
 // pick returns the best link that can take a copy of c. Failing that, it returns when one is
@@ -189,7 +207,7 @@ func (r *router) send(ctx context.Context, c *call, l *link, now time.Time) time
 	if c.session != nil {
 		c.command.LowestUnanswered = c.session.lowest()
 	}
-	r.request = api.Request{Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(ctx, now)}
+	r.request = api.Request{Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(ctx, now), Hedge: c == r.scout && len(c.copies) > 0}
 	l.enqueue(api.Kind_KIND_REQUEST, &r.request)
 	r.laneOf(c).leave(c)
 	c.copies = append(c.copies, sentCopy{l, now})
@@ -227,6 +245,9 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	for i := range r.lanes {
 		r.lanes[i].budget.succeeded(now)
 		r.lanes[i].release(now)
+	}
+	if c == r.scout && i > 0 {
+		r.wakeCalls() // they may follow it
 	}
 	r.paceOf(c).observe(now.Sub(sent))
 	if now.Sub(sent) < c.delay {

@@ -50,6 +50,7 @@ type router struct {
 
 	readPace, writePace pace
 	hedges              bucket
+	scout               *call // the latest to be hedged, until it ends
 	lanes               [laneCount]lane
 }
 

@@ -13,13 +13,15 @@ const (
 	// raceDelay is how long a dial has to bring a notice before another is started beside it.
 	// A frozen replica accepts connections, and a lossy one can take a second to.
 	raceDelay        = 40 * time.Millisecond
+	standbyRaceDelay = 400 * time.Millisecond // when nothing is waiting for it
 	maxRaces         = 2
 	firstRedialDelay = 50 * time.Millisecond
 	maxRedialDelay   = time.Second
 	// revisitDelay is how long to stay away from a replica that was no better than those we have.
 	revisitDelay = 6 * time.Second
 	// standbyJitter spreads out the clients that all lose their standby at the same moment.
-	standbyJitter = 300 * time.Millisecond
+	standbyJitter      = 2 * time.Second
+	firstStandbyJitter = 300 * time.Millisecond
 	// spareLifetime is how long a third connection is kept after a command last wanted one.
 	spareLifetime = 5 * time.Second
 
@@ -74,6 +76,7 @@ type routes struct {
 	slow      []uint64
 
 	standbyAt  time.Time // when to replace a missing or poor standby
+	hadStandby bool
 	spareUntil time.Time // a third connection is wanted until then
 	driftAt    time.Time
 	driftTo    *endpoint // being dialled to become home
@@ -291,9 +294,13 @@ func (r *router) trim(want int, now time.Time) {
 
 // replenish dials for each of the first want places that could be better filled.
 func (r *router) replenish(want int, now time.Time) {
+	patience := raceDelay
+	if r.home != nil && r.home.grade == fit && want == 2 {
+		patience = standbyRaceDelay
+	}
 	hopeful := 0
 	for _, l := range r.links {
-		if !l.ready() && r.until(l.dialed.Add(raceDelay), now) {
+		if !l.ready() && r.until(l.dialed.Add(patience), now) {
 			hopeful++
 		}
 	}
@@ -315,11 +322,15 @@ func (r *router) replenish(want int, now time.Time) {
 
 func (r *router) standbyIsDue(have grade, now time.Time) bool {
 	if have == fit {
-		r.standbyAt = time.Time{}
+		r.standbyAt, r.hadStandby = time.Time{}, true
 		return false
 	}
 	if r.standbyAt.IsZero() {
-		r.standbyAt = now.Add(between(0, standbyJitter))
+		jitter := firstStandbyJitter
+		if r.hadStandby {
+			jitter = standbyJitter
+		}
+		r.standbyAt = now.Add(between(0, jitter))
 	}
 	return !r.until(r.standbyAt, now)
 }

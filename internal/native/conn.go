@@ -219,6 +219,9 @@ func (c *conn) submit(message []byte) error {
 	c.calls++
 	c.callBytes += call.bytes
 	c.mu.Unlock()
+	if notice := c.server.latest.Load(); c.request.Hedge && notice != nil {
+		c.notify(*notice, false)
+	}
 	c.server.backend.Submit(&call.Call)
 	return nil
 }

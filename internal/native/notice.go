@@ -58,6 +58,7 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 		audience, s.announced = s.turns[:], status
 	}
 	frame := noticeFrame(status, withMembers)
+	s.latest.Store(&frame)
 	for _, conns := range audience {
 		for c := range conns {
 			c.notify(frame, withMembers)

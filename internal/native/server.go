@@ -58,7 +58,8 @@ type Server struct {
 	polling sync.WaitGroup
 	flusher *flusher
 
-	unsentBytes, streams atomic.Int64 // over all connections
+	unsentBytes, streams atomic.Int64           // over all connections
+	latest               atomic.Pointer[[]byte] // the newest notice
 
 	mu        sync.Mutex
 	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
