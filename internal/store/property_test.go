@@ -181,7 +181,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				importer.Reset()
 				at = nil
 			case n == 16 && importer.Whole():
-				at = importer.Cursor()
+				at, unsafeStart = importer.Cursor(), false
 			case donor.index >= importer.index:
 				chunk, err := donor.Export(at, make([]byte, 0, 100+g.pick(600)))
 				if errors.Is(err, ErrCursorAhead) {
@@ -198,7 +198,8 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 					unsafeStart = importer.nextSeq > 1
 				}
 				next, final, err := importer.Import(chunk.Data)
-				if errors.Is(err, ErrCursorTooOld) && unsafeStart {
+				// A refusal needs a reason: a forgotten deletion that the importer has not seen.
+				if errors.Is(err, ErrCursorTooOld) && unsafeStart && donor.forgotten.seq >= importer.nextSeq {
 					importer.Reset()
 					at = nil
 					continue
@@ -208,6 +209,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				}
 				if at = next; final {
 					finals++
+					unsafeStart = false
 					sameHistory(t, importer, donor)
 					sameSurveys(t, importer, truth, keys)
 					audit(t, importer)
