@@ -29,6 +29,12 @@ nothing, imported onto a store that was not empty, could lose a deletion that wa
 the key had been created again, the final hash agreed and only past reads were wrong. The importer now
 applies the same rule to what it really holds, at every chunk, and refuses with `ErrCursorTooOld`.
 
+That fix made the test accept the refusal on any chunk, not only the first. A separate review found the
+change needed (the old test fails on the fixed code) but too wide: the licence outlasted the transfer
+that earned it, and asked for no reason. It now ends with that transfer, and the donor must have
+forgotten a deletion that the importer has not seen. The narrowed test passed 3,000 runs, and failed
+both with the fix removed and with an importer that refuses too much.
+
 **Measured** on 2M keys of 1 KB, written in random order, on a busy VM; single runs.
 
 | | |
@@ -37,7 +43,20 @@ applies the same rule to what it really holds, at every chunk, and refuses with 
 | Import, into memory never touched before | 130 MB/s with the first indexes, 180 now |
 | Final chunk with 40,000 leases and 3,000 sessions | 1.5 to 1.7 ms |
 
-**The aim of 1 GB/s for import was missed**, by far: a full load takes 10 s of CPU. A third of that is
-inserting keys into the ordered index in random order, a quarter appears to be first-touch page
-faults, and a fifth is the hash index. Building the ordered index afterwards, or on another thread,
-was not tried.
+**The aim of 1 GB/s for import was missed**, by far. A profile showed cache misses first: 44% of the
+time went on inserting keys into the ordered index in random order, and 27% on the hash index. Page
+faults were a fifth to a half of an import into fresh memory, varying from run to run. So:
+- The hash index is prefetched for 32 records at a time, and ahead of each bucket split.
+- A chunk's new keys enter the ordered index together, sorted, each leaf fetched during the next search.
+- The store maps one region (at most 64 MiB) ahead, and the node faults it in on another goroutine.
+  That also spares the loop: touching 2 MiB took 0.17 ms at the median and 0.57 ms at p99, in a
+  benchmark that reuses the same gigabyte. Regions for values over 16 KiB are not mapped ahead.
+
+| Import, MB/s; single runs, side by side | Before | After |
+|---|---|---|
+| Fresh memory | 144 (213 in another run) | 193 |
+| Fresh memory, faulted in ahead, as in a node | | 378 |
+| Memory used before | 264 | 433 |
+
+A third of the last figure's time goes on searching the tree of leaves, whose bounds are strings on the Go heap.
+Building the ordered index on another thread was not tried.

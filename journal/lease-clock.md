@@ -13,7 +13,9 @@ clock, plus the TTL, plus 1,000 ms; the other 500 ms allows the leader's clock t
 much over one TTL (5% at 10 s, 0.8% at 60 s). `TimeToLive` leaves the slack out.
 
 **Cost.** Leases are in a map and in a tree ordered by deadline and ID, which also fixes the order of
-expiry and of export. A renewal among 40,000 leases took 1.1 to 1.5 µs, session included. A tick expires
-at most 5,000, and `Overdue` tells the leader that more are waiting; the time of such a tick was not
-measured. Keys are attached by links between their entries, kept up by the same code for writes and for
+expiry and of export. A renewal among 40,000 leases took 1.1 to 1.5 µs, session included. A tick that
+expired 5,000 leases of one key each, among 2M keys, held the loop for 11 to 12 ms (19 at worst). So a
+tick now stops at 750 leases or keys, which took 1.7 to 1.9 ms (2.9 at worst, but 8.3 in one profiled
+run on a busy machine). `Overdue` tells the leader that more are waiting, and it then ticks every 10 ms,
+so 40,000 need 54 ticks. Keys are attached by links between their entries, kept up by the same code for writes and for
 imports, so the end of an import has nothing to rebuild.

@@ -33,7 +33,21 @@ times slower. The four changes were not measured apart.
 | Go heap | 166 MB, 130,000 objects | 11 MB, 45,000 objects |
 | Memory / (keys + values + history limit) | 1.21 | 1.20 |
 
-Entries with fewer commands gain less from the prefetching.
+**Third attempt: cold caches.** A real leader spent 7 µs a put in `Apply`, not 1.9. Its entries hold
+about five batches of four, prefetching worked on one batch at a time, and other work empties the caches
+between entries. Now it covers the whole entry, sessions too (see [sessions.md](sessions.md)), and the
+slot that the next value will take. On amd64 it uses the prefetch instruction, since a load must finish
+before later instructions can retire. Both versions ran side by side on four busy cores, three times;
+the changes were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| `BenchmarkColdEntry`, `Apply` per put | 3.4 to 4.2 µs | 2.4 to 3.1 µs |
+| The same, `Tidy` per put | 0.5 to 0.7 µs | 0.5 to 0.6 µs |
+| Put, uniform, warm caches | 2.0 to 2.3 µs | 1.7 to 1.8 µs |
+| Compare and swap | 3.0 to 3.1 µs | 2.3 to 2.9 µs |
+
+The benchmark is still kinder than the real leader, where the old code took 7 µs.
 
 **Compaction is two steps.** `Apply` only moves the compacted revision, which is replicated state.
 `Tidy` frees memory, which is not. So watchers and long reads can run in between, and no result

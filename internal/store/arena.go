@@ -33,6 +33,9 @@ type arena struct {
 	pools   [2]pool  // small and large pages
 	regions [][]byte
 	mapped  int
+
+	ahead   func(region []byte) // see Store.MapAhead
+	reserve []byte              // the region last given to ahead
 }
 
 type page struct {
@@ -158,16 +161,7 @@ func (a *arena) emptyPage(large bool) uint32 {
 		return number
 	}
 	if len(pool.spare) < pageBytes {
-		size := min(max(a.mapped, firstRegionBytes), largestRegionBytes)
-		size = max(size/pageBytes, 1) * pageBytes
-		region, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-		if err != nil {
-			panic(fmt.Sprintf("store: out of memory: mapping %d bytes beside %d: %v", size, a.mapped, err))
-		}
-		if !large && size >= hugeRegionBytes {
-			preferHugePages(region)
-		}
-		a.regions, a.mapped, pool.spare = append(a.regions, region), a.mapped+size, region
+		pool.spare = a.nextRegion(large)
 	}
 	if len(a.pages) == 0 { // page 0 stands for none
 		a.pages, a.memory = append(a.pages, page{}), append(a.memory, nil)
@@ -175,6 +169,34 @@ func (a *arena) emptyPage(large bool) uint32 {
 	a.pages, a.memory = append(a.pages, page{}), append(a.memory, pool.spare[:pageBytes:pageBytes])
 	pool.spare = pool.spare[pageBytes:]
 	return uint32(len(a.pages) - 1)
+}
+
+func (a *arena) nextRegion(large bool) []byte {
+	if large || a.ahead == nil {
+		return a.mapRegion(large)
+	}
+	region := a.reserve
+	if region == nil {
+		region = a.mapRegion(false)
+	}
+	a.reserve = a.mapRegion(false)
+	a.ahead(a.reserve)
+	return region
+}
+
+func (a *arena) mapRegion(large bool) []byte {
+	_, pageBytes := a.pool(large)
+	size := min(max(a.mapped, firstRegionBytes), largestRegionBytes)
+	size = max(size/pageBytes, 1) * pageBytes
+	region, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("store: out of memory: mapping %d bytes beside %d: %v", size, a.mapped, err))
+	}
+	if !large && size >= hugeRegionBytes {
+		preferHugePages(region)
+	}
+	a.regions, a.mapped = append(a.regions, region), a.mapped+size
+	return region
 }
 
 // reset frees every slot.
@@ -191,5 +213,5 @@ func (a *arena) close() {
 	for _, region := range a.regions {
 		_ = unix.Munmap(region) // fails only for a region that Mmap did not return
 	}
-	*a = arena{}
+	*a = arena{ahead: a.ahead}
 }

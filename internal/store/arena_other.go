@@ -3,3 +3,6 @@
 package store
 
 func preferHugePages([]byte) {}
+
+// Populate would take the page faults of a region from MapAhead, but only Linux can.
+func Populate([]byte) {}

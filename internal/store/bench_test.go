@@ -206,6 +206,12 @@ func BenchmarkCheckPut(b *testing.B) {
 func BenchmarkTransfer(b *testing.B) {
 	to := newStore(b)
 	b.Run("fresh memory", func(b *testing.B) { benchmarkTransfer(b, to, to.Close) })
+	b.Run("populated memory", func(b *testing.B) {
+		var populating sync.WaitGroup
+		to.MapAhead(func(region []byte) { populating.Go(func() { Populate(region) }) })
+		benchmarkTransfer(b, to, func() { populating.Wait(); to.Close() })
+		populating.Wait()
+	})
 	b.Run("used memory", func(b *testing.B) { benchmarkTransfer(b, to, to.Reset) })
 }
 
@@ -230,6 +236,27 @@ func benchmarkTransfer(b *testing.B, to *Store, empty func()) {
 	}
 	b.ReportMetric(float64(total)/1e6/exporting.Seconds(), "export-MB/s")
 	b.ReportMetric(float64(total)/1e6/importing.Seconds(), "import-MB/s")
+}
+
+// BenchmarkFirstTouch times the page faults of a growing store, by the 2 MiB.
+func BenchmarkFirstTouch(b *testing.B) {
+	var a arena
+	defer a.close()
+	var times []time.Duration
+	for b.Loop() {
+		for a.close(); a.mapped < 1<<30; {
+			for piece := range slices.Chunk(a.mapRegion(false), 2<<20) {
+				start := time.Now()
+				for i := 0; i < len(piece); i += 4096 {
+					piece[i] = 1
+				}
+				times = append(times, time.Since(start))
+			}
+		}
+	}
+	slices.Sort(times)
+	b.ReportMetric(times[len(times)/2].Seconds()*1000, "median-ms")
+	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
 }
 
 func BenchmarkFinalChunk(b *testing.B) {

@@ -137,6 +137,19 @@ func TestMassExpiryIsSpreadOverTicks(t *testing.T) {
 	}
 }
 
+func TestExpiryCountsKeysToo(t *testing.T) {
+	s := newStore(t)
+	for id := range 3 {
+		lease := must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{TTL: 2}).ID
+		for i := range maxExpiriesPerTick/2 + 1 {
+			must[proto.Message](t, s, &pb.PutRequest{Key: keyName(3*i + id), Lease: lease})
+		}
+	}
+	if elapse(s, 3000); s.Leases() != 1 || !s.Overdue() {
+		t.Errorf("one tick left %d leases, overdue %v", s.Leases(), s.Overdue())
+	}
+}
+
 // send applies a command under an identity, and reports whether it changed the keys.
 func send(s *Store, c *api.Command, session, sequence, lowest, born uint64) (_ Result, ran bool) {
 	before := s.Revision()

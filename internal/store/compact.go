@@ -58,6 +58,12 @@ func (s *Store) trim(written int) {
 	if s.spent-s.compactedSpent <= s.historyLimit {
 		return
 	}
+	ahead := min(written, prefetchWindow)
+	s.bySeq.ascend(s.historySeq, func(_ uint64, at ref) bool {
+		s.prefetchRecord(at)
+		ahead--
+		return ahead >= 0
+	})
 	steps := 2*written + extraTrimPerApply
 	s.bySeq.ascend(s.historySeq, func(seq uint64, at ref) bool {
 		r := s.record(at)
@@ -99,6 +105,9 @@ func (s *Store) Tidy(budget int) (more bool) {
 	}
 	for _, at := range s.batch {
 		s.prefetchRecord(s.record(at).prev)
+	}
+	for _, at := range s.batch {
+		s.prefetchRemoval(s.record(at).prev)
 	}
 	for _, at := range s.batch {
 		s.settle(at)

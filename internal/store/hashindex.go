@@ -75,6 +75,7 @@ func (x *hashIndex) grow() {
 		x.link(at)
 		at = next
 	}
+	x.prefetchSplits()
 }
 
 func (x *hashIndex) remove(at ref) {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -41,12 +42,21 @@ func (x *keyIndex) key(e ref) []byte { return view[entry](x.arena, e).key() }
 // locate returns the leaf for a key, its lower bound, and the first place in it that is not
 // before the key. The index must have a leaf.
 func (x *keyIndex) locate(key []byte) (l *leaf, bound string, i int) {
+	l, bound = x.leafFor(key)
+	return l, bound, x.search(l, key)
+}
+
+func (x *keyIndex) leafFor(key []byte) (l *leaf, bound string) {
 	x.leaves.Descend(unsafe.String(unsafe.SliceData(key), len(key)), func(lower string, at ref) bool {
 		l, bound = view[leaf](x.arena, at), lower
 		return false
 	})
+	return l, bound
+}
+
+func (x *keyIndex) search(l *leaf, key []byte) int {
 	abbrev := l.abbreviate(key)
-	return l, bound, sort.Search(l.len, func(i int) bool {
+	return sort.Search(l.len, func(i int) bool {
 		return l.abbrevs[i] > abbrev || l.abbrevs[i] == abbrev && bytes.Compare(x.key(l.entries[i]), key) >= 0
 	})
 }
@@ -73,13 +83,45 @@ func (x *keyIndex) add(e ref) {
 	if x.leaves.Len() == 0 {
 		x.addLeaf("")
 	}
+	l, bound := x.leafFor(x.key(e))
+	x.insert(l, bound, e)
+}
+
+// addAll is quicker than adding entries one by one. It sorts them, so that each search of the
+// tree follows much the same path as the last, and fetches each leaf during the next search.
+func (x *keyIndex) addAll(entries []ref) {
+	if len(entries) == 0 {
+		return
+	}
+	slices.SortFunc(entries, func(a, b ref) int { return bytes.Compare(x.key(a), x.key(b)) })
+	if x.leaves.Len() == 0 {
+		x.addLeaf("")
+	}
+	l, bound := x.leafFor(x.key(entries[0]))
+	for i, e := range entries[1:] {
+		next, nextBound := x.leafFor(x.key(e))
+		if next != l {
+			prefetch(next)
+		}
+		if split := x.insert(l, bound, entries[i]); split {
+			next, nextBound = x.leafFor(x.key(e))
+		}
+		l, bound = next, nextBound
+	}
+	x.insert(l, bound, entries[len(entries)-1])
+}
+
+func (x *keyIndex) insert(l *leaf, bound string, e ref) (split bool) {
 	key := x.key(e)
-	l, bound, i := x.locate(key)
+	i := x.search(l, key)
 	copy(l.abbrevs[i+1:], l.abbrevs[i:l.len])
 	copy(l.entries[i+1:], l.entries[i:l.len])
 	l.abbrevs[i], l.entries[i] = l.abbreviate(key), e
 	if l.len++; l.len < leafEntries {
-		return
+		return false
+	}
+	for _, e := range l.entries {
+		x.arena.prefetchEntry(e)
 	}
 	const half = leafEntries / 2
 	last, first := x.key(l.entries[half-1]), x.key(l.entries[half])
@@ -88,6 +130,7 @@ func (x *keyIndex) add(e ref) {
 	l.len, right.len = half, copy(right.entries[:], l.entries[half:])
 	x.refit(l, bound)
 	x.refit(right, middle)
+	return true
 }
 
 func (x *keyIndex) addLeaf(bound string) *leaf {

@@ -10,8 +10,10 @@ const (
 	maxLeaseSeconds = 9_000_000_000
 	// leaseSlackMillis covers the tick that follows a renewal: up to MaxTickMillis of it may
 	// have passed before the renewal was sent. The rest allows for clocks' differing rates.
-	leaseSlackMillis   = 1000
-	maxExpiriesPerTick = 5000
+	leaseSlackMillis = 1000
+	// maxExpiriesPerTick keeps a tick short: it ends no further lease once it has ended this many,
+	// or deleted this many keys. The leader ticks often while the store is Overdue.
+	maxExpiriesPerTick = 750
 	// leaseBytes is what a lease counts as when a grant is checked against the quota.
 	leaseBytes = 32
 )
@@ -114,7 +116,8 @@ func (s *Store) endLease(l lease) {
 }
 
 func (s *Store) expireLeases() {
-	for n := 0; n < maxExpiriesPerTick && s.Overdue(); n++ {
+	lastSeq := s.nextSeq + maxExpiriesPerTick
+	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.Overdue(); n++ {
 		first, _ := s.leases.byDeadline.Min()
 		s.endLease(first)
 	}

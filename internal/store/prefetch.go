@@ -13,7 +13,7 @@ import (
 
 const (
 	prefetchWindow = 32
-	// prefetchBodyBytes is as much of a request as is asked for. The processor notices a
+	// prefetchBodyBytes is as much of a request or a value as is asked for. The processor notices a
 	// longer copy by itself.
 	prefetchBodyBytes = 1280
 )
@@ -77,7 +77,7 @@ func (t *table) prefetchKeys(hashes []uint32) {
 	var entries [prefetchWindow]ref
 	for i, hash := range hashes {
 		entries[i] = *t.byHash.bucket(hash)
-		t.prefetchEntry(entries[i])
+		t.arena.prefetchEntry(entries[i])
 	}
 	for more := true; more; {
 		more = false
@@ -90,7 +90,7 @@ func (t *table) prefetchKeys(hashes []uint32) {
 				t.prefetchRecord(e.head)
 			} else {
 				entries[i], more = e.collision, true
-				t.prefetchEntry(e.collision)
+				t.arena.prefetchEntry(e.collision)
 			}
 		}
 	}
@@ -108,7 +108,7 @@ func (t *table) prefetchFrom(seq uint64) (next uint64) {
 		return n < len(records)
 	})
 	for _, at := range records[:n] {
-		t.prefetchEntry(t.record(at).entry)
+		t.arena.prefetchEntry(t.record(at).entry)
 	}
 	return next
 }
@@ -121,9 +121,35 @@ func (t *table) prefetchRecord(at ref) {
 }
 
 // prefetchEntry asks for an entry and as much as most keys take.
-func (t *table) prefetchEntry(at ref) {
+func (a *arena) prefetchEntry(at ref) {
 	if at != 0 {
-		prefetchSlice(t.arena.at(at), int(entryBytes)+32)
+		prefetchSlice(a.at(at), int(entryBytes)+32)
+	}
+}
+
+// prefetchNext asks for the slot that is likely to be allocated next in the same size class.
+func (a *arena) prefetchNext(after ref) {
+	p := &a.pages[after>>32]
+	offset := p.fresh
+	if p.freed != 0 {
+		offset = p.freed - 1
+	}
+	prefetchSlice(a.memory[after>>32][offset:], min(int(p.slotBytes), prefetchBodyBytes))
+}
+
+// prefetchRemoval asks for what removing a record changes, given that its header is at hand.
+func (t *table) prefetchRemoval(at ref) {
+	if at != 0 {
+		prefetch(&t.arena.pages[at>>32])
+		prefetch(&t.bySeq.blocks[t.record(at).cell/blockCells])
+	}
+}
+
+// prefetchSplits asks for the first two entries of buckets that will soon be split.
+func (x *hashIndex) prefetchSplits() {
+	x.arena.prefetchEntry(*x.bucket(x.buckets + 8))
+	if at := *x.bucket(x.buckets + 4); at != 0 {
+		x.arena.prefetchEntry(view[entry](x.arena, at).collision)
 	}
 }
 

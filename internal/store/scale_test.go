@@ -187,3 +187,25 @@ func TestLoweringTheHistoryLimitTrimsGradually(t *testing.T) {
 		t.Errorf("compacted to %d of %d", s.Compacted(), s.Revision())
 	}
 }
+
+func TestRegionsAreReportedBeforeUseAndPopulatingChangesNothing(t *testing.T) {
+	s, plain := newStore(t), newStore(t)
+	var regions [][]byte
+	s.MapAhead(func(region []byte) {
+		if len(bytes.Trim(region, "\x00")) != 0 {
+			t.Error("a region was reported after its first use")
+		}
+		regions = append(regions, region)
+	})
+	fill(s, 5000, 1000)
+	fill(plain, 5000, 1000)
+	if len(regions) < 2 || len(regions) != len(s.arena.regions)-1 || !bytes.Contains(regions[0], []byte("vvvv")) {
+		t.Fatalf("%d of %d regions were reported, or the first went unused", len(regions), len(s.arena.regions))
+	}
+	for _, region := range regions {
+		Populate(region)
+	}
+	if !proto.Equal(must[proto.Message](t, s, everything()), must[proto.Message](t, plain, everything())) {
+		t.Error("the keys differ")
+	}
+}

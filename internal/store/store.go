@@ -82,6 +82,11 @@ func New() *Store {
 	return s
 }
 
+// MapAhead makes the store map its memory one region before it needs it, and report each such
+// region, so that another goroutine can Populate it. Report must not block. Values over
+// 16 KiB live in other regions, which are not reported.
+func (s *Store) MapAhead(report func(region []byte)) { s.arena.ahead = report }
+
 // Reset empties the store, keeping its memory for reuse.
 func (s *Store) Reset() {
 	*s = Store{

@@ -126,11 +126,17 @@ func (t *table) each(key, end []byte, visit func(e ref) bool) {
 
 // addEntry indexes a new key, for which the caller must then add a record.
 func (t *table) addEntry(key []byte) ref {
+	e := t.addUnorderedEntry(key)
+	t.byKey.add(e)
+	return e
+}
+
+// addUnorderedEntry is addEntry, but leaves byKey to the caller.
+func (t *table) addUnorderedEntry(key []byte) ref {
 	e := allocate[entry](&t.arena, len(key))
 	*t.entry(e) = entry{length: uint32(len(key))}
 	copy(t.entry(e).key(), key)
 	t.byHash.add(e)
-	t.byKey.add(e)
 	return e
 }
 
@@ -168,6 +174,7 @@ func (t *table) addRecord(r *record, value []byte) {
 	*stored = *r
 	copy(stored.value(), value)
 	t.bySeq.add(e.head)
+	t.arena.prefetchNext(e.head)
 }
 
 func (t *table) removeRecord(r ref) {

@@ -218,31 +218,53 @@ func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
 	return h, body, nil
 }
 
+type importedRecord struct {
+	record
+	key, value []byte
+}
+
 func (s *Store) importRecords(data []byte, end uint64) (added int, err error) {
+	var window [prefetchWindow]importedRecord
+	var hashes [prefetchWindow]uint32
+	s.batch = s.batch[:0] // the new keys
+	defer func() { s.byKey.addAll(s.batch) }()
 	for d := (decoder{rest: data}); len(d.rest) > 0; {
-		r := record{
-			seq: d.uint(), rev: d.int(), create: d.int(), version: d.int(),
-			lease: d.int(), spent: d.int(), prevRev: d.int(),
+		n := 0
+		for ; n < len(window) && len(d.rest) > 0; n++ {
+			if !window[n].decode(&d) || window[n].seq >= end {
+				return added, fmt.Errorf("%w: malformed record", ErrCorrupt)
+			}
+			hashes[n] = s.prefetchBucket(window[n].key)
 		}
-		key, value := d.blob(), d.blob()
-		if d.short || r.seq >= end || len(key) == 0 || max(len(key), len(value)) > service.MaxRequestBytes ||
-			r.deleted() && r.lease != 0 {
-			return added, fmt.Errorf("%w: malformed record", ErrCorrupt)
+		s.prefetchKeys(hashes[:n])
+		for i := range n {
+			r := &window[i]
+			if r.seq < s.nextSeq {
+				continue
+			}
+			if r.rev < s.rev {
+				return added, fmt.Errorf("%w: revision %d after %d", ErrCorrupt, r.rev, s.rev)
+			}
+			if r.entry = s.find(r.key); r.entry == 0 {
+				r.entry = s.addUnorderedEntry(r.key)
+				s.batch = append(s.batch, r.entry)
+			}
+			s.addRecord(&r.record, r.value)
+			s.rev, s.nextSeq = r.rev, r.seq+1
+			added++
 		}
-		if r.seq < s.nextSeq {
-			continue
-		}
-		if r.rev < s.rev {
-			return added, fmt.Errorf("%w: revision %d after %d", ErrCorrupt, r.rev, s.rev)
-		}
-		if r.entry = s.find(key); r.entry == 0 {
-			r.entry = s.addEntry(key)
-		}
-		s.addRecord(&r, value)
-		s.rev, s.nextSeq = r.rev, r.seq+1
-		added++
 	}
 	return added, nil
+}
+
+func (r *importedRecord) decode(d *decoder) (ok bool) {
+	r.record = record{
+		seq: d.uint(), rev: d.int(), create: d.int(), version: d.int(),
+		lease: d.int(), spent: d.int(), prevRev: d.int(),
+	}
+	r.key, r.value = d.blob(), d.blob()
+	return !d.short && len(r.key) != 0 && max(len(r.key), len(r.value)) <= service.MaxRequestBytes &&
+		(!r.deleted() || r.lease == 0)
 }
 
 func appendNumbers(b []byte, numbers ...int64) []byte {
