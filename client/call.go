@@ -57,7 +57,7 @@ type call struct {
 	queued   bool      // waiting in a lane for that
 	rush     bool      // home has changed: send there now, whatever the budget
 	delay    time.Duration
-	excused  bool // its hedge has been put off once, because this process was late
+	wakeAt   time.Time // when its timer is set for
 
 	done   bool
 	err    error
@@ -155,6 +155,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, buf *buff
 			return nil, r.abandon(c, err)
 		}
 		next := r.advance(ctx, c, now)
+		c.wakeAt = next
 		r.unlock()
 		if !next.IsZero() {
 			c.timer.Reset(next.Sub(now))

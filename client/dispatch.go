@@ -126,9 +126,10 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 	if r.noHedging || len(c.copies) >= maxCopies {
 		return time.Time{}
 	}
-	if !c.notUntil.IsZero() && !c.excused && now.Sub(c.notUntil) > starvedAfter {
-		// This process is short of CPU, and the answer may well be waiting to be read.
-		c.excused, c.notUntil = true, now.Add(now.Sub(c.notUntil))
+	if late := now.Sub(c.wakeAt); late > starvedAfter && !c.wakeAt.IsZero() {
+		// This process is short of CPU. The answer may well be waiting to be read, and
+		// more copies and connections would make it shorter.
+		c.notUntil = now.Add(min(4*late, maxHedgeDelay))
 		return c.notUntil
 	}
 	first := c.copies[0].at

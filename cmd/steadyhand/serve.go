@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"strings"
 	"time"
 
@@ -47,7 +46,7 @@ func serveCommand() *cobra.Command {
 			defer output.Close()
 			cfg.Log = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: level}))
 
-			defer runtime.KeepAlive(node.TuneHeap())
+			go node.ManageHeap(cmd.Context())
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

@@ -330,6 +330,15 @@ func (d *Detector) Verdict(id uint64) Accusation { return d.member(id).sentence.
 // Slow reports whether there is a verdict against id.
 func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None }
 
+// Lasting reports whether id has been slow for long enough to be worth a costly remedy.
+func (d *Detector) Lasting(id uint64) bool {
+	s := &d.member(id).sentence
+	return s.Resource != None && s.accusedFor >= lastingAfter
+}
+
+// Suspects reports whether this replica, for its part, accuses id.
+func (d *Detector) Suspects(id uint64) bool { return d.member(id).charge.Resource != None }
+
 // Accused reports whether id is slow right now, rather than on probation.
 func (d *Detector) Accused(id uint64) bool {
 	s := &d.member(id).sentence

@@ -7,6 +7,8 @@ const (
 	maxProbation   = 24 * time.Second
 	// A replica convicted again within this time of its release serves twice as long.
 	relapseWindow = 20 * time.Second
+	// No single pause or collection keeps a replica accused for this long.
+	lastingAfter = 1200 * time.Millisecond
 	// A verdict names another resource once the accusers have for this long.
 	renameAfter = 500 * time.Millisecond
 )
@@ -22,9 +24,13 @@ type sentence struct {
 	namedAt    time.Duration // when the accusers last did not dispute Resource
 	releasedAt time.Duration
 	probation  time.Duration
+	accusedFor time.Duration // in all, since the conviction
 }
 
 func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
+	if s.accused && s.Resource != None {
+		s.accusedFor += min(now-s.accusedAt, Freshness)
+	}
 	if s.accused = charge.Resource != None; !s.accused {
 		if served := now - s.accusedAt; s.Resource != None && (served >= s.probation || served >= firstProbation && !upheld) {
 			s.release(now)
@@ -33,7 +39,7 @@ func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 		return
 	}
 	if s.Resource == None {
-		s.since = now
+		s.since, s.accusedFor = now, 0
 		switch free := now - s.releasedAt; {
 		case s.probation == 0 || free > relapseWindow:
 			s.probation = firstProbation

@@ -103,23 +103,31 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 }
 
 // shedWhileUnwell keeps etcd's own clients, which go on using any replica that accepts
-// their connections, away from this one while it is slow or catching up. When no leader is
-// known it lets them stay, since they would do no better elsewhere, and can ask why.
+// their connections, away from this one while it is slow or catching up. Bringing thousands
+// of them back is dear, so a hiccup is not enough. When there has been no leader for a while
+// it lets them in, since they would do no better elsewhere, and can ask why.
 func (n *node) shedWhileUnwell(ctx context.Context, server *etcdapi.Server) {
-	for {
+	const lookEvery, electionTime = 100 * time.Millisecond, 2 * time.Second
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for ledAt := (time.Time{}); ; {
 		status, changed := n.Status()
-		server.Shed(!n.cfg.KeepStockClients && status.Leader != 0 && unwell(status))
+		if status.Leader != 0 {
+			ledAt = time.Now()
+		}
+		server.Shed(!n.cfg.KeepStockClients && time.Since(ledAt) < electionTime && unwell(status))
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-ticker.C:
 		}
 	}
 }
 
 func unwell(s *service.Status) bool {
 	for _, m := range s.Members {
-		if m.ID == s.MemberID && m.Slow != "" {
+		if m.ID == s.MemberID && m.Lasting {
 			return true
 		}
 	}

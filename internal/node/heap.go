@@ -1,23 +1,56 @@
 package node
 
-import "runtime"
-
-const (
-	ballastBytes = 384 << 20
-	// workingHeapBytes is about what a busy replica's heap reaches, beside the ballast.
-	workingHeapBytes = 1 << 30
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
 )
 
-// TuneHeap prepares the Go heap of a process that runs one replica. The caller must keep the
-// result alive.
+const (
+	// garbageBytes is how much the heap may grow between two collections.
+	garbageBytes = 640 << 20
+	// workingHeapBytes is about what a busy replica's heap reaches.
+	workingHeapBytes = 1536 << 20
+	heapCheckEvery   = 50 * time.Millisecond
+	// An idle replica collects after this long, once it has so much garbage.
+	idleCollectEvery = time.Minute
+	idleGarbageBytes = 16 << 20
+)
+
+// ManageHeap takes over the pacing of garbage collection in a process that runs one replica,
+// until ctx ends, unless GOGC is set.
 //
-// The heap holds only what is in passing, so left alone it would be collected many times a
-// second. The ballast, which is never touched and so costs nothing, makes that rare. And
-// where the system gives huge pages only on request, they are requested for the addresses
-// that the heap will grow into: in a virtual machine a missed translation is very dear.
-func TuneHeap() (ballast []byte) {
-	ballast = make([]byte, ballastBytes)
+// The heap holds only what is in passing, and its scanning is mostly goroutines' stacks. The
+// runtime would collect it many times a second, and each time so late that whoever allocates,
+// the loop included, is made to help. A collection that is asked for, with no limit in sight,
+// runs on spare processors alone.
+func ManageHeap(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	// Where huge pages are given only on request, ask for the addresses that the heap will
+	// grow into: in a virtual machine a missed translation is very dear.
 	preferHugePages(make([]byte, workingHeapBytes))
 	runtime.GC()
-	return ballast
+
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	ticker := time.NewTicker(heapCheckEvery)
+	defer ticker.Stop()
+	for collectedAt := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(heap)
+		garbage := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
+		if garbage > garbageBytes || garbage > idleGarbageBytes && time.Since(collectedAt) > idleCollectEvery {
+			runtime.GC()
+			collectedAt = time.Now()
+		}
+	}
 }

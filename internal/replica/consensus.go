@@ -204,6 +204,7 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 
 func (r *Replica) leadershipChanged() {
 	r.statusChanged, r.gossip.urgent = true, true
+	r.gossip.newLeaderAt = r.now
 	r.resetElection()
 	r.resetOffice()
 	r.resendCalls()

@@ -18,6 +18,8 @@ const (
 	assessEvery = time.Millisecond
 	// loopDelayWindow is how long, at least, a delay of this replica's loop is reported.
 	loopDelayWindow = 500 * time.Millisecond
+	// settleTime is how long after a change of leader nobody is blamed for lagging.
+	settleTime = 300 * time.Millisecond
 	// maxHashes is how many recent hashes are kept to compare with peers'.
 	maxHashes = 64
 )
@@ -42,10 +44,11 @@ func (p *peer) present(now time.Duration) bool { return p.knowsMe && now-p.heard
 // gossip sends every peer a report many times a second. Reports double as probes, and go
 // the way of real requests: through both loops and the log's connection.
 type gossip struct {
-	probedAt   time.Duration
-	reportedAt time.Duration // makes the times on reports distinct
-	urgent     bool          // something has changed that the others should hear now
-	busyAt     time.Duration
+	probedAt    time.Duration
+	reportedAt  time.Duration // makes the times on reports distinct
+	urgent      bool          // something has changed that the others should hear now
+	busyAt      time.Duration
+	newLeaderAt time.Duration
 
 	assessedAt   time.Duration
 	newTestimony bool
@@ -167,8 +170,8 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual)})
 	}
 	lag := r.lagOf(report.Applied)
-	if report.Leading {
-		lag = 0 // a new leader may have a backlog to apply, which is no reason for another change
+	if report.Leading || r.leader == raft.None || r.health.Suspects(r.leader) || r.now-r.gossip.newLeaderAt < settleTime {
+		lag = 0 // a slow leader, or a change of leader, leaves others behind through no fault of theirs
 	}
 	r.health.Heard(p.ID, testimony, lag, r.now)
 

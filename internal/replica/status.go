@@ -79,7 +79,7 @@ func (r *Replica) Status() *service.Status {
 	}
 	for _, m := range r.cfg.Members {
 		v := r.health.Verdict(m.ID)
-		s.Members = append(s.Members, service.Member{ID: m.ID, Name: m.Name, Slow: v.Resource.String(), Evidence: v.Evidence()})
+		s.Members = append(s.Members, service.Member{ID: m.ID, Name: m.Name, Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: r.health.Lasting(m.ID)})
 	}
 	return s
 }

@@ -121,4 +121,6 @@ type Member struct {
 	// empty for a healthy member. At most a minority is slow at once.
 	Slow     string
 	Evidence string
+	// Lasting says that the slowness has gone on for too long to be a passing hiccup.
+	Lasting bool
 }
