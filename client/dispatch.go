@@ -142,7 +142,8 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 	}
 	spareDue := first.Add(max(minSpareDelay, spareFactor*c.delay))
 	if !r.heardSince(first) {
-		if now.Before(r.standbyAt) {
+		// Just after a move, commands are late because of the backlog, and thousands lack a standby.
+		if now.Before(r.standbyAt) && !r.heardSince(now.Add(-minSpareDelay)) {
 			r.standbyAt = now
 			r.reroute(now)
 		}
