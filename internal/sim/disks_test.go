@@ -26,6 +26,9 @@ var (
 
 // newCluster returns five replicas, unless cfg says otherwise, that have just started.
 func newCluster(t testing.TB, cfg Config) *Cluster {
+	if raceDetector {
+		t.Skip("a simulation is one goroutine, and the detector only slows it")
+	}
 	if cfg.Replicas == 0 {
 		cfg.Replicas = 5
 	}

@@ -14,6 +14,9 @@ func busy() Config { return Config{Load: Load{Every: 3 * ms, MaxOutstanding: 100
 
 // warm returns a cluster that has settled, and its p99.
 func warm(t *testing.T, cfg Config) (*Cluster, time.Duration) {
+	if testing.Short() {
+		t.Skip("it simulates many seconds of load")
+	}
 	t.Parallel()
 	c := founded(t, cfg)
 	c.Run(200 * ms)
