@@ -59,7 +59,9 @@ func (s *sentence) release(now time.Duration) { s.Accusation, s.releasedAt = Acc
 
 const (
 	// A change of leader has helped if the new one goes unaccused for this long.
-	honeymoon     = time.Second
+	honeymoon = time.Second
+	// Once several have not, it takes this long: their pauses have raised what passes for usual.
+	waryHoneymoon = 10 * time.Second
 	firstHoldOff  = 500 * time.Millisecond
 	maxHoldOffLog = 6 // doublings
 )
@@ -81,7 +83,7 @@ func (p *Patience) Exhausted(term uint64, accused bool, now time.Duration) bool 
 		p.term, p.tookOver, p.wellFrom, p.struck = term, now, now, false
 	}
 	if !accused {
-		if now-p.wellFrom >= honeymoon {
+		if well := now - p.wellFrom; well >= waryHoneymoon || well >= honeymoon && p.strikes < 2 {
 			p.strikes, p.struck = 0, true
 		}
 		return false

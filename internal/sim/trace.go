@@ -15,9 +15,9 @@ import (
 // A logTap takes a replica's log, counts its lines as paths reached, and traces them.
 type logTap struct{ m *Machine }
 
-func (logTap) Enabled(context.Context, slog.Level) bool { return true }
-func (t logTap) WithAttrs([]slog.Attr) slog.Handler     { return t }
-func (t logTap) WithGroup(string) slog.Handler          { return t }
+func (logTap) Enabled(_ context.Context, l slog.Level) bool { return l >= slog.LevelInfo }
+func (t logTap) WithAttrs([]slog.Attr) slog.Handler         { return t }
+func (t logTap) WithGroup(string) slog.Handler              { return t }
 
 func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	c, path, line := t.m.c, r.Message, r.Message
