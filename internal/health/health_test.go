@@ -7,10 +7,7 @@ import (
 	"time"
 )
 
-const (
-	ms       = time.Millisecond
-	replicas = 5
-)
+const replicas = 5
 
 // A machine is how one replica behaves. Its reply time applies to both ends of its links.
 type machine struct {

@@ -1,0 +1,127 @@
+# The simulator
+
+## The problem
+
+The driver's rules are protocol, and their bugs need several faults within milliseconds of each other.
+Real processes meet such moments rarely, and never twice. `internal/sim` runs the real replica, store,
+watch hub, log and checkpoints in one goroutine, with a modelled clock, network, disk, processor and clients.
+
+    go test ./internal/sim                                       # 150 seeds a core, the scripts, the fuzz corpus
+    go test ./internal/sim -run TestSeeds -v -first 1 -seeds 100000 -timeout 0
+    go test ./internal/sim -run TestSeeds -replay 1471           # add -messages for all traffic
+    go test ./internal/sim -run TestSlowness -logs -script-seed 30
+    scripts/planted-bugs
+
+A seed replays only on the same commit. The seeds named below are those of the code at the time.
+
+## Choices
+
+These were reasoned, not compared.
+
+- **Two kinds of check.** `history.Check`, as in the lab, judges what clients saw. The *ledger* judges what
+  replicas write, sync, send and apply, from outside, so it catches a broken rule without waiting for the luck
+  that shows it to a client. It does not take a replica's word for being confirmed: to vote or answer, a run must
+  have applied an entry that was committed after it started. An entry must have been synced by a majority when it
+  is first applied; a disk that was lost afterwards still counts.
+- **Tiny limits, few requests.** Windows and tails of 1 to 64 KB reach every limit in a few hundred requests. A seed
+  is 3 to 10 s of faults and the recovery, and costs 0.04 CPU-seconds on idle machines, 0.08 on a busy one.
+- **A few kinds of fault a seed**, so that they meet each other, and many of them aimed at a replica that has just
+  voted, changed leader or begun a copy.
+- **Noise outlasts the faults.** Loss, duplication and reordering go on while the cluster has to recover.
+
+## Result
+
+Seeds 1 to 1,008,000 at `c833a1b`: no violation, in 11 CPU-hours. The detector and the store then changed, and seeds
+1 to 100,800 were run again at `3b44783`: no violation. The scripts passed there with 12 different seeds. From the first run:
+
+| Path | Times | Seeds |
+|---|--:|--:|
+| write acknowledged | 151,672,399 | 1,008,000 |
+| a second copy got the first's result | 35,898,142 | 683,446 |
+| watch event checked | 55,543,853 | 940,687 |
+| watch ended by compaction | 200,430 | 97,764 |
+| lease expiry checked | 2,530,347 | 640,075 |
+| power cut for all | 1,538,709 | 287,044 |
+| power cut within a disk operation | 575,048 | 210,673 |
+| recovery interrupted | 550,430 | 183,626 |
+| disk wiped | 1,692,050 | 372,028 |
+| disk rolled back | 1,582,377 | 264,576 |
+| damage found at start | 570,729 | 214,573 |
+| exit on a failed sync | 752,627 | 245,783 |
+| log waits for room | 181,598 | 41,488 |
+| clock jumped | 717,139 | 223,969 |
+| vote asked in a unanimous election | 8,476,188 | 924,281 |
+| log suffix replaced | 325,746 | 223,334 |
+| backlog near its limit | 1,017,663 | 116,169 |
+| call refused by a full door | 90,369,878 | 589,219 |
+| checkpoint written, base | 8,336,934 | 928,296 |
+| checkpoint written, increment | 31,059,387 | 747,906 |
+| checkpoint failed | 258,051 | 108,794 |
+| state copy begun, changes only | 985,164 | 315,022 |
+| state copy begun, everything | 1,418,050 | 426,939 |
+| state copy went on from another donor | 841,238 | 141,592 |
+| leader replaced for its network | 997,134 | 555,639 |
+| leader replaced for its disk | 166,120 | 135,232 |
+| leader replaced for its processor | 65,324 | 56,216 |
+| leader replaced with no verdict, as when unfit | 181,611 | 125,048 |
+| recovery took over 5 s (30 s fails) | 421 | 421 |
+
+Nobody has looked into those 421. About 720,000 runs of `FuzzPeerMessages`, without coverage guidance, found no
+panic beyond the two below.
+
+## Planted bugs
+
+Each is a patch in `internal/sim/testdata/planted`. Seeds are tried from 1, at `9236f0b`.
+
+| Bug | First seed | Check |
+|---|--:|---|
+| acknowledging before fsync | 2 | ledger: durable on a majority |
+| a vote request before it is durable | 1 | ledger: durable votes |
+| no deduplication | 1 | history: exactly once |
+| a read without ReadIndex | 12 | history: linearizable |
+| a wiped replica voting | 1 | ledger: catch up first |
+| an old leader's lease expiry | 2 | history: lease |
+| a dropped watch event | 1 | history: watch |
+| a unanimous election without every member | 54 | ledger: catch up first |
+| any entry taken for the rejoin entry | 7 | ledger: catch up first |
+
+On earlier commits the read took 82 seeds, and the lease 224.
+
+## Bugs found
+
+The random seeds found no wrong answer, only stalls. The one wrong answer came from a script.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| script | After `accept-risk` the cluster used a term that the missing member had used for other entries. It came back, matched, and **answered from its own history**. | Such an election skips to a new era of 2^32 terms. Whoever meets a later era is unconfirmed again. |
+| seed 1471 | Laggards fetched only from each other, for ever, and the leader needed them. | A donor must reach the leader's tail. |
+| seed 1774 | Each lost piece cost 1 s, so a whole copy never outran the deletions remembered. | The timeout follows the pieces: 100 ms, doubling. |
+| seed 3483 | One hung fsync put off the next election for 4 to 24 times as long. | Capped. A first fix, which believed the figure as terms went by, failed on seeds 49613 and 61667; now a leaderless replica times its disk again. |
+| seed 22711 | A majority was copying state and so refused entries, which their donor needed committed. | Copiers take entries, do not copy what the leader can send, and start again when ahead of everyone. |
+| seed 637731 | That last rule waited for a refusal from the leader, which the rotation never asked. | Any donor level with the leader will do. |
+| seed 87704 | State copied to an index already in the log did not move the commit index, so it was copied again, for ever. | It always does. |
+| seed 89409 | With `--trust-disk`, a founding cut short went on without a member. One wipe later, a majority was empty. | An empty log is never trusted. |
+| seed 64758 | A duplicated fetch mixed two series of pieces, and the copy began again. | Donors ignore it. |
+| seed 88046 | A paced checkpoint became overdue on every replica, and the leader changed without end. | Past half way it is not paced. |
+| seeds 117, 35387 | Each restart of the whole cluster dropped the last tick's time, and the election's, from the leases' clock. | A young run ticks faster, and a recovered tick does not reset the count. |
+| script | The first append overtook the news of a unanimous election, so two healthy replicas began on probation. | The news goes first. |
+| script | A leader with 1% loss left two followers behind. They filled the minority that may be convicted, and it stayed. | Being behind is pardoned first, and a verdict names the resource that most accusers do. |
+| script | Two regressions from tuning: brief pauses were blamed on the network, and a fault that follows the leader caused 41 changes a minute. | A replica's own word corrects the name; the back-off lasts. Now 8. |
+| fuzz | Raft panicked on a term that overflows, and on an answer to a read round never begun. | Such messages are ignored. |
+
+## Where the test was wrong
+
+- The ledger forgot how far a run had applied when a whole copy emptied its store, and called its vote premature. It now keeps the furthest index.
+- `history` counted every 100 ms slot with a prompt write as time with a quorum. On seed 14525 that made 4.1 s, of which the
+  only replica had been running for 3.35. It now subtracts the exact times when no majority was running, and nothing else.
+- Bits were flipped before the founding. One damaged disk among empty ones cannot be told from a lost majority, so
+  the cluster rightly waited for an operator. Flips now wait for the first leader.
+
+## What it does not cover
+
+- Package `node`, the transport, the servers and the real client are modelled, not run. Links have no bandwidth.
+- Requests are a small part of etcd's API, and sessions never live long enough to be forgotten.
+- Leases get either 5% drift or one clock jump in 3 s. More than that is outside what they assume.
+- A restart of every replica still loses the leases' clock about one commit's time, so enough of them can prolong a lease past its 2 s of grace.
+- By reasoning, never seen: if every replica with a whole state in memory is lost while the others are copying, those have no
+  donor until they are restarted. And a whole copy must end before the donor forgets a deletion that it needs.
