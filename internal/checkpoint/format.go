@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
 )
@@ -115,6 +116,7 @@ func readChunks(file io.ReaderAt, end int64, lastSum uint32, visit func(chunk []
 	in := bufio.NewReader(io.NewSectionReader(file, 0, end))
 	var header [chunkHeaderBytes]byte
 	var sum uint32
+	var chunk []byte // reused: fresh memory costs more than all the rest
 	for at := int64(0); at < end; {
 		corrupt := func() error { return damage(fmt.Sprintf("is corrupt at byte %d", at)) }
 		if end-at < chunkHeaderBytes {
@@ -127,7 +129,7 @@ func readChunks(file io.ReaderAt, end int64, lastSum uint32, visit func(chunk []
 		if length > min(end-at-chunkHeaderBytes, maxChunkBytes) {
 			return corrupt()
 		}
-		chunk := make([]byte, length)
+		chunk = slices.Grow(chunk[:0], int(length))[:length]
 		if _, err := io.ReadFull(in, chunk); err != nil {
 			return err
 		}

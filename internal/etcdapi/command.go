@@ -3,19 +3,33 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
+// clientOf names the connection that a call came on.
+func clientOf(ctx context.Context) uint64 {
+	if p, ok := peer.FromContext(ctx); ok {
+		if address, ok := p.Addr.(*net.TCPAddr); ok {
+			return xxhash.Sum64(address.IP) + uint64(address.Port)
+		}
+	}
+	return 0
+}
+
 // submit starts a command under an identity lent by the replica.
 func (s *Server) submit(ctx context.Context, op api.Op, body []byte) <-chan service.Answer {
 	answer := make(chan service.Answer, 1)
 	call := &service.Call{
 		Command: &api.Command{Op: op, Body: body},
+		Client:  clientOf(ctx),
 		Done:    func(a service.Answer) { answer <- a },
 	}
 	if deadline, ok := ctx.Deadline(); ok {

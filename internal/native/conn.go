@@ -30,7 +30,8 @@ type conn struct {
 	socket net.Conn
 	raw    *rawSocket // nil if only blocking calls will do
 	poller *poller    // likewise
-	turn   int        // for its periodic notice
+	number uint64
+	turn   int // for its periodic notice
 
 	request api.Request // the reader's scratch space
 
@@ -212,6 +213,7 @@ func (c *conn) submit(message []byte) error {
 	call.id = c.request.Id
 	call.Call = service.Call{
 		Command: &call.command,
+		Client:  c.number,
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		Done:    call.done,
 	}

@@ -108,7 +108,7 @@ func (s *Server) add(c *conn) bool {
 	}
 	s.running.Add(1)
 	s.accepted++
-	c.turn = s.accepted % noticeTurns
+	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
 	s.turns[c.turn][c] = struct{}{}
 	status, _ := s.backend.Status()
 	c.notify(noticeFrame(status, true), true)

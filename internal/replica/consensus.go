@@ -180,13 +180,15 @@ func (r *Replica) drainRaft() {
 // that they are stored, so that applying them waits for a quorum's disks and not for this
 // one. Only the messages that vouch for this disk wait for it.
 func (r *Replica) storeAppend(m *raftpb.Message) {
-	record := wal.Record{Entries: m.Entries}
+	record, state := wal.Record{Entries: m.Entries}, r.journal.state
+	if r.joinsLate(m) {
+		state.Whole = false
+	}
 	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
 		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
 		r.tail.reset(*record.Reset)
 	}
 	r.tail.append(m.Entries)
-	state := r.journal.state
 	if m.Term != nil {
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}

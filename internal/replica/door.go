@@ -28,7 +28,8 @@ const (
 // each when any copy of it is applied here. A write may be forwarded any number of times,
 // since its identity lets it run only once.
 type door struct {
-	bytes int // of all unanswered calls, reads included
+	bytes     int // of all unanswered calls, reads included
+	admission admission
 
 	calls   map[identity]*call // the unanswered writes
 	waiting []*call            // for the next batch
@@ -50,6 +51,7 @@ type sentBatch struct {
 
 type call struct {
 	*service.Call // nil once answered
+	takenAt       time.Duration
 	deadline      time.Duration
 	forwarded     bool
 	twin          *call // a later copy of the same write, which waits for the same result
@@ -73,8 +75,9 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	if request.Timeout > 0 {
 		timeout = min(timeout, request.Timeout)
 	}
-	c := &call{Call: request, deadline: now + timeout}
+	c := &call{Call: request, takenAt: now, deadline: now + timeout}
 	r.door.bytes += callBytes(request)
+	r.door.admission.took(request.Client, callBytes(request))
 	if kind == store.Write {
 		r.takeWrite(c)
 	} else {
@@ -85,14 +88,14 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 // admit returns why a call is refused, if it is. Renewals have room kept for them: they
 // are small, and the cost of refusing one is a lost lease.
 func (r *Replica) admit(c *service.Call) error {
-	limit := r.limits.DoorBytes
-	if c.Command.Op != api.Op_OP_LEASE_RENEW {
+	d, limit, renewal := &r.door, r.limits.DoorBytes, c.Command.Op == api.Op_OP_LEASE_RENEW
+	if !renewal {
 		limit -= limit / 4
 	}
 	switch {
 	case !r.serving:
 		return api.ErrNotServing
-	case r.door.bytes >= limit:
+	case d.bytes >= limit, !renewal && !d.admission.allows(c.Client, d.bytes, r.now):
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return nil
@@ -125,6 +128,7 @@ func (r *Replica) answer(c *call, a service.Answer) {
 	for ; c != nil; c = c.twin {
 		request := c.Call
 		c.Call, r.door.bytes = nil, r.door.bytes-callBytes(request)
+		r.door.admission.released(request.Client, callBytes(request))
 		request.Done(a)
 	}
 }
@@ -134,6 +138,7 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	id := identity{b.Commands[i].Session, b.Commands[i].Sequence}
 	if c := r.door.calls[id]; c != nil {
 		delete(r.door.calls, id)
+		r.door.admission.served(callBytes(c.Call), r.now-c.takenAt, r.now)
 		r.answer(c, service.Answer{Body: result.Body, Err: result.Err})
 	}
 }
@@ -170,6 +175,7 @@ func (r *Replica) stepDoor() {
 	d := &r.door
 	if d.bytes > 0 && r.due(d.sweptAt+sweepEvery) {
 		d.sweptAt = r.now
+		d.admission.calibrate(r.health.UsualDisk(r.now), r.health.UsualReply(r.now))
 		r.expireWrites()
 		r.expireReads()
 	}

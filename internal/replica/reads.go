@@ -138,6 +138,7 @@ func (r *Replica) stepReads() {
 func (r *Replica) continueRead(read longRead, budget int) (done bool) {
 	result, done := read.reading.Step(budget)
 	if done {
+		r.door.admission.count(callBytes(read.Call), r.now)
 		r.answer(read.call, service.Answer{Body: result.Body, Err: result.Err})
 	}
 	return done

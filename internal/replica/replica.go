@@ -84,7 +84,7 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	if cfg.WatchProgressEvery > 0 {
 		r.watches.ProgressEvery = cfg.WatchProgressEvery
 	}
-	r.door.calls = map[identity]*call{}
+	r.door.calls, r.door.admission = map[identity]*call{}, admission{byClient: map[uint64]int{}, wait: tolerableWait}
 	r.applier.tickAt, r.gossip.busyAt = now, longAgo
 	r.startJournal(from)
 	r.startStanding(from)

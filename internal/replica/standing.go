@@ -3,6 +3,9 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -32,6 +35,16 @@ func (r *Replica) startStanding(from storage.Recovered) {
 	if r.cfg.TrustDisk && from.State.Whole && from.Base.Index+uint64(len(from.Entries)) > 0 {
 		r.standing.level = wire.Standing_STANDING_CONFIRMED
 	}
+}
+
+// joinsLate reports whether an empty log is about to be filled by a cluster that this run did
+// not found. A disk called whole for voting in a founding that came too late is not to be
+// trusted at the next start.
+func (r *Replica) joinsLate(m *raftpb.Message) bool {
+	if !r.cfg.TrustDisk || r.tail.last().Index > 0 || r.role == raft.StateLeader {
+		return false
+	}
+	return m.Snapshot != nil || len(m.Entries) > 0 && m.Entries[0].GetTerm() != r.standing.admittedIn
 }
 
 // noteTerm ends the trust in this run if others have gone on without it, on an operator's

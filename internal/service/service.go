@@ -38,6 +38,8 @@ type Backend interface {
 // A Call is one command and the way back to its client.
 type Call struct {
 	Command *api.Command
+	// Client tells one connection from another, so that overload falls on the greedy.
+	Client uint64
 	// Timeout is how long the client will wait. Zero, or more than the replica's own
 	// limit, means that limit.
 	Timeout time.Duration

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+// serveFor answers 1 KB each millisecond, every answer having waited so long.
+func serveFor(a *admission, from, length, waited time.Duration) (end time.Duration) {
+	for end = from; end < from+length; end += time.Millisecond {
+		a.served(1000, waited, end)
+	}
+	return end
+}
+
+func newAdmission() *admission {
+	a := &admission{byClient: map[uint64]int{}}
+	a.calibrate(time.Millisecond, 0)
+	return a
+}
+
+func TestOnlyAStandingQueueCausesRefusals(t *testing.T) {
+	const client, backlog = 1, 1 << 20
+	a := newAdmission()
+	a.took(client, backlog)
+	now := serveFor(a, time.Second, time.Second, 5*time.Millisecond)
+	if now = serveFor(a, now, standingAfter/2, time.Second); !a.allows(client, backlog, now) {
+		t.Error("refused in a burst")
+	}
+	if now = serveFor(a, now+5*time.Second, standingAfter/2, 5*time.Second); !a.allows(client, backlog, now) {
+		t.Error("refused just after a stall")
+	}
+	if now = serveFor(a, now, standingAfter, time.Second); a.allows(client, backlog, now) {
+		t.Error("allowed to add to a standing queue")
+	}
+	if now = serveFor(a, now, 2*overloadLingers, 5*time.Millisecond); !a.allows(client, backlog, now) {
+		t.Error("still refused after the overload")
+	}
+}
+
+func TestOverloadFallsOnTheGreedy(t *testing.T) {
+	const greedy, modest, total = 1, 2, 1<<20 + 2000
+	a := newAdmission()
+	a.took(greedy, 1<<20)
+	a.took(modest, 2000)
+	now := serveFor(a, time.Second, time.Second, time.Second)
+	if a.allows(greedy, total, now) || !a.allows(modest, total, now) {
+		t.Errorf("greedy allowed: %v, modest allowed: %v", a.allows(greedy, total, now), a.allows(modest, total, now))
+	}
+}
