@@ -62,11 +62,14 @@ func setGate(t *testing.T, feature featuregate.Feature, on bool) {
 	featuregatetesting.SetFeatureGateDuringTest(t, utilfeature.DefaultFeatureGate, feature, on)
 }
 
+// Its object has a lease of one second, which would expire while its parallel subtests queued
+// behind other checks.
+func TestGet(t *testing.T) { checks{"Get": plain(st.RunTestGet)}.run(t, false, target.Options{}) }
+
 func TestObjects(t *testing.T) {
 	checks{
 		"CreateWithTTL":                              plain(st.RunTestCreateWithTTL),
 		"CreateWithKeyExist":                         plain(st.RunTestCreateWithKeyExist),
-		"Get":                                        plain(st.RunTestGet),
 		"KeySchema":                                  plain(st.RunTestKeySchema),
 		"UnconditionalDelete":                        plain(st.RunTestUnconditionalDelete),
 		"ConditionalDelete":                          plain(st.RunTestConditionalDelete),
