@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -62,6 +63,7 @@ func TestEverySizeWorksAndSurvivesAMinority(t *testing.T) {
 }
 
 func TestNoFlagsAtAll(t *testing.T) {
+	binary := localtest.Binary(t)
 	for _, address := range []string{"localhost:2379", "localhost:2380"} {
 		l, err := net.Listen("tcp", address)
 		if err != nil {
@@ -69,7 +71,6 @@ func TestNoFlagsAtAll(t *testing.T) {
 		}
 		l.Close()
 	}
-	binary := localtest.Binary(t)
 	serve := exec.CommandContext(patient(t), binary, "serve")
 	var log strings.Builder
 	serve.Dir, serve.Stderr = t.TempDir(), &log
@@ -216,13 +217,26 @@ func watchOverGRPC(t *testing.T, endpoint string) (stream pb.Watch_WatchClient) 
 	return stream
 }
 
+// stutter lets replica i run for a tenth of the time, until ctx ends. One pause, however long,
+// would be a hiccup that is over by the time the replica can act on it.
+func stutter(ctx context.Context, t *testing.T, c *local.Cluster, i int) {
+	for ctx.Err() == nil {
+		must(t, c.Pause(i))
+		time.Sleep(180 * time.Millisecond)
+		must(t, c.Resume(i))
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
 func TestAPausedReplicaShedsStockClientsAndAdmitsThemAgain(t *testing.T) {
 	c := localtest.Start(t, 3)
 	stream := watchOverGRPC(t, c.Endpoints()[0])
 	pauseUntilJudged(t, c, 0)
-	must(t, c.Resume(0))
-	if resp, err := stream.Recv(); status.Code(err) != codes.Unavailable {
-		t.Fatalf("the watch on the resumed replica got %v, %v", resp, err)
+	watching, end := context.WithCancelCause(t.Context())
+	go func() { _, err := stream.Recv(); end(err) }()
+	stutter(watching, t, c, 0)
+	if err := context.Cause(watching); status.Code(err) != codes.Unavailable {
+		t.Fatalf("the watch on the slow replica ended with %v", err)
 	}
 	must(t, c.WaitServing(patient(t), 0)) // It asks over gRPC.
 	awaitStatus(t, c, 0, "The cluster is healthy")
@@ -232,11 +246,13 @@ func TestSheddingCanBeTurnedOff(t *testing.T) {
 	c := localtest.Start(t, 3, "--keep-stock-clients")
 	stream := watchOverGRPC(t, c.Endpoints()[0])
 	pauseUntilJudged(t, c, 0)
-	must(t, c.Resume(0))
+	lasting, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	stutter(lasting, t, c, 0)
 	awaitStatus(t, c, 0, "The cluster is healthy")
 	_, err := connect(t, c.Endpoints()...).Put(patient(t), "k", "v")
 	must(t, err)
 	if resp, err := stream.Recv(); err != nil || len(resp.Events) != 1 {
-		t.Errorf("the watch on the resumed replica got %v, %v", resp, err)
+		t.Errorf("the watch on the slow replica got %v, %v", resp, err)
 	}
 }
