@@ -222,7 +222,7 @@ func TestPatienceGrowsWhileReplacementsDoNotHelp(t *testing.T) {
 		t.Errorf("accused leaders lasted %v, want %v", got, want)
 	}
 	term++
-	for end := now + honeymoon; now <= end; now += ms {
+	for end := now + waryHoneymoon; now <= end; now += ms {
 		if p.Exhausted(term, false, now) {
 			t.Fatal("a leader that nobody accuses was to go")
 		}
