@@ -32,7 +32,8 @@ These were reasoned, not compared.
 ## Result
 
 Seeds 1 to 1,008,000 at `c833a1b`: no violation, in 11 CPU-hours. The detector and the store then changed, and seeds
-1 to 100,800 were run again at `3b44783`: no violation. The scripts passed there with 12 different seeds. From the first run:
+1 to 100,800 were run again at `3b44783`: no violation. The scripts passed there with 12 different seeds.
+One more change to the back-off between leaders had only 5,000. From the first run:
 
 | Path | Times | Seeds |
 |---|--:|--:|

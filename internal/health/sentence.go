@@ -60,7 +60,8 @@ func (s *sentence) release(now time.Duration) { s.Accusation, s.releasedAt = Acc
 const (
 	// A change of leader has helped if the new one goes unaccused for this long.
 	honeymoon = time.Second
-	// Once several have not, it takes this long: their pauses have raised what passes for usual.
+	// Once several have not, their pauses have raised what passes for usual. A honeymoon then
+	// earns only one prompt replacement, and it takes this long to forget them.
 	waryHoneymoon = 10 * time.Second
 	firstHoldOff  = 500 * time.Millisecond
 	maxHoldOffLog = 6 // doublings
@@ -73,8 +74,9 @@ type Patience struct {
 	term     uint64
 	tookOver time.Duration
 	wellFrom time.Duration
-	struck   bool // this leader has been counted
-	strikes  int  // leaders in a row who were accused within their honeymoon
+	struck   bool   // this leader has been counted
+	strikes  int    // leaders in a row who were accused within their honeymoon
+	promptIn uint64 // the term whose leader earned that one
 }
 
 // Exhausted reports whether the leader of term should be replaced now. Call it often.
@@ -83,8 +85,11 @@ func (p *Patience) Exhausted(term uint64, accused bool, now time.Duration) bool 
 		p.term, p.tookOver, p.wellFrom, p.struck = term, now, now, false
 	}
 	if !accused {
-		if well := now - p.wellFrom; well >= waryHoneymoon || well >= honeymoon && p.strikes < 2 {
-			p.strikes, p.struck = 0, true
+		switch well := now - p.wellFrom; {
+		case well >= waryHoneymoon, well >= honeymoon && p.strikes < 2:
+			p.strikes, p.struck, p.promptIn = 0, true, 0
+		case well >= honeymoon && p.promptIn == 0:
+			p.promptIn = term
 		}
 		return false
 	}
@@ -93,5 +98,5 @@ func (p *Patience) Exhausted(term uint64, accused bool, now time.Duration) bool 
 		p.strikes, p.struck = p.strikes+1, true
 	}
 	// One strike is free: the first successor may simply be the second slow replica.
-	return p.strikes < 2 || now-p.tookOver >= firstHoldOff<<min(p.strikes-2, maxHoldOffLog)
+	return p.strikes < 2 || p.promptIn == term || now-p.tookOver >= firstHoldOff<<min(p.strikes-2, maxHoldOffLog)
 }
