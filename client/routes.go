@@ -281,7 +281,10 @@ func (r *router) trim(want int, now time.Time) {
 		l := r.links[i]
 		switch {
 		case l.ready():
-			if l.grade >= cutOff {
+			if l.grade == cutOff && r.links[0].grade == slow {
+				// It is probably electing the slow one's successor, and is the way out.
+				l.endpoint.redialAt = now.Add(jitter(electionGrace))
+			} else if l.grade >= cutOff {
 				l.endpoint.redialAt = now.Add(jitter(revisitDelay))
 			}
 			r.drop(l)

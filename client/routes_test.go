@@ -56,6 +56,33 @@ func TestBadNewsMovesOutstandingCommandsAtOnce(t *testing.T) {
 	}
 }
 
+func TestAnElectionDoesNotKeepAClientOnTwoSlowReplicas(t *testing.T) {
+	for election, limit := range map[time.Duration]time.Duration{
+		5 * time.Millisecond:   0,
+		700 * time.Millisecond: electionGrace,
+	} {
+		simulate(t, func(t *testing.T, c *fakeCluster) {
+			cli := c.client()
+			was := c.connected(cli)
+			setLeader := func(id uint64) {
+				for _, r := range c.replicas {
+					if !slices.Contains(was, r) {
+						r.update(func(s *service.Status) { s.Leader = id })
+					}
+				}
+			}
+			setLeader(0)
+			time.Sleep(election - time.Millisecond)
+			c.update(verdict(was...))
+			time.Sleep(time.Millisecond)
+			setLeader(2)
+			if time.Sleep(limit); slices.Contains(was, c.home(cli)) {
+				t.Errorf("still on a slow replica %v after an election of %v", limit, election)
+			}
+		})
+	}
+}
+
 func TestSlowMembersAreNotDialled(t *testing.T) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
 		cli := c.client()

@@ -43,15 +43,8 @@ func (s *Server) announce() {
 func (s *Server) broadcast(turn int) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status, changed := s.backend.Status()
-	if status.Leader != 0 {
-		s.ledAt = time.Now()
-	}
+	status, changed := s.statusForClients()
 	before, audience := s.announced, s.turns[turn:turn+1]
-	if status.Leader == 0 && before != nil && time.Since(s.ledAt) < electionTime {
-		held := *status
-		held.Leader, status = before.Leader, &held
-	}
 	withMembers := before == nil || !slices.EqualFunc(before.Members, status.Members, sameAddress)
 	if withMembers || before.Serving != status.Serving || (before.Leader == 0) != (status.Leader == 0) ||
 		!slices.EqualFunc(before.Members, status.Members, equallySlow) {
@@ -65,6 +58,20 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 		}
 	}
 	return changed
+}
+
+// statusForClients is the backend's status, but with the last leader for the first electionTime
+// without one. New connections need that most: the verdict that starts an election also sends
+// clients looking for a better replica. The caller holds s.mu.
+func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
+	status, changed := s.backend.Status()
+	if status.Leader != 0 {
+		s.ledAt = time.Now()
+	} else if s.announced != nil && time.Since(s.ledAt) < electionTime {
+		held := *status
+		held.Leader, status = s.announced.Leader, &held
+	}
+	return status, changed
 }
 
 func sameAddress(a, b service.Member) bool {

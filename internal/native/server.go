@@ -110,7 +110,7 @@ func (s *Server) add(c *conn) bool {
 	s.accepted++
 	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
 	s.turns[c.turn][c] = struct{}{}
-	status, _ := s.backend.Status()
+	status, _ := s.statusForClients()
 	c.notify(noticeFrame(status, true), true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
