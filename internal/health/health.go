@@ -333,7 +333,7 @@ func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None 
 // Lasting reports whether id has been slow for long enough to be worth a costly remedy.
 func (d *Detector) Lasting(id uint64) bool {
 	s := &d.member(id).sentence
-	return s.Resource != None && s.accusedFor >= lastingAfter
+	return s.Resource != None && s.lasting
 }
 
 // Suspects reports whether this replica, for its part, accuses id.

@@ -221,13 +221,51 @@ func TestPatienceGrowsWhileReplacementsDoNotHelp(t *testing.T) {
 	if want := []time.Duration{0, firstHoldOff, 2 * firstHoldOff, 4 * firstHoldOff}; !slices.Equal(got, want) {
 		t.Errorf("accused leaders lasted %v, want %v", got, want)
 	}
-	term++
-	for end := now + waryHoneymoon; now <= end; now += ms {
-		if p.Exhausted(term, false, now) {
-			t.Fatal("a leader that nobody accuses was to go")
+	goodSpell := func(length time.Duration) {
+		term++
+		for end := now + length; now <= end; now += ms {
+			if p.Exhausted(term, false, now) {
+				t.Fatal("a leader that nobody accuses was to go")
+			}
+		}
+		if !p.Exhausted(term, true, now) {
+			t.Errorf("a good spell of %v did not restore the prompt replacement", length)
 		}
 	}
-	if !p.Exhausted(term, true, now) {
-		t.Error("a good spell did not restore the prompt replacement")
+	goodSpell(honeymoon)
+	if got := reign(); got <= 4*firstHoldOff {
+		t.Errorf("after a short good spell the back-off fell to %v", got)
+	}
+	goodSpell(waryHoneymoon)
+	if got := reign(); got != 0 {
+		t.Errorf("after a long good spell the back-off was still %v", got)
+	}
+}
+
+func TestOnlyPausesThatKeepComingAreLasting(t *testing.T) {
+	for every, want := range map[time.Duration]bool{time.Second: true, 1500 * ms: false} {
+		w := newWorld(fast)
+		for range 4 {
+			w.machines[4].frozen = true
+			w.run(60 * ms)
+			w.machines[4].frozen = false
+			w.run(every - 60*ms)
+		}
+		if d := w.detectors[0]; !d.Slow(4) || d.Lasting(4) != want {
+			t.Errorf("after four pauses %v apart, slow: %v, and lastingly: %v", every, d.Slow(4), d.Lasting(4))
+		}
+	}
+}
+
+func TestOnlySlownessThatGoesOnIsLasting(t *testing.T) {
+	for length, want := range map[time.Duration]bool{60 * ms: false, 1500 * ms: true} {
+		w := newWorld(fast)
+		w.machines[4].reply = 80 * ms
+		w.run(length)
+		w.machines[4].reply = ms
+		w.run(time.Second)
+		if d := w.detectors[4]; !d.Slow(4) || d.Lasting(4) != want {
+			t.Errorf("after %v of slowness, the replica holds itself slow: %v, and lastingly: %v", length, d.Slow(4), d.Lasting(4))
+		}
 	}
 }

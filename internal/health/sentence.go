@@ -9,6 +9,9 @@ const (
 	relapseWindow = 20 * time.Second
 	// No single pause or collection keeps a replica accused for this long.
 	lastingAfter = 1200 * time.Millisecond
+	// Brief pauses add up to that only slowly. They are lasting too once they have kept coming,
+	// less than lastingAfter apart, for this long.
+	recurringAfter = 3 * time.Second
 	// A verdict names another resource once the accusers have for this long.
 	renameAfter = 500 * time.Millisecond
 )
@@ -25,6 +28,8 @@ type sentence struct {
 	releasedAt time.Duration
 	probation  time.Duration
 	accusedFor time.Duration // in all, since the conviction
+	streakFrom time.Duration // accusations have been less than lastingAfter apart since then
+	lasting    bool
 }
 
 func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
@@ -39,7 +44,7 @@ func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 		return
 	}
 	if s.Resource == None {
-		s.since, s.accusedFor = now, 0
+		s.since, s.accusedFor, s.streakFrom, s.lasting = now, 0, now, false
 		switch free := now - s.releasedAt; {
 		case s.probation == 0 || free > relapseWindow:
 			s.probation = firstProbation
@@ -52,7 +57,10 @@ func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 	if s.Resource == None || s.Resource == charge.Resource || explained || now-s.namedAt >= renameAfter {
 		s.Accusation, s.namedAt = charge, now
 	}
-	s.accusedAt = now
+	if now-s.accusedAt >= lastingAfter {
+		s.streakFrom = now
+	}
+	s.accusedAt, s.lasting = now, s.lasting || s.accusedFor >= lastingAfter || now-s.streakFrom >= recurringAfter
 }
 
 func (s *sentence) release(now time.Duration) { s.Accusation, s.releasedAt = Accusation{}, now }

@@ -135,6 +135,11 @@ func TestSlownessIsCaught(t *testing.T) {
 				m := seats(c)[seat]
 				s.start(c, m)
 				within(t, c, s.caughtIn, "the verdict", func() bool { return convicted(c, m) == s.resource })
+				c.After(4*time.Second, func() {
+					if !m.Status().Members[m.index].Lasting {
+						t.Error("it would still keep etcd's own clients in the fifth second")
+					}
+				})
 				requireRecovery(t, c, healthy)
 				if changes := c.Elections() - 1; c.Leader() == m || changes != 1-seat {
 					t.Errorf("%d changes of leader%s", changes, c.describe())
