@@ -372,7 +372,7 @@ type Notice struct {
 	Waiting   string                 `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the replica is not serving, or has no leader
 	// The members that the cluster has judged slow.
 	Slow []uint64 `protobuf:"fixed64,8,rep,packed,name=slow,proto3" json:"slow,omitempty"`
-	// Left out unless the members, their URLs or their verdicts changed since the last notice.
+	// Left out unless the members or their URLs changed since the last notice.
 	Members       []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -292,11 +293,14 @@ func TestRequireLeader(t *testing.T) {
 		picky, patient := cli.Watch(ctx, "k"), cli.Watch(t.Context(), "k")
 		renewals, _ := cli.KeepAlive(ctx, 1)
 		<-renewals
+		// Replicas look at their status every 20 ms. Lose the leader just after they have.
+		time.Sleep(time.Until(time.Now().Truncate(20 * time.Millisecond).Add(20 * time.Millisecond)))
+		synctest.Wait()
 		c.update(func(s *service.Status) { s.Leader = 0 })
 		c.follow(ignore)
 		start := time.Now()
 		const untold = 200 * time.Millisecond // a replica keeps so short an election to itself
-		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) < noLeaderAfter || time.Since(start) > noLeaderAfter+untold {
+		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) != untold+noLeaderAfter {
 			t.Errorf("the watch ended with %v after %v", resp.Err(), time.Since(start))
 		}
 		if _, err := cli.Put(ctx, "k", "v"); err != rpctypes.ErrNoLeader {

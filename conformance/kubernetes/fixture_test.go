@@ -120,8 +120,8 @@ func (f *fixture) checkStored(ctx context.Context, t *testing.T, key string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if pod := obj.(*example.Pod); pod.ResourceVersion != "" {
-		t.Errorf("stored with a resource version: %v", pod)
+	if pod := obj.(*example.Pod); pod.ResourceVersion != "" || pod.GetSelfLink() != "" {
+		t.Errorf("stored with a resource version or a self link: %v", pod)
 	}
 }
 

@@ -136,6 +136,22 @@ func TestEachCheckPassesAndFails(t *testing.T) {
 	}
 }
 
+func TestOutagesExcuseAnOverstayByNoMoreThanTheirLength(t *testing.T) {
+	// The lease of 1 s has 3.4 s of healthy slots, which is 400 ms too many.
+	writes := busy(100*ms, 3500*ms)
+	ops := inTurn(slices.Concat([]Op{{Kind: Renew, Lease: 7, TTL: time.Second}, {Kind: Put, Key: 1, Value: 11, Revision: 2, Lease: 7}},
+		writes, []Op{at(9*time.Second, get(1, 11, 2, int64(9+len(writes))))})...)
+	for outage, excused := range map[Outage]bool{
+		{1030 * ms, 1430 * ms}: true,
+		{1030 * ms, 1429 * ms}: false,
+		{3101 * ms, 8000 * ms}: false, // most of it was never counted
+	} {
+		if v := Check(History{Ops: slices.Values(ops), Outages: []Outage{outage}}); (v.Violations == 0) != excused {
+			t.Errorf("with the outage %v: %v", outage, v.Examples)
+		}
+	}
+}
+
 func TestClockErrorExcusesOnlyWhatItCan(t *testing.T) {
 	ops := []Op{at(0, put(1, 11, 2)), at(10*ms, put(1, 12, 3)), at(20*ms, get(1, 11, 2, 2))}
 	for clockError, clean := range map[time.Duration]bool{5 * ms: false, 15 * ms: true} {

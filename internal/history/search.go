@@ -13,7 +13,7 @@ import (
 const (
 	sampleKeys      = 200
 	sampleOpsPerKey = 5000
-	searchTimeLimit = time.Second // for one key
+	searchTimeLimit = 2 * time.Second // for one key
 	maxUndecided    = 10
 )
 

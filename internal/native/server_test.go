@@ -159,14 +159,23 @@ func TestNotices(t *testing.T) {
 		if n := p.notice(); len(n.Members) != 0 || time.Since(start) != noticePeriod {
 			r.Errorf("periodic notice = %v after %v", n, time.Since(start))
 		}
+		become := func(m service.Member) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.status.Members = []service.Member{m}
+			close(r.changed)
+			r.changed = make(chan struct{})
+		}
 		start = time.Now()
-		r.mu.Lock()
-		r.status.Members = []service.Member{{ID: 1, Name: "a", Slow: "disk", Evidence: "300 ms"}}
-		close(r.changed)
-		r.changed = make(chan struct{})
-		r.mu.Unlock()
-		if n := p.notice(); !slices.Equal(n.Slow, []uint64{1}) || time.Since(start) != 0 {
+		slow := service.Member{ID: 1, Name: "a", Slow: "disk", Evidence: "300 ms"}
+		become(slow)
+		if n := p.notice(); !slices.Equal(n.Slow, []uint64{1}) || len(n.Members) != 0 || time.Since(start) != 0 {
 			r.Errorf("after a verdict: %v after %v", n, time.Since(start))
+		}
+		slow.ClientURLs = []string{"http://a"}
+		become(slow)
+		if n := p.notice(); len(n.Members) != 1 || n.Members[0].Evidence != "300 ms" || time.Since(start) != 0 {
+			r.Errorf("after a new address: %v after %v", n, time.Since(start))
 		}
 	})
 }

@@ -204,7 +204,7 @@ func (p *process) submit(command *api.Command, kind store.Kind, now time.Duratio
 		}
 		answered, p.calls, p.callBytes = true, p.calls-1, p.callBytes-size
 		if a.Outcome == service.Final {
-			c.ledger.requireCaughtUp(p, "answers")
+			c.ledger.requireCurrent(p, "answers")
 		}
 		reply(a)
 	}}, kind, now)

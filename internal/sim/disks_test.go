@@ -155,6 +155,37 @@ func TestAWipedMinorityFoundsNothing(t *testing.T) {
 	c.Finish()
 }
 
+// The random seeds leave this case out, since it may rightly need an operator.
+func TestDamageBeforeTheFoundingHealsOrAsksForAnOperator(t *testing.T) {
+	var healed, asked int
+	for seed := range uint64(100) {
+		c := newCluster(t, Config{Seed: seed, Replicas: 3 + int(seed%2)*2})
+		founding := c.upTo(100 * ms)
+		if c.RunUntil(founding, func() bool { return c.eventful != nil }); c.Elections() > 0 {
+			continue
+		}
+		m := pick(c.rand, c.Machines...)
+		m.FlipBit()
+		m.Start()
+		if c.RunUntil(5*time.Second, c.Whole) {
+			healed++
+			c.Finish()
+			continue
+		}
+		asked++
+		for _, m := range c.Machines {
+			requireWaiting(t, m, "operator", "accept-risk")
+		}
+		if err := m.AcceptRisk(); err != nil {
+			t.Fatal(err)
+		}
+		within(t, c, 2*time.Second, "the founding", c.Whole)
+	}
+	if healed == 0 || asked == 0 {
+		t.Errorf("%d clusters healed and %d asked; the test needs both", healed, asked)
+	}
+}
+
 func TestAllReturnFromAPowerCut(t *testing.T) {
 	c := founded(t, Config{Load: Load{Every: 2 * ms, MaxOutstanding: 50, Watchers: 2, LeaseHolders: 2}})
 	for range 5 {

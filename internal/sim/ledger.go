@@ -174,7 +174,7 @@ func (l *ledger) stepped(p *process) {
 		}
 	}
 	if s.Serving {
-		l.requireCaughtUp(p, "serves")
+		l.requireCurrent(p, "serves")
 		p.lost = false
 	}
 }
@@ -190,7 +190,15 @@ func (l *ledger) leads(p *process, term uint64) {
 // requireCaughtUp holds a restarted replica to having applied something that was committed
 // after it started, and so everything that it may have forgotten.
 func (l *ledger) requireCaughtUp(p *process, does string) {
-	if index, _ := p.store.Applied(); max(index, p.witness.furthest) < p.witness.mustReach {
+	l.requireIndex(p, p.witness.furthest, does)
+}
+
+// requireCurrent is for what needs the store as well as the log: it is not enough to have
+// caught up once, if a whole copy has emptied the store since.
+func (l *ledger) requireCurrent(p *process, does string) { l.requireIndex(p, p.witness.applied, does) }
+
+func (l *ledger) requireIndex(p *process, seen uint64, does string) {
+	if index, _ := p.store.Applied(); max(index, seen) < p.witness.mustReach {
 		l.c.fail("catch up first", "%s %s at index %d, but %d were committed before it started", p.name, does, index, p.witness.mustReach-1)
 	}
 }

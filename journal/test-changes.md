@@ -1,0 +1,37 @@
+# Changed tests, reviewed
+
+A fault test that fails means that the system is fixed. If the test itself was wrong, it is replaced by one as strict, and
+somebody who did not write the change checks it. This is that check, of every commit up to `d7a8b01` that removed or altered a
+line in a test, in `internal/history`, or in the simulator's or the lab's checks. "Planted" means that the reviewer put the bug in,
+and saw the test fail.
+
+## Made strict again
+
+| Change | Was the old test wrong? | Was the new one as strict? | Now |
+|---|---|---|---|
+| `d8966e2`: the test of `Patience` waits for `waryHoneymoon` | **No.** After `3b44783`, a leader that went bad after a good second could sit out the whole back-off. | **No**: it was changed to fit. | `d7a8b01` had since fixed the system. The old check is back, beside checks of the back-off and of the long spell. Planted. |
+| `6734907`: the shedding tests pause again and again | It held a rule that `46194e9` gave up on purpose ([detector.md](detector.md)). | Both can fail (planted: never shed, always shed). But **nothing bounded the new delay**: a replica that lost 100 ms a second shed after 4.7 to 5.4 s, though convicted after 34 ms. | **The system is fixed**: pauses that keep coming are lasting after 3 s. `sim.TestSlownessIsCaught` requires shedding within 4 s of each verdict, which failed before. Unit tests hold that hiccups do not shed. |
+| `fc315fd`: catching up is judged by the furthest index applied | For votes, yes: they rest on the log, which a whole copy keeps. | **No**: it also excused serving and answering from an emptied store. | Those two have the old check again. The system passes it. |
+| `fc315fd`: bit flips wait for the first leader | Yes: one damaged disk among empty ones looks like a lost majority, and waiting is right. | **No**: the case was left untested, and the wait undocumented. | `sim.TestDamageBeforeTheFoundingHealsOrAsksForAnOperator`, and a line in the guarantees. |
+| `5f2d716`: `TestRequireLeader` allows 200 ms more | Outdated: replicas now keep a short election to themselves. Clients do learn 200 ms later. | **No**: an exact time became a range, which passed with no delay at all. | Exact again, at 1.2 s. Planted. |
+| `5f2d716`: `TestNotices` expects no evidence with a verdict | Outdated: the client never read it, and a status still has it. | **No**: the check was dropped, not replaced, and the `.proto` still promised members. | It requires no members with a verdict, and members with their evidence after a new address. The comment is corrected. |
+| `6b59ce9`: porcupine gets 1 s a key, not 2 | No reason was given. | **No**: a key that it gives up on fails nothing. | 2 s. |
+| `96ab495`: Kubernetes' stored objects may have a self link | No: Kubernetes' own test checks it. | **No.** | Restored. |
+
+## Accepted
+
+| Change | Why |
+|---|---|
+| `234de12`, `ee9cc80`: the store's property test lets a later chunk be refused | The old test was wrong: a deletion can be forgotten in mid-copy, and going on would lose it (planted). `234de12` alone excused too much. `ee9cc80` demands an unseen, forgotten deletion, even of the first chunk, where the old test asked for no reason. Planted: a needless refusal. |
+| `ed1c5ef`: known outages do not count against an abandoned lease | The grace is time *with a quorum*, and the old check counted time when no majority was running. Only that is subtracted, and only in the simulator. It had no test; now one holds it to the millisecond. It does excuse the time of restarts, so see the limit in [simulator.md](simulator.md). |
+| `dca4d6d`: `watch.TestProgress` starts a revision later | The old test held etcd's behaviour, from which we [differ on purpose](etcd-compatibility.md). The new one holds both sides of the new boundary. Planted, each way. |
+| `a227c08`: Kubernetes' `Get` runs alone | Its object has a lease of 1 s and its subtests are parallel, so a correct store fails it in a queue. The assertions are the same. |
+| `96ab495`: etcd's missing previous values are filled in; Kubernetes gets a client with no endpoints | Only etcd's side is completed, from etcd's own data. The check of endpoints is still made, one by one, and its result is now asserted. |
+| `118fb36`: the lab's majority outage cuts every link | Stricter: a partition into two sides left a majority working. |
+| `418257b`: the lab renews leases in a lane of their own | More renewals are sent during a fault, and the checks are the same. |
+| `38217c4`: the simulator's faults and fuzzing | Longer, with more kinds, and rare paths are required. Fuzzed runs forge 0, 10 or 100 messages, not always 100, but also alter real ones. Rare paths are required only from 400 seeds, which two cores do not reach by default. |
+| `4190903`: `storage`'s random test | Stricter: an excuse was removed. |
+| `9236f0b`: scripts are skipped under `-race` and `-short` | A simulation is one goroutine, and `scripts/test` runs them with neither. |
+| `3b44783`, `d4a02fa`, `b30cc88`, `e04b5ba`, `f8f00b7`, `5f77023` | No check changed: debug lines ignored, status sampled more often, code moved, wording. |
+
+The tests and the fix in the first table were written by the reviewer, and have had no second reader.
