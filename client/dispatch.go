@@ -126,10 +126,8 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 	if r.noHedging || len(c.copies) >= maxCopies {
 		return time.Time{}
 	}
-	if late := now.Sub(c.wakeAt); late > starvedAfter && !c.wakeAt.IsZero() {
-		// This process is short of CPU. The answer may well be waiting to be read, and
-		// more copies and connections would make it shorter.
-		c.notUntil = now.Add(min(4*late, maxHedgeDelay))
+	if r.noteWake(c.wakeAt, now); now.Before(r.starvedUntil) {
+		c.notUntil = r.starvedUntil
 		return c.notUntil
 	}
 	first := c.copies[0].at
@@ -159,6 +157,17 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 	}
 	c.notUntil = time.Time{}
 	return next
+}
+
+// noteWake sees from a timer that was due at some time whether this process is short of CPU.
+// While it is, what looks like a replica's silence is most likely waiting to be read, and more
+// copies and connections would only make it shorter.
+func (r *router) noteWake(due, now time.Time) {
+	if late := now.Sub(due); late > starvedAfter && !due.IsZero() {
+		if until := now.Add(min(4*late, maxHedgeDelay)); until.After(r.starvedUntil) {
+			r.starvedUntil = until
+		}
+	}
 }
 
 // hedgeUnanswered reports whether another call has gone ahead to the standby, and has fared

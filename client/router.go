@@ -72,7 +72,9 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router 
 	r.timer = time.AfterFunc(time.Hour, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.reroute(time.Now())
+		now := time.Now()
+		r.noteWake(r.timerAt, now)
+		r.reroute(now)
 	})
 	r.reroute(time.Now())
 	return r

@@ -75,11 +75,12 @@ type routes struct {
 	doubt     doubt
 	slow      []uint64
 
-	standbyAt  time.Time // when to replace a missing or poor standby
-	hadStandby bool
-	spareUntil time.Time // a third connection is wanted until then
-	driftAt    time.Time
-	driftTo    *endpoint // being dialled to become home
+	standbyAt    time.Time // when to replace a missing or poor standby
+	starvedUntil time.Time // this process is short of CPU
+	hadStandby   bool
+	spareUntil   time.Time // a third connection is wanted until then
+	driftAt      time.Time
+	driftTo      *endpoint // being dialled to become home
 
 	leaderLost time.Time // since when no connected replica has known a leader
 	noLeader   bool      // and that is noLeaderAfter ago
@@ -96,16 +97,23 @@ func (r *router) reroute(now time.Time) {
 	}
 	r.timerAt = now.Add(silentAfter)
 	r.adoptEndpoints(r.cli.Endpoints())
-	r.expire(now)
+	starved := r.until(r.starvedUntil, now)
+	if !starved {
+		r.expire(now)
+	}
 	r.regrade(now)
 	r.chooseHome(now)
-	r.drift(now)
+	if !starved {
+		r.drift(now)
+	}
 	want := 2
 	if r.until(r.spareUntil, now) {
 		want = 3
 	}
 	r.trim(want, now)
-	r.replenish(want, now)
+	if !starved || r.hopeless(now) {
+		r.replenish(want, now)
+	}
 	r.trackLeader(now)
 	r.releaseRetries(now)
 	if r.changed {
@@ -293,6 +301,18 @@ func (r *router) trim(want int, now time.Time) {
 			r.drop(l)
 		}
 	}
+}
+
+// hopeless reports whether no connection, made or under way, promises to serve, for a better
+// reason than that it seems quiet.
+func (r *router) hopeless(now time.Time) bool {
+	return !slices.ContainsFunc(r.links, func(l *link) bool {
+		if !l.ready() {
+			return r.until(l.dialed.Add(standbyRaceDelay), now)
+		}
+		return l.grade != notServing && l.grade != cutOff && !slices.Contains(r.slow, l.endpoint.member) &&
+			r.until(l.lastHeard().Add(deadAfter), now)
+	})
 }
 
 // replenish dials for each of the first want places that could be better filled.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -59,6 +60,7 @@ type Server struct {
 	ctx     context.Context // ends with Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	cut     atomic.Pointer[chan struct{}] // closed when the cut ends; nil unless there is one
 
 	mu       sync.Mutex
 	shedding bool
@@ -90,7 +92,7 @@ func (s *Server) ServeConn(conn net.Conn) {
 	}
 	g := s.current
 	s.mu.Unlock()
-	if g == nil || !g.listener.offer(conn) {
+	if g == nil || !g.listener.offer(&cuttableConn{conn, s}) {
 		conn.Close()
 	}
 }
@@ -102,6 +104,7 @@ func (s *Server) Shed(on bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shedding = on
+	s.endCut()
 	if on {
 		s.retireCurrent()
 	}
@@ -110,6 +113,7 @@ func (s *Server) Shed(on bool) {
 // Close sends all clients away as Shed does, and waits until they are gone.
 func (s *Server) Close() {
 	s.mu.Lock()
+	s.endCut()
 	s.retireCurrent()
 	s.cancel()
 	s.mu.Unlock()

@@ -50,13 +50,16 @@ func closeAll(listeners []net.Listener) {
 }
 
 // accept serves each connection on its own goroutine, until ctx and all of them have ended.
-func accept(ctx context.Context, listeners []net.Listener, serve func(net.Conn)) {
+// It closes at once those whose descriptors are not below limit.
+func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve func(net.Conn)) {
 	defer context.AfterFunc(ctx, func() { closeAll(listeners) })()
 	var wg sync.WaitGroup
 	for _, l := range listeners {
 		wg.Go(func() {
 			for {
 				switch conn, err := l.Accept(); {
+				case err == nil && beyond(conn, limit):
+					conn.Close()
 				case err == nil:
 					wg.Go(func() { serve(conn) })
 				case errors.Is(err, net.ErrClosed):
@@ -82,7 +85,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		etcdServer.Close()
 		httpServer.Close()
 	})
-	accept(ctx, listeners, func(conn net.Conn) {
+	accept(ctx, listeners, descriptorLimit(), func(conn net.Conn) {
 		greeting := make([]byte, len(api.Preface))
 		_ = conn.SetReadDeadline(time.Now().Add(greetingTimeout))
 		stop := context.AfterFunc(ctx, func() { conn.Close() })
@@ -107,20 +110,24 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 // of them back is dear, so a hiccup is not enough. When there has been no leader for a while
 // it lets them in, since they would do no better elsewhere, and can ask why.
 func (n *node) shedWhileUnwell(ctx context.Context, server *etcdapi.Server) {
-	const lookEvery, electionTime = 100 * time.Millisecond, 2 * time.Second
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
-	for ledAt := (time.Time{}); ; {
-		status, changed := n.Status()
+	const lookEvery, electionTime = 20 * time.Millisecond, 2 * time.Second
+	if n.cfg.KeepStockClients {
+		<-ctx.Done()
+		return
+	}
+	var ledAt time.Time
+	for ctx.Err() == nil {
+		slept := time.Now()
+		time.Sleep(lookEvery)
+		now := time.Now()
+		status, _ := n.Status()
 		if status.Leader != 0 {
-			ledAt = time.Now()
+			ledAt = now
 		}
-		server.Shed(!n.cfg.KeepStockClients && time.Since(ledAt) < electionTime && unwell(status))
-		select {
-		case <-ctx.Done():
-			return
-		case <-changed:
-		case <-ticker.C:
+		if n.starvation.woke(now.Sub(slept)-lookEvery, now) {
+			server.Cut()
+		} else {
+			server.Shed(now.Sub(ledAt) < electionTime && unwell(status))
 		}
 	}
 }
@@ -169,6 +176,8 @@ func (c *rewoundConn) Read(p []byte) (int, error) {
 	c.unread = c.unread[n:]
 	return n, nil
 }
+
+func (c *rewoundConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
 // oneConn is a listener that yields one connection, already accepted.
 type oneConn struct {

@@ -37,10 +37,11 @@ type node struct {
 	cluster *cluster
 	started time.Time
 
-	inbox     *queue.Queue[event]
-	status    atomic.Pointer[publishedStatus]
-	transport *peer.Transport
-	writer    *writer
+	inbox      *queue.Queue[event]
+	status     atomic.Pointer[publishedStatus]
+	transport  *peer.Transport
+	starvation *starvation
+	writer     *writer
 
 	replica *replica.Replica // the loop's alone
 }
@@ -59,9 +60,13 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](inboxBytes)}
+	n.starvation = &starvation{self: cluster.self, quorum: len(cluster.members)/2 + 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
 		ClusterID: cluster.id, ID: cluster.self, ClientURLs: cfg.AdvertiseClientURLs, Peers: cluster.addresses, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
+			if m.Report != nil {
+				n.starvation.heard(from, m)
+			}
 			n.inbox.Put(event{from: from, message: m}, bytes+eventOverhead)
 		},
 	})
@@ -117,7 +122,9 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { n.transport.Run(running) })
-	others.Go(func() { accept(running, peerListeners, func(conn net.Conn) { n.transport.ServeConn(running, conn) }) })
+	others.Go(func() {
+		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, func(conn net.Conn) { n.transport.ServeConn(running, conn) })
+	})
 	return n.loop(ctx)
 }
 

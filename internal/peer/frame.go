@@ -18,6 +18,8 @@ const (
 	maxHelloBytes = 16 << 10
 	// maxFrameBytes allows for the last piece of a catch-up, which has every lease and kept result.
 	maxFrameBytes = 256 << 20
+	// trustedFrameBytes is the most that is allocated on a header's word alone.
+	trustedFrameBytes = 4 << 20
 )
 
 type message interface {
@@ -48,9 +50,13 @@ func readFrame(r *bufio.Reader, m message, limit int) (size int, err error) {
 		return 0, fmt.Errorf("%w: %d bytes is over the limit of %d", errMalformed, size, limit)
 	}
 	_, _ = r.Discard(4)
-	frame := make([]byte, size)
-	if _, err := io.ReadFull(r, frame); err != nil {
-		return 0, err
+	var frame []byte
+	for filled := 0; filled < size; filled = len(frame) {
+		more := min(size-filled, max(trustedFrameBytes, 3*filled))
+		frame = slices.Grow(frame, more)[:filled+more]
+		if _, err := io.ReadFull(r, frame[filled:]); err != nil {
+			return 0, err
+		}
 	}
 	if err := m.UnmarshalVTUnsafe(frame); err != nil {
 		return 0, fmt.Errorf("%w: %w", errMalformed, err)

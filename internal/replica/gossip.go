@@ -203,7 +203,7 @@ func (r *Replica) assessHealth() {
 		g.loopDelays, g.windowEnd = [2]time.Duration{0, g.loopDelays[0]}, r.now+loopDelayWindow
 	}
 	accusations, changed := r.health.Update(r.diskDelay(), r.loopDelay(), r.now)
-	g.urgent = g.urgent || accusations
+	g.urgent = g.urgent || accusations || len(changed) > 0
 	for _, id := range changed {
 		r.statusChanged = true
 		if v := r.health.Verdict(id); v.Resource == health.None {

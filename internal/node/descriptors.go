@@ -1,0 +1,27 @@
+package node
+
+import (
+	"net"
+	"syscall"
+)
+
+// reservedDescriptors are kept from clients, for the log, checkpoints and peers.
+const reservedDescriptors = 256
+
+// descriptorLimit returns the first descriptor number that a client may not hold.
+func descriptorLimit() uint64 {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return 1024 - reservedDescriptors
+	}
+	return limit.Cur - min(reservedDescriptors, limit.Cur/4)
+}
+
+// beyond reports whether conn's descriptor is at or past limit. The system hands out the
+// lowest free number, so that needs no count of the connections.
+func beyond(conn net.Conn, limit uint64) (past bool) {
+	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { past = uint64(fd) >= limit })
+	}
+	return past
+}

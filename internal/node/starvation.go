@@ -1,0 +1,65 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// So many long pauses within starvedWindow mean that the process hardly runs at all.
+	longPause     = 70 * time.Millisecond
+	longPauses    = 4
+	starvedWindow = 2 * time.Second
+	// A starved process reads its peers' reports only now and then.
+	convictionLasts = 10 * time.Second
+)
+
+// starvation notices that this process gets next to no CPU and that its peers have convicted
+// it. The loop cannot be relied on for that: it then waits its turn behind a goroutine for
+// every connection, for seconds, whereas a timer's goroutine goes to the front.
+type starvation struct {
+	self   uint64
+	quorum int
+
+	mu      sync.Mutex
+	reports map[uint64]verdictOnSelf
+	starved bool
+	pauses  []time.Time // the latest
+}
+
+type verdictOnSelf struct {
+	boot      uint64
+	sentAt    int64
+	convicted bool
+	heardAt   time.Time
+}
+
+// heard is shown each report as it arrives.
+func (s *starvation) heard(from uint64, m *wire.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := s.reports[from]; last.boot != m.Boot || last.sentAt < m.Report.SentAt {
+		s.reports[from] = verdictOnSelf{m.Boot, m.Report.SentAt, slices.Contains(m.Report.Convicts, s.self), time.Now()}
+	}
+}
+
+// woke records how late a timer was, and reports whether the process is starved. Once it is,
+// it stays so until its peers release it.
+func (s *starvation) woke(late time.Duration, now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if late >= longPause {
+		s.pauses = append(s.pauses[max(0, len(s.pauses)+1-longPauses):], now)
+	}
+	convictions := 0
+	for _, report := range s.reports {
+		if report.convicted && now.Sub(report.heardAt) < convictionLasts {
+			convictions++
+		}
+	}
+	s.starved = convictions >= s.quorum && (s.starved || len(s.pauses) == longPauses && now.Sub(s.pauses[0]) < starvedWindow)
+	return s.starved
+}
