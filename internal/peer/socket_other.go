@@ -4,4 +4,4 @@ package peer
 
 import "syscall"
 
-func tuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func limitStuckTime(_, _ string, _ syscall.RawConn) error { return nil }

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/queue"
@@ -104,7 +103,7 @@ var errRefused = errors.New("refused")
 
 func (t *Transport) connectAndSend(ctx context.Context, to uint64, outbox *queue.Queue[*wire.Message]) error {
 	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
-	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: tuneSocket}
+	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: limitStuckTime}
 	conn, err := dialer.DialContext(ctx, "tcp", t.cfg.Peers[to])
 	if err != nil {
 		return err
@@ -154,11 +153,6 @@ func (t *Transport) connectAndSend(ctx context.Context, to uint64, outbox *queue
 func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = tuneSocket("", "", raw)
-		}
-	}
 	t.complain(conn.RemoteAddr().String(), t.receive(conn))
 }
 
