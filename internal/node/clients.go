@@ -86,13 +86,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		httpServer.Close()
 	})
 	accept(ctx, listeners, descriptorLimit(), func(conn net.Conn) {
-		greeting := make([]byte, len(api.Preface))
-		_ = conn.SetReadDeadline(time.Now().Add(greetingTimeout))
-		stop := context.AfterFunc(ctx, func() { conn.Close() })
-		_, err := io.ReadFull(conn, greeting)
-		stop()
-		_ = conn.SetReadDeadline(time.Time{})
-		switch {
+		switch greeting, err := readGreeting(ctx, conn); {
 		case err != nil:
 			conn.Close()
 		case string(greeting) == api.Preface:
@@ -103,6 +97,21 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 			_ = httpServer.Serve(&oneConn{conn: &rewoundConn{conn, greeting}, address: conn.LocalAddr()})
 		}
 	})
+}
+
+// readGreeting reads the bytes that tell a connection's protocol. Once ctx has ended it fails even
+// if they came, because conn is then being closed, and the native server's poller would wait for
+// ever on a descriptor that was closed behind its back.
+func readGreeting(ctx context.Context, conn net.Conn) ([]byte, error) {
+	greeting := make([]byte, len(api.Preface))
+	_ = conn.SetReadDeadline(time.Now().Add(greetingTimeout))
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	_, err := io.ReadFull(conn, greeting)
+	if !stop() {
+		return nil, ctx.Err()
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+	return greeting, err
 }
 
 // shedWhileUnwell keeps etcd's own clients, which go on using any replica that accepts
