@@ -67,8 +67,18 @@ One more change to the back-off between leaders had only 5,000. From the first r
 | leader replaced with no verdict, as when unfit | 181,611 | 125,048 |
 | recovery took over 5 s (30 s fails) | 421 | 421 |
 
-Nobody has looked into those 421. About 720,000 runs of `FuzzPeerMessages`, without coverage guidance, found no
+About 720,000 runs of `FuzzPeerMessages`, without coverage guidance, found no
 panic beyond the two below.
+
+### The slow recoveries
+
+Just after `d7a8b01`, seeds 1 to 11,000 had 6 recoveries of over 5 s, all with 3% of messages still being lost. Four were
+unanimous elections that failed again and again: one lost request or vote spoils the round, and the back-off is then up to 1 s.
+The only possible candidate waits three times as long if the same losses have got it convicted. In two seeds, one of them among
+those four, a single turn of a slowed processor outlasted the faults by over 3 s, which is the model's doing. The sixth is unexplained.
+
+Sparing that candidate the threefold wait was tried, on the same seeds. Recoveries of over 2 s fell from 173 to 141, and of over 3 s from
+41 to 28, but 6 still took over 5 s, so it was not kept. Asking again for the missing votes within a round has not been tried.
 
 ## Planted bugs
 
