@@ -13,6 +13,8 @@ type rule struct {
 	patience  time.Duration
 	// In each window only so much lateness counts: one bad moment is not a pattern.
 	mostAWindow time.Duration
+	// Being late for this long without a single break is enough. Zero means never.
+	unbroken time.Duration
 }
 
 const ms = time.Millisecond
@@ -21,8 +23,9 @@ var (
 	// Healthy machines pause for 5 ms often and for 15 ms now and then. A replica that is
 	// late over 1% of the time is what a p99 sees.
 	pauseRule = rule{acute: 30 * ms, margin: 5 * ms, tolerated: 0.01, patience: 80 * ms, mostAWindow: 20 * ms}
-	// A small delay matters only if it is always there, when every request pays it twice.
-	dragRule = rule{margin: 2 * ms, tolerated: 0.75, patience: 200 * ms, mostAWindow: window}
+	// A small delay matters only if it is always there, when every request pays it twice. It may
+	// come in spells, but within one no reply is prompt, as some are from a merely busy machine.
+	dragRule = rule{margin: 2 * ms, tolerated: 0.75, patience: 200 * ms, mostAWindow: window, unbroken: 350 * ms}
 	// Lag follows every pause of the replica or its link, and takes a while to clear.
 	lagRule = rule{acute: 60 * ms, margin: 6 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
 	// A slow disk delays nobody while a quorum has good ones, and real disks are erratic.
@@ -50,6 +53,7 @@ type gauge struct {
 	level        time.Duration
 	windowEnd    time.Duration
 	windowGain   time.Duration
+	lateFor      time.Duration // since it was last prompt
 	until        time.Duration
 	delay, usual time.Duration // the evidence: the latest delay that was late
 }
@@ -64,9 +68,11 @@ func (g *gauge) observe(r rule, delay time.Duration, usual norm, elapsed, now ti
 		g.windowGain += gain
 		// The cap lets the level sink below patience soon after recovery.
 		g.level = min(g.level+gain, r.patience+time.Duration(r.tolerated*float64(5*window)))
-		g.delay, g.usual = delay, usual.now
+		g.delay, g.usual, g.lateFor = delay, usual.now, g.lateFor+elapsed
+	} else {
+		g.lateFor = 0
 	}
-	if g.level > r.patience || r.acute > 0 && delay > r.acute+max(4*usual.now, 2*usual.tail) {
+	if g.level > r.patience || r.unbroken > 0 && g.lateFor > r.unbroken || r.acute > 0 && delay > r.acute+max(4*usual.now, 2*usual.tail) {
 		g.until = now + accusationHold
 	}
 }

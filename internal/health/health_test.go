@@ -164,6 +164,21 @@ func TestBriefHiccupsAreForgivenAndFrequentOnesAreNot(t *testing.T) {
 	}
 }
 
+func TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes(t *testing.T) {
+	for spell, want := range map[time.Duration][]uint64{100 * ms: nil, 500 * ms: {4}} {
+		w := newWorld(fast)
+		for range 10 {
+			w.machines[4].reply = 6 * ms
+			w.run(spell)
+			w.machines[4].reply = ms
+			w.run(2 * spell)
+		}
+		if got := w.everConvicted(); !slices.Equal(got, want) {
+			t.Errorf("spells of %v convicted %v", spell, got)
+		}
+	}
+}
+
 func TestProbationGrowsWithRelapsesAndIsForgotten(t *testing.T) {
 	w := newWorld(fast)
 	episode := func() time.Duration {
