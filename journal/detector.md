@@ -51,6 +51,11 @@ holds the verdict, over the faults that were caught within 5 s, out of five on t
 The third host was added because the first version raised no alarm on the second. So the simulator does **not** reproduce the real
 failure below at a p99 of 4 ms. Its pauses are independent and its load is light, and neither is true of a real host.
 
+**Afterwards** the present detector's margin went from 5 ms to 3 and its patience from 80 ms to 60, since the peers' tail now does the
+guarding against noise. On the quiet host it then caught 10 ms lost in 100 all ten times (median 1.7 s), and 25 in 425 in 1.3 s, with no
+false verdict on the quiet or the noisy host; the run on the noisier one was cut short. On the noisy host it still misses 10 in 100. Real `writes`,
+`mixed` and stock-client `mixed`, once each, drew no verdict.
+
 ## On real machines
 
 At 60,000 writes a second from 3,000 clients, unless it says otherwise. These are single runs, not a controlled comparison.
