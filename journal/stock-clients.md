@@ -15,6 +15,8 @@ is its p99. The only lever is the connection. Figures are from the referee at 15
 
 We keep 2 for the ordinary case and 4 for starvation.
 
+At first 4 never let go of a client that only watched, since it sends nothing; a test caught that. Those now get 2, a few seconds later.
+
 **A bug that 4 uncovered.** Its first version toggled, and parked connections piled up until the process had no descriptor
 left for the log's next segment, and stopped. Any crowd of clients could have done that. The top descriptors are now kept from clients.
 

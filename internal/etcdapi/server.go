@@ -64,6 +64,7 @@ type Server struct {
 
 	mu       sync.Mutex
 	shedding bool
+	cutAt    time.Time
 	current  *generation // nil until a connection needs one
 }
 
