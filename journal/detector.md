@@ -79,3 +79,10 @@ It is worse than the first at brief, frequent pauses, and **that leaves a gap in
 10 ms in 100 had a p99 of 10.9 ms in the fifth second, against 2.6 when healthy, and was convicted after 4.9 and 7.2 s. On the noisy host
 it was not convicted in 30 s, but four runs there all stayed within twice their healthy p99. By reasoning, the cause is that a probe
 counts as late only once it is older than the 5 ms margin, which leaves about a quarter of such a pause. This is not fixed.
+
+## Small delays in spells
+
+The lab's sweep showed that 5 ms of delay, on for 500 ms and off for 1 s, never filled the bucket for small delays, and left the p99 at 13 to 30 ms against 4.
+Lowering the tolerated share would also convict a leader that is merely busy (reasoned about, not tried). Instead, since `ff24f15`, 350 ms without
+one prompt reply is enough. In the simulator at that commit there was no false verdict on any of the three hosts, and the median for a steady 4 ms fell to 0.36, 0.48 and 0.58 s.
+In 14 real runs of 40 s near or beyond saturation, one replica logged 4 verdicts with the rule and 1 without; all 4 cited delays over 30 ms, so were not this rule's.
