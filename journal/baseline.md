@@ -1,0 +1,56 @@
+# The baseline
+
+Later versions are measured against commit **492c113**.
+
+All figures are the referee's, in milliseconds, on an otherwise idle virtual machine with 32 cores: five replicas with 4 cores
+each, 3,000 clients, 2 GB, and a 1 ms fsync. The load is 60,000 commands a second unless it says otherwise. *Clean* means no wrong
+answer, crash, failed command, lost lease, stuck lock or watcher left behind. Every run made of this commit on that machine is here.
+
+## Without faults, one run each
+
+| Workload | p50 | p99 | p99.9 | Stalled | Watch p99 | Peak MiB | Cores: leader, follower, clients | |
+|---|--:|--:|--:|--:|--:|--:|---|---|
+| `mixed -rate 20000` | 2.8 | 4.6 | 7.5 | 0 | 20 | 3,550 | 2.0, 1.1, 2.7 | clean |
+| `mixed -rate 20000 -stock-client` | 3.3 | 16.1 | 29.6 | 2,100 | 33 | 3,645 | 2.5, 1.8, 5.0 | clean |
+| `mixed` | 3.1 | 6.0 | 9.7 | 0 | 20 | 3,547 | 2.4, 1.6, 5.6 | clean |
+| `writes` | 4.0 | 7.5 | 11.1 | 0 | | 3,615 | 2.2, 1.5, 5.0 | clean |
+
+None changed its leader. For comparison, the design's measurement of etcd 3.7.4 is a p99 of 17.8 at 5,000 writes a second.
+
+## With faults
+
+Three runs each, all clean. Each cell has all three, in order.
+
+| Workload | Healthy p99 | Recovery from each fault | Stalled, whole run | Leader changes |
+|---|---|---|---|---|
+| `slow-leader` | **12.64**, 8.53, 6.85 | fsync 0, 0, 0; CPU 100, 100, 100; loss 100, 100, 150 | 200, 300, 200 | 3, 3, 3 |
+| `slow-follower` | 8.05, 7.85, 7.82 | fsync 0, 0, 0; CPU 0, 0, 0; loss 50, 100, 50 | 100, 0, 100 | 0, 0, 0 |
+| `two-slow` | 5.64, 6.32, 6.25 | two disks 200, 200, 200; CPU and loss 200, 300, 100; loss and CPU **1,100**, 150, 150 | 600, 500, 400 | 3, 3, 3 |
+
+In the run with 12.64 the machine's processors waited 60 s for their host, against 1 to 10 s in the others.
+
+One run each:
+
+| Workload | Result |
+|---|---|
+| `rebuild -rate 15000` | clean; whole again in 7,303; recoveries 0, 200, 200 |
+| `slow-majority -rate 15000` | clean; p99 590 while three disks take 300, and healthy a second later |
+| `slow-leader -stock-client -rate 15000` | no wrong answer, but 8,003 failed; recoveries fsync 2,550, CPU **5,450**, loss 2,450 |
+
+## Earlier commits, on the same kind of machine
+
+| Commit | Workload | Result |
+|---|---|---|
+| 5f2d716 | `mixed -rate 20000`, `mixed`, `writes` | clean; p99 4.8, 8.3, 8.4 |
+| 5f2d716 | `mixed -rate 20000 -stock-client` | 215,474 failed ([stock-clients.md](stock-clients.md)) |
+| 5f2d716 | `mixed -stock-client` | 30,057 a second answered; the clients used up their 12 cores |
+| 1411baa | `laggard` | clean; p99 7.5 against 7.2 healthy; no leader change; peak 3,838 MiB |
+| 1411baa | `slow-majority` | clean; healthy a second after the disks are |
+| 1411baa | `two-slow` | clean; recoveries 200, 250, 500 |
+
+## Two things to know about the referee
+
+- It touches its clients' heap in advance, but Go's scavenger gives that memory back within seconds of the load starting (we saw
+  15.6 GB fall to 2.2). The clients then run on pages touched for the first time, which is the very stall that it means to avoid:
+  see the end of [hedging.md](hedging.md).
+- `peak_mib` and `cores` read 0 where `/proc` belongs to another PID namespace. Run it under `unshare --mount-proc` there.
