@@ -34,4 +34,15 @@ and saw the test fail.
 | `9236f0b`: scripts are skipped under `-race` and `-short` | A simulation is one goroutine, and `scripts/test` runs them with neither. |
 | `3b44783`, `d4a02fa`, `b30cc88`, `e04b5ba`, `f8f00b7`, `5f77023` | No check changed: debug lines ignored, status sampled more often, code moved, wording. |
 
-The tests and the fix in the first table were written by the reviewer, and have had no second reader.
+## Second reading
+
+The tests and the fix in the first table were written by the reviewer, in `fd30cff` and `a90a9a8`. The [auditor](audit.md) then read them.
+**Every edit is at least as strict as what it replaced**, and the edited tests passed.
+
+- `TestRequireLeader` has an exact time for a range. `TestNotices`, Kubernetes' `checkStored` and `TestSlownessIsCaught` keep their conditions and add more.
+  The last runs for 5 s after the verdict, so its check at 4 s is always reached. Porcupine has longer.
+- The test of `Patience` has the original check after `honeymoon`, and keeps the later one after `waryHoneymoon`.
+- The ledger's `requireCurrent` is the check from before `fc315fd`, and `applied` is never above `furthest`. It is weaker than its comment suggests:
+  `applied` keeps its old value until a copy is whole, so an answer given in mid-copy is left to the history's checks, as it always was.
+- Planted: `recurringAfter` at 30 s fails `TestOnlyPausesThatKeepComingAreLasting` and `TestSlownessIsCaught`. `lastingAfter` at 12 ms fails the
+  former and `TestOnlySlownessThatGoesOnIsLasting`. The other edits were only read and run.
