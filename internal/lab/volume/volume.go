@@ -120,8 +120,8 @@ func (v *Volume) Fill() error {
 	return nil
 }
 
-// Free undoes Fill.
-func (v *Volume) Free() error { return os.RemoveAll(v.filler()) }
+// Free undoes Fill, for good: a power loss must not bring the filler back.
+func (v *Volume) Free() error { return v.settle(os.RemoveAll(v.filler())) }
 
 // settle makes the lab's own changes durable, so that a later power loss does not undo half of them.
 func (v *Volume) settle(err error) error {
