@@ -181,9 +181,6 @@ func (r *Replica) drainRaft() {
 // one. Only the messages that vouch for this disk wait for it.
 func (r *Replica) storeAppend(m *raftpb.Message) {
 	record, state := wal.Record{Entries: m.Entries}, r.journal.state
-	if r.joinsLate(m) {
-		state.Whole = false
-	}
 	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
 		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
 		r.tail.reset(*record.Reset)

@@ -216,7 +216,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	}
 	r.election.failures++
 	if mine.LastIndex == 0 {
-		r.markWhole() // founding: there is nothing to have lost
+		r.markWhole(true) // founding: there is nothing to have lost
 	}
 	// The term must be new to every voter, or this replica might have led it before its disk went back.
 	if r.adoptTerm(term); r.role != raft.StateFollower {
@@ -255,7 +255,7 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	}
 	r.drainRaft()
 	if unanimous && m.Index == 0 && r.tail.last() == (wal.Position{}) {
-		r.markWhole()
+		r.markWhole(true)
 	}
 	r.election.asker = envelope.Boot
 	r.stepRaft(r.fromWire(p.ID, m))

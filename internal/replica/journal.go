@@ -81,9 +81,9 @@ func (r *Replica) retimeDisk() {
 }
 
 // markWhole records that this disk holds all that the replica has ever vouched for.
-func (r *Replica) markWhole() {
+func (r *Replica) markWhole(provisional bool) {
 	state := r.journal.state
-	state.Whole = true
+	state.Whole, state.Provisional = true, provisional
 	r.writeLog(wal.Record{}, state)
 }
 

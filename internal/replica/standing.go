@@ -3,9 +3,6 @@ package replica
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -31,20 +28,10 @@ func (s *standing) admitted() bool  { return s.level != wire.Standing_STANDING_U
 func (s *standing) confirmed() bool { return s.level == wire.Standing_STANDING_CONFIRMED }
 
 func (r *Replica) startStanding(from storage.Recovered) {
-	// An empty log is not enough, or a founding that was cut short could go on without every member.
-	if r.cfg.TrustDisk && from.State.Whole && from.Base.Index+uint64(len(from.Entries)) > 0 {
+	// A founding vote is not enough: the founding may have been cut short, or have come too late.
+	if r.cfg.TrustDisk && from.State.Whole && !from.State.Provisional && from.Base.Index+uint64(len(from.Entries)) > 0 {
 		r.standing.level = wire.Standing_STANDING_CONFIRMED
 	}
-}
-
-// joinsLate reports whether an empty log is about to be filled by a cluster that this run did
-// not found. A disk called whole for voting in a founding that came too late is not to be
-// trusted at the next start.
-func (r *Replica) joinsLate(m *raftpb.Message) bool {
-	if !r.cfg.TrustDisk || r.tail.last().Index > 0 || r.role == raft.StateLeader {
-		return false
-	}
-	return m.Snapshot != nil || len(m.Entries) > 0 && m.Entries[0].GetTerm() != r.standing.admittedIn
 }
 
 // noteTerm ends the trust in this run if others have gone on without it, on an operator's
@@ -70,7 +57,7 @@ func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
 		return
 	}
 	if s.admitted() && term >= s.admittedIn || slices.Contains(e.GetRejoins(), r.boot) {
-		r.markWhole()
+		r.markWhole(false)
 		s.caughtUp, s.durableAt = true, r.journal.written
 	}
 }

@@ -30,7 +30,8 @@ const (
 	hasState
 	isWhole
 	hasEntries
-	unknownFlags = 0xff &^ (hasReset | hasState | isWhole | hasEntries)
+	isProvisional
+	unknownFlags = 0xff &^ (hasReset | hasState | isWhole | hasEntries | isProvisional)
 )
 
 var (
@@ -132,6 +133,9 @@ func appendRecord(b []byte, r Record) []byte {
 		if r.State.Whole {
 			b[flags] |= isWhole
 		}
+		if r.State.Provisional {
+			b[flags] |= isProvisional
+		}
 		b = appendNumbers(b, r.State.Term, r.State.Vote, r.State.Commit)
 	}
 	if len(r.Entries) > 0 {
@@ -147,7 +151,7 @@ func appendRecord(b []byte, r Record) []byte {
 
 // decodeRecord returns a record whose entries point into b.
 func decodeRecord(b []byte) (r Record, err error) {
-	if len(b) == 0 || b[0]&unknownFlags != 0 || b[0]&(hasState|isWhole) == isWhole {
+	if len(b) == 0 || b[0]&unknownFlags != 0 || b[0]&hasState == 0 && b[0]&(isWhole|isProvisional) != 0 {
 		return Record{}, errMalformed
 	}
 	flags, b := b[0], b[1:]
@@ -161,7 +165,7 @@ func decodeRecord(b []byte) (r Record, err error) {
 		if len(b) < 24 {
 			return Record{}, errMalformed
 		}
-		r.State, b = &State{le.Uint64(b), le.Uint64(b[8:]), le.Uint64(b[16:]), flags&isWhole != 0}, b[24:]
+		r.State, b = &State{le.Uint64(b), le.Uint64(b[8:]), le.Uint64(b[16:]), flags&isWhole != 0, flags&isProvisional != 0}, b[24:]
 	}
 	if flags&hasEntries != 0 && len(b) > 8 {
 		r.Entries, err = decodeEntries(le.Uint64(b), b[8:])

@@ -11,7 +11,7 @@ import (
 
 func FuzzRecord(f *testing.F) {
 	entry := &raftpb.Entry{Index: new(uint64(4)), Term: new(uint64(2)), Data: []byte("data")}
-	f.Add(appendRecord(nil, Record{&Position{3, 1}, []*raftpb.Entry{entry}, &State{2, 1, 3, true}}))
+	f.Add(appendRecord(nil, Record{&Position{3, 1}, []*raftpb.Entry{entry}, &State{2, 1, 3, true, true}}))
 	f.Add(appendOpening(nil, opening{previous: 1}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if o, err := decodeOpening(b); err == nil && !bytes.Equal(appendOpening(nil, o), b) {

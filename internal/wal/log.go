@@ -37,6 +37,9 @@ type State struct {
 	// Whole says that this disk is not known to have lost anything. It is false
 	// on a new disk, and after damage, until the replica has caught up.
 	Whole bool
+	// Provisional says that Whole rests only on a vote to found the cluster, which may have
+	// come after the others had founded it.
+	Provisional bool
 }
 
 // Position identifies an entry.
