@@ -46,3 +46,6 @@ The tests and the fix in the first table were written by the reviewer, in `fd30c
   `applied` keeps its old value until a copy is whole, so an answer given in mid-copy is left to the history's checks, as it always was.
 - Planted: `recurringAfter` at 30 s fails `TestOnlyPausesThatKeepComingAreLasting` and `TestSlownessIsCaught`. `lastingAfter` at 12 ms fails the
   former and `TestOnlySlownessThatGoesOnIsLasting`. The other edits were only read and run.
+
+The auditor also read `dccca94`, in which the lab syncs a volume after it removes the filler. Accepted: no check changes, and the filler's return was the lab's own doing.
+The sync also saves what the replica has not yet synced at that instant, but nothing after it.

@@ -1,0 +1,64 @@
+# Audit
+
+Somebody who wrote none of Steadyhand listed its promises from the brief, the README and `docs/`, recorded what clients sent and got
+while real replicas failed under load, and checked the record against each. The list and the checks were made without reading the server or the client.
+
+**No wrong answer, crash, or replica that needed a hand was found.** The findings [below](#findings) are about availability.
+
+| Pass | Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
+|---|---|---|--:|---|--:|
+| First | `c3411b8` | 20 (9101 to 9118) | 10.3 million | 5 (71, 72, 74 to 76) | 1.15 million |
+| Repeat | `63713a9` | 14 (9201 to 9214) | 7.2 million | 4 (81 to 84) | 0.64 million |
+
+Commits after `63713a9` are not covered.
+
+## Method
+
+**The lab** ran new scenarios of 50 to 120 s at 3,000 to 10,000 commands a second, on 3, 5 and 7 replicas, with our client and etcd's:
+a pause, kill or partition during catch-up; a second fault during a change of leader or a threefold burst; old disks beside a lossy peer;
+two wipes with a slow third; pauses longer than a lease; a slow majority that heals; starved processors under etcd's clients;
+power loss of all, again during the restart, and during catch-up; `--trust-disk` without old disks; two slow at once; and random schedules.
+
+**A separate recorder**, which shares only the public client with this repository and is not kept in it, started its own replicas. It killed one, some or all, stopped them
+in turn, and paused a minority or a majority. Its hardest fault left the newest writes on a bare majority, then froze one holder and gave the others empty or old disks.
+Writers used unique values, a third with deadlines under 1.5 ms, and settled unknown outcomes with `WithIdentity`, often from another client.
+Readers were pinned to each replica. Four watchers followed every key, two of them resuming every 700 ms. Lock holders sometimes stalled past their lease.
+To show that it can fail, one run retried without identities, read serializably and revoked leases early: it reported 1,255 repeats, 541 stale reads and 2 early expiries.
+
+Several clusters shared one machine, at times overloading it, so latencies here are rough. One power cut of three in the power scenario was skipped by the lab, for want of free replicas.
+
+## Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. An acknowledged write survives a minority's failure, and a power cut of all | lab `durable`; recorder: each is in the watched history at its revision | Held |
+| 1. Corrupt files are repaired; a failed sync exits; a full disk returns | lab `corrupt`, `fail-sync`, `full` | Held |
+| 2. Linearizable | lab; recorder: no answer is older than one finished before it began, and each read equals the history at its revision | Held. Porcupine gave up on up to 10 keys a run |
+| 2. Exactly once; a bare context error means "never applied"; etcd's clients' writes are not repeated | lab; recorder: no value twice, none that was disowned, versions equal counts | Held |
+| 3. p99 within 2x in 5 s with two slow | leader and follower: 200 ms fsync, 40 ms delay, intermittent pauses, 10% CPU | Held: 0 to 100 ms, against a healthy p99 of 10 and 19 ms |
+| 3. A slow replica sends etcd's clients away | 5% CPU on one, 10% on two | p99 recovered in 0.9 to 2.9 s; under 0.4% of commands failed |
+| 4. A slow or cut-off majority delays or refuses | disk, CPU, loss and pauses on a majority | Held, and service returned by itself |
+| 5. Old and empty disks catch up before they vote or answer | lab; recorder's pinned readers and hardest fault | Held, with up to three of seven at once |
+| 5. It waits for every member at founding and after all restart, and for an operator when most disks are empty; `accept-risk` works only then | by hand, first pass | As documented, and `status` says why |
+| 5. `--trust-disk` is safe without old disks | lab and recorder | Held |
+| 6. A renewed lease never expires | lab; recorder: no deletion within a TTL of sending an acknowledged renewal | Held |
+| 6. An abandoned lease expires | lab's bound; recorder: none is left at the end | Held. First pass: 3 s leases lasted 3.5 to 13.8 s, outages included |
+| 7. Watches are ordered, gap-free and resumable | lab; recorder: every revision in turn, the same for all four | Held |
+| 7. A trimmed watch says so, and a quiet one resumes | by hand, first pass | Held |
+| Fencing tokens rise, and an old one is refused | lab; recorder: each guarded write is by the oldest live lock key | Held |
+| Replicas converge | both compare each replica's own copy | Held |
+| README: `demo`, `etcdctl` 3.7.4, `status`, `/health`, an unimplemented call's error | by hand, first pass | Work as written |
+| The tests and constants that the documents name exist | search, first pass | All do |
+
+**Not checked:** the full size (60,000 a second, 3,000 clients, 2 GB, 40,000 leases) and the README's figures; promise 3 for mild or moving faults; the limit of each queue,
+and each wait in `waits.md`; clock drift; torn sectors; a diverged replica; forgotten identities; a member that returns with a conflicting history;
+a cluster of one; several machines. "Does not vote" is seen only through its consequences.
+
+## Findings
+
+1. **A replica that is cut off from the majority keeps etcd's own clients.** With two of five partitioned for 20 s, 40% of their commands timed out throughout.
+   That run, which also paused a follower, lost 104 leases whose renewals were never acknowledged. Our client leaves. Not fixed; the README and the guarantees now say so.
+2. **An election that needs a slow disk takes many tries.** With the leader and another wiped, the outage was 2.2 s when a third's sync took 300 ms,
+   7.6 s at 700 ms, and 13.7 s, over ten terms, at 1.5 s. That is within promise 4. Not fixed; now in the guarantees.
+3. After a slow majority healed, 26 s passed in the first pass before every replica served a direct read, probably because of probation. Our client was being served.
+4. `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` failed at both commits: spells of 100 ms were convicted.
