@@ -54,7 +54,8 @@ failure below at a p99 of 4 ms. Its pauses are independent and its load is light
 **Afterwards** the present detector's margin went from 5 ms to 3 and its patience from 80 ms to 60, since the peers' tail now does the
 guarding against noise. On the quiet host it then caught 10 ms lost in 100 all ten times (median 1.7 s), and 25 in 425 in 1.3 s, with no
 false verdict on the quiet or the noisy host; the run on the noisier one was cut short. On the noisy host it still misses 10 in 100. Real `writes`,
-`mixed` and stock-client `mixed`, once each, drew no verdict.
+`mixed` and stock-client `mixed`, once each, drew no verdict. But 3 ms also convicted for 100 ms spells of a 5 ms delay, which a test forbids, so the
+margin is now **4 ms**. On the quiet host that catches 10 in 100 all ten times (median 2.4 s, worst 4.5 s), with no false verdict.
 
 ## On real machines
 

@@ -105,6 +105,8 @@ unsynced log (its sync is part of the step that speaks for it). Nothing but read
 - **Elections never ended if a needed voter's fsync took a second or more.** Retries were capped below that, so each campaign ended the last
   before the slow vote arrived. In the simulator, with one 2 s disk of five and five seeds, the former leader did not serve within 120 s of a power cut
   or of two wipes. Retries now back off as far as the slowest *needed* disk requires: 6-10 s and 12-20 s.
-- **Open, only with trusted disks; reasoned, not reproduced.** For 300 ms after founding, a replica's report of the leader may still show an
+- **Fixed, only with trusted disks; reasoned, not reproduced.** For 300 ms after founding, a replica's report of the leader may still show an
   empty log. If it campaigns then, a replica that has just acknowledged a write and been wiped marks its disk whole. Should both restart before
   they catch up, both are trusted, and the write can be lost. Without the flag, the mark gives no vote.
+  The first fix withdrew the mark when the log began to fill. That made an innocent disk count as emptied, and 6 of 100,800 seeds then waited for an
+  operator. The mark now stays but is `Provisional`, and so earns no trust, until the replica has been confirmed.

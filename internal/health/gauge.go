@@ -22,7 +22,7 @@ const ms = time.Millisecond
 var (
 	// Healthy machines pause for 5 ms often and for 15 ms now and then. A replica that is
 	// late over 1% of the time is what a p99 sees.
-	pauseRule = rule{acute: 30 * ms, margin: 3 * ms, tolerated: 0.01, patience: 60 * ms, mostAWindow: 20 * ms}
+	pauseRule = rule{acute: 30 * ms, margin: 4 * ms, tolerated: 0.01, patience: 60 * ms, mostAWindow: 20 * ms}
 	// A small delay matters only if it is always there, when every request pays it twice. It may
 	// come in spells, but within one no reply is prompt, as some are from a merely busy machine.
 	dragRule = rule{margin: 2 * ms, tolerated: 0.75, patience: 200 * ms, mostAWindow: window, unbroken: 350 * ms}
