@@ -9,8 +9,9 @@ while real replicas failed under load, and checked the record against each. The 
 |---|---|---|--:|---|--:|
 | First | `c3411b8` | 20 (9101 to 9118) | 10.3 million | 5 (71, 72, 74 to 76) | 1.15 million |
 | Repeat | `63713a9` | 14 (9201 to 9214) | 7.2 million | 4 (81 to 84) | 0.64 million |
+| Short repeat, of restarts and `--trust-disk` | `222ab12` | 2 (9301, 9302) | 0.7 million | 3 (91 to 93) | 0.29 million |
 
-Commits after `63713a9` are not covered.
+Commits after `222ab12` are not covered.
 
 ## Method
 
@@ -52,7 +53,7 @@ Several clusters shared one machine, at times overloading it, so latencies here 
 
 **Not checked:** the full size (60,000 a second, 3,000 clients, 2 GB, 40,000 leases) and the README's figures; promise 3 for mild or moving faults; the limit of each queue,
 and each wait in `waits.md`; clock drift; torn sectors; a diverged replica; forgotten identities; a member that returns with a conflicting history;
-a cluster of one; several machines. "Does not vote" is seen only through its consequences.
+faults during founding; a cluster of one; several machines. "Does not vote" is seen only through its consequences.
 
 ## Findings
 
@@ -61,4 +62,4 @@ a cluster of one; several machines. "Does not vote" is seen only through its con
 2. **An election that needs a slow disk takes many tries.** With the leader and another wiped, the outage was 2.2 s when a third's sync took 300 ms,
    7.6 s at 700 ms, and 13.7 s, over ten terms, at 1.5 s. That is within promise 4. Not fixed; now in the guarantees.
 3. After a slow majority healed, 26 s passed in the first pass before every replica served a direct read, probably because of probation. Our client was being served.
-4. `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` failed at both commits: spells of 100 ms were convicted.
+4. `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` failed at all three commits: spells of 100 ms were convicted.
