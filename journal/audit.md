@@ -10,8 +10,9 @@ while real replicas failed under load, and checked the record against each. The 
 | First | `c3411b8` | 20 (9101 to 9118) | 10.3 million | 5 (71, 72, 74 to 76) | 1.15 million |
 | Repeat | `63713a9` | 14 (9201 to 9214) | 7.2 million | 4 (81 to 84) | 0.64 million |
 | Short repeat, of restarts and `--trust-disk` | `222ab12` | 2 (9301, 9302) | 0.7 million | 3 (91 to 93) | 0.29 million |
+| Spot check | `84104dd` | 1 (9402) | 0.3 million | 1 (95) | 0.1 million |
 
-Commits after `222ab12` are not covered.
+Commits after `84104dd` are not covered. A run of two slow replicas there (9401) gave no result, so promise 3 was last checked at `63713a9`.
 
 ## Method
 
@@ -62,4 +63,4 @@ faults during founding; a cluster of one; several machines. "Does not vote" is s
 2. **An election that needs a slow disk takes many tries.** With the leader and another wiped, the outage was 2.2 s when a third's sync took 300 ms,
    7.6 s at 700 ms, and 13.7 s, over ten terms, at 1.5 s. That is within promise 4. Not fixed; now in the guarantees.
 3. After a slow majority healed, 26 s passed in the first pass before every replica served a direct read, probably because of probation. Our client was being served.
-4. `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` failed at all three commits: spells of 100 ms were convicted.
+4. `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` failed at the first three commits: spells of 100 ms were convicted. `84104dd` fixed the system.
