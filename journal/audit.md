@@ -12,7 +12,7 @@ while real replicas failed under load, and checked the record against each. The 
 | Short repeat, of restarts and `--trust-disk` | `222ab12` | 2 (9301, 9302) | 0.7 million | 3 (91 to 93) | 0.29 million |
 | Spot check | `84104dd` | 1 (9402) | 0.3 million | 1 (95) | 0.1 million |
 
-Commits after `84104dd` are not covered. A run of two slow replicas there (9401) gave no result, so promise 3 was last checked at `63713a9`.
+Commits after `84104dd` are not covered. A run of two slow replicas there (9401) gave no result; [a second reader](#repeated-after-the-last-fix) has since checked promise 3 there.
 
 ## Method
 
@@ -64,3 +64,25 @@ faults during founding; a cluster of one; several machines. "Does not vote" is s
    7.6 s at 700 ms, and 13.7 s, over ten terms, at 1.5 s. That is within promise 4. Not fixed; now in the guarantees.
 3. After a slow majority healed, 26 s passed in the first pass before every replica served a direct read, probably because of probation. Our client was being served.
 4. `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` failed at the first three commits: spells of 100 ms were convicted. `84104dd` fixed the system.
+
+## Repeated after the last fix
+
+A second person who wrote none of the code ran the scenarios and the recorder above, and `random`, with fresh seeds, each run alone on an 8-core virtual machine.
+The detector changed meanwhile, so they were run again. **There was no violation, crash or stuck replica.**
+
+| Commit | Lab runs (seeds) | Lab records | Recorder runs | Recorder operations |
+|---|---|--:|---|--:|
+| `222ab12` | 19 (from 31001) | 10.1 million | 4, two with `--trust-disk` | 0.93 million |
+| `84104dd` | 18 (from 33001) | 9.2 million | 4, two with `--trust-disk` | 0.88 million |
+
+- **Promises 1, 2 and 4 to 7, fencing and convergence** held, by the checks in the table. Porcupine again gave up on up to 10 keys a run.
+- **Promise 3** held with two slow: p99 was back within 250 ms. Under etcd's clients, two starved replicas took 4.45 and 3.95 s, close to the limit.
+- **Founding with `--trust-disk`**, at `222ab12` only: 346 new clusters of 3 or 5 each had random members killed five times in their first three seconds
+  (530 times before any write was acknowledged), and a minority sometimes wiped. Every replica then served, and held every acknowledged key, 82,592 in all.
+- **A full disk on a follower, then a power loss of all** (`dccca94`). With 1 s between them every replica served again, but so it did with that commit reverted, so this shows little.
+  With 0.1 s and 8 KiB values, the reverted lab left a replica full until the run was stopped in two runs of three, and the fixed lab in none of five. The change is right, and loosens no check.
+  Of the eight runs with large values on the fixed lab, which are in the table only for `84104dd`, five were checked and clean. Too short a time limit ended the other three during the check, after all five replicas had served.
+- **Findings 1 and 2 stand:** 88 and 89 leases lost behind a cut-off replica, and 11 s without service after two wipes beside a 1.5 s sync.
+  A random schedule under etcd's clients lost 4 leases, none after an acknowledged renewal.
+
+Not run: the checks made by hand, and all under "Not checked". The lab again skipped the power scenario's cut of three followers.
