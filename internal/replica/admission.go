@@ -77,5 +77,5 @@ func (a *admission) served(bytes int, waited, now time.Duration) {
 
 // calibrate allows for what an answer takes when there is no queue.
 func (a *admission) calibrate(usualDisk, usualReply time.Duration) {
-	a.wait = tolerableWait + 4*min(usualDisk, time.Second) + 4*min(usualReply, 10*time.Millisecond)
+	a.wait = tolerableWait + 4*min(usualDisk, time.Second) + 4*min(usualReply, 100*time.Millisecond)
 }
