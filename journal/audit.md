@@ -14,6 +14,9 @@ while real replicas failed under load, and checked the record against each. The 
 
 Commits after `84104dd` are not covered. A run of two slow replicas there (9401) gave no result; [a second reader](#repeated-after-the-last-fix) has since checked promise 3 there.
 
+After `4043fa3`, a change to admission, four more lab runs of 60 s (a slow majority, old disks with loss, two wipes, and random faults; seeds 9901 to 9904)
+had no violation, crash or stuck replica. They did not measure promise 3.
+
 ## Method
 
 **The lab** ran new scenarios of 50 to 120 s at 3,000 to 10,000 commands a second, on 3, 5 and 7 replicas, with our client and etcd's:

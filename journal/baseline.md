@@ -37,6 +37,23 @@ One run each:
 | `slow-majority -rate 15000` | clean; p99 590 while three disks take 300, and healthy a second later |
 | `slow-leader -stock-client -rate 15000` | no wrong answer, but 8,003 failed; recoveries fsync 2,550, CPU **5,450**, loss 2,450 |
 
+## The fault runs again, at 8b8417a
+
+This commit has a more sensitive detector. Partway through, the host became overloaded: the machine's processors waited 2 to 5 s for it in each of
+the first two rounds' runs, and 381 to 1,020 s in each run after. Nothing was run again.
+
+| Workload | Round | Healthy p99 | Slowest recovery | Stalled | Leader changes | |
+|---|---|--:|--:|--:|--:|---|
+| `slow-leader` | 1, 2 | 8.47, 6.90 | 150, 150 | 300, 500 | 3, 3 | clean |
+| `slow-follower` | 1, 2 | 8.18, 7.63 | 0, 50 | 100, 0 | 0, 0 | clean |
+| `two-slow` | 1, 2 | 5.63, 6.12 | 350, 250 | 800, 400 | 4, 3 | clean |
+| `slow-leader` | 3, overloaded host | **96** | 0 | 12,500 | 3 | clean |
+| `slow-follower` | 3, overloaded host | **208** | **9,450** | 36,200 | 0 | clean |
+| `two-slow` | 3, overloaded host | **never** | **never** | 84,300 | 3 | **1,382,681 failed, 3,591 leases lost**; none wrong |
+| `mixed -stock-client` | overloaded host | 1,858 | | 40,000 | 4 | 280 failed; none wrong |
+
+That `two-slow` run was failing before its first fault. The host is the likely cause, but we did not show that it is the only one.
+
 ## Earlier commits, on the same kind of machine
 
 | Commit | Workload | Result |
