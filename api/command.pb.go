@@ -36,6 +36,25 @@ const (
 	Op_OP_LEASE_RENEW        Op = 8  // LeaseKeepAliveRequest
 	Op_OP_LEASE_TIME_TO_LIVE Op = 9  // LeaseTimeToLiveRequest
 	Op_OP_LEASE_LIST         Op = 10 // LeaseLeasesRequest
+	// These two are answered by the receiving replica, even without a quorum.
+	Op_OP_AUTHENTICATE                Op = 50 // AuthenticateRequest
+	Op_OP_AUTHORIZE                   Op = 51 // AuthUserGetRequest: "root" for that role, or no name for any user; there is no response
+	Op_OP_AUTH_STATUS                 Op = 52 // AuthStatusRequest
+	Op_OP_AUTH_ENABLE                 Op = 53 // AuthEnableRequest
+	Op_OP_AUTH_DISABLE                Op = 54 // AuthDisableRequest
+	Op_OP_AUTH_USER_ADD               Op = 55 // AuthUserAddRequest
+	Op_OP_AUTH_USER_GET               Op = 56 // AuthUserGetRequest
+	Op_OP_AUTH_USER_LIST              Op = 57 // AuthUserListRequest
+	Op_OP_AUTH_USER_DELETE            Op = 58 // AuthUserDeleteRequest
+	Op_OP_AUTH_USER_CHANGE_PASSWORD   Op = 59 // AuthUserChangePasswordRequest
+	Op_OP_AUTH_USER_GRANT_ROLE        Op = 60 // AuthUserGrantRoleRequest
+	Op_OP_AUTH_USER_REVOKE_ROLE       Op = 61 // AuthUserRevokeRoleRequest
+	Op_OP_AUTH_ROLE_ADD               Op = 62 // AuthRoleAddRequest
+	Op_OP_AUTH_ROLE_GET               Op = 63 // AuthRoleGetRequest
+	Op_OP_AUTH_ROLE_LIST              Op = 64 // AuthRoleListRequest
+	Op_OP_AUTH_ROLE_DELETE            Op = 65 // AuthRoleDeleteRequest
+	Op_OP_AUTH_ROLE_GRANT_PERMISSION  Op = 66 // AuthRoleGrantPermissionRequest
+	Op_OP_AUTH_ROLE_REVOKE_PERMISSION Op = 67 // AuthRoleRevokePermissionRequest
 )
 
 // Enum value maps for Op.
@@ -52,19 +71,55 @@ var (
 		8:  "OP_LEASE_RENEW",
 		9:  "OP_LEASE_TIME_TO_LIVE",
 		10: "OP_LEASE_LIST",
+		50: "OP_AUTHENTICATE",
+		51: "OP_AUTHORIZE",
+		52: "OP_AUTH_STATUS",
+		53: "OP_AUTH_ENABLE",
+		54: "OP_AUTH_DISABLE",
+		55: "OP_AUTH_USER_ADD",
+		56: "OP_AUTH_USER_GET",
+		57: "OP_AUTH_USER_LIST",
+		58: "OP_AUTH_USER_DELETE",
+		59: "OP_AUTH_USER_CHANGE_PASSWORD",
+		60: "OP_AUTH_USER_GRANT_ROLE",
+		61: "OP_AUTH_USER_REVOKE_ROLE",
+		62: "OP_AUTH_ROLE_ADD",
+		63: "OP_AUTH_ROLE_GET",
+		64: "OP_AUTH_ROLE_LIST",
+		65: "OP_AUTH_ROLE_DELETE",
+		66: "OP_AUTH_ROLE_GRANT_PERMISSION",
+		67: "OP_AUTH_ROLE_REVOKE_PERMISSION",
 	}
 	Op_value = map[string]int32{
-		"OP_UNSPECIFIED":        0,
-		"OP_RANGE":              1,
-		"OP_PUT":                2,
-		"OP_DELETE_RANGE":       3,
-		"OP_TXN":                4,
-		"OP_COMPACT":            5,
-		"OP_LEASE_GRANT":        6,
-		"OP_LEASE_REVOKE":       7,
-		"OP_LEASE_RENEW":        8,
-		"OP_LEASE_TIME_TO_LIVE": 9,
-		"OP_LEASE_LIST":         10,
+		"OP_UNSPECIFIED":                 0,
+		"OP_RANGE":                       1,
+		"OP_PUT":                         2,
+		"OP_DELETE_RANGE":                3,
+		"OP_TXN":                         4,
+		"OP_COMPACT":                     5,
+		"OP_LEASE_GRANT":                 6,
+		"OP_LEASE_REVOKE":                7,
+		"OP_LEASE_RENEW":                 8,
+		"OP_LEASE_TIME_TO_LIVE":          9,
+		"OP_LEASE_LIST":                  10,
+		"OP_AUTHENTICATE":                50,
+		"OP_AUTHORIZE":                   51,
+		"OP_AUTH_STATUS":                 52,
+		"OP_AUTH_ENABLE":                 53,
+		"OP_AUTH_DISABLE":                54,
+		"OP_AUTH_USER_ADD":               55,
+		"OP_AUTH_USER_GET":               56,
+		"OP_AUTH_USER_LIST":              57,
+		"OP_AUTH_USER_DELETE":            58,
+		"OP_AUTH_USER_CHANGE_PASSWORD":   59,
+		"OP_AUTH_USER_GRANT_ROLE":        60,
+		"OP_AUTH_USER_REVOKE_ROLE":       61,
+		"OP_AUTH_ROLE_ADD":               62,
+		"OP_AUTH_ROLE_GET":               63,
+		"OP_AUTH_ROLE_LIST":              64,
+		"OP_AUTH_ROLE_DELETE":            65,
+		"OP_AUTH_ROLE_GRANT_PERMISSION":  66,
+		"OP_AUTH_ROLE_REVOKE_PERMISSION": 67,
 	}
 )
 
@@ -114,7 +169,10 @@ type Command struct {
 	// The newest log index that the client had heard of when it made the command. When the
 	// cluster forgets an idle session it refuses commands as old as that session's, which is
 	// what lets sessions open without a round trip and still never run a command twice.
-	Born          uint64 `protobuf:"varint,6,opt,name=born,proto3" json:"born,omitempty"`
+	Born uint64 `protobuf:"varint,6,opt,name=born,proto3" json:"born,omitempty"`
+	// Who asks: a token from OP_AUTHENTICATE, or empty for whoever the connection's certificate
+	// names. A proxy may also send what api.Vouch returns. It is ignored while authentication is off.
+	Credential    []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,18 +249,28 @@ func (x *Command) GetBorn() uint64 {
 	return 0
 }
 
+func (x *Command) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
 var File_api_command_proto protoreflect.FileDescriptor
 
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/command.proto\x12\x0esteadyhand.api\"\xb8\x01\n" +
+	"\x11api/command.proto\x12\x0esteadyhand.api\"\xd8\x01\n" +
 	"\aCommand\x12\"\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x12.steadyhand.api.OpR\x02op\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12+\n" +
 	"\x11lowest_unanswered\x18\x05 \x01(\x04R\x10lowestUnanswered\x12\x12\n" +
-	"\x04born\x18\x06 \x01(\x04R\x04born*\xce\x01\n" +
+	"\x04born\x18\x06 \x01(\x04R\x04born\x12\x1e\n" +
+	"\n" +
+	"credential\x18\a \x01(\fR\n" +
+	"credential*\x8e\x05\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_RANGE\x10\x01\x12\n" +
@@ -218,7 +286,25 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0eOP_LEASE_RENEW\x10\b\x12\x19\n" +
 	"\x15OP_LEASE_TIME_TO_LIVE\x10\t\x12\x11\n" +
 	"\rOP_LEASE_LIST\x10\n" +
-	"B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x12\x13\n" +
+	"\x0fOP_AUTHENTICATE\x102\x12\x10\n" +
+	"\fOP_AUTHORIZE\x103\x12\x12\n" +
+	"\x0eOP_AUTH_STATUS\x104\x12\x12\n" +
+	"\x0eOP_AUTH_ENABLE\x105\x12\x13\n" +
+	"\x0fOP_AUTH_DISABLE\x106\x12\x14\n" +
+	"\x10OP_AUTH_USER_ADD\x107\x12\x14\n" +
+	"\x10OP_AUTH_USER_GET\x108\x12\x15\n" +
+	"\x11OP_AUTH_USER_LIST\x109\x12\x17\n" +
+	"\x13OP_AUTH_USER_DELETE\x10:\x12 \n" +
+	"\x1cOP_AUTH_USER_CHANGE_PASSWORD\x10;\x12\x1b\n" +
+	"\x17OP_AUTH_USER_GRANT_ROLE\x10<\x12\x1c\n" +
+	"\x18OP_AUTH_USER_REVOKE_ROLE\x10=\x12\x14\n" +
+	"\x10OP_AUTH_ROLE_ADD\x10>\x12\x14\n" +
+	"\x10OP_AUTH_ROLE_GET\x10?\x12\x15\n" +
+	"\x11OP_AUTH_ROLE_LIST\x10@\x12\x17\n" +
+	"\x13OP_AUTH_ROLE_DELETE\x10A\x12!\n" +
+	"\x1dOP_AUTH_ROLE_GRANT_PERMISSION\x10B\x12\"\n" +
+	"\x1eOP_AUTH_ROLE_REVOKE_PERMISSION\x10CB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_command_proto_rawDescOnce sync.Once

@@ -32,7 +32,7 @@ const (
 	Kind_KIND_REQUEST       Kind = 1 // Request
 	Kind_KIND_WATCH_CONTROL Kind = 2 // WatchControl
 	Kind_KIND_INSPECT       Kind = 3 // Request without a command; the answer's body is a Status
-	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request without a command; the answer has no body
+	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command, if any, has only a credential; the answer has no body
 	// From the replica. Clients skip kinds that they do not know.
 	Kind_KIND_ANSWER     Kind = 16 // Answer
 	Kind_KIND_NOTICE     Kind = 17 // Notice
@@ -701,6 +701,7 @@ type WatchControl struct {
 	// pauses a stream while api.WatchWindowBytes or more are uncredited.
 	Credit        uint64 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	Close         bool   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
+	Credential    []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"` // with open; as in Command
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +769,13 @@ func (x *WatchControl) GetClose() bool {
 		return x.Close
 	}
 	return false
+}
+
+func (x *WatchControl) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
 }
 
 type WatchData struct {
@@ -886,13 +894,16 @@ const file_api_frames_proto_rawDesc = "" +
 	"\aserving\x18\n" +
 	" \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\v \x01(\tR\awaiting\x120\n" +
-	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\x82\x01\n" +
+	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\xa2\x01\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x16\n" +
 	"\x06credit\x18\x04 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05close\x18\x05 \x01(\bR\x05close\"j\n" +
+	"\x05close\x18\x05 \x01(\bR\x05close\x12\x1e\n" +
+	"\n" +
+	"credential\x18\a \x01(\fR\n" +
+	"credential\"j\n" +
 	"\tWatchData\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +

@@ -333,7 +333,7 @@ type fakeStream struct {
 	paused, closed bool
 }
 
-func (r *fakeReplica) OpenWatch(sink service.WatchSink) service.WatchStream {
+func (r *fakeReplica) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
 	s := &fakeStream{cluster: r.cluster, sink: sink}
 	r.cluster.locked(func() { r.streams = append(r.streams, s) })
 	return s

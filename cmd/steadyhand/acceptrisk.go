@@ -54,7 +54,7 @@ leader. It does nothing unless the cluster is waiting for just that.
 }
 
 func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
-	answers := survey.Ask(ctx, target.endpoints, target.timeout)
+	answers := target.ask(ctx)
 	if survey.Mixed(answers) {
 		return errors.New("the endpoints belong to different clusters")
 	}
@@ -70,7 +70,7 @@ func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
 		}
 		// One replica is enough, since it tells the others.
 		asking, cancel := context.WithTimeout(ctx, target.timeout)
-		err := client.AcceptRisk(asking, a.Endpoint, nil)
+		err := client.AcceptRisk(asking, a.Endpoint, target.tls)
 		cancel()
 		if err == nil {
 			waiting, _, _ := strings.Cut(a.Status.Waiting, ";")
@@ -86,7 +86,7 @@ func awaitLeader(ctx context.Context, out io.Writer, target clusterFlags) error 
 	ctx, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	for {
-		if leader := survey.Summarize(survey.Ask(ctx, target.endpoints, target.timeout)).Leader; leader != "" {
+		if leader := survey.Summarize(target.ask(ctx)).Leader; leader != "" {
 			_, err := fmt.Fprintf(out, "%s now leads.\n", leader)
 			return err
 		}

@@ -29,7 +29,7 @@ is judged slow. Otherwise it is 1.`,
 			if err := target.check(); err != nil {
 				return err
 			}
-			report := survey.Summarize(survey.Ask(cmd.Context(), target.endpoints, target.timeout))
+			report := survey.Summarize(target.ask(cmd.Context()))
 			var err error
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
@@ -45,25 +45,4 @@ is judged slow. Otherwise it is 1.`,
 	target.register(cmd, 500*time.Millisecond)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
 	return cmd
-}
-
-// clusterFlags say how an operator's command reaches the replicas.
-type clusterFlags struct {
-	endpoints []string
-	timeout   time.Duration
-}
-
-func (c *clusterFlags) register(cmd *cobra.Command, timeout time.Duration) {
-	cmd.Flags().StringSliceVar(&c.endpoints, "endpoints", []string{"localhost:2379"}, "the replicas' client addresses")
-	cmd.Flags().DurationVar(&c.timeout, "timeout", timeout, "how long a replica has to answer")
-}
-
-func (c *clusterFlags) check() error {
-	switch {
-	case len(c.endpoints) == 0:
-		return errors.New("--endpoints is empty")
-	case c.timeout <= 0:
-		return errors.New("--timeout must be positive")
-	}
-	return nil
 }

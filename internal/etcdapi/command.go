@@ -28,7 +28,7 @@ func clientOf(ctx context.Context) uint64 {
 func (s *Server) submit(ctx context.Context, op api.Op, body []byte) <-chan service.Answer {
 	answer := make(chan service.Answer, 1)
 	call := &service.Call{
-		Command: &api.Command{Op: op, Body: body},
+		Command: &api.Command{Op: op, Body: body, Credential: credentialOf(ctx)},
 		Client:  clientOf(ctx),
 		Done:    func(a service.Answer) { answer <- a },
 	}

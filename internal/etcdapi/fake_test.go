@@ -47,7 +47,7 @@ func newFakeBackend() *fakeBackend {
 func (b *fakeBackend) Submit(c *service.Call)           { b.calls <- c }
 func (b *fakeBackend) AcceptRisk(context.Context) error { return nil }
 
-func (b *fakeBackend) OpenWatch(sink service.WatchSink) service.WatchStream {
+func (b *fakeBackend) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
 	w := &fakeWatch{sink, make(chan *pb.WatchRequest, 10), make(chan struct{}, 1000), make(chan struct{})}
 	b.watches <- w
 	return w

@@ -30,6 +30,7 @@ type conn struct {
 	socket net.Conn
 	raw    *rawSocket // nil if only blocking calls will do
 	poller *poller    // likewise
+	caller *service.Caller
 	number uint64
 	turn   int // for its periodic notice
 
@@ -51,7 +52,7 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, raw: newRawSocket(socket)}
+	c := &conn{server: s, socket: socket, caller: service.CallerOf(socket), raw: newRawSocket(socket)}
 	c.readable.L = &c.mu
 	return c
 }
@@ -210,7 +211,7 @@ func (c *conn) submit(message []byte) error {
 	if err != nil {
 		return err
 	}
-	call.id = c.request.Id
+	call.id, call.command.Credential = c.request.Id, c.caller.Credential(call.command.Credential)
 	call.Call = service.Call{
 		Command: &call.command,
 		Client:  c.number,

@@ -47,7 +47,7 @@ func (b *backend) Submit(c *service.Call) {
 	b.calls = append(b.calls, c)
 }
 
-func (b *backend) OpenWatch(sink service.WatchSink) service.WatchStream {
+func (b *backend) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sources = append(b.sources, &source{sink, make(chan struct{}, 10), make(chan struct{})})

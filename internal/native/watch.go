@@ -41,7 +41,7 @@ func (c *conn) controlWatch(message []byte) error {
 		return err
 	}
 	if control.Open {
-		if err := c.openStream(control.Stream); err != nil {
+		if err := c.openStream(control.Stream, c.caller.Credential(control.Credential)); err != nil {
 			return err
 		}
 	}
@@ -72,12 +72,12 @@ func (c *conn) controlWatch(message []byte) error {
 	return nil
 }
 
-func (c *conn) openStream(id uint64) error {
+func (c *conn) openStream(id uint64, credential []byte) error {
 	s, err := c.addStream(id)
 	if s == nil {
 		return err
 	}
-	source := c.server.backend.OpenWatch(s)
+	source := c.server.backend.OpenWatch(s, credential)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.source = source

@@ -52,6 +52,10 @@ func (n *node) Status() (*service.Status, <-chan struct{}) {
 
 func (n *node) Submit(call *service.Call) {
 	status := n.status.Load()
+	if call.Command.Op == api.Op_OP_AUTHORIZE { // authentication is off
+		call.Done(service.Answer{Index: status.Applied})
+		return
+	}
 	kind, err := store.Check(call.Command.Op, call.Command.Body)
 	switch {
 	case err != nil:
@@ -77,7 +81,7 @@ func (n *node) AcceptRisk(ctx context.Context) error {
 	}
 }
 
-func (n *node) OpenWatch(sink service.WatchSink) service.WatchStream {
+func (n *node) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
 	w := &watchStream{node: n, sink: sink}
 	if !n.status.Load().Serving || !n.inbox.Force(event{do: func(time.Duration) { w.stream = n.replica.OpenWatch(sink) }}) {
 		sink.End(api.ErrNotServing)

@@ -1,5 +1,5 @@
 // Package service is the contract between a replica and the servers that speak to its
-// clients. It holds types only.
+// clients. It holds types, and the rules for credentials that all those servers share.
 package service
 
 import (
@@ -21,8 +21,9 @@ type Backend interface {
 	// Submit returns. The call and its command belong to the backend from now on.
 	Submit(*Call)
 
-	// OpenWatch starts the equivalent of one etcd Watch stream.
-	OpenWatch(WatchSink) WatchStream
+	// OpenWatch starts the equivalent of one etcd Watch stream. The credential is as in a
+	// command.
+	OpenWatch(sink WatchSink, credential []byte) WatchStream
 
 	// Status returns a recent view, from local knowledge, which the caller must not
 	// modify. The channel is closed when Serving, Leader, Term or the set of slow
@@ -37,6 +38,7 @@ type Backend interface {
 
 // A Call is one command and the way back to its client.
 type Call struct {
+	// Command's credential is believed, so it must have come from Caller.Credential.
 	Command *api.Command
 	// Client tells one connection from another, so that overload falls on the greedy.
 	Client uint64

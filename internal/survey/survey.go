@@ -4,6 +4,7 @@ package survey
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -25,14 +26,14 @@ type Answer struct {
 }
 
 // Ask asks all the endpoints at once, and returns within the timeout.
-func Ask(ctx context.Context, endpoints []string, timeout time.Duration) []Answer {
+func Ask(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) []Answer {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers := make([]Answer, len(endpoints))
 	var wg sync.WaitGroup
 	for i, endpoint := range endpoints {
 		wg.Go(func() {
-			status, err := client.Inspect(ctx, endpoint, nil)
+			status, err := client.Inspect(ctx, endpoint, tlsConfig)
 			if errors.Is(err, context.DeadlineExceeded) {
 				err = fmt.Errorf("asking %s: no answer within %v", endpoint, timeout)
 			}

@@ -72,7 +72,7 @@ func TestAFrozenReplicaIsNotWaitedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer frozen.Close()
-	answer := Ask(t.Context(), []string{frozen.Addr().String()}, 20*time.Millisecond)[0]
+	answer := Ask(t.Context(), []string{frozen.Addr().String()}, nil, 20*time.Millisecond)[0]
 	if answer.Err == nil || !strings.Contains(answer.Err.Error(), "no answer within 20ms") {
 		t.Errorf("error = %v", answer.Err)
 	}

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"time"
+)
+
+// A Token is what OP_AUTHENTICATE returns, decoded. Any replica can check it.
+type Token struct {
+	User    uint32 // the user's number, which is never given to another
+	Expires int64  // in Unix seconds
+	Seal    [16]byte
+}
+
+const (
+	tokenBytes = 4 + 4 + 16
+	// vouched starts a credential that is a user's name. No token can start with it.
+	vouched = 0
+)
+
+// String returns the token as clients send it.
+func (t Token) String() string {
+	raw := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, t.User), uint32(t.Expires))
+	return base64.RawURLEncoding.EncodeToString(append(raw, t.Seal[:]...))
+}
+
+// ParseToken decodes a credential that has the form of a token. It does not check the seal.
+func ParseToken(credential []byte) (t Token, ok bool) {
+	var raw [tokenBytes]byte
+	if len(credential) != tokenBytes/3*4 {
+		return t, false
+	}
+	if n, err := base64.RawURLEncoding.Decode(raw[:], credential); err != nil || n != tokenBytes {
+		return t, false
+	}
+	return Token{binary.BigEndian.Uint32(raw[:]), int64(binary.BigEndian.Uint32(raw[4:])), [16]byte(raw[8:])}, true
+}
+
+// Expiry is when replicas stop taking the token, each by its own clock.
+func (t Token) Expiry() time.Time { return time.Unix(t.Expires, 0) }
+
+// Vouch returns the credential which says that the caller has shown a certificate with this
+// common name. Replicas believe it only from the proxies that they have been told to trust.
+// Anyone may send Vouch(""), which stands for nobody, whatever the connection's own certificate.
+func Vouch(name string) []byte { return append([]byte{vouched}, name...) }
+
+// Vouched undoes Vouch.
+func Vouched(credential []byte) (name []byte, ok bool) {
+	if len(credential) == 0 || credential[0] != vouched {
+		return nil, false
+	}
+	return credential[1:], true
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/internal/survey"
+)
+
+// clusterFlags say how an operator's command reaches the replicas. They are etcdctl's, and as
+// there each can be set in the environment: --cacert by ETCDCTL_CACERT.
+type clusterFlags struct {
+	endpoints []string
+	timeout   time.Duration
+
+	flags          *pflag.FlagSet
+	files          transport.TLSInfo
+	user, password string
+	tls            *tls.Config // set by check; nil unless a flag asks for TLS
+}
+
+func (c *clusterFlags) register(cmd *cobra.Command, timeout time.Duration) {
+	f := pflag.NewFlagSet("", pflag.ContinueOnError)
+	f.StringSliceVar(&c.endpoints, "endpoints", []string{"localhost:2379"}, "the replicas' client addresses")
+	f.StringVar(&c.files.TrustedCAFile, "cacert", "", "verify the replicas' certificates with this CA bundle")
+	f.StringVar(&c.files.CertFile, "cert", "", "this client's certificate")
+	f.StringVar(&c.files.KeyFile, "key", "", "the key of --cert")
+	f.BoolVar(&c.files.InsecureSkipVerify, "insecure-skip-tls-verify", false, "use TLS, but accept any certificate")
+	f.StringVar(&c.user, "user", "", "NAME:PASSWORD, or NAME with --password")
+	f.StringVar(&c.password, "password", "", "the password of --user")
+	c.flags = f
+	cmd.Flags().AddFlagSet(f)
+	cmd.Flags().DurationVar(&c.timeout, "timeout", timeout, "how long a replica has to answer")
+}
+
+// check must come before any other use.
+func (c *clusterFlags) check() (err error) {
+	c.flags.VisitAll(func(f *pflag.Flag) {
+		name := "ETCDCTL_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		if value := os.Getenv(name); value != "" && !f.Changed && err == nil {
+			if err = c.flags.Set(f.Name, value); err != nil {
+				err = fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	})
+	if c.password == "" {
+		c.user, c.password, _ = strings.Cut(c.user, ":")
+	}
+	switch {
+	case err != nil:
+	case len(c.endpoints) == 0:
+		err = errors.New("--endpoints is empty")
+	case c.timeout <= 0:
+		err = errors.New("--timeout must be positive")
+	case (c.user == "") != (c.password == ""):
+		err = errors.New("give both a user and a password: --user NAME:PASSWORD, or --user and --password")
+	case (c.files.CertFile == "") != (c.files.KeyFile == ""):
+		err = errors.New("--cert and --key go together")
+	case c.files.TrustedCAFile != "" || c.files.CertFile != "" || c.files.InsecureSkipVerify:
+		c.tls, err = c.files.ClientConfig()
+	}
+	return err
+}
+
+// config is for clientv3.New or client.New. With no endpoints given it has all of them.
+func (c *clusterFlags) config(endpoints ...string) clientv3.Config {
+	if len(endpoints) == 0 {
+		endpoints = c.endpoints
+	}
+	return clientv3.Config{
+		Endpoints: endpoints, DialTimeout: c.timeout, TLS: c.tls, Username: c.user, Password: c.password, Logger: zap.NewNop(),
+	}
+}
+
+// ask asks every endpoint for its status.
+func (c *clusterFlags) ask(ctx context.Context) []survey.Answer {
+	return survey.Ask(ctx, c.endpoints, c.tls, c.timeout)
+}

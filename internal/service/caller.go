@@ -1,0 +1,90 @@
+package service
+
+import (
+	"context"
+	"net"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// maxNameBytes bounds what a proxy can have added to a command.
+const maxNameBytes = 1 << 10
+
+// badToken is a credential that no state accepts. Whether that matters is for the state to say:
+// with authentication off it does not.
+var badToken = []byte("-")
+
+// A Caller is what a connection's certificate says of its client. It is nil without one.
+type Caller struct {
+	// Certified is api.Vouch of the certificate's common name.
+	Certified []byte
+	// Proxy says that the client may vouch for others.
+	Proxy bool
+}
+
+// A CertifiedAddr is the remote address of a connection with a client certificate. The address is
+// the one thing that gRPC, HTTP and every wrapper of a connection pass on.
+type CertifiedAddr struct {
+	*net.TCPAddr
+	Caller *Caller
+}
+
+// CallerAt returns the caller behind a remote address.
+func CallerAt(remote net.Addr) *Caller {
+	if a, ok := remote.(*CertifiedAddr); ok {
+		return a.Caller
+	}
+	return nil
+}
+
+// CallerOf returns a connection's caller.
+func CallerOf(conn net.Conn) *Caller { return CallerAt(conn.RemoteAddr()) }
+
+// Credential turns what a client presents, perhaps nothing, into what a Backend may believe. This
+// is where tokens expire, so a stream outlives the token that opened it, unless that is revoked.
+func (c *Caller) Credential(presented []byte) []byte {
+	if len(presented) == 0 {
+		if c == nil {
+			return nil
+		}
+		return c.Certified
+	}
+	if name, ok := api.Vouched(presented); ok && (len(name) == 0 || c != nil && c.Proxy && len(name) <= maxNameBytes) {
+		return presented
+	}
+	if token, ok := api.ParseToken(presented); ok && time.Now().Before(token.Expiry()) {
+		return presented
+	}
+	return badToken
+}
+
+// RequireRoot returns etcd's error unless authentication is off, or the credential is that of a
+// user with the root role. It needs no quorum.
+func RequireRoot(ctx context.Context, b Backend, credential []byte) error {
+	return authorize(ctx, b, credential, "root")
+}
+
+// RequireUser is like RequireRoot, but any user will do.
+func RequireUser(ctx context.Context, b Backend, credential []byte) error {
+	return authorize(ctx, b, credential, "")
+}
+
+func authorize(ctx context.Context, b Backend, credential []byte, role string) error {
+	body, _ := proto.Marshal(&pb.AuthUserGetRequest{Name: role}) // The role is valid UTF-8.
+	answer := make(chan Answer, 1)
+	b.Submit(&Call{
+		Command: &api.Command{Op: api.Op_OP_AUTHORIZE, Body: body, Credential: credential},
+		Done:    func(a Answer) { answer <- a },
+	})
+	select {
+	case a := <-answer:
+		return a.Err
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
