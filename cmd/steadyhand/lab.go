@@ -64,7 +64,7 @@ func labListCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				fmt.Fprintf(cmd.OutOrStdout(), "%-12s %5g s %6g/s  %s\n", name, s.Seconds, s.Rate, s.Why)
+				fmt.Fprintf(cmd.OutOrStdout(), "%-16s %5g s %6g/s  %s\n", name, s.Seconds, s.Rate, s.Why)
 			}
 			return nil
 		},

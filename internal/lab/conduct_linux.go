@@ -32,6 +32,9 @@ type conductor struct {
 	cluster *cluster.Cluster
 	usage   [][]cluster.Usage // by second, then by replica
 	result  Result
+
+	start    time.Time // of the load
+	readings []reading
 }
 
 // Conduct is the child process of Run. It reads its plan from standard input, shows progress
@@ -108,6 +111,7 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 	changesBefore := c.cluster.LeaderChanges()
 	c.usage = append(c.usage, c.cluster.Usage())
 	start := time.Now()
+	c.start = start
 	var injecting sync.WaitGroup
 	for i, f := range faults {
 		injecting.Go(func() {
@@ -131,10 +135,14 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 		}
 	}
 	ruler := c.result.measure(g, starts)
+	c.measureWindows(&g.Meter)
 	for i, f := range faults {
 		d := Disturbance{What: f.String(), At: float64(f.At), Replicas: injections[i].Replicas, Skipped: injections[i].Skipped}
 		if d.Skipped == "" {
 			ruler.measure(&d, f.Span, injections[i].Onset, f.Kind.Restarts())
+		}
+		for _, took := range injections[i].ServingAgain {
+			d.ServingAgain = append(d.ServingAgain, meter.Millis(took))
 		}
 		c.result.Faults = append(c.result.Faults, d)
 	}
@@ -146,6 +154,7 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 func (c *conductor) sample() string {
 	usage := c.cluster.Usage()
 	c.usage = append(c.usage, usage)
+	c.readings = append(c.readings, newReading(c.start, usage))
 	var memory, disk int
 	for _, u := range usage {
 		memory, disk = max(memory, u.MemoryMiB), max(disk, u.DiskMiB)

@@ -46,6 +46,8 @@ type Result struct {
 
 	SampleSeconds int            `json:"sample_s,omitempty"` // each figure over time is the peak of this many seconds
 	Replicas      []ReplicaUsage `json:"replicas,omitempty"`
+	Windows       []Window       `json:"windows,omitempty"`
+	MustNotFail   bool           `json:"must_not_fail,omitempty"`
 
 	*history.Verdict // nil until the record has been checked
 }
@@ -61,6 +63,8 @@ type Disturbance struct {
 	Stalled       float64  `json:"stalled"`
 	Goodput       float64  `json:"goodput_per_s"`
 	RecoveryAfter float64  `json:"recovery_after"` // like Recovery, from its end to the next disturbance
+
+	ServingAgain []float64 `json:"serving_again,omitempty"` // of each replica that was restarted in turn
 }
 
 // ReplicaUsage is what one replica took.
@@ -70,11 +74,15 @@ type ReplicaUsage struct {
 	DiskMiB   []int   `json:"disk_mib"`
 }
 
-// Err says why the run failed, if it did. Slowness and failed commands are figures, not failures.
+// Err says why the run failed, if it did. Slowness and failed commands are figures, not failures,
+// unless the scenario says otherwise.
 func (r *Result) Err() error {
 	var reasons []string
 	if r.Verdict != nil && r.Violations > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d violations %v", r.Violations, r.ByPromise))
+	}
+	if r.MustNotFail && r.Failed > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d commands failed", r.Failed))
 	}
 	if r.Crashes > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d crashes", r.Crashes))
@@ -150,6 +158,7 @@ func (r *Result) measure(g *load.Generator, faultStarts []time.Duration) *ruler 
 	healthy, all := m.Between(warmUp, m.next(-1)), m.Between(warmUp, m.length)
 	m.baseline = healthy.P99
 	r.Scenario, r.Seed, r.Stats = s.Name, s.Seed, g.Stats()
+	r.MustNotFail = s.MustNotFail
 	r.Offered, r.Goodput = perSecond(all.Answered+all.Failed, m.length-warmUp), m.Goodput(warmUp, m.length)
 	r.Failed = all.Failed + m.Between(0, warmUp).Failed
 	r.HealthyP50, r.HealthyP99 = meter.Millis(healthy.P50), meter.Millis(healthy.P99)
@@ -202,8 +211,12 @@ func (r *Result) printFigures(w io.Writer) {
 			}
 			fmt.Fprintf(w, "%7.1f %9s %12s %8s %9.0f %9s  %s\n", d.At, millis(d.Recovery), millis(d.SettledP99), millis(d.Stalled),
 				d.Goodput, millis(d.RecoveryAfter), d.What)
+			if len(d.ServingAgain) > 0 {
+				fmt.Fprintf(w, "%7s %v served again after %v ms\n", "", d.Replicas, d.ServingAgain)
+			}
 		}
 	}
+	printWindows(w, r.Windows)
 	if len(r.Replicas) > 0 {
 		fmt.Fprintf(w, "%d leader changes, %d crashes, %d replicas stuck, %d leases lost\n", r.LeaderChanges, r.Crashes, len(r.Stuck), r.LeasesLost)
 	}

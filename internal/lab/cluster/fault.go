@@ -24,6 +24,8 @@ type Injection struct {
 	Onset    time.Duration // since the load began
 	Replicas []string
 	Skipped  string // why it was not injected
+	// ServingAgain is how long each replica of a rolling restart took, from its start to a read.
+	ServingAgain []time.Duration
 }
 
 // Inject runs one fault from its start to its end, or until ctx ends. An error means that the
@@ -47,6 +49,10 @@ func (c *Cluster) Inject(ctx context.Context, f scenario.Fault, start time.Time)
 	defer c.Note("- %s: %s", f.Kind, names)
 
 	end := start.Add(min(f.End(), c.Scenario.Seconds.Duration()))
+	if f.Kind == scenario.Restart {
+		in.ServingAgain, err = c.restartInTurn(ctx, targets, end)
+		return in, err
+	}
 	for again := true; again; {
 		length := time.Until(end)
 		if f.On > 0 {

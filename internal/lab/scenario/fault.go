@@ -32,6 +32,10 @@ const (
 	Corrupt   Kind = "corrupt"  // bits to flip
 )
 
+// Restart stops each target gracefully and starts it again, one after another. It is planned
+// work, not a fault, so it is not among the Kinds that random schedules draw from.
+const Restart Kind = "restart"
+
 // Kinds lists them all.
 var Kinds = []Kind{CPU, Loss, Delay, Bandwidth, Partition, Mute, Deaf, Partial, Fsync, Write, FailSync, Full,
 	Pause, Kill, Power, Wipe, Rollback, Corrupt}
@@ -40,7 +44,9 @@ var Kinds = []Kind{CPU, Loss, Delay, Bandwidth, Partition, Mute, Deaf, Partial, 
 func (k Kind) Damages() bool { return k == Wipe || k == Rollback || k == Corrupt }
 
 // Restarts reports whether the replica has to catch up after the fault.
-func (k Kind) Restarts() bool { return k.Damages() || k == Kill || k == Power || k == FailSync }
+func (k Kind) Restarts() bool {
+	return k.Damages() || k == Kill || k == Power || k == FailSync || k == Restart
+}
 
 func (k Kind) hasAmount() bool {
 	return slices.Contains([]Kind{CPU, Loss, Delay, Bandwidth, Fsync, Write, Corrupt}, k)
@@ -93,8 +99,8 @@ func (f Fault) Size(n int) int {
 func (f Fault) validate(s *Scenario) error {
 	size := f.Size(s.Replicas)
 	switch {
-	case !slices.Contains(Kinds, f.Kind):
-		return fmt.Errorf("kind must be one of %v", Kinds)
+	case !slices.Contains(Kinds, f.Kind) && f.Kind != Restart:
+		return fmt.Errorf("kind must be %s or one of %v", Restart, Kinds)
 	case f.Target != Leader && f.Target != Follower && f.Target != All:
 		return errors.New("target must be leader, follower or all")
 	case f.At < 0 || f.For <= 0 || f.At >= s.Seconds:

@@ -51,6 +51,10 @@ type Scenario struct {
 	Retries    int                `json:"retries"`
 	Bursts     []Burst            `json:"bursts"`
 
+	Window      Seconds   `json:"window_s"` // if not 0, figures are also given for each stretch this long
+	Ramp        []float64 `json:"ramp"`     // for each window, the share of Rate that is offered
+	MustNotFail bool      `json:"must_not_fail"`
+
 	Faults []Fault `json:"faults"`
 	Random bool    `json:"random"` // Plan adds faults drawn from Seed
 }
@@ -137,6 +141,10 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("keys must be from 1 to %d", MaxKeys)
 	case s.ValueBytes < 8 || s.ValueBytes > 1<<20:
 		return errors.New("value_bytes must be from 8 to 1048576")
+	case s.Window < 0 || s.Window > 0 && s.Window < 1:
+		return errors.New("window_s must be 0, or at least 1")
+	case len(s.Ramp) > 0 && (s.Window < 4 || slices.Min(s.Ramp) <= 0):
+		return errors.New("a ramp needs positive shares, and a window_s of at least 4")
 	case s.Zipf != 0 && s.Zipf <= 1:
 		return errors.New("zipf must be 0 (uniform) or above 1")
 	case s.Mix["lock"] > 0 && s.Mix["renew"] == 0, s.Mix["renew"] > 0 && s.Leases == 0:
@@ -158,6 +166,9 @@ func (s *Scenario) Validate() error {
 // RateAt is the commands a second that are due at a time.
 func (s *Scenario) RateAt(t time.Duration) float64 {
 	rate := s.Rate
+	if len(s.Ramp) > 0 {
+		rate *= s.Ramp[min(int(t/s.Window.Duration()), len(s.Ramp)-1)]
+	}
 	for _, b := range s.Bursts {
 		if t >= b.Start() && t < b.End() {
 			rate *= b.Factor

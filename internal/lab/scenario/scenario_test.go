@@ -63,3 +63,12 @@ func TestRandomPlansAreRepeatableValidAndComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestARampSetsEachWindowsRate(t *testing.T) {
+	s := Scenario{Rate: 1000, Window: 5, Ramp: []float64{0.25, 1}}
+	for at, want := range map[Seconds]float64{0: 250, 4.9: 250, 5: 1000, 60: 1000} {
+		if got := s.RateAt(at.Duration()); got != want {
+			t.Errorf("at %v s the rate is %v, want %v", at, got, want)
+		}
+	}
+}
