@@ -207,11 +207,11 @@ func TestBadAndUnimplementedCalls(t *testing.T) {
 			t.Errorf("%s: %v", method, err)
 		}
 	}
-	resp, err := http.Post("http://"+endpoint+"/v3/kv/range", "application/json", strings.NewReader("{}"))
+	resp, err := http.Post("http://"+endpoint+"/v2/keys/a", "application/json", strings.NewReader("{}"))
 	must(t, err)
 	resp.Body.Close()
 	if resp.StatusCode != http.StatusNotImplemented {
-		t.Errorf("the JSON gateway: %s", resp.Status)
+		t.Errorf("the v2 API: %s", resp.Status)
 	}
 
 	for want, command := range map[codes.Code]*api.Command{

@@ -65,6 +65,9 @@ func serveCommand() *cobra.Command {
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
+	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/ on the client URLs")
+	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
+	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client URLs")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	return cmd

@@ -24,11 +24,12 @@ func clientOf(ctx context.Context) uint64 {
 	return 0
 }
 
-// submit starts a command under an identity lent by the replica.
-func (s *Server) submit(ctx context.Context, op api.Op, body []byte) <-chan service.Answer {
+// submit starts a command. If that has no identity, the replica lends it one.
+func (s *Server) submit(ctx context.Context, command *api.Command) <-chan service.Answer {
 	answer := make(chan service.Answer, 1)
+	command.Credential = credentialOf(ctx)
 	call := &service.Call{
-		Command: &api.Command{Op: op, Body: body, Credential: credentialOf(ctx)},
+		Command: command,
 		Client:  clientOf(ctx),
 		Done:    func(a service.Answer) { answer <- a },
 	}
@@ -41,14 +42,19 @@ func (s *Server) submit(ctx context.Context, op api.Op, body []byte) <-chan serv
 
 // run submits a command and waits for its response.
 func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
-	// A read need not wait out a slow replica. A write must: it may be applied yet, and its
-	// client has no identity under which to repeat it.
+	// A read need not wait out a slow replica. A write must, since it may be applied yet, unless
+	// its client has an identity under which to repeat it.
+	command := &api.Command{Op: op, Body: body}
 	var abandon <-chan struct{}
 	if op == api.Op_OP_RANGE || op == api.Op_OP_LEASE_TIME_TO_LIVE || op == api.Op_OP_LEASE_LIST {
 		abandon = g.retired
+	} else if err := identify(ctx, command); err != nil {
+		return nil, err
+	} else if command.Session != 0 {
+		abandon = g.retired
 	}
 	select {
-	case a := <-g.submit(ctx, op, body):
+	case a := <-g.submit(ctx, command):
 		return a.Body, clientError(a)
 	case <-abandon:
 		return nil, errTryElsewhere

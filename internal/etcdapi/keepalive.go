@@ -71,7 +71,7 @@ func (g *generation) readRenewals(stream grpc.ServerStream, pipeline chan<- (<-c
 		body := protowire.AppendTag(make([]byte, 0, 11), 1, protowire.VarintType)
 		body = protowire.AppendVarint(body, uint64(req.ID))
 		select {
-		case pipeline <- g.submit(ctx, api.Op_OP_LEASE_RENEW, body):
+		case pipeline <- g.submit(ctx, &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: body}):
 		case <-ctx.Done():
 			return contextError(ctx)
 		}

@@ -75,6 +75,7 @@ type generation struct {
 	grpc     *grpc.Server
 	listener *handoffListener
 	retired  chan struct{}
+	methods  map[string]method // by full name, for local callers
 }
 
 // NewServer returns a server that takes connections until it is shed or closed.
@@ -88,14 +89,19 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
 func (s *Server) ServeConn(conn net.Conn) {
 	s.mu.Lock()
-	if s.current == nil && !s.shedding && s.ctx.Err() == nil {
-		s.current = s.newGeneration()
-	}
-	g := s.current
+	g := s.open()
 	s.mu.Unlock()
 	if g == nil || !g.listener.offer(&cuttableConn{conn, s}) {
 		conn.Close()
 	}
+}
+
+// open returns the generation that takes new clients, or nil if none does. It requires s.mu.
+func (s *Server) open() *generation {
+	if s.current == nil && !s.shedding && s.ctx.Err() == nil {
+		s.current = s.newGeneration()
+	}
+	return s.current
 }
 
 // Shed(true) sends all clients to other replicas, and turns new ones away until Shed(false).
@@ -122,7 +128,7 @@ func (s *Server) Close() {
 }
 
 func (s *Server) newGeneration() *generation {
-	g := &generation{Server: s, listener: newHandoffListener(), retired: make(chan struct{})}
+	g := &generation{Server: s, listener: newHandoffListener(), retired: make(chan struct{}), methods: map[string]method{}}
 	g.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(maxMessageBytes),

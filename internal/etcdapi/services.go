@@ -4,12 +4,15 @@ import (
 	"context"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 )
 
 // register lists every call that is implemented. The generated service descriptions are of
@@ -52,8 +55,12 @@ func (g *generation) register() {
 		Methods:     []grpc.MethodDesc{query(g, "Check", g.checkHealth)},
 		Streams:     []grpc.StreamDesc{g.stream("Watch", false, g.watchHealth)},
 	}} {
-		g.grpc.RegisterService(desc, nil)
+		g.add(desc, nil)
 	}
+	// These two are made of calls to the others.
+	lines := locks.New(localConn(func() *generation { return g }))
+	g.add(&v3lockpb.Lock_ServiceDesc, lines)
+	g.add(&v3electionpb.Election_ServiceDesc, lines)
 }
 
 func unimplemented(_ any, stream grpc.ServerStream) error {

@@ -17,14 +17,15 @@ import (
 // trusts progress notices only from releases that it knows to get them right.
 const Version = "3.7.4"
 
-const storageVersion = "3.7.0"
+// StorageVersion is what that release reports for its cluster and its files.
+const StorageVersion = "3.7.0"
 
 func (s *Server) status(*pb.StatusRequest) (*pb.StatusResponse, error) {
 	st, _ := s.backend.Status()
 	return &pb.StatusResponse{
 		Header:           header(st, st.Revision),
 		Version:          Version,
-		StorageVersion:   storageVersion,
+		StorageVersion:   StorageVersion,
 		DbSize:           st.StateBytes,
 		DbSizeInUse:      st.StateBytes,
 		DbSizeQuota:      st.QuotaBytes,

@@ -2,19 +2,18 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/native"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -76,7 +75,10 @@ func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve f
 // serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.
 func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(n, n.log)
-	httpServer := &http.Server{Handler: n.httpHandler(), ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute}
+	httpServer := &http.Server{
+		Handler: n.httpHandler(etcdServer), ConnContext: gateway.ConnContext,
+		ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute,
+	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() {
@@ -150,16 +152,10 @@ func unwell(s *service.Status) bool {
 	return !s.Serving
 }
 
-func (n *node) httpHandler() http.Handler {
+func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
-		status, _ := n.Status()
-		healthy := status.Serving && status.Leader != 0
-		if !healthy {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		_ = json.NewEncoder(w).Encode(map[string]string{"health": strconv.FormatBool(healthy), "reason": status.Waiting})
-	})
+	gateway.AddProbes(mux, n)
+	gateway.AddAPI(mux, etcdServer.Local(), n.cfg.Gateway)
 	if n.cfg.EnablePprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/replica"
 )
 
@@ -28,6 +29,7 @@ type Config struct {
 	TrustDisk          bool
 	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow
 	EnablePprof        bool
+	Gateway            gateway.Config
 
 	Log *slog.Logger
 }

@@ -1,0 +1,142 @@
+// Package gateway is etcd's HTTP API: the JSON form of the gRPC services, and the probes that
+// supervisors and load balancers use.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	lockgw "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// maxMessageBytes bounds one JSON message. It fits the largest request in base64, with room to
+// spare, so that one a little too large gets the error that clients know.
+const maxMessageBytes = 2 * service.MaxRequestBytes
+
+var errTooLarge = errors.New(rpctypes.ErrRequestTooLarge.Error())
+
+// Config is etcd's flags for the gateway. In both lists, "*" allows all.
+type Config struct {
+	Enabled bool
+	Origins []string // of the web pages that may call it
+	Hosts   []string // the names under which it answers; empty allows all
+}
+
+// AddAPI serves every etcd service under /v3/ and /v3beta/. Each call to conn has the HTTP
+// client's address, certificate and headers in its context, just where gRPC puts them.
+func AddAPI(mux *http.ServeMux, conn grpc.ClientConnInterface, cfg Config) {
+	if !cfg.Enabled {
+		return
+	}
+	calls := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, &boundedJSON{runtime.JSONPb{
+		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+	}}))
+	// These only add routes, and cannot fail.
+	ctx := context.Background()
+	_ = gw.RegisterKVHandlerClient(ctx, calls, pb.NewKVClient(conn))
+	_ = gw.RegisterWatchHandlerClient(ctx, calls, pb.NewWatchClient(conn))
+	_ = gw.RegisterLeaseHandlerClient(ctx, calls, pb.NewLeaseClient(conn))
+	_ = gw.RegisterClusterHandlerClient(ctx, calls, pb.NewClusterClient(conn))
+	_ = gw.RegisterMaintenanceHandlerClient(ctx, calls, pb.NewMaintenanceClient(conn))
+	_ = gw.RegisterAuthHandlerClient(ctx, calls, pb.NewAuthClient(conn))
+	_ = lockgw.RegisterLockHandlerClient(ctx, calls, v3lockpb.NewLockClient(conn))
+	_ = electiongw.RegisterElectionHandlerClient(ctx, calls, v3electionpb.NewElectionClient(conn))
+
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		if !cfg.admit(w, r) {
+			return
+		}
+		r = r.Clone(callerOf(r))
+		if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old {
+			r.URL.Path = "/v3/" + rest
+		}
+		if r.URL.Path == "/v3/watch" || strings.HasSuffix(r.URL.Path, "/lease/keepalive") {
+			// Otherwise the first response would discard the requests not yet read.
+			_ = http.NewResponseController(w).EnableFullDuplex()
+		}
+		calls.ServeHTTP(w, r)
+	}
+	mux.HandleFunc("/v3/", serve)
+	mux.HandleFunc("/v3beta/", serve)
+}
+
+// admit keeps out web pages that a visitor's browser would let reach a private cluster. If it
+// returns false it has answered.
+func (cfg Config) admit(w http.ResponseWriter, r *http.Request) bool {
+	allows := func(list []string, name string) bool { return slices.Contains(list, "*") || slices.Contains(list, name) }
+	host, _, err := net.SplitHostPort(r.Host)
+	if err != nil {
+		host = r.Host
+	}
+	if len(cfg.Hosts) > 0 && !allows(cfg.Hosts, host) {
+		http.Error(w, "steadyhand: the host "+host+" is not in --host-whitelist", http.StatusMisdirectedRequest)
+		return false
+	}
+	origin := r.Header.Get("Origin")
+	if origin == "" {
+		return true
+	}
+	if !allows(cfg.Origins, origin) {
+		http.Error(w, "steadyhand: the origin "+origin+" is not in --cors", http.StatusForbidden)
+		return false
+	}
+	w.Header().Set("Vary", "Origin")
+	w.Header().Set("Access-Control-Allow-Origin", origin)
+	w.Header().Set("Access-Control-Allow-Methods", "POST")
+	w.Header().Set("Access-Control-Allow-Headers", "accept, content-type, authorization, "+api.RequestIDKey)
+	return r.Method != http.MethodOptions
+}
+
+// callerOf returns the context that the request would have had as a gRPC call.
+func callerOf(r *http.Request) context.Context {
+	md := metadata.MD{}
+	for name, values := range r.Header {
+		name = strings.ToLower(name)
+		if key, prefixed := strings.CutPrefix(name, "grpc-metadata-"); prefixed || name == "authorization" || name == api.RequestIDKey {
+			md.Append(key, values...)
+		}
+	}
+	return metadata.NewIncomingContext(r.Context(), md)
+}
+
+// ConnContext must be that of the http.Server. It records the connection's address, which
+// carries the client's certificate.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
+}
+
+// boundedJSON limits each message of a body. A limit on the whole would end long streams.
+type boundedJSON struct{ runtime.JSONPb }
+
+func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
+	limited := &io.LimitedReader{R: body}
+	decoder := m.JSONPb.NewDecoder(limited)
+	return runtime.DecoderFunc(func(v any) error {
+		limited.N = maxMessageBytes
+		err := decoder.Decode(v)
+		if err != nil && limited.N == 0 {
+			return errTooLarge
+		}
+		return err
+	})
+}

@@ -1,0 +1,166 @@
+package etcdapi
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// Local returns a way to call the services from within the process. A call runs the very
+// handler that gRPC would, so it is admitted, checked and sent away like any other. Its
+// credentials are those of its context: the peer, and the incoming metadata.
+func (s *Server) Local() grpc.ClientConnInterface {
+	return localConn(func() *generation {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.open()
+	})
+}
+
+// A localConn finds the generation that takes a call, which is nil while the server is shedding.
+type localConn func() *generation
+
+// A method is the handler of one call. Either unary or stream is set.
+type method struct {
+	service any
+	unary   grpc.MethodHandler
+	stream  grpc.StreamHandler
+}
+
+// add offers a service both over gRPC and to local callers.
+func (g *generation) add(desc *grpc.ServiceDesc, service any) {
+	g.grpc.RegisterService(desc, service)
+	for _, m := range desc.Methods {
+		g.methods["/"+desc.ServiceName+"/"+m.MethodName] = method{service: service, unary: m.Handler}
+	}
+	for _, s := range desc.Streams {
+		g.methods["/"+desc.ServiceName+"/"+s.StreamName] = method{service: service, stream: s.Handler}
+	}
+}
+
+func (c localConn) find(name string) (method, error) {
+	g := c()
+	if g == nil {
+		return method{}, errTryElsewhere
+	}
+	m, ok := g.methods[name]
+	if !ok {
+		return m, status.Errorf(codes.Unimplemented, "steadyhand: %s is not implemented", name)
+	}
+	return m, nil
+}
+
+func (c localConn) Invoke(ctx context.Context, name string, req, resp any, _ ...grpc.CallOption) error {
+	m, err := c.find(name)
+	if err != nil {
+		return err
+	}
+	answer, err := m.unary(m.service, ctx, func(into any) error { return transcode(req, into) }, nil)
+	if err != nil {
+		return err
+	}
+	return transcode(answer, resp)
+}
+
+// NewStream starts a handler that runs until it ends or ctx does.
+func (c localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, name string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	m, err := c.find(name)
+	if err != nil {
+		return nil, err
+	}
+	s := &localStream{requests: make(chan []byte), responses: make(chan []byte), halfClosed: make(chan struct{})}
+	var end context.CancelFunc
+	s.ctx, end = context.WithCancel(ctx)
+	go func() {
+		defer end()
+		s.err = m.stream(m.service, handlerSide{s})
+		close(s.responses)
+	}()
+	return callerSide{s}, nil
+}
+
+// transcode copies a message as the network would.
+func transcode(from, into any) error {
+	data, err := codec{}.Marshal(from)
+	if err != nil {
+		return err
+	}
+	defer data.Free()
+	return codec{}.Unmarshal(data, into)
+}
+
+// A localStream queues nothing: each side waits for the other to take its message.
+type localStream struct {
+	ctx                 context.Context // also ends when the handler returns
+	requests, responses chan []byte
+	halfClosed          chan struct{}
+	halfClose           sync.Once
+	err                 error // the handler's, valid once responses is closed
+}
+
+func (s *localStream) Context() context.Context { return s.ctx }
+
+// send returns ifEnded if the stream ends first.
+func (s *localStream) send(to chan<- []byte, m any, ifEnded error) error {
+	var data []byte
+	if err := transcode(m, &data); err != nil {
+		return err
+	}
+	select {
+	case to <- data:
+		return nil
+	case <-s.ctx.Done():
+		return ifEnded
+	}
+}
+
+type callerSide struct{ *localStream }
+
+func (callerSide) Header() (metadata.MD, error) { return nil, nil }
+func (callerSide) Trailer() metadata.MD         { return nil }
+func (s callerSide) SendMsg(m any) error        { return s.send(s.requests, m, io.EOF) }
+
+func (s callerSide) CloseSend() error {
+	s.halfClose.Do(func() { close(s.halfClosed) })
+	return nil
+}
+
+func (s callerSide) RecvMsg(m any) error {
+	switch data, ok := <-s.responses; {
+	case ok:
+		return unmarshal(data, m)
+	case s.err != nil:
+		return s.err
+	}
+	return io.EOF
+}
+
+type handlerSide struct{ *localStream }
+
+var errCallerLeft = status.Error(codes.Canceled, context.Canceled.Error())
+
+func (handlerSide) SetHeader(metadata.MD) error  { return nil }
+func (handlerSide) SendHeader(metadata.MD) error { return nil }
+func (handlerSide) SetTrailer(metadata.MD)       {}
+func (s handlerSide) SendMsg(m any) error        { return s.send(s.responses, m, errCallerLeft) }
+
+func (s handlerSide) RecvMsg(m any) error {
+	select {
+	case data := <-s.requests:
+		return unmarshal(data, m)
+	case <-s.halfClosed:
+		return io.EOF
+	case <-s.ctx.Done():
+		return errCallerLeft
+	}
+}
+
+func unmarshal(data []byte, into any) error {
+	return codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, into)
+}

@@ -1,0 +1,205 @@
+// Package locks is etcd's Lock and Election services, made of ordinary reads, writes and watches
+// on the caller's behalf, so it has no state and no rights of its own.
+//
+// Both are a line. Each contender has the key NAME/LEASE, and the oldest key has its turn. That
+// is the layout of etcd's concurrency package, whose users can therefore stand in the same line.
+package locks
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+const (
+	// defaultTTL, in seconds, is that of the lease granted to a contender that brings none.
+	defaultTTL = 60
+	// writeTimeout bounds the writes that are seen through after their caller has left.
+	writeTimeout = 10 * time.Second
+)
+
+// errPlaceLost has etcd's code and text.
+var errPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
+
+// A Service serves both Lock and Election.
+type Service struct {
+	v3lockpb.UnimplementedLockServer
+	v3electionpb.UnimplementedElectionServer
+
+	kv      pb.KVClient
+	leases  pb.LeaseClient
+	watches pb.WatchClient
+}
+
+// New returns a service whose calls to conn carry the contexts of its own callers.
+func New(conn grpc.ClientConnInterface) *Service {
+	return &Service{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), watches: pb.NewWatchClient(conn)}
+}
+
+// A place is one call's key in a line.
+type place struct {
+	name, key, value []byte
+	lease            int64
+
+	created int64 // the key's create revision
+	written int64 // the revision of this call's last write to the key
+	// yields says that nobody can have been told of this key's turn before that write.
+	yields bool
+}
+
+// takeTurn joins a line and waits to be at its head. It returns a header from that moment.
+//
+// A call that fails gives up its place, and must not take with it a turn that a retry has been
+// given meanwhile. So every call writes the key, even if it is there; is given the turn only while
+// its own write is the latest; and withdraws only on the same condition.
+func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, error) {
+	ctx = withoutIdentity(ctx)
+	if p.lease == 0 {
+		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
+		if err != nil {
+			return nil, err
+		}
+		p.lease = granted.ID
+	}
+	p.key = fmt.Appendf(nil, "%s/%x", p.name, p.lease)
+
+	header, first, err := s.join(ctx, p)
+	for err == nil && !first {
+		header, first, err = s.advance(ctx, p)
+	}
+	if err == nil && ctx.Err() != nil {
+		err = status.FromContextError(ctx.Err()).Err()
+	}
+	if err != nil && p.yields {
+		s.withdraw(ctx, p)
+	}
+	return header, err
+}
+
+// withoutIdentity drops a request's identity, which can name only one write. The lease
+// already makes taking a turn safe to repeat.
+func withoutIdentity(ctx context.Context) context.Context {
+	md, _ := metadata.FromIncomingContext(ctx)
+	delete(md, api.RequestIDKey)
+	return metadata.NewIncomingContext(ctx, md)
+}
+
+// join writes the key, which keeps its place if it has one, and reports whether it is first.
+func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
+	// A write abandoned half-way could leave a key that nobody knows to withdraw.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
+	defer cancel()
+	resp, err := s.kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
+		put(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}),
+		get(&pb.RangeRequest{Key: p.key, KeysOnly: true}),
+		get(oldestIn(p.name)),
+	}})
+	if err != nil {
+		return nil, false, err
+	}
+	p.created, p.written = found(resp, 1).GetCreateRevision(), resp.Header.Revision
+	first = found(resp, 2).GetCreateRevision() == p.created
+	p.yields = !first || p.created == p.written
+	return resp.Header, first, nil
+}
+
+// advance reports that the key is first, or else waits until that may have changed.
+func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
+	before := oldestIn(p.name)
+	before.SortOrder, before.MaxCreateRevision, before.KeysOnly = pb.RangeRequest_DESCEND, p.created-1, true
+	resp, err := s.kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(before)}})
+	if err != nil {
+		return nil, false, err
+	}
+	switch own, ahead := found(resp, 0), found(resp, 1); {
+	case own.GetCreateRevision() != p.created:
+		return nil, false, errPlaceLost
+	case ahead != nil:
+		// Watching only the key just ahead wakes one waiter at a time.
+		deletion := func(key []byte) *pb.WatchCreateRequest {
+			return &pb.WatchCreateRequest{Key: key, StartRevision: resp.Header.Revision + 1,
+				Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}}
+		}
+		return nil, false, s.watch(ctx, func(*pb.ResponseHeader, *mvccpb.Event) bool { return false }, deletion(ahead.Key), deletion(p.key))
+	case own.ModRevision != p.written:
+		return s.join(ctx, p)
+	}
+	return resp.Header, true, nil
+}
+
+// withdraw is done as well as it can be. If it fails, the key goes with its lease.
+func (s *Service) withdraw(ctx context.Context, p *place) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
+	defer cancel()
+	_, _ = s.kv.Txn(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: p.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: p.written}}},
+		Success: []*pb.RequestOp{remove(p.key)},
+	})
+}
+
+// watch passes events to more until that returns false. It also returns nil if the history
+// has been trimmed past the start, so its caller must look again in either case.
+func (s *Service) watch(ctx context.Context, more func(*pb.ResponseHeader, *mvccpb.Event) bool, watches ...*pb.WatchCreateRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := s.watches.Watch(ctx)
+	if err != nil {
+		return err
+	}
+	for _, w := range watches {
+		// Recv reports why a send failed.
+		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w}})
+	}
+	for {
+		switch resp, err := stream.Recv(); {
+		case err != nil:
+			return err
+		case resp.CompactRevision != 0:
+			return nil
+		case resp.Canceled:
+			return status.Error(codes.Unknown, resp.CancelReason)
+		case slices.ContainsFunc(resp.Events, func(e *mvccpb.Event) bool { return !more(resp.Header, e) }):
+			return nil
+		}
+	}
+}
+
+// oldestIn asks for the head of a line.
+func oldestIn(name []byte) *pb.RangeRequest {
+	return &pb.RangeRequest{
+		Key: slices.Concat(name, []byte{'/'}), RangeEnd: slices.Concat(name, []byte{'/' + 1}),
+		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
+	}
+}
+
+// found returns the key that a transaction's i'th operation read, or nil.
+func found(resp *pb.TxnResponse, i int) *mvccpb.KeyValue {
+	if kvs := resp.Responses[i].GetResponseRange().GetKvs(); len(kvs) > 0 {
+		return kvs[0]
+	}
+	return nil
+}
+
+func get(r *pb.RangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: r}}
+}
+
+func put(r *pb.PutRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: r}}
+}
+
+func remove(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}
+}
