@@ -46,7 +46,7 @@ type call struct {
 	requireLeader bool
 	command       api.Command
 	session       *session // nil for a read, for a borrowed identity, and until first sent
-	buffer        *buffer  // the request's body, and once answered the response's
+	out           response
 
 	copies   []sentCopy // unanswered, oldest first, at most one a link
 	mayRun   bool       // a copy that is no longer in copies may have been applied
@@ -59,9 +59,11 @@ type call struct {
 	delay    time.Duration
 	wakeAt   time.Time // when its timer is set for
 
-	done   bool
-	err    error
-	origin *api.Notice // of the replica that answered
+	done bool
+	err  error
+	// A large response is left for the caller to decode, so that it holds up no other.
+	undecoded []byte
+	origin    *api.Notice // of the replica that sent it
 }
 
 type sentCopy struct {
@@ -76,33 +78,6 @@ func (c *call) copyOn(l *link) int {
 type response interface {
 	proto.Message
 	GetHeader() *pb.ResponseHeader
-}
-
-// invoke runs one command and decodes its result into out.
-func (r *router) invoke(ctx context.Context, op api.Op, class class, in proto.Message, out response) error {
-	if err := ctx.Err(); err != nil && (class != write || ctx.Value(identityKey{}) == nil) {
-		return err
-	}
-	buf := getBuffer()
-	defer buf.release()
-	var err error
-	if buf.bytes, err = (proto.MarshalOptions{}).MarshalAppend(buf.bytes, in); err != nil {
-		return status.Errorf(codes.Internal, "steadyhand: encoding the request: %v", err)
-	}
-	if err := r.checkSendSize(len(buf.bytes)); err != nil {
-		return err
-	}
-	origin, err := r.exchange(ctx, op, class, buf)
-	if err != nil {
-		return err
-	}
-	if err := r.decode(buf.bytes, out, origin); err != nil {
-		return err
-	}
-	r.mu.Lock()
-	r.revision = out.GetHeader().GetRevision()
-	r.mu.Unlock()
-	return nil
 }
 
 // checkSendSize, like decode, words its error as gRPC does.
@@ -127,33 +102,78 @@ func (r *router) decode(body []byte, out response, origin *api.Notice) error {
 	return nil
 }
 
-// exchange replaces the request in buf with its response.
-func (r *router) exchange(ctx context.Context, op api.Op, class class, buf *buffer) (*api.Notice, error) {
-	var identity Identity
-	borrowed := false
-	if class == write {
-		identity, borrowed = ctx.Value(identityKey{}).(Identity)
-		if borrowed && (identity.session == 0 || identity.fingerprint != fingerprint(op, buf.bytes)) {
-			return nil, ErrWrongIdentity
-		}
+// exchange runs one command, and decodes its result into out.
+//
+// When the cluster stalls, an application may start a goroutine for every command that falls due,
+// and the memory for their stacks can be what keeps it from recovering. So whatever runs under
+// this function keeps the stack shallow, and leaves deep work to the client's own goroutines.
+func (r *router) exchange(ctx context.Context, op api.Op, class class, body []byte, out response) error {
+	identity, err := r.vet(ctx, op, class, body)
+	if err != nil {
+		return err
 	}
-	names, needsLeader, cancelled := r.cli.Endpoints(), requiresLeader(ctx), ctx.Done()
+	names, needsLeader := r.cli.Endpoints(), requiresLeader(ctx)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
 	if !slices.Equal(names, r.names) {
-		r.reroute(now)
+		r.reroute(time.Now())
 	}
-	c := r.begin(class, now)
+	c := r.begin(class, time.Now())
 	defer r.recycle(c)
-	c.buffer, c.requireLeader, c.mayRun = buf, needsLeader, borrowed
-	c.command = api.Command{Op: op, Body: buf.bytes, Session: identity.session, Sequence: identity.sequence, Born: identity.born}
-	c.delay = r.paceOf(c).hedgeDelay(len(buf.bytes))
-	for ; !c.done; now = time.Now() {
-		if err := r.reasonToStop(ctx, c); err != nil {
-			return nil, r.abandon(c, err)
+	c.out, c.requireLeader, c.delay = out, needsLeader, r.paceOf(c).hedgeDelay(len(body))
+	c.command.Op, c.command.Body = op, body
+	if identity != nil {
+		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
+	}
+	if err := r.await(ctx, c); err != nil {
+		return r.abandon(c, err)
+	}
+	if c.err != nil && errors.Is(c.err, api.ErrForgotten) {
+		r.retire(c.session)
+		c.mayRun = true
+		return r.abandon(c, c.err)
+	}
+	c.settle()
+	if c.undecoded != nil {
+		r.mu.Unlock()
+		c.err = r.decode(c.undecoded, out, c.origin)
+		r.mu.Lock()
+		r.noteResult(c)
+	}
+	return c.err
+}
+
+// vet checks a command before anything is sent, and returns the identity that it is to reuse, if any.
+func (r *router) vet(ctx context.Context, op api.Op, class class, body []byte) (*Identity, error) {
+	var identity *Identity
+	if class == write {
+		if borrowed, ok := ctx.Value(identityKey{}).(Identity); ok {
+			identity = new(borrowed)
 		}
+	}
+	if err := ctx.Err(); err != nil && identity == nil {
+		return nil, err
+	}
+	if identity != nil && (identity.session == 0 || identity.fingerprint != fingerprint(op, body)) {
+		return nil, ErrWrongIdentity
+	}
+	return identity, r.checkSendSize(len(body))
+}
+
+func (r *router) noteResult(c *call) {
+	if c.err == nil {
+		r.revision = c.out.GetHeader().GetRevision()
+	}
+}
+
+// await sends c until it is done, or returns why not. It releases r.mu while it waits.
+func (r *router) await(ctx context.Context, c *call) error {
+	for cancelled := ctx.Done(); !c.done; {
+		if err := r.reasonToStop(ctx, c); err != nil {
+			return err
+		}
+		now := time.Now()
 		next := r.advance(ctx, c, now)
 		c.wakeAt = next
 		r.unlock()
@@ -168,13 +188,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, buf *buff
 		c.timer.Stop()
 		r.mu.Lock()
 	}
-	if c.err != nil && errors.Is(c.err, api.ErrForgotten) {
-		r.retire(c.session)
-		c.mayRun = true
-		return nil, r.abandon(c, c.err)
-	}
-	c.settle()
-	return c.origin, c.err
+	return nil
 }
 
 func requiresLeader(ctx context.Context) bool {

@@ -59,7 +59,7 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 
 	r := newRouter(cli, cfg, opts)
 	context.AfterFunc(cli.Ctx(), r.close)
-	cli.KV = clientv3.NewKVFromKVClient(kvStub{r}, cli)
+	cli.KV = &kv{clientv3.NewKVFromKVClient(kvStub{r}, cli), r}
 	cli.Lease = lessor{clientv3.NewLeaseFromLeaseClient(leaseStub{r}, cli, cfg.DialTimeout+time.Second), r}
 	cli.Watcher = newWatcher(r)
 	return cli, nil

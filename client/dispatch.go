@@ -15,6 +15,9 @@ const (
 	// notServingPause covers the moment between such a refusal and the notice that explains it.
 	notServingPause = 100 * time.Millisecond
 
+	// maxInlineBytes is the largest response that a link's reader decodes.
+	maxInlineBytes = 64 << 10
+
 	maxCopies = 3
 	// A third replica is dialled for a command that two have left unanswered this long, or for
 	// spareFactor hedge delays. It is longer than a change of leader, when all clients would.
@@ -114,7 +117,7 @@ func (r *router) payForRetry(c *call, now time.Time) bool {
 	if l := r.laneOf(c); !c.queued {
 		l.waiting, c.queued = append(l.waiting, c), true
 		if l.release(now); len(l.waiting) == 1 {
-			r.reroute(now) // to schedule the probe
+			r.rerouteSoon(now) // to schedule the probe
 		}
 	}
 	return c.paid
@@ -143,11 +146,11 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 		// Just after a move, commands are late because of the backlog, and thousands lack a standby.
 		if now.Before(r.standbyAt) && !r.heardSince(now.Add(-minSpareDelay)) {
 			r.standbyAt = now
-			r.reroute(now)
+			r.rerouteSoon(now)
 		}
 		if !now.Before(spareDue) && now.After(r.spareUntil) {
 			r.spareUntil = now.Add(spareLifetime)
-			r.reroute(now)
+			r.rerouteSoon(now)
 		}
 	}
 	// Look again ever more rarely: in an outage every call is here. News wakes it sooner.
@@ -245,10 +248,11 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	c.done, c.err, c.origin = true, a.Failure.Err(), l.notice.Notice
 	switch {
 	case c.err != nil:
-	case len(a.Body) > maxPooledBytes:
-		c.buffer.bytes = frames.Keep(a.Body)
+	case len(a.Body) > maxInlineBytes:
+		c.undecoded = frames.Keep(a.Body)
 	default:
-		c.buffer.bytes = append(c.buffer.bytes[:0], a.Body...)
+		c.err = r.decode(a.Body, c.out, c.origin)
+		r.noteResult(c)
 	}
 	if !l.closed {
 		r.hearIndex(l, a.Index, now)

@@ -7,8 +7,12 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -19,11 +23,61 @@ func command[R any, P interface {
 	*R
 	response
 }](ctx context.Context, r *router, op api.Op, class class, in proto.Message) (*R, error) {
+	buf := getBuffer()
+	defer buf.release()
+	var err error
+	if buf.bytes, err = (proto.MarshalOptions{}).MarshalAppend(buf.bytes, in); err != nil {
+		return nil, status.Errorf(codes.Internal, "steadyhand: encoding the request: %v", err)
+	}
 	out := new(R)
-	if err := r.invoke(ctx, op, class, in, P(out)); err != nil {
+	if err := r.exchange(ctx, op, class, buf.bytes, P(out)); err != nil {
 		return nil, err
 	}
 	return out, nil
+}
+
+// kv is clientv3's KV, with a short cut for a Put or Get without options. The long way copies
+// the value once more, and takes twice the stack.
+type kv struct {
+	clientv3.KV
+	r *router
+}
+
+// Field numbers of PutRequest. The key's is the same in RangeRequest.
+const keyField, valueField = 1, 2
+
+func (k *kv) Put(ctx context.Context, key, value string, opts ...clientv3.OpOption) (*clientv3.PutResponse, error) {
+	if len(opts) > 0 {
+		return k.KV.Put(ctx, key, value, opts...)
+	}
+	buf, out := getBuffer(), new(pb.PutResponse)
+	defer buf.release()
+	buf.bytes = appendField(appendField(buf.bytes, keyField, key), valueField, value)
+	if err := k.r.exchange(ctx, api.Op_OP_PUT, write, buf.bytes, out); err != nil {
+		return nil, clientv3.ContextError(ctx, err)
+	}
+	return (*clientv3.PutResponse)(out), nil
+}
+
+func (k *kv) Get(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	if len(opts) > 0 {
+		return k.KV.Get(ctx, key, opts...)
+	}
+	buf, out := getBuffer(), new(pb.RangeResponse)
+	defer buf.release()
+	buf.bytes = appendField(buf.bytes, keyField, key)
+	if err := k.r.exchange(ctx, api.Op_OP_RANGE, read, buf.bytes, out); err != nil {
+		return nil, clientv3.ContextError(ctx, err)
+	}
+	return (*clientv3.GetResponse)(out), nil
+}
+
+// appendField encodes exactly as protobuf does, since an Identity's fingerprint depends on it.
+func appendField(b []byte, field protowire.Number, s string) []byte {
+	if s == "" {
+		return b
+	}
+	return protowire.AppendString(protowire.AppendTag(b, field, protowire.BytesType), s)
 }
 
 // kvStub stands in for the gRPC stub beneath clientv3's KV.

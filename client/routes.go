@@ -126,6 +126,12 @@ func (r *router) reroute(now time.Time) {
 	r.timer.Reset(r.timerAt.Sub(now))
 }
 
+// rerouteSoon has the timer's goroutine reroute, which spares a caller's stack.
+func (r *router) rerouteSoon(now time.Time) {
+	r.timerAt = now
+	r.timer.Reset(0)
+}
+
 // lookAgain makes the reroute in progress schedule another, no later than at.
 func (r *router) lookAgain(at time.Time) {
 	if at.Before(r.timerAt) {
