@@ -83,7 +83,9 @@ func AddAPI(mux *http.ServeMux, conn grpc.ClientConnInterface, cfg Config) {
 // admit keeps out web pages that a visitor's browser would let reach a private cluster. If it
 // returns false it has answered.
 func (cfg Config) admit(w http.ResponseWriter, r *http.Request) bool {
-	allows := func(list []string, name string) bool { return slices.Contains(list, "*") || slices.Contains(list, name) }
+	allows := func(list []string, name string) bool {
+		return slices.Contains(list, "*") || slices.Contains(list, name)
+	}
 	host, _, err := net.SplitHostPort(r.Host)
 	if err != nil {
 		host = r.Host
