@@ -21,6 +21,7 @@ const module = "github.com/quarrystone/steadyhand/"
 // those of lower lines.
 var layers = []string{
 	"cmd model",
+	"etcdflags",
 	"lab sim local survey",
 	"node client history",
 	"replica etcdapi native peer",

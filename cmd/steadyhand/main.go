@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/quarrystone/steadyhand/internal/etcdflags"
 )
 
 // root is the top command. Each subcommand adds itself from its own file.
@@ -23,6 +25,7 @@ func main() {
 	// The first signal asks the command to finish; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
+	root.SetArgs(etcdflags.Arguments(os.Args, "serve"))
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "steadyhand:", err)
 		os.Exit(1)

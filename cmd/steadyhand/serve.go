@@ -1,15 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
+	"github.com/quarrystone/steadyhand/internal/etcdflags"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/replica"
 )
@@ -19,6 +21,7 @@ func init() { root.AddCommand(serveCommand()) }
 func serveCommand() *cobra.Command {
 	cfg := node.Config{Limits: replica.DefaultLimits()}
 	var logLevel, clusterState string
+	var httpURLs []string
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one replica",
@@ -26,7 +29,8 @@ func serveCommand() *cobra.Command {
 			"The flags are etcd's, and each can also be set as in etcd: --data-dir by ETCD_DATA_DIR.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := flagsFromEnvironment(cmd.Flags()); err != nil {
+			notes, err := etcdflags.Load(cmd.Flags(), os.Environ())
+			if err != nil {
 				return err
 			}
 			var level slog.Level
@@ -36,21 +40,27 @@ func serveCommand() *cobra.Command {
 			if clusterState != "new" && clusterState != "existing" {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
-			if cfg.DataDir == "" {
-				cfg.DataDir = cfg.Name + ".steadyhand"
+			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
+				return err
 			}
+			cfg.Limits.QuotaBytes = cmp.Or(cfg.Limits.QuotaBytes, replica.DefaultLimits().QuotaBytes)
 			if len(cfg.AdvertiseClientURLs) == 0 {
 				cfg.AdvertiseClientURLs = cfg.ListenClientURLs
 			}
+			cfg.ListenClientURLs = slices.Concat(cfg.ListenClientURLs, httpURLs)
 			output := node.NewLogOutput(os.Stderr)
 			defer output.Close()
 			cfg.Log = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: level}))
+			for _, note := range notes {
+				cfg.Log.Warn(note)
+			}
 
 			go node.ManageHeap(cmd.Context())
 			return node.Run(cmd.Context(), cfg)
 		},
 	}
 	f := cmd.Flags()
+	defer etcdflags.Complete(f) // last, since it supplies only what is missing
 	f.StringVar(&cfg.Name, "name", "default", "this replica's name in --initial-cluster")
 	f.StringVar(&cfg.DataDir, "data-dir", "", "the data folder (default NAME.steadyhand)")
 	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:2379"}, "where to listen for clients")
@@ -65,6 +75,7 @@ func serveCommand() *cobra.Command {
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
+	f.StringSliceVar(&httpURLs, "listen-client-http-urls", nil, "more places to listen for clients")
 	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/ on the client URLs")
 	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
 	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
@@ -73,15 +84,11 @@ func serveCommand() *cobra.Command {
 	return cmd
 }
 
-// flagsFromEnvironment sets the flags that the command line did not.
-func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		name := "ETCD_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value := os.Getenv(name); value != "" && !f.Changed && err == nil {
-			if err = flags.Set(f.Name, value); err != nil {
-				err = fmt.Errorf("%s: %w", name, err)
-			}
-		}
-	})
-	return err
+// dataFolder refuses etcd's, beside which the replica would start empty as if all were well.
+func dataFolder(given, name string) (string, error) {
+	etcds := cmp.Or(given, name+".etcd")
+	if _, err := os.Stat(filepath.Join(etcds, "member", "snap")); err == nil {
+		return "", fmt.Errorf("%s holds etcd's data; import a snapshot of it into another --data-dir (see steadyhand snapshot --help)", etcds)
+	}
+	return cmp.Or(given, name+".steadyhand"), nil
 }

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdflags"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+)
+
+var updateFlagTable = flag.Bool("update-flags", false, "rewrite the table of flags in docs/etcd.md")
+
+func TestTheFlagTableIsTrue(t *testing.T) {
+	const path = "../../docs/etcd.md"
+	text, err := os.ReadFile(path)
+	must(t, err)
+	documented := regexp.MustCompile(`(?m)^\| Flags \| Here \|\n(\|.*\n)*`).FindString(string(text))
+	actual := etcdflags.Table(serveCommand().Flags())
+	if *updateFlagTable && documented != "" {
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(text), documented, actual, 1)), 0o644))
+	} else if documented != actual {
+		t.Error("docs/etcd.md is out of date; run: go test ./cmd/steadyhand -run FlagTable -update-flags")
+	}
+}
+
+// The program is started as a unit file for etcd would start it.
+func TestStandingInForEtcd(t *testing.T) {
+	dir := t.TempDir()
+	etcd := filepath.Join(dir, "etcd")
+	must(t, os.Symlink(localtest.Binary(t), etcd))
+	systemd, err := net.ListenPacket("unixgram", filepath.Join(dir, "notify"))
+	must(t, err)
+	defer systemd.Close()
+
+	var log strings.Builder
+	cmd := exec.CommandContext(patient(t), etcd, "-name", "a", "--snapshot-count=10000", "--quota-backend-bytes=0", "--log-level=warn",
+		"--listen-client-urls=http://127.0.0.1:0", "--listen-peer-urls=http://127.0.0.1:0")
+	cmd.Env = append(os.Environ(), "NOTIFY_SOCKET="+systemd.LocalAddr().String(), "ETCD_DATA_DIR="+filepath.Join(dir, "data"))
+	cmd.Stderr = &log
+	must(t, cmd.Start())
+	must(t, systemd.SetDeadline(time.Now().Add(time.Minute)))
+	for message := make([]byte, 1024); err == nil && !strings.HasPrefix(string(message), "READY=1"); {
+		_, _, err = systemd.ReadFrom(message)
+	}
+	must(t, cmd.Process.Signal(os.Interrupt))
+	if exit := cmd.Wait(); err != nil || exit != nil || !strings.Contains(log.String(), "--snapshot-count has no effect") {
+		t.Errorf("readiness: %v; exit: %v; log:\n%s", err, exit, &log)
+	}
+	_, err = os.Stat(filepath.Join(dir, "data"))
+	must(t, err)
+
+	mustRefuse(t, "--force-new-cluster is refused", "serve", "--force-new-cluster")
+	must(t, os.MkdirAll(filepath.Join(dir, "member", "snap"), 0o700))
+	mustRefuse(t, "holds etcd's data", "serve", fmt.Sprint("--data-dir=", dir))
+}

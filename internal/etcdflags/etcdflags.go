@@ -1,0 +1,149 @@
+// Package etcdflags lets a program be started as etcd is: with any of its flags, its ETCD_
+// variables or its configuration file. A flag that the program does not define is accepted and
+// explained if it only tunes etcd, and refused if ignoring it would betray its user.
+package etcdflags
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+// A standIn is the value of a flag that the program does not define.
+type standIn struct {
+	*rule
+	harmless, value string
+}
+
+func (s *standIn) Set(value string) error { s.value = value; return nil }
+func (s *standIn) String() string         { return s.value }
+func (s *standIn) Type() string           { return "string" }
+
+func (s *standIn) asksForNothing() bool {
+	return slices.Contains([]string{"", "false", s.harmless}, s.value)
+}
+
+// each visits the flags that rules name.
+func each(visit func(name string, bare bool, s *standIn)) {
+	for i := range rules {
+		for _, field := range strings.Fields(rules[i].flags) {
+			name, harmless, _ := strings.Cut(field, "=")
+			name, bare := strings.CutSuffix(name, "?")
+			visit(name, bare, &standIn{rule: &rules[i], harmless: harmless})
+		}
+	}
+}
+
+// names returns all of etcd's flags, in order.
+func names() []string {
+	all := slices.Collect(maps.Keys(differences))
+	each(func(name string, _ bool, _ *standIn) { all = append(all, name) })
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// Complete adds --config-file, and, hidden, those of etcd's flags that are not defined by now.
+func Complete(flags *pflag.FlagSet) {
+	flags.String("config-file", "", "a YAML file in etcd's format; with it, etcd's flags and variables are ignored")
+	each(func(name string, bare bool, s *standIn) {
+		if flags.Lookup(name) == nil {
+			f := flags.VarPF(s, name, "", s.why)
+			if f.Hidden = true; bare {
+				f.NoOptDefVal = "true"
+			}
+		}
+	})
+}
+
+// Load applies the environment and the configuration file to completed flags that have been
+// parsed. It returns what the user should be told about settings that have no effect.
+func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error) {
+	variables := map[string]string{}
+	for _, pair := range environment {
+		if name, value, _ := strings.Cut(pair, "="); strings.HasPrefix(name, "ETCD_") && value != "" {
+			variables[name] = value
+		}
+	}
+	for _, variable := range slices.Sorted(maps.Keys(variables)) {
+		name := strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(variable, "ETCD_"), "_", "-"))
+		if f := flags.Lookup(name); f == nil {
+			notes = append(notes, variable+" is not a known variable")
+		} else if !f.Changed {
+			if err := flags.Set(name, variables[variable]); err != nil {
+				return nil, fmt.Errorf("%s: %w", variable, err)
+			}
+		}
+	}
+	if path := flags.Lookup("config-file").Value.String(); path != "" {
+		more, err := loadFile(flags, path)
+		if err != nil {
+			return nil, fmt.Errorf("--config-file %s: %w", path, err)
+		}
+		notes = append(notes, more...)
+	}
+	flags.VisitAll(func(f *pflag.Flag) {
+		switch s, ok := f.Value.(*standIn); {
+		case !ok || !f.Changed:
+		case !s.refused:
+			notes = append(notes, fmt.Sprintf("--%s has no effect: %s", f.Name, s.why))
+		case !s.asksForNothing() && err == nil:
+			err = fmt.Errorf("--%s is refused: %s", f.Name, s.why)
+		}
+	})
+	return notes, err
+}
+
+// Arguments returns a command line's arguments as pflag needs them. A program that is run under
+// the name etcd is taken to mean serve, after which long flags may have one dash, as in etcd.
+func Arguments(commandLine []string, serve string) []string {
+	args := slices.Clone(commandLine[1:])
+	if filepath.Base(commandLine[0]) == "etcd" {
+		if slices.Equal(args, []string{"--version"}) {
+			return args
+		}
+		args = slices.Insert(args, 0, serve)
+	}
+	if len(args) == 0 || args[0] != serve {
+		return args
+	}
+	known := names()
+	for i, arg := range args {
+		if name, _, _ := strings.Cut(arg, "="); strings.HasPrefix(name, "-") && slices.Contains(known, name[1:]) {
+			args[i] = "-" + arg
+		}
+	}
+	return args
+}
+
+// Table describes, in Markdown, what completed flags do with each of etcd's.
+func Table(flags *pflag.FlagSet) string {
+	const same = "The same."
+	order, grouped := []string{same}, map[string][]string{}
+	for _, name := range names() {
+		treatment, shown := same, "`--"+name+"`"
+		switch s, ok := flags.Lookup(name).Value.(*standIn); {
+		case ok && s.refused:
+			if treatment = "Refused: " + s.why + "."; s.harmless != "" {
+				shown += " (unless " + s.harmless + ")"
+			}
+		case ok:
+			treatment = "No effect: " + s.why + "."
+		case differences[name] != "":
+			treatment = "Different: " + differences[name] + "."
+		}
+		if grouped[treatment] = append(grouped[treatment], shown); !slices.Contains(order, treatment) {
+			order = append(order, treatment)
+		}
+	}
+	slices.SortStableFunc(order[1:], func(a, b string) int { return int(a[0]) - int(b[0]) })
+	var table strings.Builder
+	table.WriteString("| Flags | Here |\n|---|---|\n")
+	for _, treatment := range order {
+		fmt.Fprintf(&table, "| %s | %s |\n", strings.Join(grouped[treatment], " "), treatment)
+	}
+	return table.String()
+}

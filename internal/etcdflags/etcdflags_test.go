@@ -1,0 +1,71 @@
+package etcdflags
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+)
+
+func TestLoad(t *testing.T) {
+	for _, c := range []struct{ name, args, env, file, want, note, refusal string }{
+		{name: "a flag beats a variable", args: "--name a", env: "ETCD_NAME=b ETCD_HISTORY_BYTES=5", want: "name=a history-bytes=5"},
+		{name: "a defined flag beats the table", args: "--peer-cert-file c", want: "peer-cert-file=c"},
+		{name: "one dash", args: "-name a -snapshot-count=5", want: "name=a", note: "--snapshot-count has no effect"},
+		{name: "a bare flag", args: "--pre-vote --name a", want: "name=a", note: "--pre-vote has no effect"},
+		{name: "an unknown variable", env: "ETCD_NAEM=a", note: "ETCD_NAEM is not"},
+		{name: "a bad variable", env: "ETCD_HISTORY_BYTES=much", refusal: "ETCD_HISTORY_BYTES"},
+		{name: "a refused flag", args: "--force-new-cluster", refusal: "accept-risk"},
+		{name: "a refused variable", env: "ETCD_MAX_TXN_OPS=1000", refusal: "--max-txn-ops is refused"},
+		{name: "refused flags that ask for nothing", args: "--force-new-cluster=false --max-txn-ops 128 --discovery-srv="},
+		{
+			name: "a file", args: "--listen-client-urls a,b --history-bytes 7 --force-new-cluster", env: "ETCD_NAME=b",
+			file: "listen-client-urls: c,d\nwatch-progress-notify-interval: 5000000000\ndiscovery:\nlog-outputs: [stderr]\n" +
+				"client-transport-security:\npeer-transport-security:\n  cert-file: p\n  auto-tls: false\n",
+			want: "listen-client-urls=[c,d] name=default history-bytes=7 watch-progress-notify-interval=5s peer-cert-file=p",
+			note: "--name is taken only from",
+		},
+		{name: "a file restores a list", args: "--listen-client-urls a", file: "proxy: 'off'", want: "listen-client-urls=[x,y]", note: "proxy in"},
+		{name: "a refused setting", file: "peer-transport-security: {allowed-cn: [a]}", refusal: "--peer-cert-allowed-cn is refused"},
+		{name: "an unknown restriction", file: "client-transport-security: {allowed-cn: [a]}", refusal: "not supported"},
+		{name: "a bad setting", file: "name: {a: b}", refusal: "name:"},
+		{name: "a bad file", file: "[", refusal: "--config-file"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+			flags.String("name", "default", "")
+			flags.String("peer-cert-file", "", "")
+			flags.Int("history-bytes", 0, "")
+			flags.StringSlice("listen-client-urls", []string{"x", "y"}, "")
+			flags.Duration("watch-progress-notify-interval", 0, "")
+			Complete(flags)
+			env := strings.Fields(c.env)
+			if c.file != "" {
+				path := filepath.Join(t.TempDir(), "etcd.yml")
+				if err := os.WriteFile(path, []byte(c.file), 0o600); err != nil {
+					t.Fatal(err)
+				}
+				env = append(env, "ETCD_CONFIG_FILE="+path)
+			}
+			if err := flags.Parse(Arguments(strings.Fields("/usr/bin/etcd "+c.args), "serve")); err != nil {
+				t.Fatal(err)
+			}
+			notes, err := Load(flags, env)
+			if (err != nil) != (c.refusal != "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+				t.Fatalf("error %v, want %q", err, c.refusal)
+			}
+			if (len(notes) > 0) != (c.note != "") || c.note != "" && !slices.ContainsFunc(notes, func(n string) bool { return strings.Contains(n, c.note) }) {
+				t.Errorf("notes %q, want %q", notes, c.note)
+			}
+			for _, pair := range strings.Fields(c.want) {
+				name, want, _ := strings.Cut(pair, "=")
+				if got := flags.Lookup(name).Value.String(); got != want {
+					t.Errorf("--%s is %s, want %s", name, got, want)
+				}
+			}
+		})
+	}
+}

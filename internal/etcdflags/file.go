@@ -1,0 +1,94 @@
+package etcdflags
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+// loadFile replaces every setting of etcd's with the file's, as etcd does. The program's own
+// flags stay as they are, unless the file names them.
+func loadFile(flags *pflag.FlagSet, path string) (notes []string, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file map[string]yaml.Node
+	if err := yaml.Unmarshal(text, &file); err != nil {
+		return nil, err
+	}
+	settings := map[string]yaml.Node{}
+	for key, node := range file {
+		prefix, nested := sections[key]
+		if !nested {
+			settings[key] = node
+			continue
+		}
+		var section map[string]yaml.Node
+		if err := node.Decode(&section); err != nil {
+			return nil, fmt.Errorf("%s: %w", key, err)
+		}
+		for key, node := range section {
+			settings[cmp.Or(renamed[prefix+key], prefix+key)] = node
+		}
+	}
+
+	for _, name := range names() {
+		if f := flags.Lookup(name); f != nil && f.Changed && name != "config-file" {
+			notes = append(notes, fmt.Sprintf("--%s is taken only from --config-file", name))
+			if err := replace(f, strings.Trim(f.DefValue, "[]")); err != nil {
+				return nil, err
+			}
+			f.Changed = false
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		f, node := flags.Lookup(name), settings[name]
+		switch value, err := flagText(&node, f); {
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", name, err)
+		case value == "":
+		case f == nil && strings.Contains(name, "allowed"):
+			return nil, fmt.Errorf("%s is not supported, and to ignore it would let more in", name)
+		case f == nil:
+			notes = append(notes, name+" in --config-file is not a known setting")
+		default:
+			if err := replace(f, value); err != nil {
+				return nil, fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	}
+	return notes, nil
+}
+
+// flagText returns a setting as it would be on the command line. The flag is nil if unknown.
+func flagText(node *yaml.Node, f *pflag.Flag) (text string, err error) {
+	if f == nil && node.Kind == yaml.MappingNode {
+		return "a section", nil
+	}
+	if node.Kind == yaml.SequenceNode {
+		var items []string
+		err = node.Decode(&items)
+		return strings.Join(items, ","), err
+	}
+	err = node.Decode(&text)
+	if f != nil && f.Value.Type() == "duration" && node.Tag == "!!int" {
+		text += "ns"
+	}
+	return text, err
+}
+
+// replace differs from Set in that a list does not keep what it had.
+func replace(f *pflag.Flag, value string) error {
+	f.Changed = true
+	if list, ok := f.Value.(pflag.SliceValue); ok {
+		return list.Replace(strings.FieldsFunc(value, func(r rune) bool { return r == ',' }))
+	}
+	return f.Value.Set(value)
+}

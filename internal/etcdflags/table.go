@@ -1,0 +1,83 @@
+package etcdflags
+
+// A rule says what becomes of some of etcd's flags, unless the program defines them itself.
+type rule struct {
+	// flags are separated by spaces. NAME? takes no value. In a refusal, NAME=VALUE is let
+	// through with that value, as any is when empty or false: it then asks for nothing.
+	flags   string
+	refused bool
+	why     string
+}
+
+// rules and differences together name every flag of etcd 3.7's server.
+var rules = []rule{
+	{flags: "heartbeat-interval election-timeout initial-election-tick-advance? pre-vote? raft-read-timeout raft-write-timeout",
+		why: "replicas time each other, and replace a slow leader sooner than a timeout would"},
+	{flags: "snapshot-count snapshot-catchup-entries max-snapshots max-wals",
+		why: "checkpoints and the log are managed by their size"},
+	{flags: "wal-dir", why: "the log is kept in --data-dir, so put that on the faster disk"},
+	{flags: "backend-batch-interval backend-batch-limit backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes",
+		why: "there is no database file to tune or defragment"},
+	{flags: "auto-compaction-mode auto-compaction-retention compaction-batch-limit compaction-sleep-interval",
+		why: "history is always trimmed, to --history-bytes"},
+	{flags: "memory-mlock?", why: "memory is not locked, so run without swap"},
+	{flags: "corrupt-check-time compact-hash-check-time", why: "the log and checkpoints are checked whenever they are read"},
+	{flags: "grpc-keepalive-min-time grpc-keepalive-interval grpc-keepalive-timeout",
+		why: "clients may ping once a second, and TCP keep-alives find dead ones"},
+	{flags: "max-concurrent-streams", why: "a connection has a fixed limit on its streams"},
+	{flags: "socket-reuse-address? socket-reuse-port?", why: "a port can be listened on again at once, and is never shared"},
+	{flags: "strict-reconfig-check? max-learners", why: "changes of membership are always checked, by fixed rules"},
+	{flags: "unsafe-no-fsync?", why: "the log is always synced"},
+	{flags: "feature-gates downgrade-check-time v2-deprecation", why: "these concern etcd's own releases"},
+	{flags: "warning-apply-duration warning-unary-request-duration", why: "slowness is reported by `steadyhand status`"},
+	{flags: "logger log-outputs log-format enable-log-rotation? log-rotation-config-json",
+		why: "the program logs to standard error, for its supervisor to keep"},
+	{flags: "metrics listen-metrics-urls", why: "there is one set of metrics"},
+	{flags: "enable-distributed-tracing? distributed-tracing-address distributed-tracing-instance-id " +
+		"distributed-tracing-sampling-rate distributed-tracing-service-name", why: "there is no tracing"},
+	{flags: "bcrypt-cost auth-token-ttl self-signed-cert-validity", why: "this is not adjustable"},
+	{flags: "peer-skip-client-san-verification?", why: "a peer's certificate is not matched against the address that it calls from"},
+	{flags: "discovery-cacert discovery-cert discovery-key discovery-user discovery-password discovery-fallback discovery-proxy " +
+		"discovery-dial-timeout discovery-request-timeout discovery-keepalive-time discovery-keepalive-timeout " +
+		"discovery-insecure-transport? discovery-insecure-skip-tls-verify? discovery-srv-name", why: "there is no discovery of members"},
+
+	{refused: true, flags: "discovery discovery-endpoints discovery-token discovery-srv",
+		why: "there is no discovery of members; list them in --initial-cluster"},
+	{refused: true, flags: "force-new-cluster?", why: "use `steadyhand accept-risk`, or restore a backup"},
+	{refused: true, flags: "max-txn-ops=128 max-request-bytes=1572864", why: "the limit is fixed at etcd's default"},
+	{refused: true, flags: "auto-tls? peer-auto-tls?", why: "certificates that nobody checks protect little; supply your own"},
+	{refused: true, flags: "auth-token=simple", why: "there is one kind of token"},
+	{refused: true, flags: "cert-file key-file trusted-ca-file client-cert-auth? client-cert-file client-key-file client-crl-file " +
+		"client-cert-allowed-hostname peer-cert-file peer-key-file peer-trusted-ca-file peer-client-cert-auth? peer-client-cert-file " +
+		"peer-client-key-file peer-crl-file peer-cert-allowed-cn peer-cert-allowed-hostname cipher-suites tls-min-version=TLS1.2 tls-max-version",
+		why: "it is not supported, and to ignore it could leave the cluster less protected than was meant"},
+}
+
+// differences says how flags that the program defines differ from etcd's: mostly not at all.
+var differences = map[string]string{
+	"name": "", "listen-client-urls": "", "listen-peer-urls": "", "initial-advertise-peer-urls": "",
+	"initial-cluster-token": "", "watch-progress-notify-interval": "", "enable-pprof": "", "enable-grpc-gateway": "",
+	"log-level": "", "initial-cluster-state": "",
+
+	"advertise-client-urls":   "defaults to --listen-client-urls",
+	"config-file":             "may also set Steadyhand's own flags",
+	"cors":                    "allows no web page by default, where etcd allows all",
+	"data-dir":                "defaults to NAME.steadyhand; a folder of etcd's is refused",
+	"host-whitelist":          "applies to the JSON API, with TLS as well as without",
+	"initial-cluster":         "founds a cluster of 1, 3, 5 or 7",
+	"listen-client-http-urls": "these and --listen-client-urls all speak every protocol",
+	"quota-backend-bytes":     "counts keys and values, not a file's size",
+}
+
+// sections gives the flags for the keys that etcd's configuration file nests. Each section has a
+// prefix for its keys, and some keys have other names.
+var (
+	sections = map[string]string{
+		"client-transport-security": "", "peer-transport-security": "peer-", "socket-options": "socket-", "discovery-config": "discovery-",
+	}
+	renamed = map[string]string{
+		"allowed-hostname": "client-cert-allowed-hostname", "peer-allowed-hostname": "peer-cert-allowed-hostname",
+		"allowed-cn": "client-cert-allowed-cn", "peer-allowed-cn": "peer-cert-allowed-cn",
+		"discovery-discovery-token": "discovery-token",
+	}
+)
