@@ -40,6 +40,8 @@ type damage string
 
 func (d damage) Error() string { return string(d) }
 
+func unimportable(err error) damage { return damage(fmt.Sprintf("cannot be imported (%v)", err)) }
+
 func chunkSum(previous uint32, length, data []byte) uint32 {
 	return crc32.Update(crc32.Update(previous, castagnoli, length), castagnoli, data)
 }
@@ -90,7 +92,7 @@ func readTrailer(file io.ReaderAt, size int64) (trailer, error) {
 }
 
 // readFile checks the numbered file's trailer and, unless visit is nil, passes
-// it each chunk in newly allocated memory.
+// it each chunk, in memory that it then uses again.
 func readFile(fs disk.FS, number uint64, visit func(chunk []byte) error) (t trailer, size int64, err error) {
 	file, err := fs.Open(fileName(number))
 	if err != nil {
@@ -137,7 +139,7 @@ func readChunks(file io.ReaderAt, end int64, lastSum uint32, visit func(chunk []
 			return corrupt()
 		}
 		if err := visit(chunk); err != nil {
-			return damage(fmt.Sprintf("cannot be imported (%v)", err))
+			return unimportable(err)
 		}
 		at += chunkHeaderBytes + length
 	}

@@ -11,10 +11,16 @@ import (
 
 // An Importer rebuilds a state from the chunks of a chain.
 type Importer interface {
-	// Import takes the next chunk, and may keep it.
+	// Import takes the next chunk, which is valid only until it returns.
 	Import(chunk []byte) error
 	// Reset forgets everything.
 	Reset()
+}
+
+// A Settler is an Importer that may still be working on a chunk after Import has returned.
+type Settler interface {
+	// Settle waits for that work, and returns the first error since it was last called.
+	Settle() error
 }
 
 // Load imports the longest sound chain in the folder into an empty Importer, and
@@ -60,6 +66,11 @@ func (c *Chain) load(numbers []uint64, into Importer) (bad uint64, err error) {
 		t, size, err := readFile(c.fs, number, into.Import)
 		if err != nil {
 			return number, err
+		}
+		if s, ok := into.(Settler); ok {
+			if err := s.Settle(); err != nil {
+				return number, unimportable(err)
+			}
 		}
 		if t.base != last.base {
 			return number, damage("belongs to another chain")

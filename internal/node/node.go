@@ -41,6 +41,7 @@ type node struct {
 	status     atomic.Pointer[publishedStatus]
 	transport  *peer.Transport
 	starvation *starvation
+	loading    atomic.Bool // the data folder is being read
 	writer     *writer
 
 	replica *replica.Replica // the loop's alone
@@ -102,7 +103,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 
 	st := store.New()
 	defer st.Close()
-	defer populateAhead(st)()
+	defer populateAhead(st, &n.loading)()
 	files, recovered, err := n.recoverState(ctx, folder, st)
 	if err != nil {
 		return err
@@ -132,8 +133,12 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 // recoverState loads the data folder into st, waiting for room if the disk is full.
 func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store) (*storage.Storage, storage.Recovered, error) {
 	identity := storage.Identity{ClusterID: n.cluster.id, MemberID: n.cluster.self, Name: n.cfg.Name}
+	n.loading.Store(true)
+	defer n.loading.Store(false)
 	for {
-		files, recovered, err := storage.Open(folder, identity, storage.Options{TailBytes: n.cfg.Limits.TailBytes / 4}, replica.Machine(st))
+		machine := newLoader(st)
+		files, recovered, err := storage.Open(folder, identity, storage.Options{TailBytes: n.cfg.Limits.TailBytes / 4}, machine)
+		machine.close()
 		for _, damage := range recovered.Damage {
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)
 		}

@@ -1,10 +1,19 @@
 package node
 
-import "github.com/quarrystone/steadyhand/internal/store"
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quarrystone/steadyhand/internal/store"
+)
 
 // populateAhead takes a growing store's page faults off the loop: in a virtual machine, one can
-// last milliseconds. Call stop after the store's last write, and before closing it.
-func populateAhead(st *store.Store) (stop func()) {
+// last milliseconds. It uses several goroutines while loading is set, since the faults of a
+// restart cost as much as all its other work, and otherwise one. Call stop after the store's
+// last write, and before closing it.
+func populateAhead(st *store.Store, loading *atomic.Bool) (stop func()) {
 	regions, done := make(chan []byte, 4), make(chan struct{})
 	st.MapAhead(func(region []byte) {
 		select {
@@ -15,7 +24,11 @@ func populateAhead(st *store.Store) (stop func()) {
 	go func() {
 		defer close(done)
 		for region := range regions {
-			store.Populate(region)
+			if loading.Load() {
+				populateTogether(region)
+			} else {
+				store.Populate(region)
+			}
 		}
 	}()
 	return func() {
@@ -23,4 +36,20 @@ func populateAhead(st *store.Store) (stop func()) {
 		close(regions)
 		<-done
 	}
+}
+
+// populateTogether goes from the front, where the store will begin, and leaves the store a core.
+func populateTogether(region []byte) {
+	const pieceBytes, mostWorkers = 4 << 20, 4
+	pieces := slices.Collect(slices.Chunk(region, pieceBytes))
+	var taken atomic.Int64
+	var workers sync.WaitGroup
+	for range min(max(runtime.GOMAXPROCS(0)-1, 1), mostWorkers) {
+		workers.Go(func() {
+			for n := int(taken.Add(1)); n <= len(pieces); n = int(taken.Add(1)) {
+				store.Populate(pieces[n-1])
+			}
+		})
+	}
+	workers.Wait()
 }

@@ -24,7 +24,7 @@ type Options struct {
 }
 
 // A Machine is the state that the checkpoints and the log describe. It may keep
-// the chunks and entries that it is given.
+// the entries that it is given, but not the chunks.
 type Machine interface {
 	// Import takes the next chunk of the checkpoint chain.
 	Import(chunk []byte) error

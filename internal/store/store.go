@@ -52,6 +52,7 @@ type Store struct {
 	request  request
 	response []byte
 	batch    []ref
+	parsed   Parsed
 }
 
 // counters is the replicated state that is neither key, lease nor session.

@@ -35,6 +35,10 @@ func (r *record) value() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordBytes+r.size())[recordBytes:]
 }
 
+func (r *record) hashWith(key, value []byte) uint64 {
+	return mix(xxhash.Sum64(key), xxhash.Sum64(value), uint64(r.rev), uint64(r.create), uint64(r.version), uint64(r.lease))
+}
+
 // An entry is a key that has at least one record. It lives in the arena, followed by the key.
 type entry struct {
 	head                 ref    // the newest record
@@ -161,7 +165,9 @@ func (t *table) addRecord(r *record, value []byte) {
 		}
 	}
 	if !r.deleted() {
-		r.hash = mix(xxhash.Sum64(e.key()), xxhash.Sum64(value), uint64(r.rev), uint64(r.create), uint64(r.version), uint64(r.lease))
+		if r.hash == 0 { // an import has worked it out already
+			r.hash = r.hashWith(e.key(), value)
+		}
 		t.liveBytes += e.size() + r.size()
 		t.liveHash += r.hash
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -161,10 +162,16 @@ func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next u
 // at least what the chunk's cursor says; it may hold more, but not more than the exporter
 // of the final chunk. A chunk with a bad checksum, or out of order, changes nothing.
 func (s *Store) Import(data []byte) (next Cursor, final bool, err error) {
-	h, body, err := openChunk(data)
-	if err != nil {
+	defer s.parsed.forget()
+	if err := s.parsed.Parse(data); err != nil {
 		return nil, false, err
 	}
+	return s.ImportParsed(&s.parsed)
+}
+
+// ImportParsed is Import, for a chunk that another goroutine has made ready.
+func (s *Store) ImportParsed(chunk *Parsed) (next Cursor, final bool, err error) {
+	h := chunk.header
 	held := s.imported
 	if !s.partial {
 		held = cursor{Seq: s.nextSeq, Index: s.index}
@@ -186,7 +193,7 @@ func (s *Store) Import(data []byte) (next Cursor, final bool, err error) {
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
 
-	added, err := s.importRecords(body[:h.RecordBytes], h.Next.Seq)
+	added, err := s.importRecords(chunk.records)
 	if err != nil {
 		return nil, false, err
 	}
@@ -194,7 +201,7 @@ func (s *Store) Import(data []byte) (next Cursor, final bool, err error) {
 	s.imported = cursor{Seq: s.nextSeq, Horizon: min(held.Horizon, h.Next.Horizon), Index: max(held.Index, h.Next.Index)}
 	s.Tidy(2*added + extraTrimPerApply)
 	if h.Final {
-		if err := s.importSmallState(body[h.RecordBytes:]); err != nil {
+		if err := s.importSmallState(chunk.smallState); err != nil {
 			return nil, false, err
 		}
 		s.partial = false
@@ -223,22 +230,53 @@ type importedRecord struct {
 	key, value []byte
 }
 
-func (s *Store) importRecords(data []byte, end uint64) (added int, err error) {
-	var window [prefetchWindow]importedRecord
+// Parsed is the part of an import that needs no store: a chunk, checked, decoded and hashed.
+type Parsed struct {
+	header     chunkHeader
+	records    []importedRecord
+	smallState []byte
+}
+
+// Parse replaces p's contents, which then refer to data. Any goroutine may call it.
+func (p *Parsed) Parse(data []byte) error {
+	p.forget()
+	h, body, err := openChunk(data)
+	if err != nil {
+		return err
+	}
+	p.header, p.smallState = h, body[h.RecordBytes:]
+	for d := (decoder{rest: body[:h.RecordBytes]}); len(d.rest) > 0; {
+		var r importedRecord
+		if !r.decode(&d) || r.seq >= h.Next.Seq {
+			return fmt.Errorf("%w: malformed record", ErrCorrupt)
+		}
+		if !r.deleted() {
+			r.hash = r.hashWith(r.key, r.value)
+		}
+		p.records = append(p.records, r)
+	}
+	return nil
+}
+
+func (p *Parsed) forget() {
+	clear(p.records)
+	*p = Parsed{records: p.records[:0]}
+}
+
+func (s *Store) importRecords(records []importedRecord) (added int, err error) {
 	var hashes [prefetchWindow]uint32
 	s.batch = s.batch[:0] // the new keys
 	defer func() { s.byKey.addAll(s.batch) }()
-	for d := (decoder{rest: data}); len(d.rest) > 0; {
-		n := 0
-		for ; n < len(window) && len(d.rest) > 0; n++ {
-			if !window[n].decode(&d) || window[n].seq >= end {
-				return added, fmt.Errorf("%w: malformed record", ErrCorrupt)
-			}
-			hashes[n] = s.prefetchBucket(window[n].key)
+	for window := range slices.Chunk(records, prefetchWindow) {
+		for i := range window {
+			hashes[i] = s.prefetchBucket(window[i].key)
 		}
-		s.prefetchKeys(hashes[:n])
-		for i := range n {
+		s.prefetchKeys(hashes[:len(window)])
+		for i := range window {
 			r := &window[i]
+			if i+1 < len(window) {
+				prefetchSlice(window[i+1].value, prefetchBodyBytes)
+			}
 			if r.seq < s.nextSeq {
 				continue
 			}

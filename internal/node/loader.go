@@ -1,0 +1,113 @@
+package node
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+const (
+	// loadAheadBytes is how far the reading of a data folder may run ahead of the store. Then it waits.
+	loadAheadBytes = 4 << 20
+	spareChunks    = 64
+)
+
+// A loader is a storage.Machine that fills its store on a goroutine of its own, so that a restart
+// reads, checks and decodes on one core while it builds the state on another. It is a
+// checkpoint.Settler.
+type loader struct {
+	store   *store.Store
+	machine storage.Machine
+	steps   *queue.Queue[loadStep]
+	spare   chan *loadedChunk
+	stop    chan struct{}
+	failure error // the goroutine's: the first since the last Settle
+}
+
+// A loadStep has one of its fields set.
+type loadStep struct {
+	chunk   *loadedChunk
+	entry   *raftpb.Entry
+	settled chan error
+}
+
+type loadedChunk struct {
+	store.Parsed
+	data []byte
+}
+
+func newLoader(st *store.Store) *loader {
+	l := &loader{store: st, machine: replica.Machine(st), steps: queue.New[loadStep](loadAheadBytes),
+		spare: make(chan *loadedChunk, spareChunks), stop: make(chan struct{})}
+	go func() {
+		var steps []loadStep
+		for {
+			select {
+			case <-l.stop:
+				return
+			case <-l.steps.Ready():
+			}
+			steps = l.steps.Take(steps)
+			for _, step := range steps {
+				l.perform(step)
+			}
+		}
+	}()
+	return l
+}
+
+func (l *loader) perform(step loadStep) {
+	switch {
+	case step.settled != nil:
+		step.settled <- l.failure
+		l.failure = nil
+	case l.failure != nil:
+	case step.entry != nil:
+		l.machine.ApplyEntry(step.entry)
+	default:
+		_, _, l.failure = l.store.ImportParsed(&step.chunk.Parsed)
+		select {
+		case l.spare <- step.chunk:
+		default:
+		}
+	}
+}
+
+func (l *loader) Import(data []byte) error {
+	var chunk *loadedChunk
+	select {
+	case chunk = <-l.spare:
+	default:
+		chunk = new(loadedChunk)
+	}
+	chunk.data = append(chunk.data[:0], data...)
+	if err := chunk.Parse(chunk.data); err != nil {
+		return err
+	}
+	l.steps.Put(loadStep{chunk: chunk}, len(data)+eventOverhead)
+	return nil
+}
+
+func (l *loader) ApplyEntry(e *raftpb.Entry) {
+	l.steps.Put(loadStep{entry: e}, len(e.GetData())+eventOverhead)
+}
+
+func (l *loader) Settle() error {
+	settled := make(chan error, 1)
+	l.steps.Force(loadStep{settled: settled})
+	return <-settled
+}
+
+func (l *loader) Reset() {
+	_ = l.Settle() // what failed is about to be forgotten
+	l.machine.Reset()
+}
+
+// close returns when the store has taken everything, and is the caller's again.
+func (l *loader) close() {
+	_ = l.Settle() // checkpoint.Load has heard of any failed import
+	close(l.stop)
+}
