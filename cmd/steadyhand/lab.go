@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/lab"
 	"github.com/quarrystone/steadyhand/internal/lab/load"
-	"github.com/quarrystone/steadyhand/internal/lab/record"
 	"github.com/quarrystone/steadyhand/internal/lab/scenario"
 )
 
@@ -85,7 +84,7 @@ func labLoadCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&config.Stock, "stock-client", false, "use etcd's own client, as etcd itself requires")
 	cmd.Flags().StringVar(&config.Prefix, "prefix", "", "an unused key prefix, the same for every part (default: a new one under /lab/)")
 	cmd.Flags().IntVar(&config.Part, "part", 1, "which of the generators this is, from 1")
-	cmd.Flags().IntVar(&config.Parts, "parts", 1, "how many generators run at once, each at the full --rate")
+	cmd.Flags().IntVar(&config.Parts, "parts", 1, "how many generators share the scenario's clients and rate")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		switch {
 		case len(config.Endpoints) == 0 || path == "":
@@ -100,7 +99,6 @@ func labLoadCommand() *cobra.Command {
 		if config.Scenario, err = find(args); err != nil {
 			return err
 		}
-		config.Scenario.Faults = nil
 		result, err := lab.Load(cmd.Context(), config, path, cmd.OutOrStdout())
 		if err != nil {
 			return err
@@ -113,23 +111,24 @@ func labLoadCommand() *cobra.Command {
 func labCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
-		Short: "Check the records of lab load against the promises",
+		Short: "Check the records of lab load against the promises, and merge their figures",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	clockError := cmd.Flags().Duration("clock-error", 50*time.Millisecond, "the most by which the recorders' clocks differed; ignored for one file")
-	exclusive := cmd.Flags().Bool("exclusive", false, "nothing else wrote to the cluster, so account for every revision")
+	var o lab.CheckOptions
+	cmd.Flags().DurationVar(&o.ClockError, "clock-error", 50*time.Millisecond, "the most by which the recorders' clocks differed; ignored for one file")
+	cmd.Flags().BoolVar(&o.Exclusive, "exclusive", false, "nothing else wrote to the cluster, so account for every revision")
+	cmd.Flags().BoolVar(&o.Faults, "faults", false, "lab replica injected the scenario's faults, so measure each")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
-		if *clockError < 0 {
+		if o.ClockError < 0 {
 			return errors.New("--clock-error must not be negative")
 		}
 		if len(files) == 1 {
-			*clockError = 0
+			o.ClockError = 0
 		}
-		verdict, err := record.Check(files, *clockError, *exclusive)
+		result, err := lab.Check(files, o, cmd.OutOrStdout())
 		if err != nil {
 			return err
 		}
-		result := lab.Result{Verdict: &verdict}
 		return errors.Join(result.Print(cmd.OutOrStdout()), result.Err())
 	}
 	return cmd

@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	labCommand.AddCommand(labRunCommand(), labSweepCommand(),
+	labCommand.AddCommand(labRunCommand(), labSweepCommand(), labReplicaCommand(),
 		&cobra.Command{Use: lab.ConductCommand, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error { return lab.Conduct(cmd.Context()) }},
 		&cobra.Command{Use: lab.SuperviseCommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return supervise.Main() }})
 }

@@ -79,7 +79,7 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 		return err
 	}
 	defer g.Close()
-	if err := c.prepare(ctx, g); err != nil {
+	if _, err := c.prepare(ctx, g); err != nil {
 		return err
 	}
 	if err := c.disturb(ctx, g); err != nil {
@@ -134,7 +134,7 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 			starts = append(starts, f.Start())
 		}
 	}
-	ruler := c.result.measure(g, starts)
+	ruler := c.result.measure(g.Scenario, &g.Meter, g.Stats(), starts)
 	c.measureWindows(&g.Meter)
 	for i, f := range faults {
 		d := Disturbance{What: f.String(), At: float64(f.At), Replicas: injections[i].Replicas, Skipped: injections[i].Skipped}

@@ -16,12 +16,17 @@ import (
 	"github.com/quarrystone/steadyhand/internal/lab/record"
 )
 
-// Load runs a scenario's load, without its faults, against a cluster that is already running,
+// Load runs one part's share of a scenario's load, without its faults, against a cluster that is already running,
 // reads everything back, and leaves the record in a file for record.Check.
 func Load(ctx context.Context, config load.Config, path string, out io.Writer) (result *Result, err error) {
 	if err := config.Scenario.Validate(); err != nil {
 		return nil, err
 	}
+	whole := config.Scenario
+	if whole.Clients < config.Parts {
+		return nil, errors.New("there are fewer clients than parts")
+	}
+	config.Scenario = whole.Share(config.Part, config.Parts)
 	writer, err := record.Create(path, record.Header{Prefix: config.Prefix, Part: config.Part, Parts: config.Parts})
 	if err != nil {
 		return nil, err
@@ -34,18 +39,20 @@ func Load(ctx context.Context, config load.Config, path string, out io.Writer) (
 	}
 	defer g.Close()
 	p := &progress{out: out}
-	if err := p.prepare(ctx, g); err != nil {
+	start, err := p.prepare(ctx, g)
+	if err != nil {
 		return nil, err
 	}
-	p.run(ctx, g, time.Now(), func() string { return "" })
+	p.run(ctx, g, start, func() string { return "" })
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 	result = &Result{}
-	result.measure(g, nil)
+	result.measure(g.Scenario, &g.Meter, g.Stats(), nil)
 	if err := g.Finish(ctx); err != nil {
 		result.Unfinished = err.Error()
 	}
+	writer.Timing = &record.Timing{Scenario: whole, Start: start, Latencies: g.Meter.Latencies(), Stats: g.Stats(), Unfinished: result.Unfinished}
 	return result, nil
 }
 
@@ -80,7 +87,7 @@ func (p *progress) line(format string, args ...any) {
 // prepare also keeps the generator's own pauses out of the figures. A ballast that is never
 // touched makes collections rare at no cost in memory, and the heap that will be used between
 // them is touched now, because fresh pages are slow in a virtual machine.
-func (p *progress) prepare(ctx context.Context, g *load.Generator) error {
+func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
 	const bytesPerCommandASecond, most, page = 64 << 10, 4 << 30, 4096
 	size := int(min(g.Scenario.Rate*bytesPerCommandASecond, most))
 	p.ballast = make([]byte, size)
@@ -102,7 +109,7 @@ func (p *progress) run(ctx context.Context, g *load.Generator, start time.Time, 
 		g.Run(ctx, start)
 	}()
 	for {
-		second := int(time.Since(start)/time.Second) + 1 // a starved generator skips lines
+		second := int(max(0, time.Since(start))/time.Second) + 1 // a starved generator skips lines
 		select {
 		case <-done:
 			return

@@ -44,6 +44,8 @@ type Result struct {
 	Stuck         []string      `json:"stuck,omitempty"`      // replicas that did not come back by themselves
 	Unfinished    string        `json:"unfinished,omitempty"` // why the read-back or the comparison could not be done
 
+	Reach *Reach `json:"watch_reach,omitempty"`
+
 	SampleSeconds int            `json:"sample_s,omitempty"` // each figure over time is the peak of this many seconds
 	Replicas      []ReplicaUsage `json:"replicas,omitempty"`
 	Windows       []Window       `json:"windows,omitempty"`
@@ -149,16 +151,18 @@ func perSecond(n int, d time.Duration) float64 {
 }
 
 // measure fills in the figures for the whole run and its bursts, and returns the ruler for its faults.
-func (r *Result) measure(g *load.Generator, faultStarts []time.Duration) *ruler {
-	s := g.Scenario
-	m := &ruler{Meter: &g.Meter, starts: faultStarts, length: s.Seconds.Duration()}
+func (r *Result) measure(s *scenario.Scenario, latencies *meter.Meter, stats load.Stats, faultStarts []time.Duration) *ruler {
+	m := &ruler{Meter: latencies, starts: faultStarts, length: s.Seconds.Duration()}
 	for _, b := range s.Bursts {
 		m.starts = append(m.starts, b.Start())
 	}
+	for _, span := range s.Reconnects {
+		m.starts = append(m.starts, span.Start())
+	}
 	healthy, all := m.Between(warmUp, m.next(-1)), m.Between(warmUp, m.length)
 	m.baseline = healthy.P99
-	r.Scenario, r.Seed, r.Stats = s.Name, s.Seed, g.Stats()
 	r.MustNotFail = s.MustNotFail
+	r.Scenario, r.Seed, r.Stats = s.Name, s.Seed, stats
 	r.Offered, r.Goodput = perSecond(all.Answered+all.Failed, m.length-warmUp), m.Goodput(warmUp, m.length)
 	r.Failed = all.Failed + m.Between(0, warmUp).Failed
 	r.HealthyP50, r.HealthyP99 = meter.Millis(healthy.P50), meter.Millis(healthy.P99)
@@ -166,6 +170,11 @@ func (r *Result) measure(g *load.Generator, faultStarts []time.Duration) *ruler 
 	for _, b := range s.Bursts {
 		d := Disturbance{What: fmt.Sprintf("burst x%g", b.Factor), At: float64(b.At)}
 		m.measure(&d, b.Span, b.Start(), false)
+		r.Bursts = append(r.Bursts, d)
+	}
+	for _, span := range s.Reconnects {
+		d := Disturbance{What: "every client reconnects", At: float64(span.At)}
+		m.measure(&d, span, span.Start(), false)
 		r.Bursts = append(r.Bursts, d)
 	}
 	return m
@@ -217,6 +226,10 @@ func (r *Result) printFigures(w io.Writer) {
 		}
 	}
 	printWindows(w, r.Windows)
+	if r.Reach != nil {
+		fmt.Fprintf(w, "%d changes reached 99%% of their watchers in %s ms at the median, and %s ms at worst; %d leases lost\n",
+			r.Reach.Changes, millis(r.Reach.Median), millis(r.Reach.Worst), r.LeasesLost)
+	}
 	if len(r.Replicas) > 0 {
 		fmt.Fprintf(w, "%d leader changes, %d crashes, %d replicas stuck, %d leases lost\n", r.LeaderChanges, r.Crashes, len(r.Stuck), r.LeasesLost)
 	}

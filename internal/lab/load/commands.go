@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -29,7 +30,7 @@ type caller struct {
 func (g *Generator) perform(cli *clientv3.Client, j job) error {
 	c := caller{Generator: g, Client: cli, ctx: context.Background(), timeout: g.Scenario.Timeout.Duration()}
 	retries := g.Scenario.Retries
-	if !g.Stock && j.command != "get" && j.command != "list" && j.command != "renew" {
+	if !g.Stock && j.command != "get" && j.command != "list" && j.command != "renew" && j.command != "hold" {
 		c.resends, retries = retries, 0
 	}
 	if !g.Stock && j.command == "counter" {
@@ -67,7 +68,9 @@ func (c caller) command(j job) (err error) {
 	case "lock":
 		err = c.lock(j.key%locks, j.dice)
 	case "renew":
-		err = c.renew()
+		err = c.renew(&c.leases[c.nextLease.Add(1)%uint64(len(c.leases))])
+	case "hold":
+		err = c.renew(&c.leases[j.key])
 	}
 	return err
 }
@@ -155,7 +158,11 @@ func (c caller) putOp(o history.Op) clientv3.Op {
 }
 
 func (c caller) put(key history.Key, lease int64) (revision int64, err error) {
-	o := history.Op{Kind: history.Put, Key: key, Value: c.newID(), Lease: lease}
+	return c.putValue(key, c.newID(), lease)
+}
+
+func (c caller) putValue(key history.Key, id uint64, lease int64) (revision int64, err error) {
+	o := history.Op{Kind: history.Put, Key: key, Value: id, Lease: lease}
 	put := c.putOp(o)
 	err = c.attempt(&o, func(ctx context.Context) error {
 		resp, err := c.Client.Do(ctx, put)
@@ -300,9 +307,8 @@ func (c caller) grant(ttl int64) (id int64, err error) {
 	return o.Lease, err
 }
 
-// renew renews the next lease in turn, and replaces it if it is gone.
-func (c caller) renew() error {
-	slot := &c.leases[c.nextLease.Add(1)%uint64(len(c.leases))]
+// renew renews a lease, and replaces it if it is gone.
+func (c caller) renew(slot *atomic.Int64) error {
 	o := history.Op{Kind: history.Renew, Lease: slot.Load()}
 	err := c.attempt(&o, func(ctx context.Context) error {
 		resp, err := c.Client.KeepAliveOnce(ctx, clientv3.LeaseID(o.Lease))

@@ -21,6 +21,7 @@ const (
 	watchedKeys
 	lockKeys
 	witnessKeys // attached to leases that are abandoned at once
+	meetingKeys // by which the generators of one experiment wait for each other
 )
 
 const (

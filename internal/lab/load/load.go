@@ -30,7 +30,7 @@ const (
 
 // Config says what to send, and where.
 type Config struct {
-	Scenario    *scenario.Scenario
+	Scenario    *scenario.Scenario // this generator's share of it
 	Endpoints   []string
 	Stock       bool   // use etcd's own client, which has no identities
 	Prefix      string // of every key; nothing may be stored under it yet
@@ -82,6 +82,9 @@ func New(c Config) (*Generator, error) {
 	// Renewals go round the leases, so there are only as many as can be renewed four times a TTL.
 	if renewals := s.Rate * s.Mix["renew"] / sum; renewals > 0 {
 		g.leases = make([]atomic.Int64, max(1, min(s.Leases, int(renewals*float64(s.LeaseTTL)/4))))
+	}
+	if s.OwnLeases {
+		g.leases = make([]atomic.Int64, s.Clients)
 	}
 	dial := client.New
 	if c.Stock {
@@ -140,6 +143,16 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 	var clients sync.WaitGroup
 	for i := range g.clients {
 		clients.Go(func() { g.drive(ctx, i, start) })
+		if g.Scenario.OwnLeases {
+			clients.Go(func() { g.hold(ctx, i, start) })
+		}
+	}
+	for _, r := range g.Scenario.Reconnects {
+		clients.Go(func() {
+			if sleep(ctx, time.Until(start.Add(r.Start()))) {
+				cutConnections()
+			}
+		})
 	}
 	background, cancel := context.WithDeadline(ctx, start.Add(g.Scenario.Seconds.Duration()))
 	defer cancel()
@@ -171,14 +184,7 @@ func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
 		zipf := rand.NewZipf(rng, s.Zipf, 1, uint64(s.Keys-1))
 		drawKey = func() uint64 { return zipf.Uint64() * 2654435761 % uint64(s.Keys) } // scatters the hot keys
 	}
-	send := func(j job) {
-		if err := g.perform(g.clients[n], j); err != nil {
-			g.Meter.Add(j.due, meter.Never)
-			g.noteFailure(err)
-		} else {
-			g.Meter.Add(j.due, time.Since(start)-j.due)
-		}
-	}
+	send := func(j job) { g.send(n, j, start) }
 	// Renewals have a lane of their own, so that a holder keeps trying while its other commands are stuck.
 	commands, renewals := newLane(send), newLane(send)
 	defer commands.close()
@@ -196,6 +202,26 @@ func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
 			g.Meter.Add(due, meter.Never)
 			g.noteFailure(errBacklog)
 		}
+	}
+}
+
+// send runs a job on client n, and times it.
+func (g *Generator) send(n int, j job, start time.Time) {
+	if err := g.perform(g.clients[n], j); err != nil {
+		g.Meter.Add(j.due, meter.Never)
+		g.noteFailure(err)
+	} else {
+		g.Meter.Add(j.due, time.Since(start)-j.due)
+	}
+}
+
+// hold renews client n's own lease three times a TTL, as etcd's KeepAlive would.
+func (g *Generator) hold(ctx context.Context, n int, start time.Time) {
+	s := g.Scenario
+	period := time.Duration(s.LeaseTTL) * time.Second / 3
+	rng := rand.New(rand.NewPCG(^s.Seed, uint64(g.Part)<<32|uint64(n)))
+	for due := time.Duration(rng.Int64N(int64(period))); due < s.Seconds.Duration() && sleep(ctx, due-time.Since(start)); due += period {
+		g.send(n, job{due: due, command: "hold", key: history.Key(n)}, start)
 	}
 }
 
@@ -283,11 +309,32 @@ func (g *Generator) each(ctx context.Context, n, parallel int, request func(c ca
 }
 
 // Prepare stores this generator's share of the keys, opens every connection, starts the
-// watchers and grants the leases.
-func (g *Generator) Prepare(ctx context.Context) error {
+// watchers and grants the leases. It returns when the load is due to start, which for several
+// generators is the same instant.
+func (g *Generator) Prepare(ctx context.Context) (start time.Time, err error) {
+	if err := g.setUp(ctx); err != nil {
+		return start, err
+	}
+	if start, err = g.meet(ctx, beforeLoad); err != nil {
+		return start, fmt.Errorf("waiting for the other parts: %w", err)
+	}
+	if err := g.each(ctx, len(g.leases), 256/min(g.Parts, 16), func(c caller, i int) error {
+		id, err := c.grant(g.Scenario.LeaseTTL)
+		g.leases[i].Store(id)
+		return err
+	}); err != nil {
+		return start, fmt.Errorf("granting the leases: %w", err)
+	}
+	if g.Parts == 1 {
+		start = time.Now()
+	}
+	return start, nil
+}
+
+func (g *Generator) setUp(ctx context.Context) error {
 	keys := g.Scenario.Keys
 	batch := max(1, min(64, 1<<19/g.Scenario.ValueBytes))
-	if err := g.each(ctx, (keys+batch-1)/batch, 16, func(c caller, i int) error {
+	if err := g.each(ctx, (keys+batch-1)/batch, max(1, 16/g.Parts), func(c caller, i int) error {
 		if i%g.Parts != g.Part-1 {
 			return nil
 		}
@@ -302,24 +349,23 @@ func (g *Generator) Prepare(ctx context.Context) error {
 		return fmt.Errorf("connecting: %w", err)
 	}
 	g.startWatchers(ctx)
-	if err := g.each(ctx, len(g.leases), 256, func(c caller, i int) error {
-		id, err := c.grant(g.Scenario.LeaseTTL)
-		g.leases[i].Store(id)
-		return err
-	}); err != nil {
-		return fmt.Errorf("granting the leases: %w", err)
-	}
 	return nil
 }
 
-// Finish gives the watchers time to catch up, and reads every key back, so that a lost write shows.
+// Finish gives the watchers time to catch up, and reads its share of the keys back, so that a lost write shows.
 func (g *Generator) Finish(ctx context.Context) error {
+	if _, err := g.meet(ctx, afterLoad); err != nil {
+		return fmt.Errorf("waiting for the other parts: %w", err)
+	}
 	if err := g.finishWatchers(ctx); err != nil {
 		return fmt.Errorf("the last write: %w", err)
 	}
 	pages := g.pages()
 	pages = append(pages, page{lockKeys, locks})
-	if err := g.each(ctx, len(pages), 8, func(c caller, i int) error {
+	if err := g.each(ctx, len(pages), max(1, 8/g.Parts), func(c caller, i int) error {
+		if i%g.Parts != g.Part-1 {
+			return nil
+		}
 		_, err := c.read(pages[i].from, pages[i].n)
 		return err
 	}); err != nil {

@@ -90,6 +90,23 @@ func (m *Meter) window(from, to time.Duration) [][]uint32 {
 	return m.slots[min(int(from/slotLength), end):end]
 }
 
+// Latencies returns all that was added, for Merge.
+func (m *Meter) Latencies() [][]uint32 { return m.window(0, Never) }
+
+// Merge adds the latencies of another meter that had the same time zero.
+func (m *Meter) Merge(latencies [][]uint32) {
+	for i, slot := range latencies {
+		for _, micros := range slot {
+			latency := time.Duration(micros) * time.Microsecond
+			if micros == failed {
+				latency = Never
+			}
+			m.Add(time.Duration(i)*slotLength, latency)
+		}
+		m.recent = m.recent[:0]
+	}
+}
+
 // Between describes the commands that were due in [from, to).
 func (m *Meter) Between(from, to time.Duration) Summary {
 	return summarize(slices.Concat(m.window(from, to)...))

@@ -31,12 +31,16 @@ type Header struct {
 
 // A file is a Header and then chunks, in gob encoding.
 type chunk struct {
-	Ops  []history.Op
-	Last bool
+	Ops    []history.Op
+	Last   bool
+	Timing *Timing // only in the last
 }
 
 // A Writer appends to one file. Any goroutine may use it.
 type Writer struct {
+	// Timing, if it is set before Close, is kept for Merge.
+	Timing *Timing
+
 	full chan chunk
 	done chan error
 
@@ -77,7 +81,7 @@ func (w *Writer) Add(o history.Op) {
 
 // Close marks the file as complete. No Add may be running or follow.
 func (w *Writer) Close() error {
-	w.full <- chunk{Ops: w.ops, Last: true}
+	w.full <- chunk{Ops: w.ops, Last: true, Timing: w.Timing}
 	close(w.full)
 	return <-w.done
 }
@@ -88,7 +92,7 @@ func Check(paths []string, clockError time.Duration, exclusive bool) (history.Ve
 	var first Header
 	parts := map[int]bool{}
 	for i, path := range paths {
-		h, err := read(path, func(history.Op) bool { return false })
+		h, _, err := read(path, func(history.Op) bool { return false })
 		if err != nil {
 			return history.Verdict{}, err
 		}
@@ -105,7 +109,7 @@ func Check(paths []string, clockError time.Duration, exclusive bool) (history.Ve
 		more := true
 		for _, path := range paths {
 			if err == nil && more {
-				_, err = read(path, func(o history.Op) bool { more = yield(o); return more })
+				_, _, err = read(path, func(o history.Op) bool { more = yield(o); return more })
 			}
 		}
 	}})
@@ -115,27 +119,28 @@ func Check(paths []string, clockError time.Duration, exclusive bool) (history.Ve
 	return verdict, nil
 }
 
-func read(path string, yield func(history.Op) bool) (h Header, err error) {
+func read(path string, yield func(history.Op) bool) (h Header, timing *Timing, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return h, err
+		return h, nil, err
 	}
 	defer file.Close()
 	decoder := gob.NewDecoder(bufio.NewReaderSize(file, 1<<20))
 	if err := decoder.Decode(&h); err != nil || h.Format != format {
-		return h, fmt.Errorf("%s is not a lab record", path)
+		return h, nil, fmt.Errorf("%s is not a lab record", path)
 	}
-	for c := (chunk{}); !c.Last; {
+	var c chunk
+	for !c.Last {
 		clear(c.Ops) // gob leaves alone the fields that were zero
 		c.Ops = c.Ops[:0]
 		if err := decoder.Decode(&c); err != nil {
-			return h, fmt.Errorf("%s is damaged or incomplete: %w", path, err)
+			return h, nil, fmt.Errorf("%s is damaged or incomplete: %w", path, err)
 		}
 		for _, o := range c.Ops {
 			if !yield(o) {
-				return h, nil
+				return h, nil, nil
 			}
 		}
 	}
-	return h, nil
+	return h, c.Timing, nil
 }

@@ -45,11 +45,13 @@ type Scenario struct {
 	Mix        map[string]float64 `json:"mix"`
 	Leases     int                `json:"leases"`
 	LeaseTTL   int64              `json:"lease_ttl_s"`
+	OwnLeases  bool               `json:"own_leases"` // each client holds one, and renews it on top of Rate
 	Watchers   int                `json:"watchers"`
 	Updates    float64            `json:"watched_updates_per_s"`
 	Timeout    Millis             `json:"timeout_ms"`
 	Retries    int                `json:"retries"`
 	Bursts     []Burst            `json:"bursts"`
+	Reconnects []Span             `json:"reconnects"` // every client's connections are cut as each begins
 
 	Window      Seconds   `json:"window_s"` // if not 0, figures are also given for each stretch this long
 	Ramp        []float64 `json:"ramp"`     // for each window, the share of Rate that is offered
@@ -147,8 +149,12 @@ func (s *Scenario) Validate() error {
 		return errors.New("a ramp needs positive shares, and a window_s of at least 4")
 	case s.Zipf != 0 && s.Zipf <= 1:
 		return errors.New("zipf must be 0 (uniform) or above 1")
-	case s.Mix["lock"] > 0 && s.Mix["renew"] == 0, s.Mix["renew"] > 0 && s.Leases == 0:
-		return errors.New("mix: lock needs renew, and renew needs leases")
+	case s.Mix["lock"] > 0 && s.Mix["renew"] == 0 && !s.OwnLeases, s.Mix["renew"] > 0 && s.Leases == 0:
+		return errors.New("mix: lock needs renew or own_leases, and renew needs leases")
+	case s.OwnLeases && s.Mix["renew"] > 0:
+		return errors.New("mix: with own_leases, renewals are not part of it")
+	case slices.ContainsFunc(s.Reconnects, func(r Span) bool { return r.At < 0 || r.For <= 0 }):
+		return errors.New("a reconnect needs a positive for_s, and an at_s of 0 or more")
 	}
 	for _, b := range s.Bursts {
 		if b.Factor <= 0 || b.At < 0 || b.For <= 0 {
@@ -161,6 +167,19 @@ func (s *Scenario) Validate() error {
 		}
 	}
 	return nil
+}
+
+// Share returns what falls to one of several generators, counted from 1.
+func (s *Scenario) Share(part, parts int) *Scenario {
+	divide := func(n int) int { return (n + parts - part) / parts }
+	share := *s
+	share.Clients, share.Watchers = divide(s.Clients), divide(s.Watchers)
+	share.Rate *= float64(share.Clients) / float64(s.Clients)
+	share.Leases = min(s.Leases, max(1, divide(s.Leases)))
+	if part > 1 {
+		share.Updates = 0
+	}
+	return &share
 }
 
 // RateAt is the commands a second that are due at a time.
