@@ -478,8 +478,9 @@ type Member struct {
 	ClientUrls []string               `protobuf:"bytes,3,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"` // empty until the member has been heard from
 	PeerUrls   []string               `protobuf:"bytes,4,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`       // only in a Status
 	// The verdict: "disk", "cpu", "network", "behind" or "silent", and empty for a healthy member.
-	Slow          string `protobuf:"bytes,5,opt,name=slow,proto3" json:"slow,omitempty"`
-	Evidence      string `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Slow          string       `protobuf:"bytes,5,opt,name=slow,proto3" json:"slow,omitempty"`
+	Evidence      string       `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Observed      *Observation `protobuf:"bytes,46,opt,name=observed,proto3" json:"observed,omitempty"` // only in a Status
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +555,13 @@ func (x *Member) GetEvidence() string {
 		return x.Evidence
 	}
 	return ""
+}
+
+func (x *Member) GetObserved() *Observation {
+	if x != nil {
+		return x.Observed
+	}
+	return nil
 }
 
 // Status is what one replica knows of itself and its cluster.
@@ -842,7 +850,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\"\x81\x01\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\x81\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -869,7 +877,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\a \x01(\tR\awaiting\x12\x12\n" +
 	"\x04slow\x18\b \x03(\x06R\x04slow\x120\n" +
-	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\x9a\x01\n" +
+	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\xd3\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -877,7 +885,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"clientUrls\x12\x1b\n" +
 	"\tpeer_urls\x18\x04 \x03(\tR\bpeerUrls\x12\x12\n" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
-	"\bevidence\x18\x06 \x01(\tR\bevidence\"\xe6\x02\n" +
+	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
+	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\"\xe6\x02\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -949,19 +958,21 @@ var file_api_frames_proto_goTypes = []any{
 	(*WatchControl)(nil), // 8: steadyhand.api.WatchControl
 	(*WatchData)(nil),    // 9: steadyhand.api.WatchData
 	(*Command)(nil),      // 10: steadyhand.api.Command
+	(*Observation)(nil),  // 11: steadyhand.api.Observation
 }
 var file_api_frames_proto_depIdxs = []int32{
 	10, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
 	4,  // 1: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
 	1,  // 2: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
 	6,  // 3: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
-	6,  // 4: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
-	4,  // 5: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 4: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
+	6,  // 5: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
+	4,  // 6: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_frames_proto_init() }
@@ -970,6 +981,7 @@ func file_api_frames_proto_init() {
 		return
 	}
 	file_api_command_proto_init()
+	file_api_vitals_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

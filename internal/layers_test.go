@@ -21,27 +21,30 @@ const module = "github.com/quarrystone/steadyhand/"
 // those of lower lines.
 var layers = []string{
 	"cmd model",
-	"etcdflags",
-	"lab sim local survey",
-	"node client history",
+	"etcdflags demo",
+	"lab sim local",
+	"node",
+	"console metrics",
+	"survey",
+	"client history",
 	"replica etcdapi native peer",
 	"watch storage health",
 	"store wal checkpoint",
 	"service wire disk queue",
-	"api",
+	"api latency chart",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
 var onlyImports = map[string]string{
 	"client":  "api",
 	"history": "",
-	"lab":     "api client history",
+	"lab":     "api client history chart",
 	"etcdapi": "api service queue",
 	"native":  "api service queue",
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"replica", "health", "store", "watch"}
+var pure = []string{"replica", "health", "store", "watch", "latency"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {

@@ -23,7 +23,7 @@ func TestTheFlagTableIsTrue(t *testing.T) {
 	text, err := os.ReadFile(path)
 	must(t, err)
 	documented := regexp.MustCompile(`(?m)^\| Flags \| Here \|\n(\|.*\n)*`).FindString(string(text))
-	actual := etcdflags.Table(serveCommand().Flags())
+	actual := etcdflags.Table(serveCommand(nil).Flags())
 	if *updateFlagTable && documented != "" {
 		must(t, os.WriteFile(path, []byte(strings.Replace(string(text), documented, actual, 1)), 0o644))
 	} else if documented != actual {

@@ -2,8 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,12 +16,13 @@ import (
 	"github.com/quarrystone/steadyhand/internal/replica"
 )
 
-func init() { root.AddCommand(serveCommand()) }
+func init() { root.AddCommand(serveCommand(node.Run)) }
 
-func serveCommand() *cobra.Command {
+func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	cfg := node.Config{Limits: replica.DefaultLimits()}
-	var logLevel, clusterState string
 	var httpURLs []string
+	var logging logFlags
+	var clusterState string
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one replica",
@@ -32,10 +33,6 @@ func serveCommand() *cobra.Command {
 			notes, err := etcdflags.Load(cmd.Flags(), os.Environ())
 			if err != nil {
 				return err
-			}
-			var level slog.Level
-			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
-				return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", logLevel)
 			}
 			if clusterState != "new" && clusterState != "existing" {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
@@ -48,15 +45,16 @@ func serveCommand() *cobra.Command {
 				cfg.AdvertiseClientURLs = cfg.ListenClientURLs
 			}
 			cfg.ListenClientURLs = slices.Concat(cfg.ListenClientURLs, httpURLs)
-			output := node.NewLogOutput(os.Stderr)
-			defer output.Close()
-			cfg.Log = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: level}))
+			if err := logging.open(&cfg); err != nil {
+				return err
+			}
+			defer cfg.LogOutput.Close()
 			for _, note := range notes {
 				cfg.Log.Warn(note)
 			}
 
 			go node.ManageHeap(cmd.Context())
-			return node.Run(cmd.Context(), cfg)
+			return run(cmd.Context(), cfg)
 		},
 	}
 	f := cmd.Flags()
@@ -79,8 +77,9 @@ func serveCommand() *cobra.Command {
 	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/ on the client URLs")
 	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
 	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
-	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client URLs")
-	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client and metrics URLs")
+	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
+	logging.register(f)
 	return cmd
 }
 

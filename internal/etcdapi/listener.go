@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,7 @@ type handoffListener struct {
 	conns  chan net.Conn
 	closed chan struct{}
 	once   sync.Once
+	open   atomic.Int64 // connections
 
 	mu          sync.Mutex
 	handshaking map[*handoffConn]struct{}
@@ -42,6 +44,7 @@ func (l *handoffListener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.conns:
 		c := &handoffConn{Conn: conn, listener: l}
+		l.open.Add(1)
 		l.mu.Lock()
 		l.handshaking[c] = struct{}{}
 		l.mu.Unlock()
@@ -73,6 +76,14 @@ func (*handoffListener) Addr() net.Addr { return &net.TCPAddr{} }
 type handoffConn struct {
 	net.Conn
 	listener *handoffListener
+	closed   atomic.Bool
+}
+
+func (c *handoffConn) Close() error {
+	if !c.closed.Swap(true) {
+		c.listener.open.Add(-1)
+	}
+	return c.Conn.Close()
 }
 
 func (c *handoffConn) SetDeadline(t time.Time) error {

@@ -117,6 +117,16 @@ func (s *Server) Shed(on bool) {
 	}
 }
 
+// Clients returns the number of open connections, apart from those being sent away.
+func (s *Server) Clients() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current == nil {
+		return 0
+	}
+	return int(s.current.listener.open.Load())
+}
+
 // Close sends all clients away as Shed does, and waits until they are gone.
 func (s *Server) Close() {
 	s.mu.Lock()

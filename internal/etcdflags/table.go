@@ -30,9 +30,9 @@ var rules = []rule{
 	{flags: "unsafe-no-fsync?", why: "the log is always synced"},
 	{flags: "feature-gates downgrade-check-time v2-deprecation", why: "these concern etcd's own releases"},
 	{flags: "warning-apply-duration warning-unary-request-duration", why: "slowness is reported by `steadyhand status`"},
-	{flags: "logger log-outputs log-format enable-log-rotation? log-rotation-config-json",
+	{flags: "logger log-outputs enable-log-rotation? log-rotation-config-json",
 		why: "the program logs to standard error, for its supervisor to keep"},
-	{flags: "metrics listen-metrics-urls", why: "there is one set of metrics"},
+	{flags: "metrics", why: "there is one set of metrics"},
 	{flags: "enable-distributed-tracing? distributed-tracing-address distributed-tracing-instance-id " +
 		"distributed-tracing-sampling-rate distributed-tracing-service-name", why: "there is no tracing"},
 	{flags: "bcrypt-cost auth-token-ttl self-signed-cert-validity", why: "this is not adjustable"},

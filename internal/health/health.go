@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/latency"
 )
 
 // A Resource is what makes a replica slow.
@@ -55,8 +57,7 @@ func (a Accusation) Evidence() string {
 	case Silent:
 		what = "no reply for"
 	}
-	const precision = 100 * time.Microsecond
-	return fmt.Sprintf("%s %v against %v on its peers", what, a.Delay.Round(precision), a.Usual.Round(precision))
+	return fmt.Sprintf("%s %s against %s on its peers", what, latency.Text(a.Delay), latency.Text(a.Usual))
 }
 
 // Testimony is what a replica says of itself and of the others.
@@ -326,6 +327,16 @@ func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusati
 // Verdict returns why id is slow, or on probation after having been. Its Resource is None
 // for a healthy member.
 func (d *Detector) Verdict(id uint64) Accusation { return d.member(id).sentence.Accusation }
+
+// Spell returns how long the verdict against id has stood, and for how much of that nobody
+// has accused it. Both are zero if there is none.
+func (d *Detector) Spell(id uint64, now time.Duration) (length, quiet time.Duration) {
+	s := &d.member(id).sentence
+	if s.Resource == None {
+		return 0, 0
+	}
+	return now - s.since, now - s.accusedAt
+}
 
 // Slow reports whether there is a verdict against id.
 func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None }

@@ -267,7 +267,7 @@ func (c *conn) administer(kind api.Kind, message []byte) error {
 	answer := outgoing{kind: api.Kind_KIND_ANSWER, id: request.Id}
 	if kind == api.Kind_KIND_INSPECT {
 		current, _ := c.server.backend.Status()
-		answer.body, answer.err = wireStatus(current).MarshalVT()
+		answer.body, answer.err = Describe(current).MarshalVT()
 	} else {
 		wait := acceptRiskWait
 		if request.TimeoutMs > 0 {

@@ -100,7 +100,8 @@ func wireMember(m service.Member) *api.Member {
 	return &api.Member{Id: m.ID, Name: m.Name, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence}
 }
 
-func wireStatus(s *service.Status) *api.Status {
+// Describe returns a status as operators are sent it.
+func Describe(s *service.Status) *api.Status {
 	out := &api.Status{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Leader: s.Leader, Term: s.Term,
 		Commit: s.Commit, Applied: s.Applied, Revision: s.Revision,
@@ -109,6 +110,10 @@ func wireStatus(s *service.Status) *api.Status {
 	for _, m := range s.Members {
 		member := wireMember(m)
 		member.PeerUrls = m.PeerURLs
+		member.Observed = &api.Observation{
+			Applied: m.Applied, Vitals: m.Vitals, VitalsAge: int64(m.VitalsAge),
+			SlowFor: int64(m.SlowFor), QuietFor: int64(m.QuietFor), Deposed: m.Deposed,
+		}
 		out.Members = append(out.Members, member)
 	}
 	return out

@@ -26,6 +26,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 		m := &s.Members[i]
 		m.PeerURLs, m.ClientURLs = n.cluster.peerURLs[m.ID], n.transport.ClientURLs(m.ID)
 	}
+	n.monitor.annotate(s, n.now())
 	previous := n.status.Load()
 	if previous != nil && !changed {
 		n.status.Store(&publishedStatus{s, previous.changed})

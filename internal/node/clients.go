@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"sync"
 	"time"
 
@@ -79,6 +78,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		Handler: n.httpHandler(etcdServer), ConnContext: gateway.ConnContext,
 		ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute,
 	}
+	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() {
@@ -156,11 +156,7 @@ func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {
 	mux := http.NewServeMux()
 	gateway.AddProbes(mux, n)
 	gateway.AddAPI(mux, etcdServer.Local(), n.cfg.Gateway)
-	if n.cfg.EnablePprof {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	}
+	n.addDiagnostics(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "steadyhand: "+r.URL.Path+" is not implemented", http.StatusNotImplemented)
 	})

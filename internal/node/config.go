@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/replica"
 )
@@ -31,7 +32,20 @@ type Config struct {
 	EnablePprof        bool
 	Gateway            gateway.Config
 
-	Log *slog.Logger
+	ListenMetricsURLs []string // for the console and Prometheus; may be empty
+
+	Log       *slog.Logger
+	LogOutput *LogOutput // if Log writes to one, so that it can be measured
+	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
+	WrapFolder func(disk.FS) disk.FS
+}
+
+func (c *Config) openFolder() (disk.FS, error) {
+	folder, err := disk.OS(c.DataDir)
+	if err == nil && c.WrapFolder != nil {
+		folder = c.WrapFolder(folder)
+	}
+	return folder, err
 }
 
 // A cluster is the membership that --initial-cluster describes.

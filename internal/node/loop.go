@@ -51,6 +51,7 @@ func (n *node) loop(ctx context.Context) error {
 		next := n.replica.Step(n.now())
 		if changed := n.replica.StatusChanged(); changed || now-publishedAt >= statusEvery {
 			n.publish(n.replica.Status(), changed)
+			n.takeFigures(now)
 			publishedAt = now
 		}
 		if stop == nil && (n.replica.Idle() || now >= stopBy) {

@@ -43,6 +43,7 @@ type node struct {
 	starvation *starvation
 	loading    atomic.Bool // the data folder is being read
 	writer     *writer
+	monitor    *monitor
 
 	replica *replica.Replica // the loop's alone
 }
@@ -61,10 +62,15 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](inboxBytes)}
+	n.monitor = newMonitor()
 	n.starvation = &starvation{self: cluster.self, quorum: len(cluster.members)/2 + 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
 		ClusterID: cluster.id, ID: cluster.self, ClientURLs: cfg.AdvertiseClientURLs, Peers: cluster.addresses, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
+			if m.Vitals != nil {
+				n.monitor.heard(from, m.Vitals, n.now())
+				return
+			}
 			if m.Report != nil {
 				n.starvation.heard(from, m)
 			}
@@ -73,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	n.publishIdle("starting: reading the data folder")
 
-	folder, err := disk.OS(cfg.DataDir)
+	folder, err := cfg.openFolder()
 	if err != nil {
 		return err
 	}
@@ -88,6 +94,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	stopConsole, err := n.serveConsole()
+	if err != nil {
+		return err
+	}
+	defer stopConsole()
 	return n.run(ctx, folder, clientListeners, peerListeners)
 }
 
@@ -123,6 +134,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 		"cluster", fmt.Sprintf("%x", n.cluster.id), "index", recovered.State.Commit, "took", time.Since(n.started))
 
 	others.Go(func() { n.writer.run(running) })
+	others.Go(func() { n.shareFigures(running) })
 	others.Go(func() { n.transport.Run(running) })
 	others.Go(func() {
 		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, func(conn net.Conn) { n.transport.ServeConn(running, conn) })

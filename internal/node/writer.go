@@ -86,10 +86,15 @@ func (w *writer) writeLog(ctx context.Context) error {
 		if err := w.writeWhenRoom(ctx, records); err != nil {
 			return err
 		}
+		began := time.Now()
 		if err := w.files.Log.Sync(); err != nil {
 			return err
 		}
-		w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.LogSynced(last, now) }})
+		took := time.Since(began)
+		w.node.inbox.Force(event{do: func(now time.Duration) {
+			w.node.monitor.syncs.Add(took)
+			w.node.replica.LogSynced(last, now)
+		}})
 		clear(records)
 		records = records[:0]
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -71,6 +72,17 @@ func New(cfg Config) *Transport {
 func (t *Transport) Send(to uint64, lane wire.Lane, m *wire.Message) {
 	const overhead = 256
 	t.lanes[to][lane].Offer(m, m.SizeVT()+overhead)
+}
+
+// Queues measures every lane.
+func (t *Transport) Queues() (queues []service.Queue) {
+	names := [wire.Lanes]string{wire.Control: "peer_control", wire.Log: "peer_log", wire.Bulk: "peer_bulk"}
+	for id, lanes := range t.lanes {
+		for lane, outbox := range lanes {
+			queues = append(queues, service.Bytes(names[lane], outbox.Bytes(), laneBytes[lane]).For(id))
+		}
+	}
+	return queues
 }
 
 // ClientURLs returns where a member has said that it serves clients.

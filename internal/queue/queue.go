@@ -60,6 +60,13 @@ func (q *Queue[T]) add(item T, bytes int) bool {
 	return true
 }
 
+// Bytes is what the items add up to.
+func (q *Queue[T]) Bytes() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}
+
 // Ready yields a value when there may be something to take.
 func (q *Queue[T]) Ready() <-chan struct{} { return q.ready }
 

@@ -210,6 +210,7 @@ func (r *Replica) leadershipChanged() {
 	r.resendReads()
 	r.again()
 	if r.leader != raft.None {
+		r.traffic.LeaderChanges++
 		r.log.Info("leader known", "leader", r.name(r.leader), "term", r.term)
 	}
 }

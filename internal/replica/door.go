@@ -53,6 +53,7 @@ type call struct {
 	*service.Call // nil once answered
 	takenAt       time.Duration
 	deadline      time.Duration
+	write         bool
 	forwarded     bool
 	twin          *call // a later copy of the same write, which waits for the same result
 }
@@ -68,6 +69,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	r.tally.received++
 	if refusal := r.admit(request); refusal != nil {
 		r.tally.refused++
+		r.traffic.Refused++
 		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: refusalRest, Index: r.applied()})
 		return
 	}
@@ -75,7 +77,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	if request.Timeout > 0 {
 		timeout = min(timeout, request.Timeout)
 	}
-	c := &call{Call: request, takenAt: now, deadline: now + timeout}
+	c := &call{Call: request, write: kind == store.Write, takenAt: now, deadline: now + timeout}
 	r.door.bytes += callBytes(request)
 	r.door.admission.took(request.Client, callBytes(request))
 	if kind == store.Write {
@@ -129,6 +131,7 @@ func (r *Replica) answer(c *call, a service.Answer) {
 		request := c.Call
 		c.Call, r.door.bytes = nil, r.door.bytes-callBytes(request)
 		r.door.admission.released(request.Client, callBytes(request))
+		r.countAnswer(c, a.Outcome)
 		request.Done(a)
 	}
 }

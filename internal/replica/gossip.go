@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/latency"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -33,7 +34,8 @@ type peer struct {
 	knowsMe bool // the report was made after this run began
 	differs bool // its state's hash was not ours when last compared
 
-	link link
+	link       link
+	roundTrips latency.Histogram
 
 	fetchBoot, fetchNumber uint64 // of its latest fetch
 }

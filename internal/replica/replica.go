@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/watch"
@@ -57,6 +58,7 @@ type Replica struct {
 	donor       donor
 	checkpoints checkpoints
 	tally       tally
+	traffic     service.Traffic
 
 	stopping      bool
 	serving       bool
@@ -118,6 +120,7 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 		r.confirmReads(m.ReadReply.Number, m.ReadReply.Index)
 	case m.Echo != nil && forMe:
 		r.health.Echoed(from, time.Duration(m.Echo.SentAt), now)
+		p.roundTrips.Add(now - time.Duration(m.Echo.SentAt))
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)
 	}

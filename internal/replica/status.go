@@ -65,6 +65,7 @@ func (r *Replica) Status() *service.Status {
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes,
 		Serving: r.serving, Waiting: r.whyNotServing(),
 	}
+	s.Members = make([]service.Member, 0, len(r.cfg.Members))
 	if r.cutOff {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
 	}
@@ -80,6 +81,7 @@ func (r *Replica) Status() *service.Status {
 	for _, m := range r.cfg.Members {
 		v := r.health.Verdict(m.ID)
 		s.Members = append(s.Members, service.Member{ID: m.ID, Name: m.Name, Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: r.health.Lasting(m.ID)})
+		r.observe(&s.Members[len(s.Members)-1])
 	}
 	return s
 }

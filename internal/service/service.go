@@ -127,4 +127,10 @@ type Member struct {
 	Evidence string
 	// Lasting says that the slowness has gone on for too long to be a passing hiccup.
 	Lasting bool
+
+	// The rest is for operators, and is as in api.Observation.
+	Applied                      uint64
+	Vitals                       *api.Vitals
+	VitalsAge, SlowFor, QuietFor time.Duration
+	Deposed                      bool
 }

@@ -124,6 +124,8 @@ func inventValue(r *rand.Rand, field protoreflect.FieldDescriptor, blank protore
 		return protoreflect.ValueOf(uint32(n))
 	case protoreflect.Int64Kind:
 		return protoreflect.ValueOf(int64(n))
+	case protoreflect.StringKind:
+		return protoreflect.ValueOf(pick(r, "", "text"))
 	case protoreflect.BytesKind:
 		b := make([]byte, pick(r, 0, 1, 8, 8, 24))
 		for i := range b {

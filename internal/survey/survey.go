@@ -10,12 +10,12 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"text/tabwriter"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/latency"
 )
 
 // An Answer is what came of asking one endpoint: a Status, or else an error that names it.
@@ -27,21 +27,55 @@ type Answer struct {
 
 // Ask asks all the endpoints at once, and returns within the timeout.
 func Ask(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) []Answer {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	return ask(ctx, endpoints, tlsConfig, timeout, func([]Answer) bool { return false })
+}
+
+// Glance is like Ask, but does not wait for members that the others have judged slow.
+func Glance(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) []Answer {
+	return ask(ctx, endpoints, tlsConfig, timeout, func(come []Answer) bool {
+		excused := 0
+		for _, m := range bestWitness(come).GetMembers() {
+			heard := func(a Answer) bool { return a.Status.GetMemberId() == m.Id || servesAt(m, a.Endpoint) }
+			if m.Slow != "" && !slices.ContainsFunc(come, heard) {
+				excused++
+			}
+		}
+		return len(come)+excused >= len(endpoints)
+	})
+}
+
+// stragglerGrace lets a member whose slowness does not delay its answer give one.
+const stragglerGrace = 20 * time.Millisecond
+
+var errNotAwaited = errors.New("not waited for")
+
+func ask(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration, enough func([]Answer) bool) []Answer {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %v", timeout))
 	defer cancel()
-	answers := make([]Answer, len(endpoints))
-	var wg sync.WaitGroup
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	answers, done := make([]Answer, len(endpoints)), make(chan int)
 	for i, endpoint := range endpoints {
-		wg.Go(func() {
+		go func() {
 			status, err := client.Inspect(ctx, endpoint, tlsConfig)
-			if errors.Is(err, context.DeadlineExceeded) {
-				err = fmt.Errorf("asking %s: no answer within %v", endpoint, timeout)
+			if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+				err = fmt.Errorf("asking %s: %w", endpoint, context.Cause(ctx))
 			}
 			answers[i] = Answer{endpoint, status, err}
-		})
+			done <- i
+		}()
 	}
-	wg.Wait()
+	var come []Answer
+	for range endpoints {
+		if come = append(come, answers[<-done]); enough(come) {
+			defer time.AfterFunc(stragglerGrace, func() { giveUp(errNotAwaited) }).Stop()
+		}
+	}
 	return answers
+}
+
+func servesAt(m *api.Member, endpoint string) bool {
+	return slices.ContainsFunc(m.ClientUrls, func(u string) bool { return bare(u) == bare(endpoint) })
 }
 
 // Mixed reports whether the answers come from more than one cluster.
@@ -61,26 +95,42 @@ type Report struct {
 	Leader   string   `json:"leader"` // empty if there is none
 	Members  []Member `json:"members"`
 	Findings []string `json:"findings"`
+
+	// Witness is the replica whose word is taken for the verdicts, and for what follows.
+	Witness    string `json:"witness"`
+	Term       uint64 `json:"term"`
+	Revision   int64  `json:"revision"`
+	StateBytes int64  `json:"state_bytes"`
+	QuotaBytes int64  `json:"quota_bytes"`
+	// Load is timed inside the replicas, so it leaves out the way to and from the clients.
+	Load Load `json:"load"`
 }
 
 // A Member is one line of a report.
 type Member struct {
 	Name     string `json:"name"`
 	Endpoint string `json:"endpoint"`
-	// Role is "leader", "follower", "waiting", or "unknown" for any other that has not answered.
+	// Role is "leader", "follower", "waiting", or "unknown" for any other of which there is no news.
 	Role string `json:"role"`
 	// Slow is the verdict, as in api.Member.
-	Slow     string `json:"slow,omitempty"`
-	Evidence string `json:"evidence,omitempty"`
+	Slow     string  `json:"slow,omitempty"`
+	Evidence string  `json:"evidence,omitempty"`
+	SlowFor  float64 `json:"slow_for_s,omitempty"`
+	// Probation says that it has lately looked well, but that the verdict has yet to run out.
+	Probation bool `json:"probation,omitempty"`
+	Deposed   bool `json:"deposed,omitempty"` // it lost the leadership by the verdict
 	// Error is why the member did not answer, if it was asked.
 	Error string `json:"error,omitempty"`
 
-	// The rest is the member's own word.
-	Answered bool   `json:"answered"`
-	Term     uint64 `json:"term"`
-	Applied  uint64 `json:"applied"`
-	Lag      uint64 `json:"lag"` // in log entries, behind the furthest that answered
-	Waiting  string `json:"waiting,omitempty"`
+	// The rest is the member's own word, as it reached the witness unless it Answered.
+	Answered bool     `json:"answered"`
+	Term     uint64   `json:"term"`
+	Applied  uint64   `json:"applied"`
+	Lag      uint64   `json:"lag"` // in log entries, behind the furthest that answered
+	Waiting  string   `json:"waiting,omitempty"`
+	Figures  *Figures `json:"figures"` // nil unless they are recent
+	// Unheard is the age of its last figures, once they are not.
+	Unheard float64 `json:"unheard_s,omitempty"`
 }
 
 // Summarize makes a report. Where replicas disagree, it believes the best informed.
@@ -95,7 +145,7 @@ func Summarize(answers []Answer) *Report {
 	for _, seen := range witness.GetMembers() {
 		m := describe(seen, witness, answers)
 		unexplained = slices.DeleteFunc(unexplained, func(a Answer) bool {
-			its := !m.Answered && slices.ContainsFunc(seen.ClientUrls, func(u string) bool { return bare(u) == bare(a.Endpoint) })
+			its := !m.Answered && servesAt(seen, a.Endpoint)
 			if its {
 				m.Error = a.Err.Error()
 			}
@@ -104,8 +154,13 @@ func Summarize(answers []Answer) *Report {
 		if seen.Id == witness.Leader {
 			r.Leader = m.Name
 		}
+		if seen.Id == witness.MemberId {
+			r.Witness = m.Name
+		}
 		r.Members = append(r.Members, m)
 	}
+	r.Term, r.Revision, r.Load = witness.GetTerm(), witness.GetRevision(), totalLoad(witness.GetMembers())
+	r.StateBytes, r.QuotaBytes = witness.GetStateBytes(), witness.GetQuotaBytes()
 	if witness == nil {
 		r.Findings = append(r.Findings, "No replica answered.")
 	} else if r.Leader == "" {
@@ -119,21 +174,40 @@ func Summarize(answers []Answer) *Report {
 	return r
 }
 
-// bestWitness prefers a replica that knows a leader, since one that is cut off has old news.
+// bestWitness prefers a replica that knows a leader, since one that is cut off has old news; and
+// then the leader itself, so that one look after another has the same witness.
 func bestWitness(answers []Answer) (best *api.Status) {
+	rank := func(s *api.Status) int {
+		if s.Leader == s.MemberId {
+			return 1
+		}
+		return 0
+	}
 	for _, a := range answers {
 		if s := a.Status; a.Err == nil && (best == nil || cmp.Or(
-			cmp.Compare(min(s.Leader, 1), min(best.Leader, 1)), cmp.Compare(s.Term, best.Term), cmp.Compare(s.Applied, best.Applied)) > 0) {
+			cmp.Compare(min(s.Leader, 1), min(best.Leader, 1)), cmp.Compare(s.Term, best.Term),
+			rank(s)-rank(best), cmp.Compare(s.Applied, best.Applied)) > 0) {
 			best = s
 		}
 	}
 	return best
 }
 
+// probationAfter is longer than the gaps between accusations while a fault lasts.
+const probationAfter = time.Second
+
 func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
 	m := Member{Name: seen.Name, Role: "unknown", Slow: seen.Slow, Evidence: seen.Evidence}
 	if len(seen.ClientUrls) > 0 {
 		m.Endpoint = bare(seen.ClientUrls[0])
+	}
+	o := seen.Observed
+	m.Applied, m.SlowFor, m.Deposed = o.GetApplied(), millis(o.GetSlowFor())/1000, o.GetDeposed()
+	m.Probation = time.Duration(o.GetQuietFor()) >= probationAfter
+	if v := freshVitals(seen); v != nil {
+		m.Role, m.Waiting, m.Figures = "follower", v.Waiting, figuresOf(v, witness.Members)
+	} else {
+		m.Unheard = millis(o.GetVitalsAge()) / 1000
 	}
 	var furthest uint64
 	for _, a := range answers {
@@ -143,8 +217,8 @@ func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
 			m.Term, m.Applied, m.Waiting = s.Term, s.Applied, s.Waiting
 		}
 	}
-	if m.Answered {
-		m.Lag = furthest - m.Applied
+	if m.Answered || m.Applied != 0 {
+		m.Lag = furthest - min(m.Applied, furthest)
 	}
 	if m.Waiting != "" {
 		m.Role = "waiting"
@@ -166,13 +240,35 @@ var verdicts = map[string]string{
 	"silent":  "is silent, so it is stopped, frozen or cut off",
 }
 
+// Diagnosis is the verdict against m and its evidence, without a full stop.
+func (m Member) Diagnosis() string {
+	return fmt.Sprintf("%s %s: %s", m.Name, cmp.Or(verdicts[m.Slow], "is slow ("+m.Slow+")"), m.Evidence)
+}
+
+func (r *Report) sentence(m Member) string {
+	text := m.Diagnosis()
+	if m.SlowFor > 0 && m.Slow != "silent" { // whose evidence is a length of time already
+		text += ", for " + seconds(m.SlowFor)
+	}
+	if m.Deposed {
+		text += "; leadership moved to " + r.Leader
+	}
+	if m.Probation {
+		text += ". It looks well now, and is on probation"
+	}
+	return text + "."
+}
+
+func seconds(s float64) string { return latency.Text(time.Duration(s * float64(time.Second))) }
+
 func (r *Report) explainMembers() {
 	var reasons []string
 	waiters := map[string][]string{}
 	for _, m := range r.Members {
 		if m.Slow != "" {
-			what := cmp.Or(verdicts[m.Slow], "is slow ("+m.Slow+")")
-			r.Findings = append(r.Findings, fmt.Sprintf("%s %s: %s.", m.Name, what, m.Evidence))
+			r.Findings = append(r.Findings, r.sentence(m))
+		} else if m.Unheard != 0 && !m.Answered && m.Error == "" {
+			r.Findings = append(r.Findings, fmt.Sprintf("%s has not been heard from for %s.", m.Name, seconds(m.Unheard)))
 		}
 		if m.Error != "" {
 			r.Findings = append(r.Findings, fmt.Sprintf("%s did not answer (%s).", m.Name, m.Error))
@@ -197,13 +293,9 @@ func (r *Report) explainMembers() {
 func (r *Report) WriteText(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if len(r.Members) > 0 {
-		fmt.Fprintln(table, "NAME\tENDPOINT\tROLE\tTERM\tAPPLIED\tLAG\tVERDICT")
+		fmt.Fprintln(table, "NAME\tENDPOINT\tROLE\tTERM\tAPPLIED\tLAG\tCLIENTS\tCALLS/S\tP99\tFSYNC\tVERDICT")
 		for _, m := range r.Members {
-			figures := "-\t-\t-"
-			if m.Answered {
-				figures = fmt.Sprintf("%d\t%d\t%d", m.Term, m.Applied, m.Lag)
-			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, cmp.Or(m.Endpoint, "-"), m.Role, figures, r.verdict(m))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, cmp.Or(m.Endpoint, "-"), m.Role, m.cells(), r.verdict(m))
 		}
 		fmt.Fprintln(table)
 	}
@@ -216,12 +308,34 @@ func (r *Report) WriteText(w io.Writer) error {
 	return table.Flush()
 }
 
+// cells gives the columns from TERM to FSYNC.
+func (m Member) cells() string {
+	progress, figures := "-\t-\t-", "-\t-\t-\t-"
+	if m.Answered {
+		progress = fmt.Sprintf("%d\t%d\t%d", m.Term, m.Applied, m.Lag)
+	} else if m.Applied != 0 {
+		progress = fmt.Sprintf("-\t%d\t%d", m.Applied, m.Lag)
+	}
+	if f := m.Figures; f != nil {
+		p99 := "-"
+		if f.P99 > 0 {
+			p99 = seconds(f.P99 / 1000)
+		}
+		figures = fmt.Sprintf("%d\t%.0f\t%s\t%s", f.Clients, f.Rate, p99, seconds(f.SyncP99/1000))
+	}
+	return progress + "\t" + figures
+}
+
 func (r *Report) verdict(m Member) string {
 	switch {
+	case m.Probation:
+		return "probation: " + m.Slow
 	case m.Slow != "":
 		return "slow: " + m.Slow
 	case m.Error != "":
 		return "no answer"
+	case m.Unheard != 0 && !m.Answered:
+		return "no news"
 	case m.Waiting != "" || r.Leader == "":
 		return "-"
 	}

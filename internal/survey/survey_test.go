@@ -2,6 +2,7 @@ package survey
 
 import (
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -32,15 +33,28 @@ func TestReports(t *testing.T) {
 		lines   []string
 	}{
 		"one endpoint describes all": {[]Answer{answerOf(2, nil)}, true, []string{
-			"a a:1 leader - - - healthy", "b b:1 follower 2 100 0 healthy", "The cluster is healthy, and a leads it."}},
+			"a a:1 leader - - - - - - - healthy", "b b:1 follower 2 100 0 - - - - healthy", "The cluster is healthy, and a leads it."}},
 		"lag alone is no finding": {[]Answer{answerOf(1, nil), answerOf(2, func(s *api.Status) { s.Applied = 93 })}, true, []string{
-			"b b:1 follower 2 93 7 healthy"}},
+			"b b:1 follower 2 93 7 - - - - healthy"}},
 		"an unreachable member as the others see it": {[]Answer{answerOf(1, accuseC), {Endpoint: "http://c:1", Err: errors.New("frozen")}}, false, []string{
-			"c c:1 unknown - - - slow: disk", "c has a slow disk: fsync takes 1s.", "c did not answer (frozen)."}},
+			"c c:1 unknown - - - - - - - slow: disk", "c has a slow disk: fsync takes 1s.", "c did not answer (frozen)."}},
 		"a deposed leader is not believed": {[]Answer{answerOf(3, func(s *api.Status) { s.Leader, s.Term = 3, 1 }), answerOf(1, accuseC)}, false, []string{
-			"a a:1 leader 2 100 0 healthy", "c c:1 follower 1 100 0 slow: disk"}},
+			"a a:1 leader 2 100 0 - - - - healthy", "c c:1 follower 1 100 0 - - - - slow: disk"}},
+		"the whole story from one endpoint": {[]Answer{answerOf(1, func(s *api.Status) {
+			accuseC(s)
+			s.Members[2].Observed = &api.Observation{Applied: 90, SlowFor: 14e9, Deposed: true,
+				Vitals: &api.Vitals{Clients: 7, Window: 5e8, Latencies: []uint64{10: 100}, SyncP99: 302e6}}
+		})}, false, []string{
+			"c c:1 follower - 90 10 7 200 1.0 ms 302 ms slow: disk", "c has a slow disk: fsync takes 1s, for 14 s; leadership moved to a."}},
+		"probation": {[]Answer{answerOf(1, func(s *api.Status) {
+			accuseC(s)
+			s.Members[2].Observed = &api.Observation{SlowFor: 5e9, QuietFor: 2e9}
+		})}, false, []string{"c has a slow disk: fsync takes 1s, for 5.0 s. It looks well now, and is on probation."}},
+		"old figures are not shown": {[]Answer{answerOf(1, func(s *api.Status) {
+			s.Members[1].Observed = &api.Observation{VitalsAge: 20e9, Vitals: &api.Vitals{Clients: 7}}
+		})}, false, []string{"b b:1 unknown - - - - - - - no news", "b has not been heard from for 20 s."}},
 		"one reason is given once": {[]Answer{answerOf(1, wait), answerOf(2, wait)}, false, []string{
-			"a a:1 waiting 2 100 0 -", "c c:1 unknown - - - -", "a, b say: waiting for c."}},
+			"a a:1 waiting 2 100 0 - - - - -", "c c:1 unknown - - - - - - - -", "a, b say: waiting for c."}},
 		"a stranger's endpoint": {[]Answer{answerOf(1, nil), {Endpoint: "x:1", Err: errors.New("refused")}}, false, []string{
 			"An endpoint did not answer (refused)."}},
 		"nobody": {[]Answer{{Endpoint: "x:1", Err: errors.New("refused")}}, false, []string{"No replica answered."}},
@@ -75,5 +89,33 @@ func TestAFrozenReplicaIsNotWaitedFor(t *testing.T) {
 	answer := Ask(t.Context(), []string{frozen.Addr().String()}, nil, 20*time.Millisecond)[0]
 	if answer.Err == nil || !strings.Contains(answer.Err.Error(), "no answer within 20ms") {
 		t.Errorf("error = %v", answer.Err)
+	}
+}
+
+func TestAGlanceSkipsOnlyTheAccused(t *testing.T) {
+	frozen, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer frozen.Close()
+	for verdict, want := range map[string]string{"silent": "not waited for", "": "no answer within"} {
+		witness, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer witness.Close()
+		go func() {
+			if conn, err := witness.Accept(); err == nil {
+				defer conn.Close()
+				body, _ := answerOf(1, func(s *api.Status) { s.Members[2].Slow = verdict }).Status.MarshalVT()
+				conn.Write(api.AppendFrame(nil, api.Kind_KIND_ANSWER, &api.Answer{Body: body}))
+				io.Copy(io.Discard, conn)
+			}
+		}()
+		timeout := map[string]time.Duration{"silent": time.Minute, "": 300 * time.Millisecond}[verdict]
+		answers := Glance(t.Context(), []string{frozen.Addr().String(), witness.Addr().String()}, nil, timeout)
+		if err := answers[0].Err; err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("verdict %q: error = %v", verdict, err)
+		}
 	}
 }

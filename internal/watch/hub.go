@@ -61,6 +61,9 @@ func (h *Hub) Open(sink service.WatchSink) *Stream {
 	return st
 }
 
+// Counts returns the number of streams, and of watchers that are reading history.
+func (h *Hub) Counts() (streams, lagging int) { return h.streams.Len(), h.lagging.Len() }
+
 // EndAll ends every stream. Call it before the store is reset or imported into; until the
 // store is Whole again, a stream ends at its first request.
 func (h *Hub) EndAll(err error) {

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	api "github.com/quarrystone/steadyhand/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -219,6 +220,7 @@ type Message struct {
 	Echo          *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
 	Fetch         *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
+	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *Message) GetFetch() *Fetch {
 func (x *Message) GetPiece() *Piece {
 	if x != nil {
 		return x.Piece
+	}
+	return nil
+}
+
+func (x *Message) GetVitals() *api.Vitals {
+	if x != nil {
+		return x.Vitals
 	}
 	return nil
 }
@@ -1053,7 +1062,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x17internal/wire/log.proto\"\x85\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\x85\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1061,7 +1070,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x1f\n" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xc5\x03\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xf5\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1074,7 +1083,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04echo\x18\b \x01(\v2\x15.steadyhand.wire.EchoR\x04echo\x12,\n" +
 	"\x05fetch\x18\t \x01(\v2\x16.steadyhand.wire.FetchR\x05fetch\x12,\n" +
 	"\x05piece\x18\n" +
-	" \x01(\v2\x16.steadyhand.wire.PieceR\x05piece\"\x9d\x02\n" +
+	" \x01(\v2\x16.steadyhand.wire.PieceR\x05piece\x12.\n" +
+	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\"\x9d\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1188,6 +1198,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Fetch)(nil),      // 10: steadyhand.wire.Fetch
 	(*Piece)(nil),      // 11: steadyhand.wire.Piece
 	(*Batch)(nil),      // 12: steadyhand.wire.Batch
+	(*api.Vitals)(nil), // 13: steadyhand.api.Vitals
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	4,  // 0: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
@@ -1198,16 +1209,17 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	9,  // 5: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
 	10, // 6: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
 	11, // 7: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	5,  // 8: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	0,  // 9: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	8,  // 10: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	1,  // 11: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	5,  // 12: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 8: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	5,  // 9: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	0,  // 10: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	8,  // 11: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	1,  // 12: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	5,  // 13: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

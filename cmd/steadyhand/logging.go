@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/pflag"
+
+	"github.com/quarrystone/steadyhand/internal/node"
+)
+
+// logFlags say how a replica writes its log. They are etcd's.
+type logFlags struct{ level, format string }
+
+func (l *logFlags) register(f *pflag.FlagSet) {
+	f.StringVar(&l.level, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&l.format, "log-format", "console", "console for key=value lines, or json")
+}
+
+// open gives cfg a log on standard error. Its LogOutput must be closed.
+func (l *logFlags) open(cfg *node.Config) error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(l.level)); err != nil {
+		return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", l.level)
+	}
+	if l.format != "console" && l.format != "json" {
+		return fmt.Errorf("--log-format must be console or json, not %q", l.format)
+	}
+	cfg.LogOutput = node.NewLogOutput(os.Stderr)
+	options := &slog.HandlerOptions{Level: level}
+	if cfg.Log = slog.New(slog.NewTextHandler(cfg.LogOutput, options)); l.format == "json" {
+		cfg.Log = slog.New(slog.NewJSONHandler(cfg.LogOutput, options))
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/console"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/latency"
+	"github.com/quarrystone/steadyhand/internal/metrics"
+	"github.com/quarrystone/steadyhand/internal/native"
+	"github.com/quarrystone/steadyhand/internal/survey"
+)
+
+// stuckAfter is how old the loop's news may be before the console says that it has none.
+const stuckAfter = 2 * time.Second
+
+// addDiagnostics adds what both the client URLs and the metrics URLs serve.
+func (n *node) addDiagnostics(mux *http.ServeMux) {
+	mux.Handle("GET /metrics", metrics.Handler(n))
+	if n.cfg.EnablePprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+}
+
+// serveConsole serves the metrics URLs, if there are any, until stop is called.
+func (n *node) serveConsole() (stop func(), err error) {
+	if len(n.cfg.ListenMetricsURLs) == 0 {
+		return func() {}, nil
+	}
+	listeners, err := listen("--listen-metrics-urls", n.cfg.ListenMetricsURLs)
+	if err != nil {
+		closeAll(listeners)
+		return nil, err
+	}
+	board, mux := new(console.Board), http.NewServeMux()
+	board.Register(mux, "")
+	gateway.AddProbes(mux, n)
+	n.addDiagnostics(mux)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute}
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { board.Follow(ctx, func() console.Look { return console.Look{Report: n.report()} }) })
+	running.Go(func() {
+		// Past the clients' limit, so that a crowd of them does not blind the operator.
+		accept(ctx, listeners, descriptorLimit()+reservedDescriptors/8, func(conn net.Conn) {
+			_ = server.Serve(&oneConn{conn: conn, address: conn.LocalAddr()})
+		})
+		server.Close()
+	})
+	return func() { cancel(); running.Wait() }, nil
+}
+
+// report describes the cluster as this replica sees it.
+func (n *node) report() *survey.Report {
+	status, _ := n.Status()
+	answer := survey.Answer{Endpoint: n.cfg.AdvertiseClientURLs[0], Status: native.Describe(status)}
+	if age, taken := n.figuresAge(); taken && age > stuckAfter {
+		answer.Status, answer.Err = nil, fmt.Errorf("%s has been stuck for %s; try another replica's console", n.cfg.Name, latency.Text(age))
+	}
+	return survey.Summarize([]survey.Answer{answer})
+}
