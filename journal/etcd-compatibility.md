@@ -27,6 +27,7 @@ suites say nothing about shedding.
 In Steadyhand, all fixed:
 - A request both oversized and invalid was called too large. etcd checks size last, and only for writes.
 - Our client accepted streamed ranges that etcd refuses, and wrapped the error for a refused watch.
+- An empty store reported a size of zero, on which `etcdctl endpoint status` crashes. Only running etcdctl itself showed it.
 - A watch that had just moved to another replica got no answer to progress requests until the next write.
   We had copied etcd exactly; but a watch resumes at the revision after the present one, and ours move often.
 
@@ -56,9 +57,7 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 | A malformed command | `Internal` | `InvalidArgument` |
 | Pings | at most one in 5 s, and only with a stream | one a second, with or without |
 
-[store-layout.md](store-layout.md) lists the store's own limits. Auth, membership changes, Snapshot, Hash,
-HashKV, MoveLeader, Downgrade and the Lock and Election services answer `Unimplemented`. The `concurrency`
-package needs none of them.
+[store-layout.md](store-layout.md) lists the store's own limits, and [docs/etcd.md](../docs/etcd.md) every call and flag.
 
 ## Serving gRPC
 

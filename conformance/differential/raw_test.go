@@ -76,6 +76,9 @@ func (d *rawDriver) do(ctx context.Context, req proto.Message) (proto.Message, e
 	case *pb.LeaseKeepAliveRequest:
 		return renewOnce(ctx, leases, r)
 	}
+	if resp, known, err := doInLine(ctx, conn, req); known {
+		return resp, err
+	}
 	panic(fmt.Sprintf("unknown request %T", req))
 }
 

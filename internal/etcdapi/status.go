@@ -26,8 +26,8 @@ func (s *Server) status(*pb.StatusRequest) (*pb.StatusResponse, error) {
 		Header:           header(st, st.Revision),
 		Version:          Version,
 		StorageVersion:   StorageVersion,
-		DbSize:           st.StateBytes,
-		DbSizeInUse:      st.StateBytes,
+		DbSize:           max(1, st.StateBytes), // etcdctl divides by it
+		DbSizeInUse:      max(1, st.StateBytes),
 		DbSizeQuota:      st.QuotaBytes,
 		Leader:           st.Leader,
 		RaftIndex:        st.Commit,

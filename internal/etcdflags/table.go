@@ -53,7 +53,8 @@ var rules = []rule{
 		why: "it is not supported, and to ignore it could leave the cluster less protected than was meant"},
 }
 
-// differences says how flags that the program defines differ from etcd's: mostly not at all.
+// differences says how flags that the program defines differ from etcd's: mostly not at all. A flag
+// that is taken out of rules belongs here.
 var differences = map[string]string{
 	"name": "", "listen-client-urls": "", "listen-peer-urls": "", "initial-advertise-peer-urls": "",
 	"initial-cluster-token": "", "watch-progress-notify-interval": "", "enable-pprof": "", "enable-grpc-gateway": "",
@@ -66,6 +67,8 @@ var differences = map[string]string{
 	"host-whitelist":          "applies to the JSON API, with TLS as well as without",
 	"initial-cluster":         "founds a cluster of 1, 3, 5 or 7",
 	"listen-client-http-urls": "these and --listen-client-urls all speak every protocol",
+	"listen-metrics-urls":     "also serves the console",
+	"log-format":              "text by default, and the messages are our own",
 	"quota-backend-bytes":     "counts keys and values, not a file's size",
 }
 

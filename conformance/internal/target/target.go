@@ -4,6 +4,7 @@ package target
 
 import (
 	"flag"
+	"net"
 	"net/url"
 	"testing"
 	"time"
@@ -26,6 +27,8 @@ type Options struct {
 	// ProgressInterval is the time between a quiet watch's progress notices. Zero means the
 	// server's default.
 	ProgressInterval time.Duration
+	// Gateway asks etcd for its JSON API, which Steadyhand always has.
+	Gateway bool
 }
 
 // Steadyhand starts a new three-replica cluster and returns its endpoints.
@@ -55,7 +58,9 @@ func Etcd(t *testing.T, opts Options) []string {
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = anyPort, anyPort
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = anyPort, anyPort
 	cfg.InitialCluster = cfg.InitialClusterFromName(cfg.Name)
-	cfg.EnableGRPCGateway = false
+	if cfg.EnableGRPCGateway = opts.Gateway; opts.Gateway {
+		cfg.ListenClientUrls = []url.URL{{Scheme: "http", Host: freeAddress(t)}} // which the gateway dials
+	}
 	server, err := embed.StartEtcd(cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -67,6 +72,15 @@ func Etcd(t *testing.T, opts Options) []string {
 		t.Fatal("etcd did not start")
 	}
 	return []string{server.Clients[0].Addr().String()}
+}
+
+func freeAddress(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	return l.Addr().String()
 }
 
 // A Client is a way of making a *clientv3.Client.
