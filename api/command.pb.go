@@ -36,6 +36,11 @@ const (
 	Op_OP_LEASE_RENEW        Op = 8  // LeaseKeepAliveRequest
 	Op_OP_LEASE_TIME_TO_LIVE Op = 9  // LeaseTimeToLiveRequest
 	Op_OP_LEASE_LIST         Op = 10 // LeaseLeasesRequest
+	Op_OP_MEMBER_ADD         Op = 20 // MemberAddRequest
+	Op_OP_MEMBER_REMOVE      Op = 21 // MemberRemoveRequest
+	Op_OP_MEMBER_UPDATE      Op = 22 // MemberUpdateRequest
+	Op_OP_MEMBER_PROMOTE     Op = 23 // MemberPromoteRequest
+	Op_OP_MEMBER_LIST        Op = 24 // MemberListRequest
 	// These two are answered by the receiving replica, even without a quorum.
 	Op_OP_AUTHENTICATE                Op = 50 // AuthenticateRequest
 	Op_OP_AUTHORIZE                   Op = 51 // AuthUserGetRequest: "root" for that role, or no name for any user; there is no response
@@ -71,6 +76,11 @@ var (
 		8:  "OP_LEASE_RENEW",
 		9:  "OP_LEASE_TIME_TO_LIVE",
 		10: "OP_LEASE_LIST",
+		20: "OP_MEMBER_ADD",
+		21: "OP_MEMBER_REMOVE",
+		22: "OP_MEMBER_UPDATE",
+		23: "OP_MEMBER_PROMOTE",
+		24: "OP_MEMBER_LIST",
 		50: "OP_AUTHENTICATE",
 		51: "OP_AUTHORIZE",
 		52: "OP_AUTH_STATUS",
@@ -102,6 +112,11 @@ var (
 		"OP_LEASE_RENEW":                 8,
 		"OP_LEASE_TIME_TO_LIVE":          9,
 		"OP_LEASE_LIST":                  10,
+		"OP_MEMBER_ADD":                  20,
+		"OP_MEMBER_REMOVE":               21,
+		"OP_MEMBER_UPDATE":               22,
+		"OP_MEMBER_PROMOTE":              23,
+		"OP_MEMBER_LIST":                 24,
 		"OP_AUTHENTICATE":                50,
 		"OP_AUTHORIZE":                   51,
 		"OP_AUTH_STATUS":                 52,
@@ -270,7 +285,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04born\x18\x06 \x01(\x04R\x04born\x12\x1e\n" +
 	"\n" +
 	"credential\x18\a \x01(\fR\n" +
-	"credential*\x8e\x05\n" +
+	"credential*\xf8\x05\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_RANGE\x10\x01\x12\n" +
@@ -286,7 +301,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0eOP_LEASE_RENEW\x10\b\x12\x19\n" +
 	"\x15OP_LEASE_TIME_TO_LIVE\x10\t\x12\x11\n" +
 	"\rOP_LEASE_LIST\x10\n" +
-	"\x12\x13\n" +
+	"\x12\x11\n" +
+	"\rOP_MEMBER_ADD\x10\x14\x12\x14\n" +
+	"\x10OP_MEMBER_REMOVE\x10\x15\x12\x14\n" +
+	"\x10OP_MEMBER_UPDATE\x10\x16\x12\x15\n" +
+	"\x11OP_MEMBER_PROMOTE\x10\x17\x12\x12\n" +
+	"\x0eOP_MEMBER_LIST\x10\x18\x12\x13\n" +
 	"\x0fOP_AUTHENTICATE\x102\x12\x10\n" +
 	"\fOP_AUTHORIZE\x103\x12\x12\n" +
 	"\x0eOP_AUTH_STATUS\x104\x12\x12\n" +

@@ -481,6 +481,7 @@ type Member struct {
 	Slow          string       `protobuf:"bytes,5,opt,name=slow,proto3" json:"slow,omitempty"`
 	Evidence      string       `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	Observed      *Observation `protobuf:"bytes,46,opt,name=observed,proto3" json:"observed,omitempty"` // only in a Status
+	Learner       bool         `protobuf:"varint,20,opt,name=learner,proto3" json:"learner,omitempty"`  // it has no vote, and gets no verdict
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +563,13 @@ func (x *Member) GetObserved() *Observation {
 		return x.Observed
 	}
 	return nil
+}
+
+func (x *Member) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
 }
 
 // Status is what one replica knows of itself and its cluster.
@@ -877,7 +885,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\a \x01(\tR\awaiting\x12\x12\n" +
 	"\x04slow\x18\b \x03(\x06R\x04slow\x120\n" +
-	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\xd3\x01\n" +
+	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -886,7 +894,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\tpeer_urls\x18\x04 \x03(\tR\bpeerUrls\x12\x12\n" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
-	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\"\xe6\x02\n" +
+	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\xe6\x02\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

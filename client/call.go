@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -162,8 +163,8 @@ func (r *router) vet(ctx context.Context, op api.Op, class class, body []byte) (
 }
 
 func (r *router) noteResult(c *call) {
-	if c.err == nil {
-		r.revision = c.out.GetHeader().GetRevision()
+	if c.err == nil { // a response about members has no revision
+		r.revision = cmp.Or(c.out.GetHeader().GetRevision(), r.revision)
 	}
 }
 

@@ -28,10 +28,10 @@ import (
 // grpcIdle is how long the gRPC connection outlives its last call.
 const grpcIdle = 5 * time.Second
 
-// New returns a client whose KV, Lease and Watcher use the native protocol. Like clientv3.New it
+// New returns a client whose KV, Lease, Watcher and Cluster use the native protocol. Like clientv3.New it
 // does not wait for a connection.
 //
-// Cluster, Maintenance and Auth use gRPC, on one connection that exists only while they are in
+// Maintenance and Auth use gRPC, on one connection that exists only while they are in
 // use. The configuration's DialOptions, credentials, keep-alive and retry settings apply to that
 // connection alone.
 func New(cfg clientv3.Config) (*clientv3.Client, error) {
@@ -62,5 +62,6 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	cli.KV = &kv{clientv3.NewKVFromKVClient(kvStub{r}, cli), r}
 	cli.Lease = lessor{clientv3.NewLeaseFromLeaseClient(leaseStub{r}, cli, cfg.DialTimeout+time.Second), r}
 	cli.Watcher = newWatcher(r)
+	cli.Cluster = clientv3.NewClusterFromClusterClient(clusterStub{r, clientv3.RetryClusterClient(cli)}, cli)
 	return cli, nil
 }

@@ -30,6 +30,7 @@ var layers = []string{
 	"replica etcdapi native peer",
 	"watch storage health",
 	"store wal checkpoint",
+	"members",
 	"service wire disk queue",
 	"api latency chart",
 }

@@ -37,6 +37,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if clusterState != "new" && clusterState != "existing" {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
+			cfg.Existing = clusterState == "existing"
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
@@ -67,7 +68,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.StringSliceVar(&cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
 	f.StringVar(&cfg.InitialCluster, "initial-cluster", "", "every replica, as name=peerURL,... (default: this one alone)")
 	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
-	f.StringVar(&clusterState, "initial-cluster-state", "new", "new or existing; either way, a replica finds out for itself")
+	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
 	f.Int64Var(&cfg.Limits.QuotaBytes, "quota-backend-bytes", cfg.Limits.QuotaBytes, "the size of the keys and values beyond which they may not grow")
 	f.Int64Var(&cfg.Limits.HistoryBytes, "history-bytes", cfg.Limits.HistoryBytes, "how much history to keep for watches and reads at past revisions")
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")

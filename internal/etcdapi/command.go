@@ -46,7 +46,7 @@ func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, e
 	// its client has an identity under which to repeat it.
 	command := &api.Command{Op: op, Body: body}
 	var abandon <-chan struct{}
-	if op == api.Op_OP_RANGE || op == api.Op_OP_LEASE_TIME_TO_LIVE || op == api.Op_OP_LEASE_LIST {
+	if op == api.Op_OP_RANGE || op == api.Op_OP_LEASE_TIME_TO_LIVE || op == api.Op_OP_LEASE_LIST || op == api.Op_OP_MEMBER_LIST {
 		abandon = g.retired
 	} else if err := identify(ctx, command); err != nil {
 		return nil, err

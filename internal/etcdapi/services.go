@@ -49,7 +49,13 @@ func (g *generation) register() {
 		},
 	}, {
 		ServiceName: "etcdserverpb.Cluster",
-		Methods:     []grpc.MethodDesc{query(g, "MemberList", g.memberList)},
+		Methods: []grpc.MethodDesc{
+			g.command("MemberAdd", api.Op_OP_MEMBER_ADD),
+			g.command("MemberRemove", api.Op_OP_MEMBER_REMOVE),
+			g.command("MemberUpdate", api.Op_OP_MEMBER_UPDATE),
+			g.command("MemberPromote", api.Op_OP_MEMBER_PROMOTE),
+			g.listMembers(query(g, "MemberList", g.memberList)),
+		},
 	}, {
 		ServiceName: "grpc.health.v1.Health",
 		Methods:     []grpc.MethodDesc{query(g, "Check", g.checkHealth)},

@@ -34,6 +34,7 @@ func (s *Server) status(*pb.StatusRequest) (*pb.StatusResponse, error) {
 		RaftTerm:         st.Term,
 		RaftAppliedIndex: st.Applied,
 		Errors:           troubles(st),
+		IsLearner:        isLearner(st),
 		DowngradeInfo:    &pb.DowngradeInfo{},
 	}, nil
 }
@@ -82,7 +83,7 @@ func (s *Server) memberList(*pb.MemberListRequest) (*pb.MemberListResponse, erro
 	st, _ := s.backend.Status()
 	resp := &pb.MemberListResponse{Header: header(st, 0)}
 	for _, m := range st.Members {
-		resp.Members = append(resp.Members, &pb.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs})
+		resp.Members = append(resp.Members, &pb.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs, IsLearner: m.Learner})
 	}
 	return resp, nil
 }

@@ -84,7 +84,8 @@ const (
 // A Detector is one replica's view of the health of all.
 type Detector struct {
 	self    *member
-	members []*member // self included
+	members []*member // the voters, who alone judge and are judged
+	other   member    // stands in for anyone else
 	quorum  int
 	updated time.Duration
 
@@ -107,14 +108,26 @@ type member struct {
 	announced                  Resource
 }
 
-// NewDetector returns the detector of replica self, which is among ids.
-func NewDetector(self uint64, ids []uint64, now time.Duration) *Detector {
-	d := &Detector{quorum: len(ids)/2 + 1, updated: now}
-	for _, id := range ids {
-		d.members = append(d.members, &member{id: id, heardAt: now})
-	}
-	d.self = d.member(self)
+// NewDetector returns the detector of replica self, which need not be among the voters.
+func NewDetector(self uint64, voters []uint64, now time.Duration) *Detector {
+	d := &Detector{self: &member{id: self, heardAt: now}, updated: now}
+	d.SetVoters(voters, now)
 	return d
+}
+
+// SetVoters follows a change of membership, and keeps the evidence on those who stay.
+func (d *Detector) SetVoters(voters []uint64, now time.Duration) {
+	var members []*member
+	for _, id := range voters {
+		m := d.member(id)
+		if id == d.self.id {
+			m = d.self
+		} else if m == &d.other {
+			m = &member{id: id, heardAt: now}
+		}
+		members = append(members, m)
+	}
+	d.members, d.quorum = members, len(members)/2+1
 }
 
 func (d *Detector) member(id uint64) *member {
@@ -123,7 +136,8 @@ func (d *Detector) member(id uint64) *member {
 			return m
 		}
 	}
-	return nil
+	d.other = member{}
+	return &d.other
 }
 
 // Probed records a probe sent to id.
@@ -207,6 +221,9 @@ func (d *Detector) UsualDisk(now time.Duration) time.Duration {
 
 // usual returns the least delay that a quorum is within, so at most a minority exceeds it.
 func (d *Detector) usual(delay func(*member) time.Duration) time.Duration {
+	if len(d.members) == 0 {
+		return time.Hour
+	}
 	d.scratch = d.scratch[:0]
 	for _, m := range d.members {
 		d.scratch = append(d.scratch, delay(m))
@@ -255,7 +272,7 @@ func (d *Detector) judge(now time.Duration) (changed []uint64) {
 			slow++
 		}
 	}
-	for ; slow > len(d.members)-d.quorum; slow-- {
+	for ; slow > max(len(d.members)-d.quorum, 0); slow-- {
 		// Pardon whoever has behaved for longest; or else one that is merely behind, which a
 		// slow leader can cause; or else the latest to be convicted.
 		blame := func(m *member) int {

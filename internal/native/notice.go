@@ -75,7 +75,7 @@ func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
 }
 
 func sameAddress(a, b service.Member) bool {
-	return a.ID == b.ID && a.Name == b.Name && slices.Equal(a.ClientURLs, b.ClientURLs)
+	return a.ID == b.ID && a.Name == b.Name && a.Learner == b.Learner && slices.Equal(a.ClientURLs, b.ClientURLs)
 }
 
 func equallySlow(a, b service.Member) bool { return (a.Slow == "") == (b.Slow == "") }
@@ -97,7 +97,7 @@ func noticeFrame(s *service.Status, withMembers bool) []byte {
 }
 
 func wireMember(m service.Member) *api.Member {
-	return &api.Member{Id: m.ID, Name: m.Name, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence}
+	return &api.Member{Id: m.ID, Name: m.Name, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence, Learner: m.Learner}
 }
 
 // Describe returns a status as operators are sent it.

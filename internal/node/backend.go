@@ -23,8 +23,10 @@ type publishedStatus struct {
 // publish replaces the status. Only one goroutine at a time may.
 func (n *node) publish(s *service.Status, changed bool) {
 	for i := range s.Members {
-		m := &s.Members[i]
-		m.PeerURLs, m.ClientURLs = n.cluster.peerURLs[m.ID], n.transport.ClientURLs(m.ID)
+		// What a member says itself needs no quorum, and may be newer than the roster.
+		if said := n.transport.ClientURLs(s.Members[i].ID); len(said) > 0 {
+			s.Members[i].ClientURLs = said
+		}
 	}
 	n.monitor.annotate(s, n.now())
 	previous := n.status.Load()
@@ -40,8 +42,8 @@ func (n *node) publish(s *service.Status, changed bool) {
 // publishIdle publishes the status of a node whose loop is not running.
 func (n *node) publishIdle(why string) {
 	s := &service.Status{ClusterID: n.cluster.id, MemberID: n.cluster.self, Waiting: why}
-	for _, m := range n.cluster.members {
-		s.Members = append(s.Members, service.Member{ID: m.ID, Name: m.Name})
+	for _, m := range n.cluster.roster.GetMembers() {
+		s.Members = append(s.Members, service.Member{ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner})
 	}
 	n.publish(s, true)
 }

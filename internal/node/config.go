@@ -15,7 +15,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // Config is what `steadyhand serve` is told. The names are those of etcd's flags.
@@ -24,6 +26,9 @@ type Config struct {
 	ListenClientURLs, AdvertiseClientURLs    []string
 	ListenPeerURLs, InitialAdvertisePeerURLs []string
 	InitialCluster, InitialClusterToken      string
+	// Existing says that the cluster has been founded, so that the members, or the data folder,
+	// say who this replica is.
+	Existing bool
 
 	Limits             replica.Limits
 	WatchProgressEvery time.Duration
@@ -48,12 +53,10 @@ func (c *Config) openFolder() (disk.FS, error) {
 	return folder, err
 }
 
-// A cluster is the membership that --initial-cluster describes.
+// A cluster is who this replica is, and what it knows of the members before it has read its state.
 type cluster struct {
-	id, self  uint64
-	members   []replica.Member // in order of name
-	peerURLs  map[uint64][]string
-	addresses map[uint64]string // of the other members
+	id, self uint64
+	roster   *wire.Roster // nil if nothing
 }
 
 // parseCluster derives the IDs from the names, the peer URLs and the token, so that two
@@ -78,7 +81,7 @@ func (c *Config) parseCluster() (*cluster, error) {
 	if urls[c.Name] == nil {
 		return nil, fmt.Errorf("--name %q is not in --initial-cluster", c.Name)
 	}
-	if n := len(urls); n%2 == 0 || n > 7 {
+	if n := len(urls); !c.Existing && (n%2 == 0 || n > 7) {
 		return nil, fmt.Errorf("--initial-cluster has %d members; it must have 1, 3, 5 or 7", n)
 	}
 	for _, advertised := range c.InitialAdvertisePeerURLs {
@@ -87,18 +90,16 @@ func (c *Config) parseCluster() (*cluster, error) {
 		}
 	}
 
-	parsed := &cluster{peerURLs: map[uint64][]string{}, addresses: map[uint64]string{}}
+	parsed := &cluster{roster: &wire.Roster{Version: members.Founders}}
 	var everything []string
 	for name, peerURLs := range urls {
 		id := hashID(append([]string{c.InitialClusterToken, name}, slices.Sorted(slices.Values(peerURLs))...))
-		parsed.members, parsed.peerURLs[id] = append(parsed.members, replica.Member{ID: id, Name: name}), peerURLs
+		parsed.roster.Members = append(parsed.roster.Members, &wire.Member{Id: id, Name: name, PeerUrls: peerURLs})
 		if everything = append(everything, strconv.FormatUint(id, 16)); name == c.Name {
 			parsed.self = id
-		} else {
-			parsed.addresses[id], _ = hostPort(peerURLs[0])
 		}
 	}
-	slices.SortFunc(parsed.members, func(a, b replica.Member) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(parsed.roster.Members, func(a, b *wire.Member) int { return cmp.Compare(a.Name, b.Name) })
 	slices.Sort(everything)
 	parsed.id = hashID(everything)
 	return parsed, nil

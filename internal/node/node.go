@@ -63,21 +63,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](inboxBytes)}
 	n.monitor = newMonitor()
-	n.starvation = &starvation{self: cluster.self, quorum: len(cluster.members)/2 + 1, reports: map[uint64]verdictOnSelf{}}
-	n.transport = peer.New(peer.Config{
-		ClusterID: cluster.id, ID: cluster.self, ClientURLs: cfg.AdvertiseClientURLs, Peers: cluster.addresses, Log: n.log,
-		Deliver: func(from uint64, m *wire.Message, bytes int) {
-			if m.Vitals != nil {
-				n.monitor.heard(from, m.Vitals, n.now())
-				return
-			}
-			if m.Report != nil {
-				n.starvation.heard(from, m)
-			}
-			n.inbox.Put(event{from: from, message: m}, bytes+eventOverhead)
-		},
-	})
-	n.publishIdle("starting: reading the data folder")
 
 	folder, err := cfg.openFolder()
 	if err != nil {
@@ -94,12 +79,37 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if cfg.Existing {
+		if n.cluster, err = n.identify(ctx, folder, peerListeners); n.cluster == nil {
+			return err
+		}
+	}
+	n.connect()
+	n.publishIdle("starting: reading the data folder")
 	stopConsole, err := n.serveConsole()
 	if err != nil {
 		return err
 	}
 	defer stopConsole()
 	return n.run(ctx, folder, clientListeners, peerListeners)
+}
+
+// connect prepares the transport, which learns of its peers from the replica.
+func (n *node) connect() {
+	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
+	n.transport = peer.New(peer.Config{
+		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
+		Deliver: func(from uint64, m *wire.Message, bytes int) {
+			if m.Vitals != nil {
+				n.monitor.heard(from, m.Vitals, n.now())
+				return
+			}
+			if m.Report != nil {
+				n.starvation.heard(from, m)
+			}
+			n.inbox.Put(event{from: from, message: m}, bytes+eventOverhead)
+		},
+	})
 }
 
 func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerListeners []net.Listener) error {
@@ -123,9 +133,10 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	var seed [32]byte
 	_, _ = crand.Read(seed[:])
 	n.replica, err = replica.New(replica.Config{
-		ClusterID: n.cluster.id, ID: n.cluster.self, Members: n.cluster.members, Limits: n.cfg.Limits,
+		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs,
+		Roster: n.cluster.roster, ListenFirst: listenTime, Limits: n.cfg.Limits,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer},
+		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {
 		return errors.Join(err, files.Close())
@@ -155,6 +166,9 @@ func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)
 		}
 		if !errors.Is(err, disk.ErrFull) {
+			if errors.Is(err, storage.ErrOtherCluster) {
+				err = fmt.Errorf("%w; if it was added later, or --initial-cluster has been edited, use --initial-cluster-state existing", err)
+			}
 			if err != nil {
 				err = fmt.Errorf("data folder %s: %w", n.cfg.DataDir, err)
 			}
@@ -176,4 +190,5 @@ func (n *node) now() time.Duration { return time.Since(n.started) }
 type effects struct {
 	*peer.Transport
 	*writer
+	node *node
 }

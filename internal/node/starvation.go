@@ -21,10 +21,10 @@ const (
 // it. The loop cannot be relied on for that: it then waits its turn behind a goroutine for
 // every connection, for seconds, whereas a timer's goroutine goes to the front.
 type starvation struct {
-	self   uint64
-	quorum int
+	self uint64
 
 	mu      sync.Mutex
+	quorum  int
 	reports map[uint64]verdictOnSelf
 	starved bool
 	pauses  []time.Time // the latest
@@ -35,6 +35,12 @@ type verdictOnSelf struct {
 	sentAt    int64
 	convicted bool
 	heardAt   time.Time
+}
+
+func (s *starvation) setQuorum(quorum int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quorum = quorum
 }
 
 // heard is shown each report as it arrives.

@@ -15,7 +15,7 @@ import (
 const preface = "steadyp\x01"
 
 const (
-	maxHelloBytes = 16 << 10
+	maxHelloBytes = 128 << 10 // it holds a roster
 	// maxFrameBytes allows for the last piece of a catch-up, which has every lease and kept result.
 	maxFrameBytes = 256 << 20
 	// trustedFrameBytes is the most that is allocated on a header's word alone.

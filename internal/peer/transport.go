@@ -10,9 +10,9 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -36,7 +36,7 @@ var laneBytes = [wire.Lanes]int{wire.Control: 1 << 20, wire.Log: 32 << 20, wire.
 type Config struct {
 	ClusterID, ID uint64
 	ClientURLs    []string          // told to peers
-	Peers         map[uint64]string // host:port, by member ID
+	Peers         map[uint64]string // host:port, by member ID, until SetPeers
 	Log           *slog.Logger
 
 	// Deliver takes a message of the given size. It may block, which slows that one connection.
@@ -45,8 +45,9 @@ type Config struct {
 
 // A Transport sends and receives one replica's messages.
 type Transport struct {
-	cfg   Config
-	lanes map[uint64]*[wire.Lanes]*queue.Queue[*wire.Message]
+	cfg     Config
+	peers   atomic.Pointer[peers]
+	changed chan struct{} // Run has routes to start or end
 
 	mu           sync.Mutex
 	clientURLs   map[uint64][]string
@@ -55,30 +56,25 @@ type Transport struct {
 
 // New returns a transport, which does nothing until Run.
 func New(cfg Config) *Transport {
-	t := &Transport{
-		cfg: cfg, lanes: map[uint64]*[wire.Lanes]*queue.Queue[*wire.Message]{},
-		clientURLs: map[uint64][]string{cfg.ID: cfg.ClientURLs},
-	}
-	for id := range cfg.Peers {
-		t.lanes[id] = new([wire.Lanes]*queue.Queue[*wire.Message])
-		for lane, limit := range laneBytes {
-			t.lanes[id][lane] = queue.New[*wire.Message](limit)
-		}
-	}
+	t := &Transport{cfg: cfg, changed: make(chan struct{}, 1), clientURLs: map[uint64][]string{cfg.ID: cfg.ClientURLs}}
+	t.peers.Store(new(peers))
+	t.SetPeers(cfg.Peers, nil)
 	return t
 }
 
-// Send queues a message, or drops it if the lane is full. It never blocks.
+// Send queues a message, or drops it if the lane is full or leads to no peer. It never blocks.
 func (t *Transport) Send(to uint64, lane wire.Lane, m *wire.Message) {
 	const overhead = 256
-	t.lanes[to][lane].Offer(m, m.SizeVT()+overhead)
+	if r := t.route(to); r != nil {
+		r.lanes[lane].Offer(m, m.SizeVT()+overhead)
+	}
 }
 
 // Queues measures every lane.
 func (t *Transport) Queues() (queues []service.Queue) {
 	names := [wire.Lanes]string{wire.Control: "peer_control", wire.Log: "peer_log", wire.Bulk: "peer_bulk"}
-	for id, lanes := range t.lanes {
-		for lane, outbox := range lanes {
+	for id, r := range t.peers.Load().routes {
+		for lane, outbox := range r.lanes {
 			queues = append(queues, service.Bytes(names[lane], outbox.Bytes(), laneBytes[lane]).For(id))
 		}
 	}
@@ -92,31 +88,13 @@ func (t *Transport) ClientURLs(id uint64) []string {
 	return t.clientURLs[id]
 }
 
-// Run keeps the outgoing connections up until ctx ends.
-func (t *Transport) Run(ctx context.Context) {
-	var wg sync.WaitGroup
-	for id, lanes := range t.lanes {
-		for _, outbox := range lanes {
-			wg.Go(func() {
-				for ctx.Err() == nil {
-					t.complain(t.cfg.Peers[id], t.connectAndSend(ctx, id, outbox))
-					select {
-					case <-ctx.Done():
-					case <-time.After(redialEvery):
-					}
-				}
-			})
-		}
-	}
-	wg.Wait()
-}
-
 var errRefused = errors.New("refused")
 
-func (t *Transport) connectAndSend(ctx context.Context, to uint64, outbox *queue.Queue[*wire.Message]) error {
+func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lane) error {
+	outbox := to.lanes[lane]
 	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
 	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: limitStuckTime}
-	conn, err := dialer.DialContext(ctx, "tcp", t.cfg.Peers[to])
+	conn, err := dialer.DialContext(ctx, "tcp", to.address)
 	if err != nil {
 		return err
 	}
@@ -124,12 +102,13 @@ func (t *Transport) connectAndSend(ctx context.Context, to uint64, outbox *queue
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
 	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
-	if err := writeHello(conn, &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to, ClientUrls: t.cfg.ClientURLs}); err != nil {
+	hello := &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster}
+	if err := writeHello(conn, hello); err != nil {
 		return err
 	}
 	if answer, err := readHello(bufio.NewReader(conn)); err != nil {
 		return err
-	} else if answer.Refusal != "" {
+	} else if t.noteRoster(answer); answer.Refusal != "" {
 		return fmt.Errorf("%w: %s", errRefused, answer.Refusal)
 	}
 	_ = conn.SetDeadline(time.Time{})
@@ -175,7 +154,11 @@ func (t *Transport) receive(conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	answer := &wire.Hello{Refusal: t.refusal(hello)}
+	t.noteRoster(hello)
+	from, answer := t.route(hello.From), &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID}
+	if answer.Refusal = t.refusal(hello, from); hello.ClusterId == t.cfg.ClusterID {
+		answer.Roster = t.peers.Load().roster
+	}
 	if err := writeHello(conn, answer); err != nil {
 		return err
 	}
@@ -193,17 +176,20 @@ func (t *Transport) receive(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
+		if from.ended.Load() {
+			return nil // it calls again, and if it has been removed is told so
+		}
 		t.cfg.Deliver(hello.From, m, size)
 	}
 }
 
-func (t *Transport) refusal(h *wire.Hello) string {
+func (t *Transport) refusal(h *wire.Hello, from *route) string {
 	switch {
 	case h.ClusterId != t.cfg.ClusterID:
 		return fmt.Sprintf("cluster %x called cluster %x; every member needs the same --initial-cluster and --initial-cluster-token", h.ClusterId, t.cfg.ClusterID)
 	case h.To != t.cfg.ID:
 		return fmt.Sprintf("member %x was called, but this address is member %x", h.To, t.cfg.ID)
-	case t.lanes[h.From] == nil:
+	case from == nil:
 		return fmt.Sprintf("%x is not a peer of this member", h.From)
 	}
 	return ""

@@ -126,7 +126,7 @@ func TestAFullLaneDropsMessages(t *testing.T) {
 		for range 100 {
 			sender.Send(2, wire.Lane(lane), m)
 		}
-		if kept := len(sender.lanes[2][lane].Take(nil)); kept != 4 {
+		if kept := len(sender.route(2).lanes[lane].Take(nil)); kept != 4 {
 			t.Errorf("lane %d kept %d messages of a quarter of its limit", lane, kept)
 		}
 	}
@@ -141,7 +141,7 @@ func TestAStrangerIsToldWhyItIsRefused(t *testing.T) {
 	} {
 		stranger := New(Config{ClusterID: c.cluster, ID: c.from, ClientURLs: []string{"http://stranger:1"}, Peers: map[uint64]string{c.to: r.address}})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		err := stranger.connectAndSend(ctx, c.to, stranger.lanes[c.to][wire.Log])
+		err := stranger.connectAndSend(ctx, stranger.route(c.to), wire.Log)
 		cancel()
 		if !errors.Is(err, errRefused) || !strings.Contains(err.Error(), want) || r.ClientURLs(c.from) != nil {
 			t.Errorf("error %v, want %q; its URLs are taken to be %q", err, want, r.ClientURLs(c.from))

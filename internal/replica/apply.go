@@ -85,6 +85,9 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 		r.noteBatchApplied(b)
 		r.gossip.busyAt, commands = r.now, commands+len(b.Commands)
 	}
+	if decoded.GetChange() != nil {
+		r.noteChangeApplied()
+	}
 	if decoded.GetTick() != nil {
 		if e.GetIndex() > r.tail.recovered { // or else it ended before this run began
 			r.applier.tickAt = r.now
@@ -100,6 +103,7 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 // this door's own writes.
 func (r *Replica) noteStateReplaced() {
 	r.applier.tickAt = r.now
+	r.adoptRoster(r.store.Roster())
 	r.resendCalls()
 }
 

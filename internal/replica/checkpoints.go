@@ -59,7 +59,7 @@ func (r *Replica) checkpointOverdue() bool {
 func (r *Replica) checkpointDue() bool {
 	c := &r.checkpoints
 	limit := min(max(r.store.Bytes()/2, r.limits.MinLogBytes), r.limits.MaxLogBytes)
-	limit -= limit * int64(r.rank(r.cfg.ID)) / int64(2*len(r.cfg.Members))
+	limit -= limit * int64(r.rank(r.cfg.ID)) / int64(2*max(len(r.roster.Members), 1))
 	return c.logBytes >= limit && r.applied() > c.latest.Index
 }
 

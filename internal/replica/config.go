@@ -4,11 +4,11 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -16,8 +16,15 @@ import (
 // Config describes one run of one replica.
 type Config struct {
 	ClusterID, ID uint64
-	Members       []Member // this replica included, in the same order everywhere
-	Limits        Limits
+	Name          string
+	ClientURLs    []string
+	// Roster is the founders, or what a peer has told a newcomer, or nil. The one in the store,
+	// or any that a peer sends, replaces it if newer.
+	Roster *wire.Roster
+	// ListenFirst is how long a sole voter waits before it elects itself. Its disk may be from
+	// before others were added, and only they can tell it so.
+	ListenFirst time.Duration
+	Limits      Limits
 
 	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
 	// plain Raft. It is safe only where a disk can never go back to an earlier state.
@@ -31,16 +38,12 @@ type Config struct {
 	Effects Effects
 }
 
-// A Member is one replica of the cluster.
-type Member struct {
-	ID   uint64
-	Name string
-}
-
 // Effects is all that a replica does to the world. No method may block or call back.
 type Effects interface {
 	// Send passes on a message, or drops it. Nobody modifies the message afterwards.
 	Send(to uint64, lane wire.Lane, m *wire.Message)
+	// SetRoster says whom messages are for from now on. Nobody modifies the roster.
+	SetRoster(*wire.Roster)
 	// WriteLog queues a record for the write-ahead log. Records are numbered from 1, are
 	// written in order, and are reported to LogSynced once durable.
 	WriteLog(number uint64, r wal.Record)
@@ -131,8 +134,8 @@ func DefaultLimits() Limits {
 func (c *Config) check() error {
 	l := c.Limits
 	switch {
-	case !slices.ContainsFunc(c.Members, func(m Member) bool { return m.ID == c.ID }):
-		return errors.New("the replica is not among the members")
+	case c.Roster != nil && !members.WellFormed(c.Roster):
+		return errors.New("the roster is malformed")
 	case min(l.DoorBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:

@@ -43,13 +43,13 @@ type link struct {
 	ackedAt              time.Duration
 }
 
-func (r *Replica) startConsensus(from storage.Recovered, voters []uint64) (err error) {
+func (r *Replica) startConsensus(from storage.Recovered) (err error) {
 	state := r.journal.state
 	r.term, r.commit = state.Term, state.Commit
 	r.tail = tail{
 		base:    from.Base,
 		initial: &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit},
-		voters:  raftpb.EnsureConfState(&raftpb.ConfState{Voters: voters}),
+		voters:  raftpb.EnsureConfState(nil),
 	}
 	r.tail.append(from.Entries)
 	r.tail.recovered = r.tail.last().Index
@@ -64,6 +64,7 @@ func (r *Replica) startConsensus(from storage.Recovered, voters []uint64) (err e
 		CheckQuorum:               true,
 		ReadOnlyOption:            raft.ReadOnlySafe,
 		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		MaxSizePerMsg:             uint64(2 * r.limits.BatchBytes),
 		MaxCommittedSizePerReady:  uint64(r.limits.WindowBytes),
 		MaxInflightMsgs:           8192,
@@ -220,7 +221,9 @@ func (r *Replica) leadershipChanged() {
 func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	p := r.peer(m.GetTo())
 	if p == nil {
-		r.stepRaft(m)
+		if m.GetTo() == r.cfg.ID { // or else it has been removed since
+			r.stepRaft(m)
+		}
 		return
 	}
 	lane, unanimous := wire.Log, false

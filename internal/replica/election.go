@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -49,6 +50,7 @@ type unanimousVote struct {
 	needed   int
 	electors []uint64          // the boots that have granted
 	grants   []*raftpb.Message // kept from raft until all have
+	roster   uint64            // the version whose voters were asked
 }
 
 func (r *Replica) stepElection() {
@@ -62,11 +64,14 @@ func (r *Replica) stepElection() {
 		}
 		return
 	}
+	if !r.votes() || r.quorum == 1 && !r.due(r.startedAt+r.cfg.ListenFirst) {
+		return
+	}
 	r.retimeDisk()
 	if !r.due(e.retryAt) || !r.due(e.retryAt+r.patienceForVotes()) {
 		return
 	}
-	if r.journal.written == r.journal.synced { // a campaign cannot start before the disk is free
+	if r.journal.written == r.journal.synced && r.rosterIsRecent() { // a campaign cannot start before the disk is free
 		if voters, obstacle := r.unanimousVoters(); voters != nil && obstacle == "" {
 			r.campaignUnanimously(voters)
 		} else if r.standing.confirmed() && !r.stopping && !r.gossip.diverged {
@@ -112,7 +117,7 @@ func (r *Replica) patienceForVotes() time.Duration {
 	}
 	count(r.standing.level, r.diskDelay())
 	for _, p := range r.peers {
-		if p.present(r.now) {
+		if p.attends(r.now) {
 			count(p.report.Standing, time.Duration(p.report.DiskDelay))
 		}
 	}
@@ -143,12 +148,12 @@ func (r *Replica) campaignNow() {
 // unanimousVoters returns the peers present, if only a unanimous election can give the
 // cluster a leader, and what stands in the way of one.
 func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
-	if r.reportedLeader() != nil {
+	if r.reportedLeader() != nil || !r.votes() {
 		return nil, ""
 	}
 	voters = []*peer{}
 	var missing, emptied []string
-	confirmed, founding, risk := 0, true, false
+	confirmed, founding, risk := 0, r.roster.Version == members.Founders, false
 	count := func(name string, report *wire.Report) {
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
 			confirmed++
@@ -161,10 +166,10 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	}
 	count(r.name(r.cfg.ID), r.report())
 	for _, p := range r.peers {
-		if p.present(r.now) {
+		if p.attends(r.now) {
 			voters = append(voters, p)
 			count(p.Name, p.report)
-		} else {
+		} else if !p.Learner {
 			missing = append(missing, p.Name)
 		}
 	}
@@ -178,9 +183,9 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
 		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s",
-			strings.Join(missing, ", "), confirmed, len(r.cfg.Members), riskAdvice)
-	case !founding && len(emptied) > len(r.cfg.Members)-r.quorum:
-		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged, which is a majority%s", strings.Join(emptied, ", "), riskAdvice)
+			strings.Join(missing, ", "), confirmed, len(r.voters), riskAdvice)
+	case !founding && len(emptied) > len(r.voters)-r.quorum:
+		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
 	}
 	return voters, obstacle
 }
@@ -206,6 +211,9 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	mine := r.report()
 	term, risk := r.term, mine.RiskAccepted
 	for _, p := range voters {
+		if p.report.RosterVersion > r.roster.Version {
+			return // these are no longer the voters, and it is about to say who are
+		}
 		if cmp.Or(compareLogs(p.report, mine), cmp.Compare(r.cfg.ID, p.ID)) > 0 {
 			return
 		}
@@ -222,7 +230,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	if r.adoptTerm(term); r.role != raft.StateFollower {
 		r.adoptTerm(term + 1) // only a follower can be made to campaign
 	}
-	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
+	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), roster: r.roster.Version, electors: []uint64{r.boot}}
 	r.campaignNow()
 }
 
@@ -277,7 +285,7 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 			return
 		}
 	}
-	if len(u.grants) == u.needed {
+	if len(u.grants) == u.needed || u.roster != r.roster.Version {
 		return
 	}
 	u.grants, u.electors = append(u.grants, m), append(u.electors, envelope.Boot)

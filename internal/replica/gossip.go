@@ -27,7 +27,10 @@ const (
 
 // A peer is what this replica knows of another.
 type peer struct {
-	Member
+	ID      uint64
+	Name    string
+	Learner bool
+
 	boot    uint64
 	report  *wire.Report // its latest; never nil
 	heardAt time.Duration
@@ -42,6 +45,9 @@ type peer struct {
 
 // present reports whether p and this run have lately heard each other.
 func (p *peer) present(now time.Duration) bool { return p.knowsMe && now-p.heardAt < health.Freshness }
+
+// attends reports whether p is present and has a vote.
+func (p *peer) attends(now time.Duration) bool { return !p.Learner && p.present(now) }
 
 // gossip sends every peer a report many times a second. Reports double as probes, and go
 // the way of real requests: through both loops and the log's connection.
@@ -72,12 +78,6 @@ func (r *Replica) peer(id uint64) *peer {
 	return nil
 }
 
-func (r *Replica) rank(id uint64) int {
-	return slices.IndexFunc(r.cfg.Members, func(m Member) bool { return m.ID == id })
-}
-
-func (r *Replica) name(id uint64) string { return r.cfg.Members[r.rank(id)].Name }
-
 // reportedLeader returns the peer that says it leads, in a term no older than ours. It is
 // how a replica that takes no part in consensus knows of a leader.
 func (r *Replica) reportedLeader() (leader *peer) {
@@ -100,6 +100,7 @@ func (r *Replica) report() *wire.Report {
 		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil,
 		WantsChange:  r.replacement.wantsIn,
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
+		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(),
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term
@@ -148,7 +149,12 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		if report.Probe {
 			r.health.Probed(p.ID, g.reportedAt)
 		}
-		r.send(p, lane, &wire.Message{Report: report})
+		report.YouAreLeaving = r.asksToLeave(p.ID)
+		m := &wire.Message{Report: report}
+		if p.report.RosterVersion < r.roster.Version {
+			m.Roster = r.roster
+		}
+		r.send(p, lane, m)
 	}
 }
 
@@ -179,6 +185,9 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 
 	if report.Leading {
 		r.noteElectors(report.Term, report.Electors)
+	}
+	if report.YouAreLeaving && report.Term >= r.term {
+		r.leave()
 	}
 	if r.role == raft.StateLeader {
 		r.adoptTerm(report.Term) // an unconfirmed replica in a later term has no other way to say so
@@ -233,7 +242,7 @@ func (r *Replica) compareHash(p *peer) {
 	}
 	differing := 0
 	for _, p := range r.peers {
-		if p.differs {
+		if p.differs && !p.Learner {
 			differing++
 		}
 	}

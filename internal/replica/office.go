@@ -37,6 +37,7 @@ type office struct {
 	tickIndex   uint64 // of the latest tick proposed
 	tickedAt    time.Duration
 	rejoinsAt   time.Duration
+	changes     changes
 
 	readRequests []readRequest // at most one for each replica
 	readRounds   []leaderRound
@@ -62,6 +63,7 @@ func (r *Replica) takeBatch(b *wire.Batch) {
 		o.batchBytes+r.tail.bytesAfter(r.applied()) >= r.limits.WindowBytes {
 		return
 	}
+	b = r.takeChanges(b)
 	o.batches, o.batchBytes = append(o.batches, b), o.batchBytes+b.SizeVT()+entryOverhead
 }
 
@@ -92,6 +94,7 @@ func (r *Replica) stepOffice() {
 		}
 	}
 	r.proposeUpkeep()
+	r.tendRoster()
 
 	// Reads and writes leave together, so that they share system calls.
 	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()
@@ -205,7 +208,7 @@ func (r *Replica) finishReadRound(s raft.ReadState) {
 		for _, q := range o.readRounds[0].requests {
 			if p := r.peer(q.from); p != nil {
 				r.send(p, wire.Log, &wire.Message{ToBoot: q.boot, ReadReply: &wire.ReadRound{Number: q.number, Index: s.Index}})
-			} else {
+			} else if q.from == r.cfg.ID {
 				r.confirmReads(q.number, s.Index)
 			}
 		}

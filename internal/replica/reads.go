@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -138,6 +139,9 @@ func (r *Replica) stepReads() {
 func (r *Replica) continueRead(read longRead, budget int) (done bool) {
 	result, done := read.reading.Step(budget)
 	if done {
+		if read.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil {
+			result.Body = members.ListResponse(r.roster)
+		}
 		r.door.admission.count(callBytes(read.Call), r.now)
 		r.answer(read.call, service.Answer{Body: result.Body, Err: result.Err})
 	}

@@ -44,7 +44,7 @@ func (r *Replica) stepReplacement() {
 	x := &r.replacement
 	if r.fenced(r.term) {
 		r.due(x.fenceUntil)
-		if r.role == raft.StateFollower && r.isSuccessor() {
+		if r.role == raft.StateFollower && r.isSuccessor() && r.rosterIsRecent() {
 			r.log.Info("replacing the leader", "leader", r.name(x.leader), "term", r.term,
 				"resource", r.health.Verdict(x.leader).Resource.String(), "evidence", r.health.Verdict(x.leader).Evidence())
 			r.campaignNow()
@@ -55,7 +55,7 @@ func (r *Replica) stepReplacement() {
 	if r.leader != raft.None {
 		exhausted := x.patience.Exhausted(r.term, r.health.Accused(r.leader), r.now)
 		rested := x.fencedIn != r.term || r.now >= x.fencedAt+fenceRest
-		if leader := r.peer(r.leader); leader != nil && r.standing.confirmed() && rested &&
+		if leader := r.peer(r.leader); leader != nil && r.standing.confirmed() && r.votes() && rested &&
 			(exhausted || leader.report.Unfit && leader.report.Term == r.term) {
 			wantsIn = r.term
 		}
@@ -74,7 +74,7 @@ func (r *Replica) stepReplacement() {
 func (r *Replica) changeAgreed() bool {
 	agreed, successor := 1, !r.unfit() && !r.health.Slow(r.cfg.ID)
 	for _, p := range r.peers {
-		if p.present(r.now) && p.report.WantsChange == r.term {
+		if p.attends(r.now) && p.report.WantsChange == r.term {
 			agreed++
 			successor = successor || !p.report.Unfit && !r.health.Slow(p.ID)
 		}
@@ -84,12 +84,12 @@ func (r *Replica) changeAgreed() bool {
 
 // isSuccessor reports whether this replica is the one to campaign, and would win.
 func (r *Replica) isSuccessor() bool {
-	if r.unfit() || r.health.Slow(r.cfg.ID) {
+	if r.unfit() || r.health.Slow(r.cfg.ID) || !r.votes() {
 		return false
 	}
 	mine, voters, stragglers := r.report(), 1, false
 	for _, p := range r.peers {
-		if p.ID == r.replacement.leader || !p.present(r.now) || p.report.Standing != wire.Standing_STANDING_CONFIRMED {
+		if p.ID == r.replacement.leader || !p.attends(r.now) || p.report.Standing != wire.Standing_STANDING_CONFIRMED {
 			continue
 		}
 		healthy := !p.report.Unfit && !r.health.Slow(p.ID)
@@ -114,10 +114,10 @@ func (r *Replica) isSuccessor() bool {
 // seniority breaks ties between successors: the office goes round, so that it is slow to
 // come back to a replica that has just lost it.
 func (r *Replica) seniority(id uint64) int {
-	return (r.rank(r.replacement.leader) - r.rank(id) + len(r.cfg.Members)) % len(r.cfg.Members)
+	return (r.rank(r.replacement.leader) - r.rank(id) + len(r.roster.Members)) % len(r.roster.Members)
 }
 
 // unfit reports whether this replica knows that it should not lead.
 func (r *Replica) unfit() bool {
-	return r.stopping || r.gossip.diverged || r.puller.importing() || r.diskOverwhelmed()
+	return r.stopping || r.leaving() || r.gossip.diverged || r.puller.importing() || r.diskOverwhelmed()
 }

@@ -33,7 +33,6 @@ type Replica struct {
 	limits Limits
 	log    *slog.Logger
 	boot   uint64 // names this run
-	quorum int
 
 	startedAt time.Duration
 	now       time.Duration
@@ -42,9 +41,9 @@ type Replica struct {
 	store   *store.Store
 	watches *watch.Hub
 	health  *health.Detector
-	peers   []*peer
 
 	consensus
+	membership
 	journal     journal
 	standing    standing
 	election    election
@@ -73,15 +72,9 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	}
 	r := &Replica{
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, startedAt: now, now: now, wakeAt: now,
-		boot: cfg.Rand.Uint64() | 1, quorum: len(cfg.Members)/2 + 1, statusChanged: true,
+		boot: cfg.Rand.Uint64() | 1, statusChanged: true,
 	}
-	var ids []uint64
-	for _, m := range cfg.Members {
-		if ids = append(ids, m.ID); m.ID != cfg.ID {
-			r.peers = append(r.peers, &peer{Member: m, report: new(wire.Report), heardAt: longAgo})
-		}
-	}
-	r.health = health.NewDetector(cfg.ID, ids, now)
+	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
 	if cfg.WatchProgressEvery > 0 {
 		r.watches.ProgressEvery = cfg.WatchProgressEvery
@@ -91,17 +84,24 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	r.startJournal(from)
 	r.startStanding(from)
 	r.startCheckpoints(from)
-	if err := r.startConsensus(from, ids); err != nil {
+	if err := r.startConsensus(from); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
+	r.startMembership()
 	return r, nil
 }
 
 // Receive handles a message from a peer. It ignores one that makes no sense.
 func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.advance(now)
+	if !wellFormed(m) {
+		return
+	}
+	if m.Roster != nil {
+		r.adoptRoster(m.Roster)
+	}
 	p := r.peer(from)
-	if p == nil || !wellFormed(m) {
+	if p == nil {
 		return
 	}
 	r.noteTerm(max(m.Raft.GetTerm(), m.Report.GetTerm()))
@@ -160,7 +160,7 @@ func (r *Replica) Stop() { r.stopping, r.gossip.urgent = true, true }
 
 // Idle reports whether the replica could now vanish unnoticed.
 func (r *Replica) Idle() bool {
-	return r.door.bytes == 0 && (len(r.peers) == 0 || r.role != raft.StateLeader)
+	return r.door.bytes == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
 }
 
 // Close ends every call and watch. The replica must not be used afterwards.

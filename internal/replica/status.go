@@ -14,6 +14,12 @@ func (r *Replica) whyNotServing() string {
 	switch leader := r.reportedLeader(); {
 	case r.stopping:
 		return "stopping"
+	case r.removed:
+		return removedAdvice
+	case r.self == nil:
+		return "joining: waiting to hear from the members"
+	case r.leaving():
+		return "leaving: this replica is about to be removed"
 	case r.gossip.diverged:
 		return divergedAdvice
 	case r.puller.importing():
@@ -28,9 +34,12 @@ func (r *Replica) whyNotServing() string {
 
 // hearsQuorum reports whether this replica is in touch with a majority.
 func (r *Replica) hearsQuorum() bool {
-	heard := 1
+	heard := 0
+	if r.votes() {
+		heard++
+	}
 	for _, p := range r.peers {
-		if p.present(r.now) {
+		if p.attends(r.now) {
 			heard++
 		}
 	}
@@ -56,7 +65,7 @@ func (r *Replica) updateServing() {
 // StatusChanged reports whether anything that clients act on has changed since Status.
 func (r *Replica) StatusChanged() bool { return r.statusChanged }
 
-// Status describes the replica and its view of the cluster, except for members' URLs.
+// Status describes the replica and its view of the cluster.
 func (r *Replica) Status() *service.Status {
 	r.statusChanged = false
 	s := &service.Status{
@@ -65,11 +74,11 @@ func (r *Replica) Status() *service.Status {
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes,
 		Serving: r.serving, Waiting: r.whyNotServing(),
 	}
-	s.Members = make([]service.Member, 0, len(r.cfg.Members))
+	s.Members = make([]service.Member, 0, len(r.roster.Members))
 	if r.cutOff {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
 	}
-	if s.Leader == raft.None && !r.stopping && !r.gossip.diverged {
+	if s.Leader == raft.None && r.self != nil && !r.stopping && !r.gossip.diverged {
 		if _, obstacle := r.unanimousVoters(); obstacle != "" {
 			s.Waiting = obstacle
 		} else if r.cutOff {
@@ -78,9 +87,12 @@ func (r *Replica) Status() *service.Status {
 			s.Waiting = "electing a leader"
 		}
 	}
-	for _, m := range r.cfg.Members {
-		v := r.health.Verdict(m.ID)
-		s.Members = append(s.Members, service.Member{ID: m.ID, Name: m.Name, Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: r.health.Lasting(m.ID)})
+	for _, m := range r.roster.Members {
+		v := r.health.Verdict(m.Id)
+		s.Members = append(s.Members, service.Member{
+			ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner,
+			Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: r.health.Lasting(m.Id),
+		})
 		r.observe(&s.Members[len(s.Members)-1])
 	}
 	return s

@@ -26,8 +26,8 @@ type Backend interface {
 	OpenWatch(sink WatchSink, credential []byte) WatchStream
 
 	// Status returns a recent view, from local knowledge, which the caller must not
-	// modify. The channel is closed when Serving, Leader, Term or the set of slow
-	// members is next different.
+	// modify. The channel is closed when Serving, Leader, Term, the members or the set of
+	// slow ones is next different.
 	Status() (*Status, <-chan struct{})
 
 	// AcceptRisk is the operator's word that the members now present may elect a leader,
@@ -120,6 +120,7 @@ type Member struct {
 	Name       string
 	PeerURLs   []string
 	ClientURLs []string // empty until the member has been heard from
+	Learner    bool     // it has no vote, and gets no verdict
 
 	// Slow is the cluster's verdict: "disk", "cpu", "network", "behind" or "silent", and
 	// empty for a healthy member. At most a minority is slow at once.

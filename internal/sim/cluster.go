@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/history"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -59,13 +60,13 @@ type Cluster struct {
 	// Reached counts the rare paths that the run has taken, by name.
 	Reached map[string]int
 
-	cfg     Config
-	rand    *rand.Rand
-	now     time.Duration
-	agenda  agenda
-	members []replica.Member
-	links   [][]Link
-	digest  uint64 // of every message and its time
+	cfg      Config
+	rand     *rand.Rand
+	now      time.Duration
+	agenda   agenda
+	founders *wire.Roster
+	links    [][]Link
+	digest   uint64 // of every message and its time
 	// eventful is the machine that last did something delicate, such as voting or copying state.
 	eventful *Machine
 	tamper   func(*wire.Message) // if not nil, it alters each message that arrives, and clients believe no answer
@@ -83,11 +84,12 @@ func New(cfg Config) *Cluster {
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 256<<10)
 	cfg.Latency, cfg.Fsync = cmp.Or(cfg.Latency, 100*time.Microsecond), cmp.Or(cfg.Fsync, time.Millisecond)
 	c := &Cluster{cfg: cfg, rand: rand.New(rand.NewPCG(cfg.Seed, 1)), Reached: map[string]int{}}
+	c.founders = &wire.Roster{Version: members.Founders}
 	c.ledger.start(c)
 	for i := range cfg.Replicas {
 		m := newMachine(c, i)
 		c.Machines, c.links = append(c.Machines, m), append(c.links, make([]Link, cfg.Replicas))
-		c.members = append(c.members, replica.Member{ID: m.id, Name: m.name})
+		c.founders.Members = append(c.founders.Members, &wire.Member{Id: m.id, Name: m.name})
 	}
 	for _, m := range c.Machines {
 		m.Start()

@@ -87,7 +87,7 @@ func (m *Machine) Start() {
 	c.countProcesses(+1)
 	c.ledger.started(p, recovered)
 	p.replica, err = replica.New(replica.Config{
-		ClusterID: 1, ID: m.id, Members: c.members, Limits: c.cfg.Limits, TrustDisk: c.cfg.TrustDisk,
+		ClusterID: 1, ID: m.id, Name: m.name, Roster: c.founders, Limits: c.cfg.Limits, TrustDisk: c.cfg.TrustDisk,
 		WatchProgressEvery: 300 * time.Millisecond,
 		Rand:               rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())

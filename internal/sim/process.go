@@ -35,6 +35,7 @@ type process struct {
 	replica *replica.Replica
 	files   *storage.Storage
 	status  *service.Status
+	roster  *wire.Roster
 	witness witness
 	boot    uint64 // as its messages give it
 
@@ -149,6 +150,9 @@ func (p *process) Send(to uint64, lane wire.Lane, m *wire.Message) {
 	p.c.ledger.sent(p, to, m)
 	p.c.transmit(p.Machine, p.c.Machines[to-1], lane, m, max(p.c.now, p.busyUntil))
 }
+
+// SetRoster implements replica.Effects.
+func (p *process) SetRoster(r *wire.Roster) { p.roster = r }
 
 // WriteLog implements replica.Effects.
 func (p *process) WriteLog(number uint64, r wal.Record) {

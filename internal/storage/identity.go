@@ -62,28 +62,43 @@ const (
 	labelIntact
 )
 
-// checkIdentity returns an error if the folder says that it is not for id.
-func checkIdentity(folder disk.FS, id Identity) (labelState, error) {
-	file, err := folder.Open(identityName)
+// ErrOtherCluster begins the refusal of another cluster's folder.
+var ErrOtherCluster = errors.New("the data folder belongs to another cluster")
+
+// Owner returns whose a folder says that it is, or the zero Identity if it does not say.
+func Owner(folder disk.FS) (Identity, error) {
+	l, _, err := readLabel(folder)
 	if errors.Is(err, fs.ErrNotExist) {
-		return labelMissing, nil
-	} else if err != nil {
-		return 0, err
+		err = nil
+	}
+	return l.Identity, err
+}
+
+func readLabel(folder disk.FS) (l label, copies int, err error) {
+	file, err := folder.Open(identityName)
+	if err != nil {
+		return l, 0, err
 	}
 	defer file.Close()
 	b, err := io.ReadAll(io.NewSectionReader(file, 0, maxIdentityBytes))
-	if err != nil {
+	l, copies = decodeLabel(b)
+	return l, copies, err
+}
+
+// checkIdentity returns an error if the folder says that it is not for id.
+func checkIdentity(folder disk.FS, id Identity) (labelState, error) {
+	switch l, copies, err := readLabel(folder); {
+	case errors.Is(err, fs.ErrNotExist):
+		return labelMissing, nil
+	case err != nil:
 		return 0, err
-	}
-	l, copies := decodeLabel(b)
-	switch {
 	case copies == 0:
 		return labelUnreadable, nil
 	case l.Format != folderFormat:
 		return 0, fmt.Errorf("the data folder has format %d, and this version of Steadyhand reads only format %d", l.Format, folderFormat)
 	case l.ClusterID != id.ClusterID:
-		return 0, fmt.Errorf("the data folder belongs to another cluster: to %q of cluster %x, while this is %q of cluster %x",
-			l.Name, l.ClusterID, id.Name, id.ClusterID)
+		return 0, fmt.Errorf("%w: to %q of cluster %x, while this is %q of cluster %x",
+			ErrOtherCluster, l.Name, l.ClusterID, id.Name, id.ClusterID)
 	case l.MemberID != id.MemberID || l.Name != string([]rune(id.Name)): // JSON keeps only valid UTF-8
 		return 0, fmt.Errorf("the data folder belongs to another replica: to %q (%x), while this is %q (%x)",
 			l.Name, l.MemberID, id.Name, id.MemberID)

@@ -111,6 +111,8 @@ func (r *Reading) start() {
 		r.finish(Result{Err: err})
 	case r.op == api.Op_OP_LEASE_TIME_TO_LIVE:
 		r.finish(Result{Body: s.timeToLive(req.first, req.second != 0)})
+	case r.op == api.Op_OP_MEMBER_LIST:
+		r.finish(Result{}) // the replica fills it in: it knows the founders before they are logged
 	case r.op == api.Op_OP_LEASE_LIST:
 		r.finish(Result{Body: s.listLeases()})
 	case r.op == api.Op_OP_RANGE && len(req.op.end) == 0 && req.op.rev == 0 && !req.op.countOnly && !req.op.filtered():

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -149,6 +150,10 @@ func (r *request) parseAnySize(op api.Op, body []byte) (Kind, error) {
 	case api.Op_OP_COMPACT, api.Op_OP_LEASE_GRANT, api.Op_OP_LEASE_REVOKE, api.Op_OP_LEASE_RENEW:
 		return Write, r.parseNumbers(body)
 	case api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST:
+		return Read, r.parseNumbers(body)
+	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE:
+		return Write, members.Check(op, body)
+	case api.Op_OP_MEMBER_LIST:
 		return Read, r.parseNumbers(body)
 	}
 	return Write, errUnknownOp

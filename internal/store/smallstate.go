@@ -23,7 +23,7 @@ func (s *Store) exportSmallState(b []byte) []byte {
 		b = appendNumbers(b, l.id, l.ttl, l.deadline)
 		return true
 	})
-	return s.sessions.export(b)
+	return s.exportRoster(s.sessions.export(b))
 }
 
 func (s *Store) importSmallState(data []byte) error {
@@ -37,7 +37,7 @@ func (s *Store) importSmallState(data []byte) error {
 	for n := d.count(); n > 0 && !d.short; n-- {
 		s.leases.add(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
 	}
-	if !s.sessions.restore(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
+	if !s.sessions.restore(d) || !s.importRoster(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
 		return fmt.Errorf("%w: malformed final chunk", ErrCorrupt)
 	}
 	if got := s.Hash(); got != hash {

@@ -36,6 +36,7 @@ type Store struct {
 	counters
 	leases   leases
 	sessions sessions
+	roster   *wire.Roster
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
@@ -50,6 +51,7 @@ type Store struct {
 
 	writeRev int64 // the revision that the running command writes at
 	request  request
+	decided  *wire.Change // of the entry being applied
 	response []byte
 	batch    []ref
 	parsed   Parsed
@@ -130,6 +132,9 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 				done(b, i, result)
 			}
 		}
+	}
+	if change := e.GetChange(); change != nil {
+		s.applyChange(change, done)
 	}
 	s.request.clear()
 	if tick := e.GetTick(); tick != nil && tick.FromMs == s.clock {

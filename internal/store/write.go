@@ -48,6 +48,8 @@ func (s *Store) write(op api.Op, r *request) Result {
 		w.out = appendHeader(w.out, s.rev)
 	case api.Op_OP_LEASE_RENEW:
 		w.renew(r.first)
+	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE:
+		return s.changeMembers()
 	}
 	switch {
 	case err != nil:

@@ -29,7 +29,9 @@ type Entry struct {
 	Batches []*Batch               `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	Tick    *Tick                  `protobuf:"bytes,2,opt,name=tick,proto3" json:"tick,omitempty"`
 	// The boots of the restarted replicas that this entry readmits.
-	Rejoins       []uint64 `protobuf:"fixed64,3,rep,packed,name=rejoins,proto3" json:"rejoins,omitempty"`
+	Rejoins []uint64 `protobuf:"fixed64,3,rep,packed,name=rejoins,proto3" json:"rejoins,omitempty"`
+	// An entry with a change has nothing else.
+	Change        *Change `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,245 @@ func (x *Entry) GetRejoins() []uint64 {
 	return nil
 }
 
+func (x *Entry) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+// A Roster says who the members are. Only one that has been committed is ever used or passed on.
+type Roster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each change. It is 1 for the founders, and 0 for a replica that knows no roster.
+	Version       uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`          // the founders by name, then the others as they were added
+	Removed       []uint64  `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"` // the latest to leave. An ID is never used again.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_internal_wire_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Roster) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Roster) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Roster) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+type Member struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty, like client_urls, until an added member has started
+	PeerUrls      []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
+	ClientUrls    []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
+	Learner       bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	WantsVote     bool                   `protobuf:"varint,6,opt,name=wants_vote,json=wantsVote,proto3" json:"wants_vote,omitempty"` // a learner that the leader promotes as soon as it has caught up
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_internal_wire_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Member) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Member) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Member) GetPeerUrls() []string {
+	if x != nil {
+		return x.PeerUrls
+	}
+	return nil
+}
+
+func (x *Member) GetClientUrls() []string {
+	if x != nil {
+		return x.ClientUrls
+	}
+	return nil
+}
+
+func (x *Member) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
+}
+
+func (x *Member) GetWantsVote() bool {
+	if x != nil {
+		return x.WantsVote
+	}
+	return false
+}
+
+// A Change is the leader's decision on a membership command, or one that it makes unasked.
+// If the command may not run, because it has before or for want of permission, nothing changes.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`   // of that one command, if there is one
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`    // the version that the leader decided on
+	Roster        *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"` // the next; absent for a refusal
+	Response      []byte                 `protobuf:"bytes,4,opt,name=response,proto3" json:"response,omitempty"`
+	RefusalCode   uint32                 `protobuf:"varint,5,opt,name=refusal_code,json=refusalCode,proto3" json:"refusal_code,omitempty"`
+	Refusal       string                 `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_internal_wire_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Change) GetBatch() *Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *Change) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Change) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Change) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *Change) GetRefusalCode() uint32 {
+	if x != nil {
+		return x.RefusalCode
+	}
+	return 0
+}
+
+func (x *Change) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // A Batch is the commands that one replica's front door gathered at one time.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -97,7 +338,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_wire_log_proto_msgTypes[1]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +350,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[1]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +363,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Batch) GetBoot() uint64 {
@@ -162,7 +403,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +415,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +428,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tick) GetFromMs() int64 {
@@ -222,11 +463,32 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"~\n" +
+	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xaf\x01\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
-	"\arejoins\x18\x03 \x03(\x06R\arejoins\"h\n" +
+	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12/\n" +
+	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\"o\n" +
+	"\x06Roster\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
+	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
+	"\aremoved\x18\x03 \x03(\x06R\aremoved\"\xa3\x01\n" +
+	"\x06Member\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tpeer_urls\x18\x03 \x03(\tR\bpeerUrls\x12\x1f\n" +
+	"\vclient_urls\x18\x04 \x03(\tR\n" +
+	"clientUrls\x12\x18\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1d\n" +
+	"\n" +
+	"wants_vote\x18\x06 \x01(\bR\twantsVote\"\xd4\x01\n" +
+	"\x06Change\x12,\n" +
+	"\x05batch\x18\x01 \x01(\v2\x16.steadyhand.wire.BatchR\x05batch\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12/\n" +
+	"\x06roster\x18\x03 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x1a\n" +
+	"\bresponse\x18\x04 \x01(\fR\bresponse\x12!\n" +
+	"\frefusal_code\x18\x05 \x01(\rR\vrefusalCode\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"h\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
@@ -251,22 +513,29 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: steadyhand.wire.Entry
-	(*Batch)(nil),       // 1: steadyhand.wire.Batch
-	(*Tick)(nil),        // 2: steadyhand.wire.Tick
-	(*api.Command)(nil), // 3: steadyhand.api.Command
+	(*Roster)(nil),      // 1: steadyhand.wire.Roster
+	(*Member)(nil),      // 2: steadyhand.wire.Member
+	(*Change)(nil),      // 3: steadyhand.wire.Change
+	(*Batch)(nil),       // 4: steadyhand.wire.Batch
+	(*Tick)(nil),        // 5: steadyhand.wire.Tick
+	(*api.Command)(nil), // 6: steadyhand.api.Command
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
-	1, // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
-	2, // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
-	3, // 2: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
+	5, // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
+	3, // 2: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
+	2, // 3: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
+	4, // 4: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
+	1, // 5: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
+	6, // 6: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -280,7 +549,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -137,6 +137,7 @@ type Hello struct {
 	To            uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
 	ClientUrls    []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
 	Refusal       string                 `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"` // in the answer: why the connection is not wanted
+	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`  // the sender's, so that news also passes between those who are not yet, or no longer, peers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *Hello) GetRefusal() string {
 	return ""
 }
 
+func (x *Hello) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
 // A Message goes from one replica to another, with one of its bodies set. Any message may
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
@@ -221,6 +229,7 @@ type Message struct {
 	Fetch         *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
 	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
+	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"` // for a recipient whose own is older; alone, or with a report
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +337,13 @@ func (x *Message) GetPiece() *Piece {
 func (x *Message) GetVitals() *api.Vitals {
 	if x != nil {
 		return x.Vitals
+	}
+	return nil
+}
+
+func (x *Message) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
 	}
 	return nil
 }
@@ -582,6 +598,10 @@ type Report struct {
 	Convicts      []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	HashIndex     uint64        `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64        `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
+	RosterVersion uint64        `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Introduction  *Member       `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name and client URLs, while the roster has others
+	YouAreLeaving bool          `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
+	Drained       bool          `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +795,34 @@ func (x *Report) GetHash() uint64 {
 		return x.Hash
 	}
 	return 0
+}
+
+func (x *Report) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *Report) GetIntroduction() *Member {
+	if x != nil {
+		return x.Introduction
+	}
+	return nil
+}
+
+func (x *Report) GetYouAreLeaving() bool {
+	if x != nil {
+		return x.YouAreLeaving
+	}
+	return false
+}
+
+func (x *Report) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 type Accusation struct {
@@ -1062,7 +1110,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\x85\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\xb6\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1070,7 +1118,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x1f\n" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\"\xf5\x03\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xa6\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1084,7 +1133,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05fetch\x18\t \x01(\v2\x16.steadyhand.wire.FetchR\x05fetch\x12,\n" +
 	"\x05piece\x18\n" +
 	" \x01(\v2\x16.steadyhand.wire.PieceR\x05piece\x12.\n" +
-	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\"\x9d\x02\n" +
+	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12/\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\x9d\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1103,7 +1153,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcb\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf1\x06\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1133,7 +1183,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
-	"\x04hash\x18\x16 \x01(\x06R\x04hash\"l\n" +
+	"\x04hash\x18\x16 \x01(\x06R\x04hash\x12%\n" +
+	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
+	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
+	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +
+	"\adrained\x183 \x01(\bR\adrained\"l\n" +
 	"\n" +
 	"Accusation\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x1a\n" +
@@ -1197,29 +1251,34 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Echo)(nil),       // 9: steadyhand.wire.Echo
 	(*Fetch)(nil),      // 10: steadyhand.wire.Fetch
 	(*Piece)(nil),      // 11: steadyhand.wire.Piece
-	(*Batch)(nil),      // 12: steadyhand.wire.Batch
-	(*api.Vitals)(nil), // 13: steadyhand.api.Vitals
+	(*Roster)(nil),     // 12: steadyhand.wire.Roster
+	(*Batch)(nil),      // 13: steadyhand.wire.Batch
+	(*api.Vitals)(nil), // 14: steadyhand.api.Vitals
+	(*Member)(nil),     // 15: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	4,  // 0: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	12, // 1: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	6,  // 2: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	6,  // 3: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	7,  // 4: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	9,  // 5: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	10, // 6: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	11, // 7: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	13, // 8: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	5,  // 9: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	0,  // 10: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	8,  // 11: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	1,  // 12: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	5,  // 13: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	4,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
+	13, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	6,  // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	6,  // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	7,  // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	9,  // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	10, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	11, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	14, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	12, // 10: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	5,  // 11: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	0,  // 12: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	8,  // 13: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	15, // 14: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 15: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	5,  // 16: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

@@ -1,0 +1,108 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// lingerTime is how long the route to a former peer stays open, for what was last sent to it.
+const lingerTime = 500 * time.Millisecond
+
+// peers is replaced as a whole, so that sending takes no lock.
+type peers struct {
+	routes map[uint64]*route
+	roster *wire.Roster
+}
+
+// A route is the way to one peer at one address.
+type route struct {
+	id      uint64
+	address string
+	lanes   [wire.Lanes]*queue.Queue[*wire.Message]
+	ended   atomic.Bool
+}
+
+func (t *Transport) route(id uint64) *route { return t.peers.Load().routes[id] }
+
+// SetPeers replaces the peers' addresses, and the roster that greetings carry. It never blocks,
+// and only one goroutine at a time may call it.
+func (t *Transport) SetPeers(addresses map[uint64]string, roster *wire.Roster) {
+	next := &peers{routes: map[uint64]*route{}, roster: roster}
+	for id, address := range addresses {
+		r := t.route(id)
+		if r == nil || r.address != address {
+			r = &route{id: id, address: address}
+			for lane, limit := range laneBytes {
+				r.lanes[lane] = queue.New[*wire.Message](limit)
+			}
+		}
+		next.routes[id] = r
+	}
+	t.peers.Store(next)
+	select {
+	case t.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Run keeps the outgoing connections up until ctx ends.
+func (t *Transport) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	open := map[*route]context.CancelFunc{}
+	for {
+		for r, end := range open {
+			if t.route(r.id) != r {
+				delete(open, r)
+				time.AfterFunc(lingerTime, func() { r.ended.Store(true); end() })
+			}
+		}
+		for _, r := range t.peers.Load().routes {
+			if open[r] == nil {
+				routeCtx, end := context.WithCancel(ctx)
+				open[r] = end
+				for lane := range r.lanes {
+					wg.Go(func() { t.keepSending(routeCtx, r, wire.Lane(lane)) })
+				}
+			}
+		}
+		select {
+		case <-t.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *Transport) keepSending(ctx context.Context, to *route, lane wire.Lane) {
+	for ctx.Err() == nil {
+		t.complain(to.address, t.connectAndSend(ctx, to, lane))
+		select {
+		case <-ctx.Done():
+		case <-time.After(redialEvery):
+		}
+	}
+}
+
+// noteRoster delivers a newer roster from a greeting, even one that is refused. That is how a
+// replica with an old disk learns of members that it has never heard of, or of its own removal.
+func (t *Transport) noteRoster(h *wire.Hello) {
+	if h.ClusterId == t.cfg.ClusterID && h.Roster.GetVersion() > t.peers.Load().roster.GetVersion() {
+		t.cfg.Deliver(h.From, &wire.Message{Roster: h.Roster}, h.SizeVT())
+	}
+}
+
+// Overhear reads the greeting on an incoming connection, and hangs up. The caller will try
+// again, and meanwhile has told a new member who it is.
+func Overhear(conn net.Conn) (*wire.Hello, error) {
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	return readHello(bufio.NewReader(conn))
+}

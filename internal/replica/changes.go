@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// drainTime is the longest that a removal waits for the member to hand over and answer its clients.
+	drainTime = time.Second
+	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion.
+	inStepWithin = 100 * time.Millisecond
+	tendEvery    = 20 * time.Millisecond
+)
+
+// changes is the leader's part in membership. It logs one change at a time, and only once it
+// has applied an entry of its own term, so that each is decided on the roster before it.
+// It queues nothing: a command that cannot be decided now is dropped, and its door sends it again.
+type changes struct {
+	index   uint64 // of the latest proposed
+	tendAt  time.Duration
+	leavers []leaver
+}
+
+// A leaver is a member whose removal waits for it to drain.
+type leaver struct {
+	id             uint64
+	since, askedAt time.Duration
+}
+
+func (r *Replica) mayChange() bool {
+	index, term := r.store.Applied()
+	return r.role == raft.StateLeader && !r.puller.importing() && !r.diskOverwhelmed() && term == r.term && index >= r.office.changes.index
+}
+
+// takeChanges deals with the membership commands in a batch, and returns the rest of it.
+func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
+	isChange := func(c *api.Command) bool { return members.Changes(c.GetOp()) }
+	if !slices.ContainsFunc(b.Commands, isChange) {
+		return b
+	}
+	for _, c := range b.Commands {
+		if isChange(c) && r.mayChange() {
+			r.decide(c)
+		}
+	}
+	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: slices.DeleteFunc(slices.Clone(b.Commands), isChange)}
+}
+
+func (r *Replica) decide(c *api.Command) {
+	d, err := members.Decide(r.roster, c.Op, c.Body, r.view())
+	if d.Removes != 0 && !r.hasLeft(d.Removes) {
+		return
+	}
+	change := &wire.Change{Batch: &wire.Batch{Commands: []*api.Command{c}}, Roster: d.Roster, Response: d.Response}
+	if refusal := status.Convert(err); err != nil {
+		change.RefusalCode, change.Refusal = uint32(refusal.Code()), refusal.Message()
+	}
+	r.proposeChange(change)
+}
+
+func (r *Replica) proposeChange(c *wire.Change) {
+	if c.From = r.roster.Version; c.Roster != nil {
+		c.Roster.Version = max(c.Roster.Version, r.era())
+	}
+	r.propose(&wire.Entry{Change: c})
+	r.drainRaft()
+	r.office.changes.index = r.tail.last().Index
+}
+
+// era is the first term since an operator last accepted a risk. Rosters are numbered on from
+// it, so that they outrank whatever the members left behind may have made.
+func (r *Replica) era() uint64 { return r.term - r.term%termsAnEra }
+
+func (r *Replica) view() members.View {
+	active := func(id uint64) bool {
+		p := r.peer(id)
+		return id == r.cfg.ID || p != nil && p.present(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED && !p.report.Importing
+	}
+	inStep := func(id uint64) (ok bool) {
+		p := r.peer(id)
+		r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < inStepWithin
+		})
+		// Its report is up to a probe old.
+		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < inStepWithin+r.now-p.heardAt
+	}
+	return members.View{Active: active, InStep: inStep, Rand: r.cfg.Rand}
+}
+
+// hasLeft asks a member to leave, and reports whether to remove it now. A leader that is asked
+// is replaced like any unfit one, and its successor does the removing.
+func (r *Replica) hasLeft(id uint64) bool {
+	c := &r.office.changes
+	c.leavers = slices.DeleteFunc(c.leavers, func(l leaver) bool { return r.now-l.askedAt > leavingLasts })
+	i := slices.IndexFunc(c.leavers, func(l leaver) bool { return l.id == id })
+	if i < 0 {
+		i, c.leavers, r.gossip.urgent = len(c.leavers), append(c.leavers, leaver{id: id, since: r.now}), true
+	}
+	c.leavers[i].askedAt = r.now
+	if p := r.peer(id); p == nil {
+		r.leave()
+	} else if !p.present(r.now) || p.report.Drained {
+		return true
+	}
+	return r.now-c.leavers[i].since >= drainTime
+}
+
+func (r *Replica) asksToLeave(id uint64) bool {
+	return slices.ContainsFunc(r.office.changes.leavers, func(l leaver) bool { return l.id == id && r.now-l.askedAt < leavingLasts })
+}
+
+// tendRoster makes the changes that nobody has to ask for. It logs the founders, so that
+// newcomers find them in the state; records names and client URLs; and promotes one learner.
+func (r *Replica) tendRoster() {
+	c := &r.office.changes
+	if r.now < c.tendAt || !r.mayChange() {
+		return
+	}
+	c.tendAt = r.now + tendEvery
+	due := r.store.Roster().GetVersion() < max(r.roster.Version, r.era())
+	if !due && !slices.ContainsFunc(r.roster.Members, func(m *wire.Member) bool { return m.WantsVote || r.introductionOf(m) != nil }) {
+		return
+	}
+	next, view := members.Next(r.roster), r.view()
+	for _, m := range next.Members {
+		if said := r.introductionOf(m); said != nil {
+			m.Name, m.ClientUrls, due = said.Name, said.ClientUrls, true
+		}
+	}
+	if i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return m.WantsVote && view.InStep(m.Id) }); i >= 0 && !due {
+		due = members.Promote(next, next.Members[i], view) == nil
+	}
+	if due {
+		r.proposeChange(&wire.Change{Roster: next})
+	}
+}
+
+// introductionOf returns what a member says of itself, if the roster says otherwise.
+func (r *Replica) introductionOf(m *wire.Member) *wire.Member {
+	said := r.introduction
+	if p := r.peer(m.Id); p != nil {
+		said = p.report.Introduction
+	}
+	if said == nil || said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) || said.SizeVT() > members.MaxMemberBytes {
+		return nil
+	}
+	return said
+}

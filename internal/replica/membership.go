@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/wal"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// leavingLasts is how long a replica keeps clients away after the leader last said that it
+	// is about to be removed. The removal may never come.
+	leavingLasts = 500 * time.Millisecond
+
+	removedAdvice = "this replica has been removed from the cluster: stop it. To use the machine again, " +
+		"add it as a new member, and start it on an empty data folder with --initial-cluster-state existing"
+)
+
+// membership is the newest committed roster that this run knows of, from its own store or
+// from any peer, and what follows from it. It may be ahead of this replica's log. That is
+// safe: a quorum of its voters holds the entry that made it, and elects nobody who lacks that.
+type membership struct {
+	roster  *wire.Roster
+	self    *wire.Member // nil before this replica is added, and after it is removed
+	removed bool
+	peers   []*peer // learners too; none unless this replica is a member
+	voters  []uint64
+	quorum  int
+
+	introduction *wire.Member // what the roster should say of this replica, if it does not
+	leavingUntil time.Duration
+}
+
+func (r *Replica) startMembership() {
+	r.membership = membership{roster: new(wire.Roster), quorum: 1, leavingUntil: longAgo}
+	if stored := r.store.Roster(); stored.GetVersion() > r.cfg.Roster.GetVersion() {
+		r.adoptRoster(stored)
+	} else {
+		r.adoptRoster(r.cfg.Roster)
+	}
+}
+
+// votes reports whether this replica is a voter.
+func (r *Replica) votes() bool { return r.self != nil && !r.self.Learner }
+
+// rank is a member's place in the roster, and 0 for anyone else.
+func (r *Replica) rank(id uint64) int {
+	return max(slices.IndexFunc(r.roster.Members, func(m *wire.Member) bool { return m.Id == id }), 0)
+}
+
+func (r *Replica) name(id uint64) string {
+	return cmp.Or(members.Find(r.roster, id).GetName(), strconv.FormatUint(id, 16))
+}
+
+// noteChangeApplied syncs the commit index at once. Were the change forgotten in a power cut,
+// the next election would wait for a member that may be gone for good.
+func (r *Replica) noteChangeApplied() {
+	voters := r.voters
+	if r.adoptRoster(r.store.Roster()); !slices.Equal(voters, r.voters) {
+		r.queueRecord(wal.Record{}, r.journal.state)
+	}
+}
+
+// adoptRoster moves to a committed roster, if it is newer.
+func (r *Replica) adoptRoster(next *wire.Roster) {
+	if next.GetVersion() <= r.roster.Version || !members.WellFormed(next) {
+		return
+	}
+	r.drainRaft() // those who are leaving should still hear of the commit
+	before, voters := r.roster, r.voters
+	r.roster, r.self, r.voters = next, members.Find(next, r.cfg.ID), members.Voters(next)
+	r.removed, r.quorum = slices.Contains(next.Removed, r.cfg.ID), len(r.voters)/2+1
+	r.statusChanged, r.gossip.urgent = true, true
+	if r.introduction = nil; r.self != nil && (r.self.Name != r.cfg.Name || !slices.Equal(r.self.ClientUrls, r.cfg.ClientURLs)) {
+		r.introduction = &wire.Member{Name: r.cfg.Name, ClientUrls: r.cfg.ClientURLs}
+	}
+	r.meetPeers()
+	r.cfg.Effects.SetRoster(next)
+	r.health.SetVoters(r.voters, r.now)
+	if !slices.Equal(voters, r.voters) {
+		r.office.readRounds = nil // they may await answers that no longer come; the doors ask again
+	}
+	r.configureRaft(before)
+	if r.leader != raft.None && (r.self == nil || !slices.Contains(r.voters, r.leader)) {
+		r.forgetLeader()
+	}
+	switch {
+	case r.removed:
+		r.log.Warn(removedAdvice)
+	case before.Version != 0 && (!slices.Equal(voters, r.voters) || len(before.Members) != len(next.Members)):
+		r.log.Info("the members have changed", "voters", len(r.voters), "learners", len(next.Members)-len(r.voters))
+	}
+	r.again()
+}
+
+// meetPeers makes the peers those of the roster, and keeps what is known of those who stay.
+func (r *Replica) meetPeers() {
+	var peers []*peer
+	for _, m := range r.roster.Members {
+		if r.self == nil || m == r.self {
+			continue
+		}
+		p := cmp.Or(r.peer(m.Id), &peer{ID: m.Id, report: new(wire.Report), heardAt: longAgo})
+		p.Name, p.Learner = r.name(m.Id), m.Learner
+		peers = append(peers, p)
+	}
+	for _, p := range r.peers {
+		if !slices.Contains(peers, p) {
+			p.knowsMe = false // whoever still holds it finds it absent
+		}
+	}
+	r.peers = peers
+}
+
+// configureRaft takes raft from one roster to the present one. They may be many changes apart,
+// so it passes through their joint configuration, which is stricter than either.
+func (r *Replica) configureRaft(before *wire.Roster) {
+	var changes []*raftpb.ConfChangeSingle
+	change := func(kind raftpb.ConfChangeType, id uint64) {
+		changes = append(changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: &id})
+	}
+	if before.Version == 0 { // a joint configuration needs a voter on each side
+		change(raftpb.ConfChangeAddNode, r.voters[0])
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{Changes: changes})
+	}
+	for _, m := range r.roster.Members {
+		switch was := members.Find(before, m.Id); {
+		case was != nil && was.Learner == m.Learner:
+		case m.Learner:
+			change(raftpb.ConfChangeAddLearnerNode, m.Id)
+		default:
+			change(raftpb.ConfChangeAddNode, m.Id)
+		}
+	}
+	for _, m := range before.Members {
+		if members.Find(r.roster, m.Id) == nil {
+			change(raftpb.ConfChangeRemoveNode, m.Id)
+		}
+	}
+	if len(changes) > 0 {
+		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes})
+		r.tail.voters = r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
+		r.drainRaft()
+	}
+}
+
+// changeTag begins every entry that holds a change, and no other.
+var changeTag = func() []byte {
+	empty, _ := (&wire.Entry{Change: &wire.Change{}}).MarshalVT()
+	return empty[:len(empty)-1]
+}()
+
+// rosterIsRecent reports whether the log is at most one change ahead of the roster. Otherwise
+// a quorum of this roster need not meet one that has committed something, and must not elect.
+func (r *Replica) rosterIsRecent() bool {
+	for i := max(r.applied(), r.tail.base.Index) + 1; i <= r.tail.last().Index; i++ {
+		if e := r.tail.at(i); bytes.HasPrefix(e.Data, changeTag) && decodeEntry(e).GetChange().GetFrom() > r.roster.Version {
+			return false
+		}
+	}
+	return true
+}
+
+// leave makes the replica hand over and send its clients elsewhere, for a while.
+func (r *Replica) leave() {
+	r.gossip.urgent = r.gossip.urgent || !r.leaving()
+	r.leavingUntil = r.now + leavingLasts
+}
+
+func (r *Replica) leaving() bool { return r.now < r.leavingUntil }
+
+// drained reports whether a replica that is leaving owes no answer, but to the very request.
+func (r *Replica) drained() bool {
+	if !r.leaving() || r.serving {
+		return false
+	}
+	for _, c := range r.door.calls {
+		if !members.Changes(c.Command.Op) {
+			return false
+		}
+	}
+	return true
+}
