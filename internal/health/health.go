@@ -38,14 +38,20 @@ func (r Resource) String() string {
 }
 
 // An Accusation is one replica's finding that Member took Delay where a quorum takes Usual.
+// If Loss is not zero the finding is instead that its link loses that share of packets, where
+// a quorum's lose UsualLoss.
 type Accusation struct {
-	Member       uint64
-	Resource     Resource
-	Delay, Usual time.Duration
+	Member          uint64
+	Resource        Resource
+	Delay, Usual    time.Duration
+	Loss, UsualLoss float32
 }
 
 // Evidence is the accusation in words.
 func (a Accusation) Evidence() string {
+	if a.Resource == Network && a.Loss > 0 {
+		return fmt.Sprintf("loses %.1f%% of packets against %.1f%% on its peers", 100*a.Loss, 100*a.UsualLoss)
+	}
 	what := "replies take"
 	switch a.Resource {
 	case None:
@@ -102,6 +108,7 @@ type member struct {
 	lag       time.Duration
 
 	pauses, drag, disk, behind gauge
+	loss                       lossGauge
 	replyTail, lagTail         tail
 	charge                     Accusation // this observer's own
 	sentence                   sentence
@@ -152,6 +159,21 @@ func (d *Detector) Echoed(id uint64, sentAt, now time.Duration) {
 func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
 	m := d.member(id)
 	m.testimony, m.lag, m.heardAt = t, lag, now
+}
+
+// Carried records that so many more packets have been sent between this replica and id, either
+// way, and that so many had to be sent again.
+func (d *Detector) Carried(id uint64, sent, lost uint64, now time.Duration) {
+	shares := make([]float64, 0, 8)
+	for _, m := range d.members {
+		if m != d.self {
+			shares = append(shares, m.loss.longRun())
+		}
+	}
+	if slices.Sort(shares); len(d.members) >= 3 && sent+lost > 0 {
+		// This replica, which loses nothing to itself, is one of the quorum.
+		d.member(id).loss.observe(float64(sent), float64(lost), shares[d.quorum-2], now)
+	}
 }
 
 // Restarted forgets what was held against id's previous run.
@@ -243,7 +265,9 @@ func (m *member) ifFresh(delay, now time.Duration) time.Duration {
 
 // diagnose names the likeliest cause of whatever this observer holds against m.
 func (m *member) diagnose(usualTail, now time.Duration) Accusation {
-	charge := func(r Resource, g *gauge) Accusation { return Accusation{m.id, r, g.delay, g.usual} }
+	charge := func(r Resource, g *gauge) Accusation {
+		return Accusation{Member: m.id, Resource: r, Delay: g.delay, Usual: g.usual}
+	}
 	reply := &m.pauses
 	if !reply.tripped(now) {
 		reply = &m.drag
@@ -253,6 +277,8 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return charge(Silent, reply)
 	case reply.tripped(now) && m.testimony.LoopDelay > max(pauseRule.margin+2*usualTail, reply.delay/8):
 		return charge(CPU, reply)
+	case m.loss.tripped(now):
+		return Accusation{Member: m.id, Resource: Network, Loss: float32(m.loss.share), UsualLoss: float32(m.loss.usual)}
 	case reply.tripped(now):
 		return charge(Network, reply)
 	case m.disk.tripped(now):

@@ -136,7 +136,7 @@ func TestNobodyIsSlowWhenAMajorityIs(t *testing.T) {
 func TestOnlyAMajorityConvictsAndOnlyAMinorityIsConvicted(t *testing.T) {
 	var everyone []Accusation
 	for id := range uint64(replicas) {
-		everyone = append(everyone, Accusation{id, Disk, time.Second, ms})
+		everyone = append(everyone, Accusation{Member: id, Resource: Disk, Delay: time.Second, Usual: ms})
 	}
 	w := newWorld(fast)
 	w.machines[3].slanders, w.machines[4].slanders = everyone, everyone

@@ -26,6 +26,7 @@ type route struct {
 	id      uint64
 	address string
 	lanes   [wire.Lanes]*queue.Queue[*wire.Message]
+	packets [wire.Lanes]packetCount
 	ended   atomic.Bool
 }
 

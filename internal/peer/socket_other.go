@@ -4,4 +4,6 @@ package peer
 
 import "syscall"
 
-func limitStuckTime(_, _ string, _ syscall.RawConn) error { return nil }
+func tuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
+func readCounts(syscall.RawConn) (counts socketCounts, ok bool) { return counts, false }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -81,6 +82,14 @@ func (t *Transport) Queues() (queues []service.Queue) {
 	return queues
 }
 
+// Packets counts those sent on the log lane to a peer, and those of them that were lost.
+func (t *Transport) Packets(to uint64) (n struct{ Sent, Lost uint64 }) {
+	if r := t.route(to); r != nil {
+		n.Sent, n.Lost = r.packets[wire.Log].sent.Load(), r.packets[wire.Log].lost.Load()
+	}
+	return n
+}
+
 // ClientURLs returns where a member has said that it serves clients.
 func (t *Transport) ClientURLs(id uint64) []string {
 	t.mu.Lock()
@@ -93,7 +102,7 @@ var errRefused = errors.New("refused")
 func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lane) error {
 	outbox := to.lanes[lane]
 	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
-	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: limitStuckTime}
+	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: tuneSocket}
 	conn, err := dialer.DialContext(ctx, "tcp", to.address)
 	if err != nil {
 		return err
@@ -116,6 +125,11 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 	// Nothing more comes this way, so a read ends only when the connection does.
 	broken := make(chan error, 1)
 	go func() { _, err := conn.Read(make([]byte, 1)); broken <- err }()
+	socket, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	counter := packetCounter{total: &to.packets[lane], socket: socket}
 	var messages []*wire.Message
 	var buffer []byte
 	for {
@@ -137,6 +151,7 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 			}
 		}
 		clear(messages)
+		counter.update(time.Now())
 	}
 }
 
@@ -144,6 +159,11 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = tuneSocket("", "", raw)
+		}
+	}
 	t.complain(conn.RemoteAddr().String(), t.receive(conn))
 }
 

@@ -44,6 +44,8 @@ type Effects interface {
 	Send(to uint64, lane wire.Lane, m *wire.Message)
 	// SetRoster says whom messages are for from now on. Nobody modifies the roster.
 	SetRoster(*wire.Roster)
+	// Packets returns the network's latest count for the log lane to a peer.
+	Packets(to uint64) Packets
 	// WriteLog queues a record for the write-ahead log. Records are numbered from 1, are
 	// written in order, and are reported to LogSynced once durable.
 	WriteLog(number uint64, r wal.Record)
@@ -53,6 +55,9 @@ type Effects interface {
 	// reported to ChunkWritten.
 	WriteChunk(Chunk)
 }
+
+// Packets counts those sent, and those of them that had to be sent again.
+type Packets = struct{ Sent, Lost uint64 }
 
 // A Chunk is one step in writing a checkpoint file.
 type Chunk struct {

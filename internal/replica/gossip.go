@@ -39,6 +39,8 @@ type peer struct {
 
 	link       link
 	roundTrips latency.Histogram
+	// The latest counts of packets to it, and from it in its present run.
+	packetsOut, packetsIn Packets
 
 	fetchBoot, fetchNumber uint64 // of its latest fetch
 }
@@ -110,7 +112,7 @@ func (r *Replica) report() *wire.Report {
 	}
 	for _, a := range r.health.Accusations() {
 		report.Accusations = append(report.Accusations,
-			&wire.Accusation{Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual)})
+			&wire.Accusation{Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual), Loss: a.Loss, UsualLoss: a.UsualLoss})
 	}
 	return report
 }
@@ -146,6 +148,8 @@ func (r *Replica) broadcast(lane wire.Lane) {
 	for _, p := range r.peers {
 		report := r.report()
 		report.SentAt, report.Probe, report.YouAreBehind = int64(g.reportedAt), lane == wire.Log, slices.Contains(behind, p.ID)
+		r.countPackets(p, &p.packetsOut, r.cfg.Effects.Packets(p.ID))
+		report.PacketsSent, report.PacketsLost = p.packetsOut.Sent, p.packetsOut.Lost
 		if report.Probe {
 			r.health.Probed(p.ID, g.reportedAt)
 		}
@@ -158,24 +162,35 @@ func (r *Replica) broadcast(lane wire.Lane) {
 	}
 }
 
+// countPackets tells the detector what has been added to one of p's counts.
+func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
+	if latest.Sent >= known.Sent && latest.Lost >= known.Lost {
+		r.health.Carried(p.ID, latest.Sent-known.Sent, latest.Lost-known.Lost, r.now)
+	}
+	*known = latest
+}
+
 func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	report := m.Report
 	if report.Probe {
 		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
 	}
+	packets := Packets{Sent: report.PacketsSent, Lost: report.PacketsLost}
 	if m.Boot != p.boot {
-		p.boot, p.differs, r.gossip.urgent = m.Boot, false, true
+		p.boot, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {
 		return
 	}
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
+	r.countPackets(p, &p.packetsIn, packets)
 
 	testimony := health.Testimony{DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay), Convicts: report.Convicts}
 	for _, a := range report.Accusations {
 		testimony.Accusations = append(testimony.Accusations, health.Accusation{
-			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual)})
+			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual),
+			Loss: a.Loss, UsualLoss: a.UsualLoss})
 	}
 	lag := r.lagOf(report.Applied)
 	if report.Leading || r.leader == raft.None || r.health.Suspects(r.leader) || r.now-r.gossip.newLeaderAt < settleTime {

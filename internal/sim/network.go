@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -29,6 +30,7 @@ type Link struct {
 	FrozenUntil time.Duration
 
 	lastArrival [wire.Lanes]time.Duration
+	packets     replica.Packets
 }
 
 // Link returns the link that carries from's messages to to.
@@ -63,8 +65,9 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 		return
 	}
 	arrival := max(leaves, l.FrozenUntil) + c.around(c.cfg.Latency) + l.Delay
-	if c.chance(l.PacketLoss) {
+	if l.packets.Sent++; c.chance(l.PacketLoss) {
 		arrival += retransmitAfter
+		l.packets.Lost++
 	}
 	deliver := func() {
 		if p := to.process; p != nil {
@@ -91,4 +94,9 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 		l.lastArrival[lane] = arrival
 	}
 	c.agenda.add(arrival, deliver)
+}
+
+// Packets implements replica.Effects, with a packet for each message.
+func (p *process) Packets(to uint64) replica.Packets {
+	return p.c.Link(p.Machine, p.c.Machines[to-1]).packets
 }

@@ -590,10 +590,13 @@ type Report struct {
 	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
 	// Replacing a slow leader. Each names the term of that leader.
-	WantsChange   uint64        `protobuf:"varint,16,opt,name=wants_change,json=wantsChange,proto3" json:"wants_change,omitempty"`
-	Fenced        uint64        `protobuf:"varint,17,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	DiskDelay     int64         `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
-	LoopDelay     int64         `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
+	WantsChange uint64 `protobuf:"varint,16,opt,name=wants_change,json=wantsChange,proto3" json:"wants_change,omitempty"`
+	Fenced      uint64 `protobuf:"varint,17,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	DiskDelay   int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
+	LoopDelay   int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
+	// On the sender's log connections to the recipient, in this run.
+	PacketsSent   uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
+	PacketsLost   uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
 	Accusations   []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	Convicts      []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	HashIndex     uint64        `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
@@ -769,6 +772,20 @@ func (x *Report) GetLoopDelay() int64 {
 	return 0
 }
 
+func (x *Report) GetPacketsSent() uint64 {
+	if x != nil {
+		return x.PacketsSent
+	}
+	return 0
+}
+
+func (x *Report) GetPacketsLost() uint64 {
+	if x != nil {
+		return x.PacketsLost
+	}
+	return 0
+}
+
 func (x *Report) GetAccusations() []*Accusation {
 	if x != nil {
 		return x.Accusations
@@ -831,6 +848,8 @@ type Accusation struct {
 	Resource      uint32                 `protobuf:"varint,2,opt,name=resource,proto3" json:"resource,omitempty"` // a health.Resource
 	Delay         int64                  `protobuf:"varint,3,opt,name=delay,proto3" json:"delay,omitempty"`
 	Usual         int64                  `protobuf:"varint,4,opt,name=usual,proto3" json:"usual,omitempty"`
+	Loss          float32                `protobuf:"fixed32,5,opt,name=loss,proto3" json:"loss,omitempty"`
+	UsualLoss     float32                `protobuf:"fixed32,6,opt,name=usual_loss,json=usualLoss,proto3" json:"usual_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +908,20 @@ func (x *Accusation) GetDelay() int64 {
 func (x *Accusation) GetUsual() int64 {
 	if x != nil {
 		return x.Usual
+	}
+	return 0
+}
+
+func (x *Accusation) GetLoss() float32 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
+func (x *Accusation) GetUsualLoss() float32 {
+	if x != nil {
+		return x.UsualLoss
 	}
 	return 0
 }
@@ -1153,7 +1186,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf1\x06\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb7\a\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1178,7 +1211,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12\x1d\n" +
 	"\n" +
-	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12=\n" +
+	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12!\n" +
+	"\fpackets_sent\x18< \x01(\x04R\vpacketsSent\x12!\n" +
+	"\fpackets_lost\x18= \x01(\x04R\vpacketsLost\x12=\n" +
 	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
 	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1d\n" +
 	"\n" +
@@ -1187,13 +1222,16 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +
-	"\adrained\x183 \x01(\bR\adrained\"l\n" +
+	"\adrained\x183 \x01(\bR\adrained\"\x9f\x01\n" +
 	"\n" +
 	"Accusation\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\rR\bresource\x12\x14\n" +
 	"\x05delay\x18\x03 \x01(\x03R\x05delay\x12\x14\n" +
-	"\x05usual\x18\x04 \x01(\x03R\x05usual\"\x1f\n" +
+	"\x05usual\x18\x04 \x01(\x03R\x05usual\x12\x12\n" +
+	"\x04loss\x18\x05 \x01(\x02R\x04loss\x12\x1d\n" +
+	"\n" +
+	"usual_loss\x18\x06 \x01(\x02R\tusualLoss\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"c\n" +
 	"\x05Fetch\x12\x16\n" +

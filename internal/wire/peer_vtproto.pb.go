@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -482,6 +483,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PacketsLost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacketsLost))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.PacketsSent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacketsSent))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Drained {
 		i--
 		if m.Drained {
@@ -739,6 +754,18 @@ func (m *Accusation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsualLoss != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.UsualLoss))))
+		i--
+		dAtA[i] = 0x35
+	}
+	if m.Loss != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Loss))))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if m.Usual != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Usual))
@@ -1207,6 +1234,12 @@ func (m *Report) SizeVT() (n int) {
 	if m.Drained {
 		n += 3
 	}
+	if m.PacketsSent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacketsSent))
+	}
+	if m.PacketsLost != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacketsLost))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1228,6 +1261,12 @@ func (m *Accusation) SizeVT() (n int) {
 	}
 	if m.Usual != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Usual))
+	}
+	if m.Loss != 0 {
+		n += 5
+	}
+	if m.UsualLoss != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3035,6 +3074,44 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Drained = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacketsSent", wireType)
+			}
+			m.PacketsSent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacketsSent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacketsLost", wireType)
+			}
+			m.PacketsLost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacketsLost |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3153,6 +3230,28 @@ func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Loss = float32(math.Float32frombits(v))
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsualLoss", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.UsualLoss = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

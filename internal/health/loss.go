@@ -1,0 +1,46 @@
+package health
+
+import "time"
+
+const (
+	// A link may lose this share of its packets, plus twice what a quorum's links do.
+	toleratedLoss = 0.001
+	// It is lossy once it has lost lossPatience packets more than that. One count adds at most
+	// mostLostAtOnce, since a single full buffer drops many packets and is not a pattern.
+	lossPatience   = 6
+	mostLostAtOnce = 3
+	// On a quiet link, a card that loses 1% goes this long between losses quite often.
+	lossHold = 600 * ms
+	// lossMemory is how many packets a link's long-run share is taken over.
+	lossMemory = 20_000
+)
+
+// A lossGauge watches the packets that TCP had to send again between this replica and one other.
+// Delays cannot stand in for it. A mild loss stalls one connection at a time, so that no majority
+// sees it at once, and TCP may hide it between replicas while clients still suffer.
+type lossGauge struct {
+	level float64 // packets lost beyond the tolerated share
+	until time.Duration
+
+	spellSent, spellLost float64 // since level was last zero
+	longSent, longLost   float64
+	share, usual         float64 // the evidence
+}
+
+func (g *lossGauge) observe(sent, lost, usual float64, now time.Duration) {
+	kept := max(0, 1-sent/lossMemory)
+	g.longSent, g.longLost = kept*g.longSent+sent, kept*g.longLost+lost
+	g.spellSent, g.spellLost = g.spellSent+sent, g.spellLost+lost
+	g.level = min(g.level+min(lost, mostLostAtOnce)-(toleratedLoss+2*usual)*sent, lossPatience+mostLostAtOnce)
+	switch {
+	case g.level <= 0:
+		g.level, g.spellSent, g.spellLost = 0, 0, 0
+	case lost > 0 && g.level > lossPatience:
+		g.until, g.share, g.usual = now+lossHold, g.spellLost/max(g.spellSent, g.spellLost), usual
+	}
+}
+
+// longRun errs high while few packets have been seen, so that a quiet link is no yardstick.
+func (g *lossGauge) longRun() float64 { return (g.longLost + 0.5) / (g.longSent + 1) }
+
+func (g *lossGauge) tripped(now time.Duration) bool { return now < g.until }
