@@ -44,13 +44,13 @@ type Accusation struct {
 	Member          uint64
 	Resource        Resource
 	Delay, Usual    time.Duration
-	Loss, UsualLoss float32
+	Loss, UsualLoss uint32 // in millionths
 }
 
 // Evidence is the accusation in words.
 func (a Accusation) Evidence() string {
 	if a.Resource == Network && a.Loss > 0 {
-		return fmt.Sprintf("loses %.1f%% of packets against %.1f%% on its peers", 100*a.Loss, 100*a.UsualLoss)
+		return fmt.Sprintf("loses %.1f%% of packets against %.1f%% on its peers", float64(a.Loss)/1e4, float64(a.UsualLoss)/1e4)
 	}
 	what := "replies take"
 	switch a.Resource {
@@ -278,7 +278,7 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 	case reply.tripped(now) && m.testimony.LoopDelay > max(pauseRule.margin+2*usualTail, reply.delay/8):
 		return charge(CPU, reply)
 	case m.loss.tripped(now):
-		return Accusation{Member: m.id, Resource: Network, Loss: float32(m.loss.share), UsualLoss: float32(m.loss.usual)}
+		return Accusation{Member: m.id, Resource: Network, Loss: uint32(1e6 * m.loss.share), UsualLoss: uint32(1e6 * m.loss.usual)}
 	case reply.tripped(now):
 		return charge(Network, reply)
 	case m.disk.tripped(now):

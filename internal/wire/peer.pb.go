@@ -848,8 +848,8 @@ type Accusation struct {
 	Resource      uint32                 `protobuf:"varint,2,opt,name=resource,proto3" json:"resource,omitempty"` // a health.Resource
 	Delay         int64                  `protobuf:"varint,3,opt,name=delay,proto3" json:"delay,omitempty"`
 	Usual         int64                  `protobuf:"varint,4,opt,name=usual,proto3" json:"usual,omitempty"`
-	Loss          float32                `protobuf:"fixed32,5,opt,name=loss,proto3" json:"loss,omitempty"`
-	UsualLoss     float32                `protobuf:"fixed32,6,opt,name=usual_loss,json=usualLoss,proto3" json:"usual_loss,omitempty"`
+	Loss          uint32                 `protobuf:"varint,5,opt,name=loss,proto3" json:"loss,omitempty"` // in millionths
+	UsualLoss     uint32                 `protobuf:"varint,6,opt,name=usual_loss,json=usualLoss,proto3" json:"usual_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,14 +912,14 @@ func (x *Accusation) GetUsual() int64 {
 	return 0
 }
 
-func (x *Accusation) GetLoss() float32 {
+func (x *Accusation) GetLoss() uint32 {
 	if x != nil {
 		return x.Loss
 	}
 	return 0
 }
 
-func (x *Accusation) GetUsualLoss() float32 {
+func (x *Accusation) GetUsualLoss() uint32 {
 	if x != nil {
 		return x.UsualLoss
 	}
@@ -1229,9 +1229,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bresource\x18\x02 \x01(\rR\bresource\x12\x14\n" +
 	"\x05delay\x18\x03 \x01(\x03R\x05delay\x12\x14\n" +
 	"\x05usual\x18\x04 \x01(\x03R\x05usual\x12\x12\n" +
-	"\x04loss\x18\x05 \x01(\x02R\x04loss\x12\x1d\n" +
+	"\x04loss\x18\x05 \x01(\rR\x04loss\x12\x1d\n" +
 	"\n" +
-	"usual_loss\x18\x06 \x01(\x02R\tusualLoss\"\x1f\n" +
+	"usual_loss\x18\x06 \x01(\rR\tusualLoss\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"c\n" +
 	"\x05Fetch\x12\x16\n" +

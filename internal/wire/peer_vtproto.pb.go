@@ -12,7 +12,6 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	math "math"
 	unsafe "unsafe"
 )
 
@@ -756,16 +755,14 @@ func (m *Accusation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.UsualLoss != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.UsualLoss))))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsualLoss))
 		i--
-		dAtA[i] = 0x35
+		dAtA[i] = 0x30
 	}
 	if m.Loss != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Loss))))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Loss))
 		i--
-		dAtA[i] = 0x2d
+		dAtA[i] = 0x28
 	}
 	if m.Usual != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Usual))
@@ -1263,10 +1260,10 @@ func (m *Accusation) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Usual))
 	}
 	if m.Loss != 0 {
-		n += 5
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Loss))
 	}
 	if m.UsualLoss != 0 {
-		n += 5
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualLoss))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3231,27 +3228,43 @@ func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 5 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
 			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
+			m.Loss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Loss |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Loss = float32(math.Float32frombits(v))
 		case 6:
-			if wireType != 5 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsualLoss", wireType)
 			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
+			m.UsualLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsualLoss |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.UsualLoss = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
