@@ -27,10 +27,10 @@ var layers = []string{
 	"console metrics",
 	"survey",
 	"client history",
-	"replica etcdapi native peer",
+	"replica etcdapi native peer login secure",
 	"watch storage health",
 	"store wal checkpoint",
-	"members",
+	"members auth",
 	"service wire disk queue",
 	"api latency chart",
 }
@@ -45,7 +45,7 @@ var onlyImports = map[string]string{
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"replica", "health", "store", "watch", "latency"}
+var pure = []string{"replica", "health", "store", "watch", "latency", "auth"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {

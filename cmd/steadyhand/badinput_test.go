@@ -201,7 +201,7 @@ func TestBadAndUnimplementedCalls(t *testing.T) {
 	if err := put(2 * service.MaxRequestBytes); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("a put much too large: %v", err)
 	}
-	for _, method := range []string{"/etcdserverpb.Auth/AuthEnable", "/etcdserverpb.Maintenance/Snapshot", "/no.Such/Call"} {
+	for _, method := range []string{"/etcdserverpb.Auth/NoSuchCall", "/etcdserverpb.Maintenance/Snapshot", "/no.Such/Call"} {
 		err := conn.Invoke(ctx, method, new(pb.StatusRequest), new(pb.StatusResponse))
 		if status.Code(err) != codes.Unimplemented || !strings.Contains(err.Error(), method+" is not implemented") {
 			t.Errorf("%s: %v", method, err)

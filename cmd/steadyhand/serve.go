@@ -41,6 +41,9 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
+			if err := checkLoginFlags(cfg.Login); err != nil {
+				return err
+			}
 			cfg.Limits.QuotaBytes = cmp.Or(cfg.Limits.QuotaBytes, replica.DefaultLimits().QuotaBytes)
 			if len(cfg.AdvertiseClientURLs) == 0 {
 				cfg.AdvertiseClientURLs = cfg.ListenClientURLs
@@ -80,6 +83,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client and metrics URLs")
 	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
+	loginFlags(f, &cfg.Login)
 	logging.register(f)
 	return cmd
 }

@@ -2,17 +2,23 @@ package etcdapi
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // credentialOf returns the credential of a call: its token, or else its connection's certificate.
 func credentialOf(ctx context.Context) []byte {
+	if pinned, ok := ctx.Value(credentialKey{}).([]byte); ok {
+		return pinned
+	}
 	var caller *service.Caller
 	if p, ok := peer.FromContext(ctx); ok {
 		caller = service.CallerAt(p.Addr)
@@ -30,4 +36,91 @@ func credentialOf(ctx context.Context) []byte {
 // requireRoot guards an administrative call that is not a command.
 func (s *Server) requireRoot(ctx context.Context) error {
 	return service.RequireRoot(ctx, s.backend, credentialOf(ctx))
+}
+
+type credentialKey struct{}
+
+// pinCredential keeps a call's token from expiring while the call lasts.
+func pinCredential(ctx context.Context) context.Context {
+	return context.WithValue(ctx, credentialKey{}, credentialOf(ctx))
+}
+
+type pinnedStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s pinnedStream) Context() context.Context { return s.ctx }
+
+// guard returns the check that comes before a method, if any. Commands and watches need none, since
+// the store checks them. As in etcd the cluster's affairs are for root, but for a few looks at it.
+func guard(serviceName, method string) func(context.Context, service.Backend, []byte) error {
+	switch {
+	case serviceName != "etcdserverpb.Maintenance" && serviceName != "etcdserverpb.Cluster":
+		return nil
+	case method == "Status" || method == "MemberList" || method == "Alarm": // raising or clearing one is a command
+		return service.RequireUser
+	}
+	return service.RequireRoot
+}
+
+// guarded returns a service whose handlers apply guard, and pin their credentials if they can
+// last. Interceptors would not do, since local calls bypass them.
+func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
+	out := *desc
+	out.Methods, out.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
+	enter := func(ctx context.Context, method string) (context.Context, error) {
+		ctx = pinCredential(ctx)
+		if check := guard(desc.ServiceName, method); check != nil {
+			return ctx, clientError(service.Answer{Err: check(ctx, s.backend, credentialOf(ctx)), Outcome: service.Refused})
+		}
+		return ctx, nil
+	}
+	for i, m := range desc.Methods {
+		if guard(desc.ServiceName, m.MethodName) == nil && strings.HasPrefix(desc.ServiceName, "etcdserverpb.") {
+			continue // a single command
+		}
+		out.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			ctx, err := enter(ctx, m.MethodName)
+			if err != nil {
+				return nil, err
+			}
+			return m.Handler(srv, ctx, decode, nil)
+		}
+	}
+	for i, m := range desc.Streams {
+		out.Streams[i].Handler = func(srv any, stream grpc.ServerStream) error {
+			ctx, err := enter(stream.Context(), m.StreamName)
+			if err != nil {
+				return err
+			}
+			return m.Handler(srv, pinnedStream{stream, ctx})
+		}
+	}
+	return &out
+}
+
+func (g *generation) authService() *grpc.ServiceDesc {
+	return &grpc.ServiceDesc{
+		ServiceName: "etcdserverpb.Auth",
+		Methods: []grpc.MethodDesc{
+			g.command("Authenticate", api.Op_OP_AUTHENTICATE),
+			g.command("AuthStatus", api.Op_OP_AUTH_STATUS),
+			g.command("AuthEnable", api.Op_OP_AUTH_ENABLE),
+			g.command("AuthDisable", api.Op_OP_AUTH_DISABLE),
+			g.command("UserAdd", api.Op_OP_AUTH_USER_ADD),
+			g.command("UserGet", api.Op_OP_AUTH_USER_GET),
+			g.command("UserList", api.Op_OP_AUTH_USER_LIST),
+			g.command("UserDelete", api.Op_OP_AUTH_USER_DELETE),
+			g.command("UserChangePassword", api.Op_OP_AUTH_USER_CHANGE_PASSWORD),
+			g.command("UserGrantRole", api.Op_OP_AUTH_USER_GRANT_ROLE),
+			g.command("UserRevokeRole", api.Op_OP_AUTH_USER_REVOKE_ROLE),
+			g.command("RoleAdd", api.Op_OP_AUTH_ROLE_ADD),
+			g.command("RoleGet", api.Op_OP_AUTH_ROLE_GET),
+			g.command("RoleList", api.Op_OP_AUTH_ROLE_LIST),
+			g.command("RoleDelete", api.Op_OP_AUTH_ROLE_DELETE),
+			g.command("RoleGrantPermission", api.Op_OP_AUTH_ROLE_GRANT_PERMISSION),
+			g.command("RoleRevokePermission", api.Op_OP_AUTH_ROLE_REVOKE_PERMISSION),
+		},
+	}
 }

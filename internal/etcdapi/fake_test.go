@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -44,7 +45,14 @@ func newFakeBackend() *fakeBackend {
 	}
 }
 
-func (b *fakeBackend) Submit(c *service.Call)           { b.calls <- c }
+func (b *fakeBackend) Submit(c *service.Call) {
+	if c.Command.Op == api.Op_OP_AUTHORIZE { // authentication is off
+		c.Done(service.Answer{})
+		return
+	}
+	b.calls <- c
+}
+
 func (b *fakeBackend) AcceptRisk(context.Context) error { return nil }
 
 func (b *fakeBackend) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {

@@ -35,6 +35,7 @@ type method struct {
 
 // add offers a service both over gRPC and to local callers.
 func (g *generation) add(desc *grpc.ServiceDesc, service any) {
+	desc = g.guarded(desc)
 	g.grpc.RegisterService(desc, service)
 	for _, m := range desc.Methods {
 		g.methods["/"+desc.ServiceName+"/"+m.MethodName] = method{service: service, unary: m.Handler}

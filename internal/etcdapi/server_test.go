@@ -294,7 +294,7 @@ func TestStatusReportsTroubleOnlyWhenItCannotAnswer(t *testing.T) {
 
 func TestUnimplementedCallsSaySo(t *testing.T) {
 	conn := start(t).dial(t)
-	for _, method := range []string{"/etcdserverpb.Auth/AuthEnable", "/etcdserverpb.Cluster/NoSuchCall"} {
+	for _, method := range []string{"/etcdserverpb.Auth/NoSuchCall", "/etcdserverpb.Cluster/NoSuchCall"} {
 		err := conn.Invoke(t.Context(), method, &pb.StatusRequest{}, &pb.StatusResponse{})
 		if status.Code(err) != codes.Unimplemented || !strings.Contains(err.Error(), method+" is not implemented") {
 			t.Errorf("%s: %v", method, err)

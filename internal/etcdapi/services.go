@@ -63,6 +63,7 @@ func (g *generation) register() {
 	}} {
 		g.add(desc, nil)
 	}
+	g.add(g.authService(), nil)
 	// These two are made of calls to the others.
 	lines := locks.New(localConn(func() *generation { return g }))
 	g.add(&v3lockpb.Lock_ServiceDesc, lines)

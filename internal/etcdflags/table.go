@@ -35,7 +35,7 @@ var rules = []rule{
 	{flags: "metrics", why: "there is one set of metrics"},
 	{flags: "enable-distributed-tracing? distributed-tracing-address distributed-tracing-instance-id " +
 		"distributed-tracing-sampling-rate distributed-tracing-service-name", why: "there is no tracing"},
-	{flags: "bcrypt-cost auth-token-ttl self-signed-cert-validity", why: "this is not adjustable"},
+	{flags: "self-signed-cert-validity", why: "this is not adjustable"},
 	{flags: "peer-skip-client-san-verification?", why: "a peer's certificate is not matched against the address that it calls from"},
 	{flags: "discovery-cacert discovery-cert discovery-key discovery-user discovery-password discovery-fallback discovery-proxy " +
 		"discovery-dial-timeout discovery-request-timeout discovery-keepalive-time discovery-keepalive-timeout " +
@@ -64,6 +64,8 @@ var differences = map[string]string{
 	"config-file":             "may also set Steadyhand's own flags",
 	"cors":                    "allows no web page by default, where etcd allows all",
 	"data-dir":                "defaults to NAME.steadyhand; a folder of etcd's is refused",
+	"auth-token-ttl":          "counts from the login, not from the last use; a stream outlives the token that opened it",
+	"bcrypt-cost":             "a cost out of range is an error",
 	"host-whitelist":          "applies to the JSON API, with TLS as well as without",
 	"initial-cluster":         "founds a cluster of 1, 3, 5 or 7",
 	"listen-client-http-urls": "these and --listen-client-urls all speak every protocol",

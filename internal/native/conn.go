@@ -275,7 +275,10 @@ func (c *conn) administer(kind api.Kind, message []byte) error {
 		}
 		ctx, cancel := context.WithTimeout(c.server.ctx, wait)
 		defer cancel()
-		answer.err = c.server.backend.AcceptRisk(ctx)
+		answer.err = service.RequireRoot(ctx, c.server.backend, c.caller.Credential(request.Command.GetCredential()))
+		if answer.err == nil {
+			answer.err = c.server.backend.AcceptRisk(ctx)
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -42,6 +42,10 @@ func (s *source) Resume()                { s.resumed <- struct{}{} }
 func (s *source) Close()                 { close(s.closed) }
 
 func (b *backend) Submit(c *service.Call) {
+	if c.Command.Op == api.Op_OP_AUTHORIZE { // authentication is off
+		c.Done(service.Answer{})
+		return
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.calls = append(b.calls, c)

@@ -53,12 +53,10 @@ func (n *node) Status() (*service.Status, <-chan struct{}) {
 	return s.Status, s.changed
 }
 
-func (n *node) Submit(call *service.Call) {
+func (n *node) Submit(call *service.Call) { n.logins.Submit(call) }
+
+func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()
-	if call.Command.Op == api.Op_OP_AUTHORIZE { // authentication is off
-		call.Done(service.Answer{Index: status.Applied})
-		return
-	}
 	kind, err := store.Check(call.Command.Op, call.Command.Body)
 	switch {
 	case err != nil:
@@ -84,9 +82,14 @@ func (n *node) AcceptRisk(ctx context.Context) error {
 	}
 }
 
-func (n *node) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
+func (n *node) OpenWatch(sink service.WatchSink, credential []byte) service.WatchStream {
 	w := &watchStream{node: n, sink: sink}
-	if !n.status.Load().Serving || !n.inbox.Force(event{do: func(time.Duration) { w.stream = n.replica.OpenWatch(sink) }}) {
+	open := func(time.Duration) {
+		if w.stream = n.replica.OpenWatch(sink); w.stream != nil {
+			w.stream.As(credential)
+		}
+	}
+	if !n.status.Load().Serving || !n.inbox.Force(event{do: open}) {
 		sink.End(api.ErrNotServing)
 	}
 	return w

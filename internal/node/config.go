@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/login"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -36,6 +37,7 @@ type Config struct {
 	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow
 	EnablePprof        bool
 	Gateway            gateway.Config
+	Login              login.Config
 
 	ListenMetricsURLs []string // for the console and Prometheus; may be empty
 

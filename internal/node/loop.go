@@ -49,6 +49,7 @@ func (n *node) loop(ctx context.Context) error {
 			}
 		}
 		next := n.replica.Step(n.now())
+		n.publishAuth()
 		if changed := n.replica.StatusChanged(); changed || now-publishedAt >= statusEvery {
 			n.publish(n.replica.Status(), changed)
 			n.takeFigures(now)

@@ -18,7 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/login"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/replica"
@@ -39,6 +41,8 @@ type node struct {
 
 	inbox      *queue.Queue[event]
 	status     atomic.Pointer[publishedStatus]
+	auth       atomic.Pointer[auth.State]
+	logins     *login.Desk
 	transport  *peer.Transport
 	starvation *starvation
 	loading    atomic.Bool // the data folder is being read
@@ -62,7 +66,8 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](inboxBytes)}
-	n.monitor = newMonitor()
+	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
+	defer n.logins.Close()
 
 	folder, err := cfg.openFolder()
 	if err != nil {

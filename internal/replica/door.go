@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -106,7 +107,7 @@ func (r *Replica) admit(c *service.Call) error {
 func (r *Replica) takeWrite(c *call) {
 	d := &r.door
 	command := c.Command
-	if command.Session == 0 {
+	if command.Session == 0 || command.Session == r.boot {
 		for len(d.lent) > 0 && answered(d.lent[0]) {
 			d.lent[0], d.lent = nil, d.lent[1:]
 		}
@@ -115,7 +116,10 @@ func (r *Replica) takeWrite(c *call) {
 		command.LowestUnanswered = d.lent[0].Command.Sequence
 	}
 	id := identity{command.Session, command.Sequence}
-	if first := d.calls[id]; first != nil {
+	if first := d.calls[id]; first != nil && !sameSender(first.Command, command) {
+		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused})
+		return
+	} else if first != nil {
 		// The first copy is still on its way, so this one need not cross the log.
 		c.twin, first.twin, first.deadline = first.twin, c, max(first.deadline, c.deadline)
 		r.tally.twins++
@@ -123,6 +127,10 @@ func (r *Replica) takeWrite(c *call) {
 	}
 	d.calls[id], d.waiting = c, append(d.waiting, c)
 }
+
+// sameSender reports whether two copies of a write may share an answer. Otherwise each must cross
+// the log for itself, where the store checks that the session is its user's.
+func sameSender(a, b *api.Command) bool { return bytes.Equal(a.Credential, b.Credential) }
 
 // answer ends a call, and its twins.
 func (r *Replica) answer(c *call, a service.Answer) {
@@ -139,7 +147,7 @@ func (r *Replica) answer(c *call, a service.Answer) {
 // answerWrite is called for every command applied, whichever door it came through.
 func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	id := identity{b.Commands[i].Session, b.Commands[i].Sequence}
-	if c := r.door.calls[id]; c != nil {
+	if c := r.door.calls[id]; c != nil && sameSender(c.Command, b.Commands[i]) {
 		delete(r.door.calls, id)
 		r.door.admission.served(callBytes(c.Call), r.now-c.takenAt, r.now)
 		r.answer(c, service.Answer{Body: result.Body, Err: result.Err})

@@ -102,7 +102,7 @@ func (r *Replica) report() *wire.Report {
 		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil,
 		WantsChange:  r.replacement.wantsIn,
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
-		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(),
+		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term

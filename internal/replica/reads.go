@@ -53,11 +53,17 @@ type longRead struct {
 }
 
 func (r *Replica) takeRead(c *call, kind store.Kind) {
-	if kind == store.StaleRead {
+	// A credential may be newer than this replica's state, so only a current state refuses it.
+	if kind == store.StaleRead && r.knows(c.Command.Credential) {
 		r.reads.ready = append(r.reads.ready, c)
 	} else {
 		r.reads.waiting = append(r.reads.waiting, c)
 	}
+}
+
+func (r *Replica) knows(credential []byte) bool {
+	_, err := r.store.Auth().Identify(credential)
+	return err == nil
 }
 
 func (r *Replica) resendReads() { r.reads.askNow = true }
@@ -111,7 +117,7 @@ func (r *Replica) stepReads() {
 	}
 	n := min(len(q.ready), readsAStep)
 	for _, c := range q.ready[:n] {
-		if long := (longRead{c, r.store.Read(c.Command.Op, c.Command.Body)}); !r.continueRead(long, shortReadBudget) {
+		if long := (longRead{c, r.store.Read(c.Command.Op, c.Command.Body).As(c.Command.Credential)}); !r.continueRead(long, shortReadBudget) {
 			if len(q.long) >= maxLongReads {
 				long.reading.Close()
 				long.reading = nil
@@ -125,7 +131,7 @@ func (r *Replica) stepReads() {
 		i := r.cfg.Rand.IntN(min(len(q.long), maxLongReads))
 		long := &q.long[i]
 		if long.reading == nil {
-			long.reading = r.store.Read(long.Command.Op, long.Command.Body)
+			long.reading = r.store.Read(long.Command.Op, long.Command.Body).As(long.Command.Credential)
 		}
 		if r.continueRead(*long, longReadBudget) {
 			q.long = slices.Delete(q.long, i, i+1)

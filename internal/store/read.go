@@ -25,6 +25,8 @@ type Reading struct {
 	op    api.Op
 	body  []byte
 
+	credential []byte
+
 	started, done bool
 	result        Result
 	long          *longRead
@@ -101,6 +103,8 @@ func (r *Reading) start() {
 	case err != nil:
 	case kind == Write:
 		err = errNotARead
+	case !r.admit(&req):
+		return
 	case r.op == api.Op_OP_TXN:
 		_, err = s.decide(&req.txn)
 	case req.op.rev > 0:

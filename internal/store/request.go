@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -155,6 +156,12 @@ func (r *request) parseAnySize(op api.Op, body []byte) (Kind, error) {
 		return Write, members.Check(op, body)
 	case api.Op_OP_MEMBER_LIST:
 		return Read, r.parseNumbers(body)
+	}
+	switch {
+	case auth.IsQuery(op):
+		return Read, r.parseNumbers(body)
+	case auth.Handles(op):
+		return Write, r.parseNumbers(body)
 	}
 	return Write, errUnknownOp
 }

@@ -24,7 +24,7 @@ func (s *Store) applyChange(c *wire.Change, done func(b *wire.Batch, i int, r Re
 	s.decided = c
 	if commands := c.Batch.GetCommands(); len(commands) == 0 {
 		s.changeMembers()
-	} else if result := s.command(commands[0]); done != nil {
+	} else if result := s.command(commands[0], commands[0].GetSession() == c.Batch.Boot); done != nil {
 		done(c.Batch, 0, result)
 	}
 	s.decided = nil

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/tidwall/btree"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -58,14 +59,15 @@ type session struct {
 	lastUsed int64
 	spilled  *btree.Map[uint64, *node[outcome]] // nil when it would be empty
 
-	held      uint8 // a bit for each inline result in use
+	owner     ownerID // only this user's commands may use the session
+	held      uint8   // a bit for each inline result in use
 	sizes     [inlineResults]uint8
 	sequences [inlineResults]uint64
 	bodies    [inlineResults][inlineBytes]byte
 }
 
 func (s *session) hash() uint64 {
-	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed))
+	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.number())*s.id
 }
 
 func (s *session) holds(i int) bool { return s.held>>i&1 != 0 }
@@ -108,11 +110,15 @@ func (o *outcome) hash() uint64 {
 
 func (ss *sessions) reset() { *ss = sessions{table: newSessionTable()} }
 
-// admit returns the command's session if the command should run, or else its result.
-func (ss *sessions) admit(c *api.Command, index uint64, clock int64) (*session, Result) {
+// admit returns the command's session if the command should run, or else its result. Owner is 0
+// while authentication is off.
+func (ss *sessions) admit(c *api.Command, owner uint32, index uint64, clock int64) (*session, Result) {
 	s := ss.table.find(c.Session)
 	minBorn := ss.minBorn
 	if s != nil {
+		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 {
+			return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
+		}
 		minBorn = s.minBorn
 	}
 	// A born from the future would, once the session is forgotten, shut everyone else out.
@@ -127,7 +133,9 @@ func (ss *sessions) admit(c *api.Command, index uint64, clock int64) (*session, 
 	}
 	ss.uses++
 	ss.hash -= s.hash()
-	s.use, s.lastUsed = ss.uses, clock
+	if s.use, s.lastUsed = ss.uses, clock; owner != 0 {
+		s.owner = newOwnerID(owner)
+	}
 	s.maxBorn, s.lowest = max(s.maxBorn, c.Born), max(s.lowest, c.LowestUnanswered)
 	ss.hash += s.hash()
 

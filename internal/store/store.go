@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -37,6 +38,7 @@ type Store struct {
 	leases   leases
 	sessions sessions
 	roster   *wire.Roster
+	auth     *auth.State
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
@@ -127,7 +129,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 				prefetched = s.prefetchCommands(e.Batches[j:], i)
 			}
 			prefetched--
-			result := s.command(c)
+			result := s.command(c, c.GetSession() == b.Boot)
 			if done != nil {
 				done(b, i, result)
 			}
@@ -143,24 +145,16 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.trim(int(s.nextSeq - firstSeq))
 }
 
-func (s *Store) command(c *api.Command) Result {
+func (s *Store) command(c *api.Command, lent bool) Result {
 	kind, err := s.request.parse(c.GetOp(), c.GetBody())
 	if err != nil {
 		return Result{Err: err}
 	}
 	if kind != Write {
-		result, _ := s.Read(c.Op, c.Body).Step(unlimited)
+		result, _ := s.Read(c.Op, c.Body).As(c.Credential).Step(unlimited)
 		return result
 	}
-	if c.Session == 0 {
-		return s.write(c.Op, &s.request)
-	}
-	session, result := s.sessions.admit(c, s.index, s.clock)
-	if session != nil {
-		result = s.write(c.Op, &s.request)
-		s.sessions.keep(session, c.Sequence, result)
-	}
-	return result
+	return s.writeOnce(c, lent)
 }
 
 func (s *Store) tick(t *wire.Tick) {
@@ -193,7 +187,7 @@ func (s *Store) Quota() int64 { return s.quotaLimit }
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
-	return mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+	return s.auth.Hash() + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

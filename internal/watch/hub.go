@@ -12,6 +12,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -38,6 +39,9 @@ type Hub struct {
 	asking   list.List // of *Stream that owe an answer to a progress request
 	lagging  list.List // of *watcher, in turn; those of a full stream drop out until Resume
 	now      time.Duration
+
+	reviewed   *auth.State
+	unreviewed int // streams, from the front, that have yet to be checked against it
 
 	block            []byte
 	matched, touched []*group
@@ -79,6 +83,7 @@ func (h *Hub) EndAll(err error) {
 func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	h.now = now
 	h.deliver()
+	more = h.reviewAccess(budget)
 	for budget > 0 && h.lagging.Len() > 0 {
 		w := h.lagging.Front().Value.(*watcher)
 		h.lagging.MoveToBack(w.inLagging)
@@ -98,7 +103,7 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 		h.periodic.MoveToBack(st.inPeriodic)
 		st.notifyIdle()
 	}
-	return h.lagging.Len() > 0
+	return more || h.lagging.Len() > 0
 }
 
 // deliver brings the up-to-date watchers to the store's present revision.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -42,6 +43,10 @@ type Stream struct {
 	nextID            int64
 	keyBytes          int
 	latestStart       int64 // no watcher starts later; exact while that is in the future
+
+	credential []byte
+	checked    *auth.State // the last against which its watchers were
+	revoked    bool
 
 	full    bool
 	waiting []response // control responses, and the remaining fragments of one batch
@@ -142,6 +147,9 @@ func unlist(l *list.List, e **list.Element) {
 }
 
 func (st *Stream) send(head, events []byte) {
+	if !st.allowed() {
+		return
+	}
 	if st.full {
 		st.waiting = append(st.waiting, response{head, events})
 	} else {
@@ -228,7 +236,7 @@ func (st *Stream) refusal(w *watcher) (reason string) {
 	case st.watchers.Len() >= maxWatchers || st.keyBytes+len(w.key)+len(w.end) > maxKeyBytes:
 		return reasonTooMany
 	}
-	return ""
+	return st.accessRefusal(w)
 }
 
 func (st *Stream) cancel(id int64) {

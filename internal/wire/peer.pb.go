@@ -586,6 +586,7 @@ type Report struct {
 	Importing    bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                           // it is replacing its state
 	Unfit        bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                                   // it should not lead: it is stopping, diverged or short of state
 	RiskAccepted bool                   `protobuf:"varint,13,opt,name=risk_accepted,json=riskAccepted,proto3" json:"risk_accepted,omitempty"` // an operator lets those present elect a leader
+	AuthEnabled  bool                   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	// From the leader only.
 	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
@@ -726,6 +727,13 @@ func (x *Report) GetUnfit() bool {
 func (x *Report) GetRiskAccepted() bool {
 	if x != nil {
 		return x.RiskAccepted
+	}
+	return false
+}
+
+func (x *Report) GetAuthEnabled() bool {
+	if x != nil {
+		return x.AuthEnabled
 	}
 	return false
 }
@@ -1186,7 +1194,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb7\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xda\a\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1203,7 +1211,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	" \x01(\bR\x05whole\x12\x1c\n" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
 	"\x05unfit\x18\f \x01(\bR\x05unfit\x12#\n" +
-	"\rrisk_accepted\x18\r \x01(\bR\friskAccepted\x12\x1a\n" +
+	"\rrisk_accepted\x18\r \x01(\bR\friskAccepted\x12!\n" +
+	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1a\n" +
 	"\belectors\x18\x0e \x03(\x06R\belectors\x12$\n" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +
 	"\fwants_change\x18\x10 \x01(\x04R\vwantsChange\x12\x16\n" +

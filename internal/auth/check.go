@@ -1,0 +1,151 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// Identify returns the user that a credential stands for, which is nil, and may do anything,
+// while authentication is off. It does not look at a token's expiry; see service.Caller.
+func (s *State) Identify(credential []byte) (*User, error) {
+	if !s.Enabled() {
+		return nil, nil
+	}
+	name, vouched := api.Vouched(credential)
+	switch {
+	case len(credential) == 0, vouched && len(name) == 0:
+		return nil, rpctypes.ErrGRPCUserEmpty
+	case vouched:
+		if u := s.User(string(name)); u != nil {
+			return u, nil
+		}
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	if token, ok := api.ParseToken(credential); ok {
+		if u, _ := s.byID.Get(token.User); u.PasswordHash() != nil {
+			if want := s.Token(u, token.Expires); subtle.ConstantTimeCompare(token.Seal[:], want.Seal[:]) == 1 {
+				return u, nil
+			}
+		}
+	}
+	return nil, rpctypes.ErrGRPCInvalidAuthToken
+}
+
+// Token returns a token for a user with a password. Its key comes from the password's salted
+// hash, so it needs no record in the log, and a new password, even the same one, voids it.
+func (s *State) Token(u *User, expires int64) api.Token {
+	var message [sealedBytes]byte
+	binary.BigEndian.PutUint32(message[0:], u.id)
+	binary.BigEndian.PutUint32(message[4:], uint32(expires))
+	binary.BigEndian.PutUint64(message[8:], s.epoch)
+	sum := hmacSHA256(&u.key, &message)
+	return api.Token{User: u.id, Expires: expires, Seal: [16]byte(sum[:])}
+}
+
+const sealedBytes = 16
+
+// hmacSHA256 is crypto/hmac's, without the allocations: it runs for every command.
+func hmacSHA256(key *[sha256.Size]byte, message *[sealedBytes]byte) [sha256.Size]byte {
+	var block [sha256.BlockSize + sha256.Size]byte
+	pad := func(with uint64) {
+		for i := 0; i < sha256.BlockSize; i += 8 {
+			word := with
+			if i < len(key) {
+				word ^= binary.LittleEndian.Uint64(key[i:])
+			}
+			binary.LittleEndian.PutUint64(block[i:], word)
+		}
+	}
+	pad(0x3636363636363636)
+	copy(block[sha256.BlockSize:], message[:])
+	inner := sha256.Sum256(block[:sha256.BlockSize+sealedBytes])
+	pad(0x5c5c5c5c5c5c5c5c)
+	copy(block[sha256.BlockSize:], inner[:])
+	return sha256.Sum256(block[:])
+}
+
+// Unlimited reports whether a user from Identify may do anything.
+func (u *User) Unlimited() bool { return u == nil || u.root }
+
+// MayRead reports whether a user from Identify may read all of a range, given as in a request.
+func (s *State) MayRead(u *User, key, end []byte) bool {
+	return u.Unlimited() || s.covers(u, key, end, func(r *role) spans { return r.read })
+}
+
+// MayWrite is like MayRead.
+func (s *State) MayWrite(u *User, key, end []byte) bool {
+	return u.Unlimited() || s.covers(u, key, end, func(r *role) spans { return r.write })
+}
+
+// covers moves through the range as far as any of the user's roles allows, until it is past the
+// end. Nothing is merged for each user, so changing a role costs the same however many have it.
+func (s *State) covers(u *User, key, end []byte, granted func(*role) spans) bool {
+	for moved := true; moved; {
+		moved = false
+		for _, name := range u.record.Roles {
+			r := s.role(name)
+			if r == nil {
+				continue
+			}
+			found := granted(r).holding(key)
+			if found == nil {
+				continue
+			}
+			if found.to == nil || !endless(end) && bytes.Compare(found.to, end) >= 0 {
+				return true
+			}
+			key, moved = found.to, true
+		}
+	}
+	return false
+}
+
+func endless(end []byte) bool { return len(end) == 1 && end[0] == 0 }
+
+// A span is the keys from one up to another, or without end if that is nil.
+type span struct{ from, to []byte }
+
+// spans are in order, and neither overlap nor touch.
+type spans []span
+
+func newSpans(permissions []*authpb.Permission, wanted authpb.Permission_Type) spans {
+	var all, merged spans
+	for _, p := range permissions {
+		switch {
+		case p.PermType != wanted && p.PermType != authpb.Permission_READWRITE:
+		case len(p.RangeEnd) == 0:
+			all = append(all, span{p.Key, append(slices.Clip(p.Key), 0)})
+		case endless(p.RangeEnd):
+			all = append(all, span{p.Key, nil})
+		case bytes.Compare(p.Key, p.RangeEnd) < 0:
+			all = append(all, span{p.Key, p.RangeEnd})
+		}
+	}
+	slices.SortFunc(all, func(a, b span) int { return bytes.Compare(a.from, b.from) })
+	for _, next := range all {
+		switch n := len(merged) - 1; {
+		case n < 0 || merged[n].to != nil && bytes.Compare(merged[n].to, next.from) < 0:
+			merged = append(merged, next)
+		case merged[n].to != nil && (next.to == nil || bytes.Compare(merged[n].to, next.to) < 0):
+			merged[n].to = next.to
+		}
+	}
+	return merged
+}
+
+func (s spans) holding(key []byte) *span {
+	i := sort.Search(len(s), func(i int) bool { return bytes.Compare(s[i].from, key) > 0 }) - 1
+	if i < 0 || s[i].to != nil && bytes.Compare(key, s[i].to) >= 0 {
+		return nil
+	}
+	return &s[i]
+}

@@ -1,0 +1,228 @@
+// Package auth is the replicated users, roles and permissions, with etcd's rules for them.
+//
+// A State never changes: a command yields a new one, which shares most of its memory. So the
+// store's goroutine can hand it to those that check passwords, and notice a change by comparing
+// pointers. Like the store it is deterministic, and reads no clock.
+package auth
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
+	"go.etcd.io/etcd/api/v3/authpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// Root names both the user that must exist, and the role that may do anything.
+	Root = "root"
+	// MaxUserID is the highest number that a user can have. A session has three bytes for it,
+	// and keeps the last value for itself.
+	MaxUserID = 1<<24 - 2
+	// maxBytes bounds the encoded users and roles, which end every checkpoint.
+	maxBytes = 16 << 20
+)
+
+// A State is all that is known of users and roles. Nil is the state of a new cluster, in which
+// authentication is off.
+type State struct {
+	enabled bool
+	changes uint64 // etcd's auth revision, less one
+	epoch   uint64 // how often authentication has been turned off, which voids all tokens
+	lastID  uint64
+
+	users *btree.Map[string, *User]
+	byID  *btree.Map[uint32, *User]
+	roles *btree.Map[string, *role]
+	bytes int
+	sum   uint64 // of the hashes of all users and roles
+}
+
+// A User never changes either.
+type User struct {
+	id      uint32
+	root    bool
+	record  *authpb.User
+	encoded []byte
+	key     [sha256.Size]byte // seals its tokens
+}
+
+// ID is never given to another user, not even one of the same name. It is 0 for nil.
+func (u *User) ID() uint32 {
+	if u == nil {
+		return 0
+	}
+	return u.id
+}
+
+// PasswordHash is bcrypt's, or empty if the user cannot log in with a password.
+func (u *User) PasswordHash() []byte {
+	const shortestHash = 59 // anything less could be guessed, and so could the tokens' key
+	if u == nil || len(u.record.Password) < shortestHash {
+		return nil
+	}
+	return u.record.Password
+}
+
+// HasNoPassword reports whether the user was made to be known only by a certificate.
+func (u *User) HasNoPassword() bool { return u != nil && u.record.Options.GetNoPassword() }
+
+type role struct {
+	record      *authpb.Role
+	encoded     []byte
+	read, write spans
+}
+
+// Enabled reports whether credentials matter.
+func (s *State) Enabled() bool { return s != nil && s.enabled }
+
+// User returns the user of that name, or nil.
+func (s *State) User(name string) *User {
+	if s == nil {
+		return nil
+	}
+	u, _ := s.users.Get(name)
+	return u
+}
+
+func (s *State) role(name string) *role {
+	r, _ := s.roles.Get(name)
+	return r
+}
+
+// Hash summarises the state. It is 0 for nil.
+func (s *State) Hash() uint64 {
+	if s == nil {
+		return 0
+	}
+	return xxhash.Sum64(s.appendCounters(make([]byte, 0, 4*binary.MaxVarintLen64))) + s.sum
+}
+
+// draft returns a copy that may be changed until anyone else sees it.
+func (s *State) draft() *State {
+	if s == nil {
+		return &State{users: new(btree.Map[string, *User]), byID: new(btree.Map[uint32, *User]), roles: new(btree.Map[string, *role])}
+	}
+	d := *s
+	d.users, d.byID, d.roles = s.users.Copy(), s.byID.Copy(), s.roles.Copy()
+	return &d
+}
+
+func (s *State) count(encoded []byte, sign int) {
+	s.bytes += sign * len(encoded)
+	s.sum += uint64(sign) * xxhash.Sum64(encoded)
+}
+
+func (s *State) putUser(id uint32, record *authpb.User) {
+	s.deleteUser(s.User(string(record.Name)))
+	u := &User{
+		id: id, record: record, root: slices.Contains(record.Roles, Root), key: sha256.Sum256(record.Password),
+		encoded: marshal(binary.BigEndian.AppendUint32(nil, id), record),
+	}
+	s.users.Set(string(record.Name), u)
+	s.byID.Set(id, u)
+	s.count(u.encoded, +1)
+}
+
+func (s *State) deleteUser(u *User) {
+	if u != nil {
+		s.users.Delete(string(u.record.Name))
+		s.byID.Delete(u.id)
+		s.count(u.encoded, -1)
+	}
+}
+
+func (s *State) putRole(record *authpb.Role) {
+	s.deleteRole(s.role(string(record.Name)))
+	r := &role{
+		record: record, encoded: marshal(nil, record),
+		read: newSpans(record.KeyPermission, authpb.Permission_READ), write: newSpans(record.KeyPermission, authpb.Permission_WRITE),
+	}
+	s.roles.Set(string(record.Name), r)
+	s.count(r.encoded, +1)
+}
+
+func (s *State) deleteRole(r *role) {
+	if r != nil {
+		s.roles.Delete(string(r.record.Name))
+		s.count(r.encoded, -1)
+	}
+}
+
+// marshal is given only messages whose strings were valid when they were decoded.
+func marshal(b []byte, m proto.Message) []byte {
+	b, _ = proto.MarshalOptions{Deterministic: true}.MarshalAppend(b, m)
+	return b
+}
+
+func (s *State) appendCounters(b []byte) []byte {
+	for _, n := range [...]uint64{protowire.EncodeBool(s.enabled), s.changes, s.epoch, s.lastID} {
+		b = protowire.AppendVarint(b, n)
+	}
+	return b
+}
+
+// Encode returns what Decode reads: nothing for nil.
+func (s *State) Encode() []byte {
+	if s == nil {
+		return nil
+	}
+	b := s.appendCounters(make([]byte, 0, s.bytes+4*(s.users.Len()+s.roles.Len()+16)))
+	b = protowire.AppendVarint(b, uint64(s.users.Len()))
+	s.users.Scan(func(_ string, u *User) bool { b = protowire.AppendBytes(b, u.encoded); return true })
+	s.roles.Scan(func(_ string, r *role) bool { b = protowire.AppendBytes(b, r.encoded); return true })
+	return b
+}
+
+var errCorrupt = errors.New("malformed users and roles")
+
+// Decode undoes Encode, and keeps none of its bytes.
+func Decode(data []byte) (*State, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	s := (*State)(nil).draft()
+	var enabled, users uint64
+	for _, number := range []*uint64{&enabled, &s.changes, &s.epoch, &s.lastID, &users} {
+		var n int
+		if *number, n = protowire.ConsumeVarint(data); n < 0 {
+			return nil, errCorrupt
+		}
+		data = data[n:]
+	}
+	s.enabled = enabled != 0
+	for i := uint64(0); len(data) > 0; i++ {
+		item, n := protowire.ConsumeBytes(data)
+		switch user, role := new(authpb.User), new(authpb.Role); {
+		case n >= 0 && i < users && len(item) >= 4 && proto.Unmarshal(item[4:], user) == nil:
+			s.putUser(binary.BigEndian.Uint32(item), user)
+		case n >= 0 && i >= users && proto.Unmarshal(item, role) == nil:
+			s.putRole(role)
+		default:
+			return nil, errCorrupt
+		}
+		data = data[n:]
+	}
+	return s, nil
+}
+
+// Import returns a state with etcd's users and roles, which it keeps. Their passwords go on
+// working. The revision is etcd's auth revision.
+func Import(enabled bool, revision uint64, users []*authpb.User, roles []*authpb.Role) *State {
+	s := (*State)(nil).draft()
+	s.enabled, s.changes = enabled, cmp.Or(revision, 1)-1
+	for _, u := range users {
+		s.lastID++
+		s.putUser(uint32(s.lastID), u)
+	}
+	for _, r := range roles {
+		s.putRole(r)
+	}
+	return s
+}

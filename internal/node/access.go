@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
+)
+
+// This file, with Pass and Status, makes a node a login.Replica.
+
+func (n *node) RecentAuth() *auth.State { return n.auth.Load() }
+
+func (n *node) CurrentAuth(ctx context.Context) (*auth.State, error) {
+	var state *auth.State
+	reliable := make(chan bool, 1)
+	read := func(time.Duration) {
+		state = n.replica.Auth()
+		reliable <- !n.replica.LacksAuth()
+	}
+	if !n.inbox.Offer(event{do: read}, eventOverhead) {
+		return nil, api.ErrNotServing
+	}
+	select {
+	case ok := <-reliable:
+		if !ok {
+			return nil, api.ErrNotServing
+		}
+		return state, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// publishAuth runs on the loop.
+func (n *node) publishAuth() {
+	if state := n.replica.Auth(); state != n.auth.Load() {
+		n.auth.Store(state)
+	}
+}

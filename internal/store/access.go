@@ -1,0 +1,186 @@
+package store
+
+import (
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
+)
+
+// Credentials are checked here, against the state that the command itself runs on, so no
+// replica's lag lets a revoked one write, or make a linearizable read.
+
+// doorOwner owns the sessions from which replicas lend identities to any user's commands.
+const doorOwner = auth.MaxUserID + 1
+
+// Auth returns the users and roles. Any goroutine may use the result.
+func (s *Store) Auth() *auth.State { return s.auth }
+
+// SetAuth replaces them, in a store that is being prepared to found a cluster.
+func (s *Store) SetAuth(state *auth.State) { s.auth = state }
+
+// writeOnce runs a parsed write, unless a copy of it has run. Lent says that its identity is a
+// replica's own.
+func (s *Store) writeOnce(c *api.Command, lent bool) Result {
+	user, refusal := s.auth.Identify(c.Credential)
+	owner := user.ID()
+	switch {
+	case lent && s.auth.Enabled():
+		// Even a refusal is kept: the client could not tell a later copy's result from the first's.
+		owner = doorOwner
+	case refusal != nil:
+		return Result{Err: refusal} // The client may log in again, and retry under the same identity.
+	}
+	var session *session
+	var result Result
+	if c.Session != 0 {
+		if session, result = s.sessions.admit(c, owner, s.index, s.clock); session == nil {
+			return result
+		}
+	}
+	switch {
+	case refusal != nil:
+		result = Result{Err: refusal}
+	case !user.Unlimited() && !s.permits(user, c.Op, &s.request):
+		result = Result{Err: rpctypes.ErrGRPCPermissionDenied}
+	case c.Op >= api.Op_OP_AUTH_STATUS && auth.Handles(c.Op):
+		if s.auth, result.Err = s.auth.Change(c.Op, c.Body); result.Err == nil {
+			result.Body = appendHeader(nil, s.rev)
+		}
+	default:
+		result = s.write(c.Op, &s.request)
+	}
+	if session != nil {
+		s.sessions.keep(session, c.Sequence, result)
+	}
+	return result
+}
+
+// As says who reads. It must come before the first Step; without it, nobody does.
+func (r *Reading) As(credential []byte) *Reading {
+	r.credential = credential
+	return r
+}
+
+// admit finishes a reading that is not allowed, or that is about users and roles.
+func (r *Reading) admit(req *request) bool {
+	s := r.s
+	user, err := s.auth.Identify(r.credential)
+	if r.op == api.Op_OP_AUTH_STATUS && err != rpctypes.ErrGRPCInvalidAuthToken {
+		err = nil // anyone may ask whether to log in
+	}
+	switch {
+	case err != nil:
+		r.finish(Result{Err: err})
+	case auth.IsQuery(r.op):
+		body, err := s.auth.Query(user, r.op, r.body)
+		if err == nil {
+			body = append(appendHeader(nil, s.rev), body...)
+		}
+		r.finish(Result{Body: body, Err: err})
+	case !user.Unlimited() && !s.permits(user, r.op, req):
+		r.finish(Result{Err: rpctypes.ErrGRPCPermissionDenied})
+	}
+	return !r.done
+}
+
+// permits has etcd's rules for a user who is not root. What it does not list is for root alone.
+func (s *Store) permits(u *auth.User, op api.Op, r *request) bool {
+	switch op {
+	case api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_DELETE_RANGE:
+		return s.permitsOperation(u, &r.op)
+	case api.Op_OP_TXN:
+		return s.permitsTxn(u, &r.txn)
+	case api.Op_OP_LEASE_GRANT, api.Op_OP_MEMBER_LIST:
+		return true
+	case api.Op_OP_LEASE_REVOKE, api.Op_OP_LEASE_RENEW:
+		return s.permitsLease(u, r.first, (*auth.State).MayWrite)
+	case api.Op_OP_LEASE_TIME_TO_LIVE:
+		return r.second == 0 || s.permitsLease(u, r.first, (*auth.State).MayRead)
+	case api.Op_OP_LEASE_LIST:
+		for id := range s.attached { // in any order, with the same result
+			if !s.permitsLease(u, id, (*auth.State).MayRead) {
+				return false
+			}
+		}
+		return true
+	}
+	return false
+}
+
+func (s *Store) permitsOperation(u *auth.User, o *operation) bool {
+	switch o.kind {
+	case opRange:
+		return s.auth.MayRead(u, o.key, o.end)
+	case opTxn:
+		return s.permitsTxn(u, o.txn)
+	}
+	// Whoever attaches a key to a lease could keep the owner of its other keys from renewing it.
+	return s.auth.MayWrite(u, o.key, o.end) && (!o.prevKV || s.auth.MayRead(u, o.key, o.end)) &&
+		(o.lease == 0 || s.permitsLease(u, o.lease, (*auth.State).MayWrite))
+}
+
+func (s *Store) permitsTxn(u *auth.User, t *txn) bool {
+	for i := range t.compares {
+		if !s.auth.MayRead(u, t.compares[i].key, t.compares[i].end) {
+			return false
+		}
+	}
+	for _, ops := range [...][]operation{t.success, t.failure} {
+		for i := range ops {
+			if !s.permitsOperation(u, &ops[i]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *Store) permitsLease(u *auth.User, id int64, may func(*auth.State, *auth.User, []byte, []byte) bool) bool {
+	for e := s.attached[id]; e != 0; e = s.entry(e).leaseNext {
+		if !may(s.auth, u, s.entry(e).key(), nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// An ownerID is a user's ID, in the three bytes that a session has to spare. It is zero until the
+// session is used with authentication on.
+type ownerID [3]byte
+
+func newOwnerID(id uint32) ownerID { return ownerID{byte(id), byte(id >> 8), byte(id >> 16)} }
+
+func (o ownerID) number() uint32 { return uint32(o[0]) | uint32(o[1])<<8 | uint32(o[2])<<16 }
+
+// exportAccess ends the small state, with nothing if there has never been a user or a role.
+func (s *Store) exportAccess(b []byte) []byte {
+	if s.auth == nil {
+		return b
+	}
+	b = appendBlob(b, s.auth.Encode())
+	for session := range s.sessions.table.all() {
+		if owner := session.owner.number(); owner != 0 {
+			b = appendNumbers(b, int64(session.id), int64(owner))
+		}
+	}
+	return appendNumbers(b, 0)
+}
+
+func (s *Store) importAccess(d *decoder) (ok bool) {
+	if s.auth = nil; len(d.rest) == 0 {
+		return true
+	}
+	state, err := auth.Decode(d.blob())
+	s.auth = state
+	for id := d.uint(); id != 0; id = d.uint() {
+		session := s.sessions.table.find(id)
+		if session == nil {
+			return false
+		}
+		s.sessions.hash -= session.hash()
+		session.owner = newOwnerID(uint32(d.uint()))
+		s.sessions.hash += session.hash()
+	}
+	return err == nil
+}
