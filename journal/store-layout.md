@@ -65,3 +65,46 @@ the same answers from etcd 3.7.4. The deliberate differences:
 **Not sliced.** A write is atomic, so deleting or comparing a huge range, or revoking a lease with
 very many keys, holds the loop for its whole length. So does reading far back in one very hot key's
 chain. Freed pages are reused by other size classes, but not returned to the system.
+
+## Against Pebble
+
+**Problem.** The store above is our own code. An existing engine would be less to keep, and would not need all
+the data in memory. So two layouts were built on Pebble 2.1.7 (commit `a798801`, in `layouts/`, removed by the next):
+
+- *Inline:* a key holds its value, and a history entry holds the version that it replaced. History is trimmed by range
+  deletions, and Pebble's value separation is on.
+- *By revision,* as etcd does: a key holds only its revisions, and values are filed under theirs. Each is written once, and
+  deleted singly when it leaves the history.
+
+Both had Pebble's own log and compression off, Bloom filters, a 2 GB cache, 64 MB memtables, three compaction threads, and
+their files in memory. They do puts, reads and trimming only: no sessions, leases, hash, transactions or export,
+whereas our store ran whole. They were not wired into a replica, and were not tuned beyond this.
+
+**Method.** 2M keys of 1 KB, a 256 MiB history, then 1.2M Zipf-skewed writes offered at 60,000 a second, in entries of 24.
+Between them go 5,000 gets and 500 lists of 20 keys a second. Every answer was checked against a model, and none was wrong. The three
+took turns, three times. The machine was busy, so the times are the applying thread's *CPU time*; each cell spans the three runs.
+
+| | Ours | Pebble, inline | Pebble, by revision |
+|---|--:|--:|--:|
+| A write, on the loop, µs | 2.4 to 3.0 | 23 to 26 | 13 to 17 |
+| A write, on other threads, µs | 0.7 to 1.5 | 27 to 34 | 45 to 47 |
+| An entry: p50, µs | 50 to 52 | 514 to 556 | 292 to 364 |
+| p99 | 142 to 327 | 1,109 to 1,814 | 691 to 1,213 |
+| slowest | 517 to 7,494 | 30,166 to 61,323 | 7,653 to 10,323 |
+| A get: p50 / p99, µs | 3 / 14 to 45 | 8 to 9 / 140 to 194 | 11 to 15 / 198 to 289 |
+| A list: p50, µs | 36 to 38 | 197 to 213 | 352 to 426 |
+| p99 | 106 to 160 | 1,966 to 2,452 | 3,691 to 4,388 |
+| Bytes written to files, for each byte of value | none, but [see checkpoints](checkpoint-chain.md) | 2.8 to 3.4 | 7.4 to 7.8 |
+| The process's peak memory, MiB | 2,992 to 3,119 | 1,479 to 1,491 | 734 to 736 |
+| Files, MiB | the checkpoints | 2,573 to 2,602 | 2,634 to 2,745 |
+| Writes a second achieved, by the clock | 59,997; 30,733; 59,792 | 33,181; 19,649; 14,468 | 38,674; 8,175; 39,067 |
+
+The last row mostly shows when other work took the cores. Our slowest entry was in the first run, before the harness
+faulted memory in ahead as a node does.
+
+**Choice: ours.** At 60,000 writes a second either Pebble layout needs most of the loop's core or more than all of it, and two or
+three more cores to compact. One list of 20 keys can take several times the loop's 1 ms allowance. Pebble wins on memory, and would
+restart without loading everything; that was not timed. It would be the choice for a state that cannot fit in memory.
+
+**A wrong guess.** I expected filing by revision to write the least, since each value is appended once. It wrote the most:
+trimming scatters deletions over all the old files, and compaction rewrites them.
