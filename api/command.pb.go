@@ -41,6 +41,9 @@ const (
 	Op_OP_MEMBER_UPDATE      Op = 22 // MemberUpdateRequest
 	Op_OP_MEMBER_PROMOTE     Op = 23 // MemberPromoteRequest
 	Op_OP_MEMBER_LIST        Op = 24 // MemberListRequest
+	Op_OP_ALARM              Op = 30 // AlarmRequest
+	Op_OP_HASH               Op = 31 // HashRequest
+	Op_OP_HASH_KV            Op = 32 // HashKVRequest
 	// These two are answered by the receiving replica, even without a quorum.
 	Op_OP_AUTHENTICATE                Op = 50 // AuthenticateRequest
 	Op_OP_AUTHORIZE                   Op = 51 // AuthUserGetRequest: "root" for that role, or no name for any user; there is no response
@@ -81,6 +84,9 @@ var (
 		22: "OP_MEMBER_UPDATE",
 		23: "OP_MEMBER_PROMOTE",
 		24: "OP_MEMBER_LIST",
+		30: "OP_ALARM",
+		31: "OP_HASH",
+		32: "OP_HASH_KV",
 		50: "OP_AUTHENTICATE",
 		51: "OP_AUTHORIZE",
 		52: "OP_AUTH_STATUS",
@@ -117,6 +123,9 @@ var (
 		"OP_MEMBER_UPDATE":               22,
 		"OP_MEMBER_PROMOTE":              23,
 		"OP_MEMBER_LIST":                 24,
+		"OP_ALARM":                       30,
+		"OP_HASH":                        31,
+		"OP_HASH_KV":                     32,
 		"OP_AUTHENTICATE":                50,
 		"OP_AUTHORIZE":                   51,
 		"OP_AUTH_STATUS":                 52,
@@ -285,7 +294,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04born\x18\x06 \x01(\x04R\x04born\x12\x1e\n" +
 	"\n" +
 	"credential\x18\a \x01(\fR\n" +
-	"credential*\xf8\x05\n" +
+	"credential*\xa3\x06\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_RANGE\x10\x01\x12\n" +
@@ -306,7 +315,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\x10OP_MEMBER_REMOVE\x10\x15\x12\x14\n" +
 	"\x10OP_MEMBER_UPDATE\x10\x16\x12\x15\n" +
 	"\x11OP_MEMBER_PROMOTE\x10\x17\x12\x12\n" +
-	"\x0eOP_MEMBER_LIST\x10\x18\x12\x13\n" +
+	"\x0eOP_MEMBER_LIST\x10\x18\x12\f\n" +
+	"\bOP_ALARM\x10\x1e\x12\v\n" +
+	"\aOP_HASH\x10\x1f\x12\x0e\n" +
+	"\n" +
+	"OP_HASH_KV\x10 \x12\x13\n" +
 	"\x0fOP_AUTHENTICATE\x102\x12\x10\n" +
 	"\fOP_AUTHORIZE\x103\x12\x12\n" +
 	"\x0eOP_AUTH_STATUS\x104\x12\x12\n" +

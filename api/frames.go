@@ -20,6 +20,12 @@ import (
 // port, and the digit is the protocol's version.
 const Preface = "\x00STEADY1"
 
+// IsOtherPreface reports whether greeting opens another version of the native protocol. Every
+// version must understand a goodbye frame in answer.
+func IsOtherPreface(greeting []byte) bool {
+	return len(greeting) == len(Preface) && string(greeting) != Preface && strings.HasPrefix(string(greeting), Preface[:len(Preface)-1])
+}
+
 const (
 	// MaxBodyBytes is the largest command body that a frame may carry. As in etcd it is above
 	// the largest that is run, so that a request a little too large gets etcd's own error.

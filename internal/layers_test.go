@@ -28,11 +28,11 @@ var layers = []string{
 	"survey",
 	"client history",
 	"replica etcdapi native peer login secure",
-	"watch storage health",
+	"watch storage health snapshot etcdimport",
 	"store wal checkpoint",
 	"members auth",
 	"service wire disk queue",
-	"api latency chart",
+	"api latency chart version",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.

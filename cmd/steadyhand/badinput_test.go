@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/version"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -125,13 +126,14 @@ func TestGarbageOnThePeerPort(t *testing.T) {
 	s := inspect(t, c, 0)
 	self, other := s.Members[0], s.Members[1]
 	address := strings.TrimPrefix(self.PeerUrls[0], "http://")
+	const preface = "steadyp" + string(rune(version.Peer))
 	frame := func(message []byte) []byte {
 		return append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...)
 	}
 	hello := func(cluster, from, to uint64) []byte {
 		message, err := (&wire.Hello{ClusterId: cluster, From: from, To: to, ClientUrls: other.ClientUrls}).MarshalVT()
 		must(t, err)
-		return append([]byte("steadyp\x01"), frame(message)...)
+		return append([]byte(preface), frame(message)...)
 	}
 	welcome := hello(s.ClusterId, other.Id, self.Id)
 	impossible, err := (&wire.Message{Raft: &wire.Raft{Type: 3, Term: 1<<64 - 1}}).MarshalVT()
@@ -143,7 +145,7 @@ func TestGarbageOnThePeerPort(t *testing.T) {
 		want string
 	}{
 		{garbage, ""},
-		{append([]byte("steadyp\x01"), garbage...), ""},
+		{append([]byte(preface), garbage...), ""},
 		{hello(s.ClusterId+1, other.Id, self.Id), "needs the same --initial-cluster"},
 		{hello(s.ClusterId, other.Id, other.Id), "but this address is member"},
 		{hello(s.ClusterId, 42, self.Id), "2a is not a peer"},
@@ -155,7 +157,7 @@ func TestGarbageOnThePeerPort(t *testing.T) {
 		}
 	}
 	eventually(t, func() error {
-		if !strings.Contains(c.Log(0), "not this version of Steadyhand's peer protocol") {
+		if !strings.Contains(c.Log(0), "not Steadyhand's peer protocol") {
 			return errors.New("the log does not mention the garbage")
 		}
 		return nil
@@ -201,7 +203,7 @@ func TestBadAndUnimplementedCalls(t *testing.T) {
 	if err := put(2 * service.MaxRequestBytes); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("a put much too large: %v", err)
 	}
-	for _, method := range []string{"/etcdserverpb.Auth/NoSuchCall", "/etcdserverpb.Maintenance/Snapshot", "/no.Such/Call"} {
+	for _, method := range []string{"/etcdserverpb.Auth/NoSuchCall", "/no.Such/Call"} {
 		err := conn.Invoke(ctx, method, new(pb.StatusRequest), new(pb.StatusResponse))
 		if status.Code(err) != codes.Unimplemented || !strings.Contains(err.Error(), method+" is not implemented") {
 			t.Errorf("%s: %v", method, err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/version"
 )
 
 // text is a state made by joining chunks.
@@ -154,6 +155,19 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	replace(mem, 4, b)
 	if _, _, err := Load(mem, &text{}); err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("got %v", err)
+	}
+}
+
+type outdated struct{ text }
+
+func (*outdated) Import([]byte) error {
+	return &version.FormatError{What: "the state", Found: 9, Readable: 2}
+}
+
+func TestANewerStateIsNotTakenForDamage(t *testing.T) {
+	mem, _ := threeFiles(t)
+	if _, report, err := Load(mem, &outdated{}); err == nil || !strings.Contains(err.Error(), "format 9") {
+		t.Errorf("got %q, %v", report, err)
 	}
 }
 

@@ -3,12 +3,14 @@ package checkpoint
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/version"
 )
 
 // A file is chunks, then a trailer. Numbers are little-endian, and sums CRC-32C.
@@ -21,7 +23,7 @@ import (
 // that begins this one's chain.
 const (
 	magic         = "STDYHCKP"
-	formatVersion = 1
+	formatVersion = version.Checkpoint
 
 	chunkHeaderBytes = 8
 	trailerBytes     = 56 // without the cursor
@@ -40,7 +42,12 @@ type damage string
 
 func (d damage) Error() string { return string(d) }
 
-func unimportable(err error) damage { return damage(fmt.Sprintf("cannot be imported (%v)", err)) }
+func unimportable(err error) error {
+	if errors.As(err, new(*version.FormatError)) {
+		return err // not damage: another version can read it, so it must be left alone
+	}
+	return damage(fmt.Sprintf("cannot be imported (%v)", err))
+}
 
 func chunkSum(previous uint32, length, data []byte) uint32 {
 	return crc32.Update(crc32.Update(previous, castagnoli, length), castagnoli, data)
@@ -83,8 +90,8 @@ func readTrailer(file io.ReaderAt, size int64) (trailer, error) {
 	if le.Uint32(b[52:]) != crc32.Checksum(whole[:len(whole)-4], castagnoli) {
 		return trailer{}, corrupt
 	}
-	if version := le.Uint32(b[48:]); version != formatVersion {
-		return trailer{}, fmt.Errorf("it has format %d, and this version of Steadyhand reads only format %d", version, formatVersion)
+	if found := le.Uint32(b[48:]); found != formatVersion {
+		return trailer{}, &version.FormatError{What: "it", Found: int(found), Readable: formatVersion}
 	}
 	t := trailer{number: le.Uint64(b), base: le.Uint64(b[8:]), lastSum: le.Uint32(b[32:])}
 	t.Meta = Meta{le.Uint64(b[16:]), le.Uint64(b[24:]), append([]byte(nil), whole[:cursorBytes]...)}

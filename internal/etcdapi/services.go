@@ -44,9 +44,14 @@ func (g *generation) register() {
 		ServiceName: "etcdserverpb.Maintenance",
 		Methods: []grpc.MethodDesc{
 			query(g, "Status", g.status),
-			query(g, "Alarm", g.alarm),
+			g.command("Alarm", api.Op_OP_ALARM),
 			query(g, "Defragment", g.defragment),
+			g.command("Hash", api.Op_OP_HASH),
+			g.command("HashKV", api.Op_OP_HASH_KV),
+			operation(g, "MoveLeader", g.moveLeader),
+			query(g, "Downgrade", g.downgrade),
 		},
+		Streams: []grpc.StreamDesc{g.stream("Snapshot", false, g.snapshot)},
 	}, {
 		ServiceName: "etcdserverpb.Cluster",
 		Methods: []grpc.MethodDesc{

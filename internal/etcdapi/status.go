@@ -33,7 +33,7 @@ func (s *Server) status(*pb.StatusRequest) (*pb.StatusResponse, error) {
 		RaftIndex:        st.Commit,
 		RaftTerm:         st.Term,
 		RaftAppliedIndex: st.Applied,
-		Errors:           troubles(st),
+		Errors:           append(troubles(st), describeAlarms(st)...),
 		IsLearner:        isLearner(st),
 		DowngradeInfo:    &pb.DowngradeInfo{},
 	}, nil
@@ -61,16 +61,6 @@ func troubles(st *service.Status) []string {
 		}
 	}
 	return lines
-}
-
-// alarm never has one to list or to clear: a full store takes writes again as soon as it has
-// room.
-func (s *Server) alarm(req *pb.AlarmRequest) (*pb.AlarmResponse, error) {
-	if req.Action == pb.AlarmRequest_ACTIVATE {
-		return nil, status.Error(codes.Unimplemented, "steadyhand: raising an alarm is not implemented")
-	}
-	st, _ := s.backend.Status()
-	return &pb.AlarmResponse{Header: header(st, st.Revision)}, nil
 }
 
 // defragment succeeds for the sake of existing scripts. There is no file to defragment.

@@ -28,6 +28,8 @@ type Config struct {
 	FirstPort int
 	Flags     []string // added to every replica's command line
 	Env       []string // added to every replica's environment
+	// Prepare, if set, is called for each replica before any starts, with the flags that say who it is.
+	Prepare func(i int, identity []string) error
 }
 
 // A Cluster is a set of replicas, numbered from 0. Its methods are safe for concurrent use,
@@ -63,6 +65,11 @@ func Start(cfg Config) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c.plan(cfg)
+	for i := 0; i < len(c.replicas) && cfg.Prepare != nil; i++ {
+		if err := cfg.Prepare(i, c.replicas[i].identity()); err != nil {
+			return nil, err
+		}
+	}
 	for _, r := range c.replicas {
 		if err := r.start(); err != nil {
 			return nil, err

@@ -38,6 +38,15 @@ type process struct {
 	killed, paused atomic.Bool
 }
 
+func (r *replica) identity() (flags []string) {
+	for i, arg := range r.args {
+		if arg == "--name" || arg == "--data-dir" || arg == "--initial-cluster" {
+			flags = append(flags, arg, r.args[i+1])
+		}
+	}
+	return flags
+}
+
 func (r *replica) start() error {
 	log, err := os.OpenFile(r.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {

@@ -93,6 +93,8 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 			conn.Close()
 		case string(greeting) == api.Preface:
 			nativeServer.ServeConn(conn)
+		case api.IsOtherPreface(greeting):
+			refuseVersion(conn, greeting)
 		case string(greeting) == http2Preface:
 			etcdServer.ServeConn(&rewoundConn{conn, greeting})
 		default:

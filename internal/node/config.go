@@ -35,6 +35,7 @@ type Config struct {
 	WatchProgressEvery time.Duration
 	TrustDisk          bool
 	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow
+	Backups            BackupSchedule
 	EnablePprof        bool
 	Gateway            gateway.Config
 	Login              login.Config

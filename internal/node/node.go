@@ -49,6 +49,9 @@ type node struct {
 	writer     *writer
 	monitor    *monitor
 
+	backups atomic.Int32 // being sent to clients
+	moving  atomic.Bool  // a client is moving the leader
+
 	replica *replica.Replica // the loop's alone
 }
 
@@ -91,6 +94,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n.connect()
 	n.publishIdle("starting: reading the data folder")
+	if err := n.prepareBackups(); err != nil {
+		return err
+	}
 	stopConsole, err := n.serveConsole()
 	if err != nil {
 		return err
@@ -152,6 +158,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { n.shareFigures(running) })
 	others.Go(func() { n.transport.Run(running) })
+	others.Go(func() { n.backUpOnSchedule(running) })
 	others.Go(func() {
 		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, func(conn net.Conn) { n.transport.ServeConn(running, conn) })
 	})

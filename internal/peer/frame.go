@@ -8,11 +8,12 @@ import (
 	"io"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/version"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // preface opens every connection, in both directions. Its last byte is the protocol's version.
-const preface = "steadyp\x01"
+const preface = "steadyp" + string(rune(version.Peer))
 
 const (
 	maxHelloBytes = 128 << 10 // it holds a roster
@@ -38,7 +39,10 @@ func appendFrame(buffer []byte, m message) []byte {
 	return buffer[:len(buffer)+size]
 }
 
-var errMalformed = errors.New("malformed message")
+var (
+	errMalformed    = errors.New("malformed message")
+	errOtherVersion = fmt.Errorf("%w", errRefused)
+)
 
 // readFrame reads the next frame into m, which keeps the frame's memory.
 func readFrame(r *bufio.Reader, m message, limit int) (size int, err error) {
@@ -74,8 +78,10 @@ func readHello(r *bufio.Reader) (*wire.Hello, error) {
 	if _, err := io.ReadFull(r, got[:]); err != nil {
 		return nil, err
 	}
-	if string(got[:]) != preface {
-		return nil, fmt.Errorf("%w: not this version of Steadyhand's peer protocol", errMalformed)
+	if last := len(preface) - 1; string(got[:last]) != preface[:last] {
+		return nil, fmt.Errorf("%w: not Steadyhand's peer protocol", errMalformed)
+	} else if got[last] != version.Peer {
+		return nil, fmt.Errorf("%w: it speaks version %d of the peer protocol, and this replica only version %d", errOtherVersion, got[last], version.Peer)
 	}
 	h := new(wire.Hello)
 	_, err := readFrame(r, h, maxHelloBytes)

@@ -53,7 +53,7 @@ func TestBadFrames(t *testing.T) {
 			t.Errorf("%q: %v, want %v", data, err, want)
 		}
 	}
-	if _, err := readHello(bufio.NewReader(bytes.NewBufferString("steadyp\x02\x00\x00\x00\x00"))); !errors.Is(err, errMalformed) {
+	if _, err := readHello(bufio.NewReader(bytes.NewBufferString("steadyp\x01\x00\x00\x00\x00"))); !errors.Is(err, errOtherVersion) {
 		t.Errorf("another version's preface: %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -171,6 +172,9 @@ func (t *Transport) receive(conn net.Conn) error {
 	reader := bufio.NewReaderSize(conn, readBufferBytes)
 	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
 	hello, err := readHello(reader)
+	if errors.Is(err, errOtherVersion) {
+		_, _ = io.WriteString(conn, preface) // so that the caller can say so too
+	}
 	if err != nil {
 		return err
 	}

@@ -93,6 +93,9 @@ func (r *Replica) stepOffice() {
 			return
 		}
 	}
+	if r.stepHandOver() {
+		return
+	}
 	r.proposeUpkeep()
 	r.tendRoster()
 

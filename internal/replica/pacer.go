@@ -13,6 +13,7 @@ type pacer struct {
 func (r *Replica) noteWrites(bytes int) {
 	r.checkpoints.pacer.earn(bytes+bytes/2, r.limits.BatchBytes)
 	r.donor.pacer.earn(bytes+bytes/2, r.limits.BatchBytes)
+	r.maintenance.pacer.earn(bytes+bytes/2, r.limits.BatchBytes)
 }
 
 func (p *pacer) earn(bytes, most int) { p.credit = min(p.credit+bytes, most) }

@@ -56,6 +56,7 @@ type Replica struct {
 	puller      puller
 	donor       donor
 	checkpoints checkpoints
+	maintenance maintenance
 	tally       tally
 	traffic     service.Traffic
 
@@ -123,6 +124,8 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 		p.roundTrips.Add(now - time.Duration(m.Echo.SentAt))
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)
+	case m.Invitation != nil && forMe:
+		r.receiveInvitation(p, m.Invitation)
 	}
 }
 
@@ -147,6 +150,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepPuller()
 	r.stepDonor()
 	r.stepCheckpoints()
+	r.stepExports()
 	r.drainRaft()
 
 	r.updateServing()

@@ -71,7 +71,7 @@ func (r *Replica) Status() *service.Status {
 	s := &service.Status{
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
 		Commit: r.commit, Applied: r.applied(), Revision: r.store.Revision(),
-		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes,
+		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
 		Serving: r.serving, Waiting: r.whyNotServing(),
 	}
 	s.Members = make([]service.Member, 0, len(r.roster.Members))

@@ -105,6 +105,7 @@ type Status struct {
 	Revision            int64
 	StateBytes          int64
 	QuotaBytes          int64
+	Alarms              []Alarm
 
 	// Serving is false while calls get api.ErrNotServing, and Waiting then says why.
 	// Waiting also explains the lack of a leader.

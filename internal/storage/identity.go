@@ -10,12 +10,13 @@ import (
 	"strings"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/version"
 )
 
 const (
 	identityName = "identity"
 	// folderFormat covers the folder as a whole: which files it has, and what they mean.
-	folderFormat     = 1
+	folderFormat     = version.Folder
 	maxIdentityBytes = 64 << 10
 )
 
@@ -59,6 +60,7 @@ const (
 	labelMissing labelState = iota
 	labelUnreadable
 	labelWorn // readable, but corrupt in part
+	labelOld  // to be written again, so that older versions keep out
 	labelIntact
 )
 
@@ -94,8 +96,8 @@ func checkIdentity(folder disk.FS, id Identity) (labelState, error) {
 		return 0, err
 	case copies == 0:
 		return labelUnreadable, nil
-	case l.Format != folderFormat:
-		return 0, fmt.Errorf("the data folder has format %d, and this version of Steadyhand reads only format %d", l.Format, folderFormat)
+	case l.Format < version.OldestFolder || l.Format > folderFormat:
+		return 0, &version.FormatError{What: "the data folder", Found: l.Format, Readable: folderFormat}
 	case l.ClusterID != id.ClusterID:
 		return 0, fmt.Errorf("%w: to %q of cluster %x, while this is %q of cluster %x",
 			ErrOtherCluster, l.Name, l.ClusterID, id.Name, id.ClusterID)
@@ -104,6 +106,8 @@ func checkIdentity(folder disk.FS, id Identity) (labelState, error) {
 			l.Name, l.MemberID, id.Name, id.MemberID)
 	case copies == 1:
 		return labelWorn, nil
+	case l.Format != folderFormat:
+		return labelOld, nil
 	}
 	return labelIntact, nil
 }

@@ -112,6 +112,9 @@ func inspect(fs disk.FS, id Identity, opt Options) (labelState, *wal.Recovery, e
 	if slices.Contains(names, "member") {
 		return 0, nil, errors.New(`the data folder is etcd's (it contains "member"), and Steadyhand cannot read it: use an empty folder`)
 	}
+	if slices.Contains(names, foundingName) {
+		return 0, nil, errors.New("a restore into the data folder did not finish: empty it, and restore again")
+	}
 	label, err := checkIdentity(fs, id)
 	if err != nil {
 		return 0, nil, err

@@ -117,7 +117,8 @@ func TestOtherFoldersAreRefusedAndLeftAlone(t *testing.T) {
 		"another replica": {Identity{self.ClusterID, 9, "b"}, func(disk.FS) {}},
 		"replica a1 of":   {Identity{self.ClusterID, 9, "b"}, func(fs disk.FS) { put(fs, identityName, nil) }},
 		"etcd":            {self, func(fs disk.FS) { put(fs, "member", nil) }},
-		"format 2":        {self, func(fs disk.FS) { put(fs, identityName, encodeLabel(label{2, self})) }},
+		"format 3":        {self, func(fs disk.FS) { put(fs, identityName, encodeLabel(label{3, self})) }},
+		"restore":         {self, func(fs disk.FS) { put(fs, foundingName, nil) }},
 	} {
 		mem := disk.NewMem()
 		fill(t, mem, ones(10))
@@ -127,6 +128,18 @@ func TestOtherFoldersAreRefusedAndLeftAlone(t *testing.T) {
 		if after, _ := mem.List(); err == nil || !strings.Contains(err.Error(), want) || !slices.Equal(before, after) {
 			t.Errorf("%s: error %v, files %q", want, err, after)
 		}
+	}
+}
+
+func TestAnOlderFolderIsReadAndMarked(t *testing.T) {
+	mem := disk.NewMem()
+	fill(t, mem, ones(10))
+	put(mem, identityName, encodeLabel(label{1, self}))
+	if got := reopen(t, mem); got.State != filled || got.Damage != nil {
+		t.Errorf("recovered %+v, with damage %q", got.State, got.Damage)
+	}
+	if state, err := checkIdentity(mem, self); state != labelIntact {
+		t.Errorf("the label is in state %d: %v", state, err)
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	markerOverhead = recordBytes + entryBytes + 96
 	// minHeldBytes is the least that unfinished readings may hold back from Tidy.
 	minHeldBytes = 64 << 20
+	// heldMarkerBytes is the least that deletion markers may take while they are held.
+	heldMarkerBytes = 256 << 20
 )
 
 // Compacted is the oldest revision that can be read, or -1 if none has been compacted.
@@ -164,8 +166,15 @@ func (s *Store) unlistMarker(r *record) {
 	}
 }
 
+// HoldMarkers keeps more deletions than usual, for an export that cannot start again.
+func (s *Store) HoldMarkers(on bool) { s.holdMarkers = on }
+
 func (s *Store) forgetMarkers(budget int) (more bool) {
-	for ; s.markerBytes > s.historyLimit/4; budget-- {
+	limit := s.historyLimit / 4
+	if s.holdMarkers {
+		limit = max(limit, heldMarkerBytes)
+	}
+	for ; s.markerBytes > limit; budget-- {
 		_, at, _ := s.markers.Min()
 		r := s.record(at)
 		if r.rev >= s.compacted {

@@ -48,6 +48,12 @@ func encode(request proto.Message) (*api.Command, proto.Message) {
 		c.Op, response = api.Op_OP_LEASE_TIME_TO_LIVE, new(pb.LeaseTimeToLiveResponse)
 	case *pb.LeaseLeasesRequest:
 		c.Op, response = api.Op_OP_LEASE_LIST, new(pb.LeaseLeasesResponse)
+	case *pb.AlarmRequest:
+		c.Op, response = api.Op_OP_ALARM, new(pb.AlarmResponse)
+	case *pb.HashRequest:
+		c.Op, response = api.Op_OP_HASH, new(pb.HashResponse)
+	case *pb.HashKVRequest:
+		c.Op, response = api.Op_OP_HASH_KV, new(pb.HashKVResponse)
 	}
 	c.Body, _ = proto.Marshal(request)
 	return c, response

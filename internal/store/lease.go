@@ -24,9 +24,10 @@ func (l lease) hash() uint64 { return mix(uint64(l.id), uint64(l.ttl), uint64(l.
 
 // leases is the set of leases. Their keys are in table.attached.
 type leases struct {
-	byID       map[int64]lease
-	byDeadline *btree.BTreeG[lease]
-	hash       uint64
+	byID        map[int64]lease
+	byDeadline  *btree.BTreeG[lease]
+	hash        uint64
+	grantedHash uint64 // the same without deadlines
 }
 
 func (ls *leases) reset() {
@@ -34,7 +35,7 @@ func (ls *leases) reset() {
 	if ls.byID == nil {
 		ls.byID = map[int64]lease{}
 	}
-	ls.hash = 0
+	ls.hash, ls.grantedHash = 0, 0
 	ls.byDeadline = btree.NewBTreeGOptions(func(a, b lease) bool {
 		return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id
 	}, btree.Options{NoLocks: true})
@@ -44,12 +45,14 @@ func (ls *leases) add(l lease) {
 	ls.byID[l.id] = l
 	ls.byDeadline.Load(l)
 	ls.hash += l.hash()
+	ls.grantedHash += mix(uint64(l.id), uint64(l.ttl))
 }
 
 func (ls *leases) remove(l lease) {
 	delete(ls.byID, l.id)
 	ls.byDeadline.Delete(l)
 	ls.hash -= l.hash()
+	ls.grantedHash -= mix(uint64(l.id), uint64(l.ttl))
 }
 
 // Leases is the number of leases.

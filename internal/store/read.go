@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -41,7 +42,8 @@ type longRead struct {
 	begun    int   // ranges whose head is in out
 	encoded  int   // ranges
 	out      []byte
-	pinned   bool // listed in Store.readings
+	undoing  *undoing // in place of the ranges, for a hash
+	pinned   bool     // listed in Store.readings
 }
 
 // Read begins a command that Check found to be a read. The body must stay unchanged until
@@ -60,7 +62,9 @@ func (r *Reading) Step(budget int) (res Result, done bool) {
 	if !r.done && !r.started {
 		r.start()
 	}
-	if !r.done {
+	if !r.done && r.long.undoing != nil {
+		r.undo(max(budget, 1))
+	} else if !r.done {
 		r.advance(max(budget, 1))
 	}
 	if !r.done && !r.long.pinned {
@@ -107,6 +111,8 @@ func (r *Reading) start() {
 		return
 	case r.op == api.Op_OP_TXN:
 		_, err = s.decide(&req.txn)
+	case r.op == api.Op_OP_HASH_KV && req.first > 0:
+		err = s.checkRevision(req.first)
 	case req.op.rev > 0:
 		err = s.checkRevision(req.op.rev)
 	}
@@ -121,6 +127,12 @@ func (r *Reading) start() {
 		r.finish(Result{Body: s.listLeases()})
 	case r.op == api.Op_OP_RANGE && len(req.op.end) == 0 && req.op.rev == 0 && !req.op.countOnly && !req.op.filtered():
 		r.finish(Result{Body: s.get(req.op.key, req.op.detail())})
+	case r.op == api.Op_OP_ALARM:
+		r.finish(Result{Body: s.listAlarms(pb.AlarmType(req.third))})
+	case r.op == api.Op_OP_HASH:
+		r.finish(Result{Body: s.contentHash()})
+	case r.op == api.Op_OP_HASH_KV:
+		r.long = s.newUndoing(req.first)
 	default:
 		r.long = s.newLongRead(r.op, req)
 	}

@@ -59,6 +59,7 @@ type request struct {
 	op            operation // range, put or delete
 	txn           txn
 	first, second int64 // fields 1 and 2 of a lease or compaction request
+	third         int64
 }
 
 // An operation is one member of etcd's RequestOp.
@@ -156,6 +157,10 @@ func (r *request) parseAnySize(op api.Op, body []byte) (Kind, error) {
 		return Write, members.Check(op, body)
 	case api.Op_OP_MEMBER_LIST:
 		return Read, r.parseNumbers(body)
+	case api.Op_OP_HASH, api.Op_OP_HASH_KV:
+		return StaleRead, r.parseNumbers(body)
+	case api.Op_OP_ALARM:
+		return r.parseAlarm(body)
 	}
 	switch {
 	case auth.IsQuery(op):
@@ -174,6 +179,8 @@ func (r *request) parseNumbers(body []byte) error {
 			r.first = f.value
 		case 2:
 			r.second = f.value
+		case 3:
+			r.third = f.value
 		}
 	}
 	return f.err()

@@ -23,7 +23,7 @@ func (s *Store) exportSmallState(b []byte) []byte {
 		b = appendNumbers(b, l.id, l.ttl, l.deadline)
 		return true
 	})
-	return s.exportAccess(s.exportRoster(s.sessions.export(b)))
+	return s.alarms.export(s.exportAccess(s.exportRoster(s.sessions.export(b))))
 }
 
 func (s *Store) importSmallState(data []byte) error {
@@ -37,8 +37,9 @@ func (s *Store) importSmallState(data []byte) error {
 	for n := d.count(); n > 0 && !d.short; n-- {
 		s.leases.add(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
 	}
-	if !s.sessions.restore(d) || !s.importRoster(d) || !s.importAccess(d) ||
-		d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
+	ok := s.sessions.restore(d) && s.importRoster(d) && s.importAccess(d)
+	s.alarms.restore(d)
+	if !ok || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
 		return fmt.Errorf("%w: malformed final chunk", ErrCorrupt)
 	}
 	if got := s.Hash(); got != hash {
@@ -117,7 +118,7 @@ var writeErrors = func() map[string]error {
 	for _, err := range []error{
 		rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCNoSpace,
 		rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCLeaseTTLTooLarge, api.ErrResultDropped,
-		rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
+		rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCCorrupt,
 	} {
 		byText[status.Convert(err).Message()] = err
 	}

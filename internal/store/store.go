@@ -39,12 +39,14 @@ type Store struct {
 	sessions sessions
 	roster   *wire.Roster
 	auth     *auth.State
+	alarms   alarms
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
 	tidiedSeq   uint64                 // records before this one have lost their predecessors
 	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
 	markerBytes int64
+	holdMarkers bool
 	forgotten   position   // the newest marker that has been dropped
 	readings    []*Reading // those under way, which hold Tidy back
 	epoch       uint64     // changes when readings lose their ground
@@ -166,6 +168,7 @@ func (s *Store) tick(t *wire.Tick) {
 		s.quotaLimit = t.QuotaBytes
 	}
 	s.expireLeases()
+	s.noteRoom()
 	s.sessions.expire(s.clock)
 }
 
@@ -187,7 +190,7 @@ func (s *Store) Quota() int64 { return s.quotaLimit }
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
-	return s.auth.Hash() + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+	return s.auth.Hash() + s.alarms.hash() + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

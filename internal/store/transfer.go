@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/version"
 )
 
 // Errors from Export and Import. Test for them with errors.Is.
@@ -66,7 +67,6 @@ type chunkHeader struct {
 }
 
 const (
-	chunkFormat       = 2
 	defaultChunkBytes = 1 << 20
 	maxRecordPrefix   = 9 * binary.MaxVarintLen64
 )
@@ -116,7 +116,7 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
 	b, next := s.exportRecords(b, at.Seq, room-chunkHeaderBytes-crc32.Size)
 	h := chunkHeader{
-		Format: chunkFormat, Final: next == s.nextSeq, From: at.Seq,
+		Format: version.State, Final: next == s.nextSeq, From: at.Seq,
 		Next:      cursor{Seq: next, Horizon: at.Horizon, Index: s.index},
 		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
 		HistoryLimit: s.historyLimit, RecordBytes: uint64(len(b) - chunkHeaderBytes),
@@ -211,14 +211,17 @@ func (s *Store) ImportParsed(chunk *Parsed) (next Cursor, final bool, err error)
 
 func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
 	end := len(data) - crc32.Size
-	if end < chunkHeaderBytes || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
+	if end < 1 || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
 		return h, nil, fmt.Errorf("%w: bad checksum", ErrCorrupt)
+	}
+	if data[0] != version.State {
+		return h, nil, &version.FormatError{What: "the state", Found: int(data[0]), Readable: version.State}
+	}
+	if end < chunkHeaderBytes {
+		return h, nil, fmt.Errorf("%w: short chunk", ErrCorrupt)
 	}
 	_, _ = binary.Decode(data, binary.LittleEndian, &h) // cannot fail: the length is checked
 	body = data[chunkHeaderBytes:end]
-	if h.Format != chunkFormat {
-		return h, nil, fmt.Errorf("%w: unknown format %d", ErrCorrupt, h.Format)
-	}
 	if h.RecordBytes > uint64(len(body)) {
 		return h, nil, fmt.Errorf("%w: short chunk", ErrCorrupt)
 	}

@@ -28,6 +28,11 @@ type writer struct {
 
 // write runs a valid command. A command that fails changes nothing.
 func (s *Store) write(op api.Op, r *request) Result {
+	if len(s.alarms.raised) > 0 {
+		if err := s.alarms.refusal(op, r); err != nil {
+			return Result{Err: err}
+		}
+	}
 	s.writeRev = s.rev + 1
 	w := writer{Store: s, out: s.response[:0]}
 	var err error
@@ -50,6 +55,8 @@ func (s *Store) write(op api.Op, r *request) Result {
 		w.renew(r.first)
 	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE:
 		return s.changeMembers()
+	case api.Op_OP_ALARM:
+		err = w.alarm(r)
 	}
 	switch {
 	case err != nil:
@@ -86,6 +93,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 
 func (s *Store) checkQuota(growth int64) error {
 	if growth > 0 && s.liveBytes+growth > s.quotaLimit {
+		s.noteFull(growth)
 		return rpctypes.ErrGRPCNoSpace
 	}
 	return nil

@@ -3,10 +3,11 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/version"
 )
 
 // A segment is a header followed by frames, each of which carries one payload:
@@ -18,7 +19,7 @@ import (
 //	entry    term:8 type:1 length:4 data
 const (
 	magic         = "STDYHLOG"
-	formatVersion = 1
+	formatVersion = version.Log
 
 	headerBytes      = 48
 	entryHeaderBytes = 13
@@ -70,8 +71,8 @@ func decodeHeader(b []byte) (header, error) {
 	if len(b) < headerBytes || string(b[:8]) != magic || !sealed(b[:headerBytes]) {
 		return header{}, errMalformed
 	}
-	if version := le.Uint32(b[8:]); version != formatVersion {
-		return header{}, fmt.Errorf("it has format %d, and this version of Steadyhand reads only format %d", version, formatVersion)
+	if found := le.Uint32(b[8:]); found != formatVersion {
+		return header{}, &version.FormatError{What: "it", Found: int(found), Readable: formatVersion}
 	}
 	return header{le.Uint64(b[12:]), le.Uint64(b[20:]), Owner{le.Uint64(b[28:]), le.Uint64(b[36:])}}, nil
 }

@@ -126,7 +126,7 @@ func (x Piece_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_End.Descriptor instead.
 func (Piece_End) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Hello opens a peer connection, and is answered with a Hello.
@@ -229,6 +229,7 @@ type Message struct {
 	Fetch         *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
 	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
+	Invitation    *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"` // for a recipient whose own is older; alone, or with a report
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -337,6 +338,13 @@ func (x *Message) GetPiece() *Piece {
 func (x *Message) GetVitals() *api.Vitals {
 	if x != nil {
 		return x.Vitals
+	}
+	return nil
+}
+
+func (x *Message) GetInvitation() *Invitation {
+	if x != nil {
+		return x.Invitation
 	}
 	return nil
 }
@@ -934,6 +942,59 @@ func (x *Accusation) GetUsualLoss() uint32 {
 	return 0
 }
 
+// An Invitation asks a follower to stand for election, once it has the leader's whole log.
+type Invitation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invitation) Reset() {
+	*x = Invitation{}
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invitation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invitation) ProtoMessage() {}
+
+func (x *Invitation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
+func (*Invitation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Invitation) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Invitation) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type Echo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SentAt        int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // the probe's
@@ -943,7 +1004,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1016,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1029,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -991,7 +1052,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1064,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1077,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1063,7 +1124,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1136,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1149,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Piece) GetFetch() uint64 {
@@ -1160,7 +1221,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
-	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xa6\x04\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xe3\x04\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1174,7 +1235,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05fetch\x18\t \x01(\v2\x16.steadyhand.wire.FetchR\x05fetch\x12,\n" +
 	"\x05piece\x18\n" +
 	" \x01(\v2\x16.steadyhand.wire.PieceR\x05piece\x12.\n" +
-	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12/\n" +
+	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12;\n" +
+	"\n" +
+	"invitation\x18\x1e \x01(\v2\x1b.steadyhand.wire.InvitationR\n" +
+	"invitation\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\x9d\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
@@ -1240,7 +1304,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05usual\x18\x04 \x01(\x03R\x05usual\x12\x12\n" +
 	"\x04loss\x18\x05 \x01(\rR\x04loss\x12\x1d\n" +
 	"\n" +
-	"usual_loss\x18\x06 \x01(\rR\tusualLoss\"\x1f\n" +
+	"usual_loss\x18\x06 \x01(\rR\tusualLoss\"?\n" +
+	"\n" +
+	"Invitation\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"c\n" +
 	"\x05Fetch\x12\x16\n" +
@@ -1284,7 +1353,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(Standing)(0),      // 0: steadyhand.wire.Standing
 	(Piece_End)(0),     // 1: steadyhand.wire.Piece.End
@@ -1295,37 +1364,39 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*ReadRound)(nil),  // 6: steadyhand.wire.ReadRound
 	(*Report)(nil),     // 7: steadyhand.wire.Report
 	(*Accusation)(nil), // 8: steadyhand.wire.Accusation
-	(*Echo)(nil),       // 9: steadyhand.wire.Echo
-	(*Fetch)(nil),      // 10: steadyhand.wire.Fetch
-	(*Piece)(nil),      // 11: steadyhand.wire.Piece
-	(*Roster)(nil),     // 12: steadyhand.wire.Roster
-	(*Batch)(nil),      // 13: steadyhand.wire.Batch
-	(*api.Vitals)(nil), // 14: steadyhand.api.Vitals
-	(*Member)(nil),     // 15: steadyhand.wire.Member
+	(*Invitation)(nil), // 9: steadyhand.wire.Invitation
+	(*Echo)(nil),       // 10: steadyhand.wire.Echo
+	(*Fetch)(nil),      // 11: steadyhand.wire.Fetch
+	(*Piece)(nil),      // 12: steadyhand.wire.Piece
+	(*Roster)(nil),     // 13: steadyhand.wire.Roster
+	(*Batch)(nil),      // 14: steadyhand.wire.Batch
+	(*api.Vitals)(nil), // 15: steadyhand.api.Vitals
+	(*Member)(nil),     // 16: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	12, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	13, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	4,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	13, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	14, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
 	6,  // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
 	6,  // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
 	7,  // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	9,  // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	10, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	11, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	14, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	12, // 10: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	5,  // 11: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	0,  // 12: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	8,  // 13: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	15, // 14: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 15: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	5,  // 16: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	11, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	12, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	15, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	9,  // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	13, // 11: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	5,  // 12: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	0,  // 13: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	8,  // 14: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	16, // 15: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 16: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	5,  // 17: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1340,7 +1411,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,7 @@ func AddProbes(mux *http.ServeMux, backend service.Backend) {
 	addChecks(mux, "/readyz",
 		check{"serializable_read", func(ctx context.Context) error { return p.read(ctx, true) }},
 		check{"linearizable_read", func(ctx context.Context) error { return p.read(ctx, false) }},
+		check{"data_corruption", func(context.Context) error { return p.alarm(pb.AlarmType_NOSPACE.String()) }},
 		check{"not_slow", p.notSlow})
 }
 
@@ -92,10 +93,21 @@ type prober struct{ service.Backend }
 
 func (p prober) health(w http.ResponseWriter, r *http.Request) {
 	code, reason := http.StatusOK, ""
-	if err := p.read(r.Context(), r.URL.Query().Get("serializable") == "true"); err != nil {
+	if err := cmp.Or(p.alarm(r.URL.Query()["exclude"]...), p.read(r.Context(), r.URL.Query().Get("serializable") == "true")); err != nil {
 		code, reason = http.StatusServiceUnavailable, err.Error()
 	}
 	writeJSON(w, code, map[string]string{"health": strconv.FormatBool(code == http.StatusOK), "reason": reason})
+}
+
+// alarm fails if there is one of a type that is not excluded.
+func (p prober) alarm(exclude ...string) error {
+	st, _ := p.Status()
+	for _, a := range st.Alarms {
+		if !slices.Contains(exclude, a.Type.String()) {
+			return errors.New("ALARM " + a.Type.String())
+		}
+	}
+	return nil
 }
 
 // alive fails only if the replica's loop is stuck. One that is catching up, or refusing calls

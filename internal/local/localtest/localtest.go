@@ -72,7 +72,21 @@ func Binary(t testing.TB) string {
 // shows the replicas' logs.
 func Start(t testing.TB, replicas int, flags ...string) *local.Cluster {
 	t.Helper()
+	return Found(t, replicas, func(int) []string { return nil }, flags...)
+}
+
+// Found is like Start, but first runs the command, if any, that makes each replica's data folder.
+func Found(t testing.TB, replicas int, command func(i int) []string, flags ...string) *local.Cluster {
+	t.Helper()
 	c, err := local.Start(local.Config{
+		Prepare: func(i int, identity []string) error {
+			if args := command(i); args != nil {
+				if out, err := exec.Command(Binary(t), slices.Concat(args, identity)...).CombinedOutput(); err != nil {
+					return fmt.Errorf("%q: %w\n%s", args, err, out)
+				}
+			}
+			return nil
+		},
 		Binary:   Binary(t),
 		Replicas: replicas,
 		Flags:    flags,

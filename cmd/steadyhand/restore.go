@@ -1,0 +1,146 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrystone/steadyhand/internal/etcdimport"
+	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/snapshot"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+const foundingHelp = `
+Run it for every member, with the same file and flags but for --name and --data-dir. Then start
+them with the same --initial-cluster and --initial-cluster-token. The data folder must be empty.
+
+Clients that outlive the old cluster may have seen revisions that the file does not have.
+--bump-revision moves the revision past them and compacts the history, so that their watches end
+and their fencing tokens are not given out again. See docs/backup.md.`
+
+// foundingFlags describe a member of a new cluster. They are those of `etcdutl snapshot restore`.
+type foundingFlags struct {
+	cfg           node.Config
+	bump          int64
+	markCompacted bool
+	asJSON        bool
+}
+
+func (f *foundingFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.cfg.Name, "name", "default", "this replica's name in --initial-cluster")
+	flags.StringVar(&f.cfg.DataDir, "data-dir", "", "the data folder to make (default NAME.steadyhand)")
+	flags.StringVar(&f.cfg.InitialCluster, "initial-cluster", "", "every replica of the new cluster, as name=peerURL,... (default: this one alone)")
+	flags.StringVar(&f.cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells the new cluster from the old one")
+	flags.StringSliceVar(&f.cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
+	flags.Int64Var(&f.bump, "bump-revision", 0, "add this to the revision, and compact the history")
+	flags.BoolVar(&f.markCompacted, "mark-compacted", false, "compact the history; --bump-revision implies it")
+	flags.BoolVar(&f.asJSON, "json", false, "print one line of JSON")
+	f.cfg.ListenPeerURLs = []string{"http://localhost:2380"} // as for serve
+}
+
+// found makes the data folder from whatever load puts in the store.
+func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clusterID uint64) (snapshot.Origin, error)) error {
+	if f.bump < 0 {
+		return errors.New("--bump-revision must not be negative")
+	}
+	f.cfg.DataDir = cmp.Or(f.cfg.DataDir, f.cfg.Name+".steadyhand")
+	founding, err := node.NewFounding(f.cfg)
+	if err != nil {
+		return err
+	}
+	defer founding.Close()
+	st := store.New()
+	defer st.Close()
+	origin, err := load(st, founding.ClusterID())
+	if err != nil {
+		return err
+	}
+	if f.bump > 0 || f.markCompacted {
+		if err := st.CompactAt(st.Revision() + f.bump); err != nil {
+			return fmt.Errorf("--bump-revision: %w", err)
+		}
+	}
+	bar := newByteBar(cmd.ErrOrStderr(), "writing", st.Bytes())
+	err = founding.Write(cmd.Context(), st, bar)
+	if bar.Close(); err != nil {
+		return err
+	}
+	return backup{origin, snapshot.Summarize(st)}.print(cmd, f.asJSON,
+		fmt.Sprintf("Made %s, for %s of the new cluster %x", f.cfg.DataDir, f.cfg.Name, founding.ClusterID()))
+}
+
+func restoreCommand() *cobra.Command {
+	var f foundingFlags
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Make the data folder of a new cluster's member from a backup",
+		Long:  "Check a backup, and make from it the data folder of one member of a new cluster.\n" + foundingHelp,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return f.found(cmd, func(st *store.Store, clusterID uint64) (snapshot.Origin, error) {
+				loaded, err := loadBackup(cmd, args[0], st, func(from snapshot.Origin) error {
+					if from.ClusterID == clusterID {
+						return errors.New("these flags describe the very cluster that the backup came from, whose surviving members " +
+							"could overwrite what is restored: choose a new --initial-cluster-token")
+					}
+					return nil
+				})
+				return loaded.Origin, err
+			})
+		},
+	}
+	f.register(cmd)
+	return cmd
+}
+
+func importCommand() *cobra.Command {
+	var f foundingFlags
+	var skipSum bool
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Make the data folder of a new cluster's member from a snapshot of etcd",
+		Long: "Make the data folder of one member of a new cluster from what `etcdctl snapshot save` took of etcd:\n" +
+			"its keys with their history and revisions, leases, users and roles.\n" + foundingHelp,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return f.found(cmd, func(st *store.Store, _ uint64) (snapshot.Origin, error) {
+				return snapshot.Origin{}, loadEtcd(cmd, args[0], st, skipSum)
+			})
+		},
+	}
+	f.register(cmd)
+	cmd.Flags().BoolVar(&skipSum, "skip-hash-check", false, "accept a file without a checksum, such as member/snap/db of a stopped etcd")
+	return cmd
+}
+
+func loadEtcd(cmd *cobra.Command, path string, st *store.Store, skipSum bool) error {
+	err := readFile(cmd, path, "checking", func(file io.Reader, _ int64) error {
+		if _, err := snapshot.NewReader(file); err == nil {
+			return errors.New("this is a Steadyhand backup, which takes `steadyhand snapshot restore`")
+		}
+		return nil
+	})
+	if err == nil && !skipSum {
+		err = readFile(cmd, path, "checking", etcdimport.CheckSum)
+	}
+	if errors.Is(err, etcdimport.ErrNoSum) {
+		return fmt.Errorf("%w; --skip-hash-check goes on regardless", err)
+	} else if err != nil {
+		return err
+	}
+	bar := newBar(cmd.ErrOrStderr(), "importing changes", 0)
+	defer bar.Close()
+	err = etcdimport.Load(cmd.Context(), path, st, func(done, all int) {
+		bar.expect(int64(all))
+		bar.set(int64(done))
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,254 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/snapshot"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+// saveStall is how long a replica may send nothing of a backup before the next is asked.
+const saveStall = 10 * time.Second
+
+func init() {
+	cmd := &cobra.Command{
+		Use: "snapshot", Short: "Save, verify and restore backups, or import one of etcd's",
+		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(saveCommand(), verifyCommand(), restoreCommand(), importCommand())
+	root.AddCommand(cmd)
+}
+
+// A backup is what the commands say of one.
+type backup struct {
+	snapshot.Origin
+	snapshot.Summary
+}
+
+func (b backup) print(cmd *cobra.Command, asJSON bool, outcome string) error {
+	if asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(b)
+	}
+	text := outcome + "\n"
+	if b.ClusterID != 0 {
+		text += fmt.Sprintf("  taken       %s, from %s of cluster %x (%s)\n", b.Began.Format(time.RFC3339), b.Member, b.ClusterID, b.Version)
+	}
+	text += fmt.Sprintf("  revision    %d\n  contents    %d bytes of keys and values, %d leases\n  keys' hash  %d\n", b.Revision, b.Bytes, b.Leases, b.KeysHash)
+	if b.Stale {
+		text += "  It was taken without a quorum, and may lack the latest writes.\n"
+	}
+	_, err := io.WriteString(cmd.OutOrStdout(), text)
+	return err
+}
+
+func saveCommand() *cobra.Command {
+	var s saver
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "save FILE",
+		Short: "Save a backup of a running cluster",
+		Long: `Save the cluster's state at one revision, with every write acknowledged before this began.
+
+It comes from a healthy follower if the endpoints have one, at a pace that leaves clients
+undisturbed. If that replica fails, the next is asked. FILE appears only once it is whole.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := s.target.check(); err != nil {
+				return err
+			}
+			s.stderr = cmd.ErrOrStderr()
+			saved, err := s.save(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return saved.print(cmd, asJSON, "Saved "+args[0])
+		},
+	}
+	s.target.register(cmd, 2*time.Second)
+	cmd.Flags().BoolVar(&s.allowStale, "allow-stale", false, "save even from a replica that has no quorum, and so may lack the latest writes")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
+	return cmd
+}
+
+type saver struct {
+	target     clusterFlags
+	allowStale bool
+	stderr     io.Writer
+}
+
+func (s *saver) save(ctx context.Context, path string) (saved backup, err error) {
+	sources, err := s.sources(ctx)
+	for i, endpoint := range sources {
+		if i > 0 {
+			fmt.Fprintf(s.stderr, "%v; trying %s\n", err, endpoint)
+		}
+		err = snapshot.WriteFile(path, func(file io.Writer) (err error) {
+			if saved, err = s.fetch(ctx, endpoint, file); err != nil {
+				err = fmt.Errorf("saving from %s: %w", endpoint, err)
+			}
+			return err
+		})
+		// No other replica can help with this machine's own files.
+		if err == nil || ctx.Err() != nil || errors.As(err, new(*os.PathError)) || errors.As(err, new(*os.LinkError)) {
+			break
+		}
+	}
+	return saved, err
+}
+
+// sources returns the endpoints that serve: healthy followers, the leader, the slow, and then
+// those without a leader, the furthest on first.
+func (s *saver) sources(ctx context.Context) (endpoints []string, err error) {
+	type source struct {
+		endpoint string
+		rank     int
+		applied  uint64
+	}
+	var sources []source
+	for _, a := range s.target.ask(ctx) {
+		st, rank := a.Status, 0
+		switch {
+		case a.Err != nil:
+			err = errors.Join(err, a.Err)
+			continue
+		case !st.Serving:
+			err = errors.Join(err, fmt.Errorf("%s: %s", a.Endpoint, st.Waiting))
+			continue
+		case st.Leader == 0:
+			rank = 3
+		case slices.ContainsFunc(st.Members, func(m *api.Member) bool { return m.Id == st.MemberId && m.Slow != "" }):
+			rank = 2
+		case st.Leader == st.MemberId:
+			rank = 1
+		}
+		sources = append(sources, source{a.Endpoint, rank, st.Applied})
+	}
+	if len(sources) == 0 {
+		return nil, fmt.Errorf("no replica can give a backup:\n%w", err)
+	}
+	slices.SortStableFunc(sources, func(a, b source) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.applied, a.applied)) })
+	for _, source := range sources {
+		endpoints = append(endpoints, source.endpoint)
+	}
+	return endpoints, nil
+}
+
+// fetch copies one replica's backup to file, checking it on the way.
+func (s *saver) fetch(ctx context.Context, endpoint string, file io.Writer) (_ backup, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(saveStall, func() { cancel(fmt.Errorf("nothing came for %v", saveStall)) })
+	defer stalled.Stop()
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+	}()
+	cfg := s.target.config(endpoint)
+	cfg.Context = ctx
+	cli, err := clientv3.New(cfg)
+	if err != nil {
+		return backup{}, err
+	}
+	defer cli.Close()
+	stream, err := cli.SnapshotWithVersion(ctx)
+	if err != nil {
+		return backup{}, err
+	}
+	defer stream.Snapshot.Close()
+
+	bar := newByteBar(s.stderr, "saving from "+endpoint, 0)
+	defer bar.Close()
+	in, err := snapshot.NewReader(readerFunc(func(b []byte) (int, error) {
+		stalled.Reset(saveStall)
+		n, err := stream.Snapshot.Read(b)
+		stalled.Stop() // this machine's disk may take its time
+		_, _ = bar.Write(b[:n])
+		_, writeErr := file.Write(b[:n])
+		return n, cmp.Or(writeErr, err)
+	}))
+	if err != nil {
+		return backup{}, err
+	}
+	if in.Origin.Stale && !s.allowStale {
+		return backup{}, errors.New("no quorum confirms that it is up to date (--allow-stale takes what it has)")
+	}
+	bar.expect(in.Origin.EstimatedBytes)
+	summary, err := in.Check()
+	return backup{in.Origin, summary}, err
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
+
+func verifyCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:     "verify FILE",
+		Aliases: []string{"status"},
+		Short:   "Check that a backup can be restored, and describe it",
+		Long:    "Check every checksum, rebuild the state in memory as a restore would, and compare its hash\nwith the one that the replica had. This takes as much memory as a replica's data.",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			st := store.New()
+			defer st.Close()
+			loaded, err := loadBackup(cmd, args[0], st, func(snapshot.Origin) error { return nil })
+			if err != nil {
+				return err
+			}
+			return loaded.print(cmd, asJSON, args[0]+" is sound")
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON")
+	return cmd
+}
+
+// loadBackup fills an empty store, unless accept refuses the backup at first sight.
+func loadBackup(cmd *cobra.Command, path string, st *store.Store, accept func(snapshot.Origin) error) (b backup, err error) {
+	err = readFile(cmd, path, "checking", func(file io.Reader, _ int64) error {
+		in, err := snapshot.NewReader(file)
+		if err != nil {
+			return err
+		}
+		if err := accept(in.Origin); err != nil {
+			return err
+		}
+		b.Origin = in.Origin
+		b.Summary, err = in.Load(st)
+		return err
+	})
+	return b, err
+}
+
+// readFile shows read's progress through a file, and stops it when the command is interrupted.
+func readFile(cmd *cobra.Command, path, doing string, read func(file io.Reader, size int64) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(cmd.Context(), func() { file.Close() })()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	bar := newByteBar(cmd.ErrOrStderr(), doing, info.Size())
+	defer bar.Close()
+	if err := read(io.TeeReader(file, bar), info.Size()); err != nil {
+		return fmt.Errorf("%s: %w", path, cmp.Or(cmd.Context().Err(), err))
+	}
+	return nil
+}

@@ -1,0 +1,258 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+)
+
+// snapshotJSON runs a snapshot command that must succeed.
+func snapshotJSON(t *testing.T, args ...string) (b backup) {
+	t.Helper()
+	stdout, stderr, code := steadyhand(t, append([]string{"snapshot", args[0], "--json"}, args[1:]...)...)
+	if err := json.Unmarshal([]byte(stdout), &b); code != 0 || err != nil {
+		t.Fatalf("snapshot %q: exit code %d, %v\n%s", args, code, err, stderr)
+	}
+	return b
+}
+
+const pairs = 200
+
+// churn writes and deletes pairs of keys, each pair in one revision, until stop is called.
+func churn(t *testing.T, cli *clientv3.Client) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var wg sync.WaitGroup
+	for range 8 {
+		wg.Go(func() {
+			for ctx.Err() == nil {
+				n, value := strconv.Itoa(rand.N(pairs)), strconv.Itoa(rand.Int())
+				ops := []clientv3.Op{clientv3.OpPut("left/"+n, value), clientv3.OpPut("right/"+n, value)}
+				if rand.N(4) == 0 {
+					ops = []clientv3.Op{clientv3.OpDelete("left/" + n), clientv3.OpDelete("right/" + n)}
+				}
+				if _, err := cli.Txn(ctx).Then(ops...).Commit(); err != nil && ctx.Err() == nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	stop = func() { cancel(); wg.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func everythingAt(t *testing.T, cli *clientv3.Client, rev int64) (kvs []string) {
+	t.Helper()
+	resp, err := cli.Get(patient(t), "", clientv3.WithPrefix(), clientv3.WithRev(rev))
+	must(t, err)
+	for _, kv := range resp.Kvs {
+		kvs = append(kvs, fmt.Sprintf("%s %.30s %d %d %d %d %d", kv.Key, kv.Value, len(kv.Value), kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease))
+	}
+	return kvs
+}
+
+func keysHash(t *testing.T, endpoint string, rev int64) (hash uint32) {
+	t.Helper()
+	cli := connect(t, endpoint)
+	_, err := cli.Get(patient(t), "up to date")
+	must(t, err)
+	resp, err := cli.HashKV(patient(t), endpoint, rev)
+	must(t, err)
+	return resp.Hash
+}
+
+func TestABackupUnderLoadRestoresToTheSameState(t *testing.T) {
+	old := localtest.Start(t, 3, "--keep-stock-clients")
+	cli, ctx := connect(t, old.Endpoints()...), patient(t)
+	lease, err := cli.Grant(ctx, 1000)
+	must(t, err)
+	for i := range 200 {
+		_, err := cli.Put(ctx, fmt.Sprint("bulk/", i), strings.Repeat("x", 50_000), clientv3.WithLease(lease.ID))
+		must(t, err)
+	}
+	stop := churn(t, cli)
+	last, err := cli.Put(ctx, "acknowledged", "before")
+	must(t, err)
+	file := filepath.Join(t.TempDir(), "backup")
+	saved := snapshotJSON(t, "save", file, endpointsFlag(old))
+	stop()
+	if verified := snapshotJSON(t, "verify", file); verified != saved || saved.Revision < last.Header.Revision || saved.Stale {
+		t.Fatalf("saved %+v after revision %d, and verified %+v", saved, last.Header.Revision, verified)
+	}
+
+	// One member is left empty, and copies the others.
+	restored := localtest.Found(t, 3, func(i int) []string {
+		if i == 0 {
+			return nil
+		}
+		return []string{"snapshot", "restore", file}
+	}, "--keep-stock-clients")
+	for _, endpoint := range append(restored.Endpoints(), old.Endpoints()...) {
+		if got := keysHash(t, endpoint, saved.Revision); got != saved.KeysHash {
+			t.Errorf("%s has the hash %d, and the backup %d", endpoint, got, saved.KeysHash)
+		}
+	}
+	again := connect(t, restored.Endpoints()...)
+	if got, want := everythingAt(t, again, 0), everythingAt(t, cli, saved.Revision); !slices.Equal(got, want) {
+		t.Errorf("restored %q\nwant %q", got, want)
+	}
+	if left, err := again.TimeToLive(ctx, lease.ID, clientv3.WithAttachedKeys()); err != nil || left.TTL <= 0 || len(left.Keys) != 200 {
+		t.Errorf("the lease has %v, %v", left, err)
+	}
+	check := plant(t, restored)
+	for i := range 3 {
+		must(t, restored.Restart(i))
+	}
+	must(t, restored.WaitServing(ctx))
+	check()
+}
+
+func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {
+	c, dir := localtest.Start(t, 1), t.TempDir()
+	check := plant(t, c)
+	file := filepath.Join(dir, "backup")
+	saved := snapshotJSON(t, "save", file, endpointsFlag(c))
+	whole, err := os.ReadFile(file)
+	must(t, err)
+
+	same := "--initial-cluster=" + c.Name(0) + "=" + inspect(t, c, 0).Members[0].PeerUrls[0]
+	mustRefuse(t, "new --initial-cluster-token", "snapshot", "restore", file, "--name", c.Name(0), same)
+	mustRefuse(t, "locked", "snapshot", "restore", file, "--data-dir", c.DataDir(0))
+	mustRefuse(t, "not empty", "snapshot", "restore", file, "--data-dir", dir)
+	mustRefuse(t, "snapshot restore", "snapshot", "import", file)
+	mustRefuse(t, "out of range", "snapshot", "restore", file, "--bump-revision", "9223372036854775807")
+	mustRefuse(t, "no such file", "snapshot", "save", filepath.Join(dir, "missing", "backup"), endpointsFlag(c))
+
+	damaged, folder := filepath.Join(dir, "damaged"), filepath.Join(dir, "data")
+	flipped := []byte(strings.Replace(string(whole), "safe", "sane", 1))
+	for _, content := range [][]byte{flipped, whole[:len(whole)-1]} {
+		must(t, os.WriteFile(damaged, content, 0o600))
+		mustRefuse(t, "damaged", "snapshot", "verify", damaged)
+		mustRefuse(t, "damaged", "snapshot", "restore", damaged, "--data-dir", folder)
+		mustRefuse(t, "not a snapshot of etcd", "snapshot", "import", "--skip-hash-check", c.LogPath(0), "--data-dir", folder)
+		if left, _ := os.ReadDir(folder); len(left) > 0 {
+			t.Errorf("a refused restore left %v", left)
+		}
+	}
+	check()
+
+	bumped := localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", file, "--bump-revision=1000"} })
+	cli := connect(t, bumped.Endpoints()...)
+	if resp := <-cli.Watch(patient(t), "planted", clientv3.WithRev(saved.Revision+500)); !errors.Is(resp.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a watch from a lost revision got %+v", resp)
+	}
+	if resp, err := cli.Put(patient(t), "planted", "again", clientv3.WithPrevKV()); err != nil ||
+		resp.Header.Revision != saved.Revision+1001 || string(resp.PrevKv.GetValue()) != "safe" {
+		t.Errorf("after revision %d and a bump, a put gave %v, %v", saved.Revision, resp, err)
+	}
+}
+
+func TestABackupWithoutAQuorumSaysSo(t *testing.T) {
+	c := localtest.Start(t, 3, "--keep-stock-clients")
+	plant(t, c)()
+	c.Kill(0)
+	c.Kill(1)
+	file := filepath.Join(t.TempDir(), "backup")
+	mustRefuse(t, "--allow-stale", "snapshot", "save", file, endpointsFlag(c))
+	if left, _ := os.ReadDir(filepath.Dir(file)); len(left) > 0 {
+		t.Errorf("a refused backup left %v", left)
+	}
+	if saved := snapshotJSON(t, "save", file, endpointsFlag(c), "--allow-stale"); !saved.Stale || saved.Bytes == 0 {
+		t.Errorf("saved %+v", saved)
+	}
+	must(t, c.Restart(2)) // now it cannot tell whether its disk is old
+	mustRefuse(t, "no replica can give a backup", "snapshot", "save", file, endpointsFlag(c), "--allow-stale")
+}
+
+func TestScheduledBackupsAreKeptToTheirNumber(t *testing.T) {
+	dir := t.TempDir()
+	c := localtest.Start(t, 1, "--backup-dir", dir, "--backup-interval=1s", "--backup-keep=2")
+	plant(t, c)
+	seen := map[string]bool{}
+	var files []string
+	eventually(t, func() error {
+		files, _ = filepath.Glob(filepath.Join(dir, "*.snapshot"))
+		for _, file := range files {
+			seen[file] = true
+		}
+		if len(seen) < 4 || len(files) != 2 {
+			return fmt.Errorf("%d backups were made, and there are %q", len(seen), files)
+		}
+		return nil
+	})
+	c.Kill(0)
+	if b := snapshotJSON(t, "verify", files[1]); b.Bytes == 0 {
+		t.Errorf("the newest is %+v", b)
+	}
+	mustRefuse(t, "--backup-dir", "serve", "--backup-dir", filepath.Join(files[1], "below-a-file"),
+		"--listen-client-urls=http://127.0.0.1:0", "--listen-peer-urls=http://127.0.0.1:0")
+}
+
+func TestTheLeaderMovesUnderLoad(t *testing.T) {
+	c := localtest.Start(t, 3, "--keep-stock-clients")
+	check := plant(t, c)
+	stop := churn(t, connect(t, c.Endpoints()...))
+	ids := []uint64{inspect(t, c, 0).MemberId, inspect(t, c, 1).MemberId, inspect(t, c, 2).MemberId}
+	move := func(to int) error {
+		from, err := c.Leader(patient(t))
+		must(t, err)
+		_, err = pb.NewMaintenanceClient(connectGRPC(t, c.Endpoints()[from])).MoveLeader(patient(t), &pb.MoveLeaderRequest{TargetID: ids[to]})
+		return err
+	}
+	for _, to := range []int{0, 1, 2, 0} {
+		// On a busy machine the heir may be judged slow, before the move or after.
+		eventually(t, func() error {
+			if err := move(to); err != nil {
+				return err
+			}
+			if leader := inspect(t, c, to).Leader; leader != ids[to] {
+				return fmt.Errorf("%x leads, not %x", leader, ids[to])
+			}
+			return nil
+		})
+	}
+	must(t, c.Pause(1))
+	if err := move(1); err == nil {
+		t.Error("the leader moved to a frozen replica")
+	}
+	must(t, c.Resume(1))
+	stop()
+	check()
+}
+
+func TestOtherVersionsAreToldSo(t *testing.T) {
+	c := localtest.Start(t, 1)
+	kind, message, err := api.NewFrameReader(dial(t, c.Endpoints()[0], []byte("\x00STEADY9 and more")), 1<<10).Next()
+	if err != nil || kind != api.Kind_KIND_GOODBYE || !strings.Contains(string(message), `speaks version "9"`) {
+		t.Errorf("a newer client got %v %q, %v", kind, message, err)
+	}
+	dial(t, strings.TrimPrefix(inspect(t, c, 0).Members[0].PeerUrls[0], "http://"), []byte("steadyp\x09"))
+	eventually(t, func() error {
+		if log := c.Log(0); !strings.Contains(log, "it speaks version 9 of the peer protocol") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	for args, want := range map[string]string{"version": "peer protocol", "completion bash": "complete ", "__complete snapshot re": "restore"} {
+		if stdout, _, code := steadyhand(t, strings.Fields(args)...); code != 0 || !strings.Contains(stdout, want) {
+			t.Errorf("%s: exit code %d, and no %q in:\n%s", args, code, want, stdout)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/version"
+)
+
+func init() {
+	root.Version = version.String()
+	root.AddCommand(&cobra.Command{
+		Use:   "version",
+		Short: "Show this build, and the formats that it stores and sends",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), `steadyhand %s (%s, %s/%s)
+etcd API         %s
+data folder      %d (reads %d to %d; log %d, checkpoint %d, state %d)
+backup           %d
+peer protocol    %d
+client protocol  %s
+`, version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH, etcdapi.Version,
+				version.Folder, version.OldestFolder, version.Folder, version.Log, version.Checkpoint, version.State,
+				version.Backup, version.Peer, api.Preface[len(api.Preface)-1:])
+			return err
+		},
+	})
+}

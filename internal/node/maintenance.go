@@ -1,0 +1,145 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/snapshot"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/version"
+)
+
+// This file makes a node a service.Maintainer.
+
+const (
+	// maxBackups is how many backups clients may be reading at once, each with one chunk in memory.
+	maxBackups = 2
+	// confirmTimeout is how long a backup waits for a quorum to say that this replica is current.
+	confirmTimeout = 3 * time.Second
+
+	moveAttempts = 5
+	// moveRest is how long each attempt to move the leader has, and so how seldom writes pause.
+	moveRest = time.Second
+)
+
+var (
+	errTooManyBackups = status.Error(codes.ResourceExhausted, "steadyhand: this replica is already sending backups; wait, or ask another")
+	errBackupTooSlow  = status.Error(codes.Aborted, "steadyhand: the backup fell too far behind the deletions; it needs a faster disk or network")
+	errMoveTimeout    = status.Error(codes.Unavailable, "etcdserver: request timed out, leader transfer took too long")
+)
+
+func (n *node) Snapshot(ctx context.Context, w io.Writer) error {
+	defer n.backups.Add(-1)
+	if n.backups.Add(1) > maxBackups {
+		return errTooManyBackups
+	}
+	return n.backUp(ctx, w, !n.isCurrent())
+}
+
+// isCurrent reports whether this replica has applied all that was acknowledged before the call.
+func (n *node) isCurrent() bool {
+	answer := make(chan service.Answer, 1)
+	for deadline := time.Now().Add(confirmTimeout); time.Now().Before(deadline); {
+		n.Submit(&service.Call{
+			Command: &api.Command{Op: api.Op_OP_ALARM}, // the cheapest linearizable read
+			Timeout: max(time.Until(deadline), time.Millisecond),
+			Done:    func(a service.Answer) { answer <- a },
+		})
+		a := <-answer
+		if a.Outcome == service.Final || errors.Is(a.Err, api.ErrNotServing) {
+			return a.Outcome == service.Final
+		}
+		time.Sleep(a.RetryAfter)
+	}
+	return false
+}
+
+func (n *node) backUp(ctx context.Context, w io.Writer, stale bool) error {
+	st, _ := n.Status()
+	if !st.Serving {
+		return api.ErrNotServing
+	}
+	out := snapshot.NewWriter(w, snapshot.Origin{
+		ClusterID: st.ClusterID, Member: n.cfg.Name, Version: version.String(), Began: time.Now().UTC(),
+		Stale: stale, EstimatedBytes: st.StateBytes,
+	})
+	var chunk store.Chunk
+	var summary snapshot.Summary
+	buffer, done := make([]byte, 0, n.cfg.Limits.BatchBytes), make(chan error, 1)
+	for !chunk.Final {
+		export := replica.Export{Cursor: chunk.Next, Buffer: buffer, Done: func(c store.Chunk, st *store.Store, err error) {
+			if chunk = c; c.Final {
+				summary = snapshot.Summarize(st)
+			}
+			done <- err
+		}}
+		switch err := n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done); {
+		case errors.Is(err, store.ErrCursorTooOld):
+			return errBackupTooSlow
+		case err != nil:
+			return err
+		}
+		if err := out.Append(chunk.Data); err != nil {
+			return err
+		}
+	}
+	return out.Finish(summary)
+}
+
+// await has the loop do something, and waits for the result. It enters a full inbox, since the
+// callers are few and each waits.
+func (n *node) await(ctx context.Context, do func(now time.Duration), result <-chan error) error {
+	if !n.inbox.Force(event{do: do}) {
+		return api.ErrNotServing
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+func (n *node) MoveLeader(ctx context.Context, to uint64) error {
+	if !n.moving.CompareAndSwap(false, true) {
+		return status.Error(codes.FailedPrecondition, "steadyhand: the leader is already being moved")
+	}
+	defer n.moving.Store(false)
+	result := make(chan error, 1)
+	for attempt := range moveAttempts {
+		err := n.await(ctx, func(now time.Duration) { result <- n.replica.MoveLeader(to, now) }, result)
+		// Having lost office to the last attempt, this replica has yet to hear who won.
+		if err != nil && (attempt == 0 || !errors.Is(err, rpctypes.ErrGRPCNotLeader)) {
+			return err
+		}
+		if n.awaitLeader(ctx, to) {
+			return nil
+		}
+	}
+	return errMoveTimeout
+}
+
+func (n *node) awaitLeader(ctx context.Context, leader uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, moveRest)
+	defer cancel()
+	for {
+		st, changed := n.Status()
+		if st.Leader == leader {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

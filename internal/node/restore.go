@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/quarrystone/steadyhand/internal/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+// A Founding makes the data folder of one member of a new cluster, which starts with some state.
+type Founding struct {
+	cfg     Config
+	cluster *cluster
+	folder  disk.FS
+}
+
+// NewFounding checks the names, URLs and folder in cfg, and holds the folder until Close.
+func NewFounding(cfg Config) (*Founding, error) {
+	cluster, err := cfg.parseCluster()
+	if err != nil {
+		return nil, err
+	}
+	folder, err := disk.OS(cfg.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	if err := storage.CheckEmpty(folder); err != nil {
+		return nil, errors.Join(fmt.Errorf("data folder %s: %w", cfg.DataDir, err), folder.Close())
+	}
+	return &Founding{cfg, cluster, folder}, nil
+}
+
+// ClusterID identifies the new cluster.
+func (f *Founding) ClusterID() uint64 { return f.cluster.id }
+
+// Write fills the folder from st, which it alters. Progress gets a copy of all that is written.
+func (f *Founding) Write(ctx context.Context, st *store.Store, progress io.Writer) error {
+	index, term := st.Refound()
+	identity := storage.Identity{ClusterID: f.cluster.id, MemberID: f.cluster.self, Name: f.cfg.Name}
+	err := storage.Found(f.folder, identity, func(add func([]byte) error) (_ checkpoint.Meta, err error) {
+		var chunk store.Chunk
+		for buffer := make([]byte, 0, 1<<20); !chunk.Final && err == nil; {
+			if chunk, err = st.Export(chunk.Next, buffer); err == nil {
+				_, _ = progress.Write(chunk.Data)
+				err = errors.Join(add(chunk.Data), ctx.Err())
+			}
+		}
+		return checkpoint.Meta{Index: index, Term: term, Cursor: chunk.Next}, err
+	})
+	if err != nil {
+		return fmt.Errorf("data folder %s: %w", f.cfg.DataDir, err)
+	}
+	return nil
+}
+
+// Close lets go of the folder.
+func (f *Founding) Close() error { return f.folder.Close() }

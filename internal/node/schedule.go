@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/snapshot"
+)
+
+// backupRetry is the pause after a scheduled backup has failed, unless the next is sooner.
+const backupRetry = time.Minute
+
+// A BackupSchedule has a replica save backups by itself, if Dir is set.
+type BackupSchedule struct {
+	Dir   string
+	Every time.Duration
+	Keep  int
+}
+
+// prepareBackups fails at start, rather than at the first backup, if that could not work.
+func (n *node) prepareBackups() error {
+	switch b := n.cfg.Backups; {
+	case b.Dir == "":
+		return nil
+	case b.Every < time.Second:
+		return errors.New("--backup-interval must be at least a second")
+	case b.Keep < 1:
+		return errors.New("--backup-keep must be at least 1")
+	}
+	if err := n.shelf().Prepare(); err != nil {
+		return fmt.Errorf("--backup-dir: %w", err)
+	}
+	return nil
+}
+
+// shelf has the cluster in its names, so that a new cluster's backups never push out an old one's.
+func (n *node) shelf() snapshot.Shelf {
+	st, _ := n.Status()
+	return snapshot.Shelf{Dir: n.cfg.Backups.Dir, Keep: n.cfg.Backups.Keep, Prefix: fmt.Sprintf("%s-%x-", url.PathEscape(n.cfg.Name), st.ClusterID)}
+}
+
+// nextBackup spreads the members over the interval. It goes by the time of day, so restarts do
+// not put a backup off.
+func nextBackup(now time.Time, every time.Duration, st *service.Status) time.Time {
+	rank := slices.IndexFunc(st.Members, func(m service.Member) bool { return m.ID == st.MemberID })
+	offset := every / time.Duration(max(len(st.Members), 1)) * time.Duration(max(rank, 0))
+	return now.Add(-offset).Truncate(every).Add(offset + every)
+}
+
+func (n *node) backUpOnSchedule(ctx context.Context) {
+	for failed := false; n.cfg.Backups.Dir != ""; {
+		st, _ := n.Status()
+		wait := time.Until(nextBackup(time.Now(), n.cfg.Backups.Every, st))
+		if failed {
+			wait = min(wait, backupRetry)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		began := time.Now()
+		path, err := n.shelf().Add(began, func(w io.Writer) error {
+			if !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
+				return errors.New("no quorum confirms that this replica is up to date")
+			}
+			return n.backUp(ctx, w, false)
+		})
+		switch failed = path == ""; {
+		case failed && ctx.Err() == nil:
+			n.log.Error("a scheduled backup failed, and will be tried again", "error", err)
+		case !failed && err != nil:
+			n.log.Error("a backup was saved, but old ones cannot be removed", "file", path, "error", err)
+		case !failed:
+			n.log.Info("backup saved", "file", path, "took", time.Since(began))
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+const (
+	// handOverLasts bounds what a failed move of the leader costs, beyond the network's own delay.
+	handOverLasts = 60 * time.Millisecond
+	inviteEvery   = 2 * time.Millisecond
+	// holdMarkersFor is how long after a backup's latest chunk deletions are kept for its next.
+	holdMarkersFor = 10 * time.Second
+)
+
+// maintenance is the work that operators ask for.
+type maintenance struct {
+	exports    []Export // at most one for each backup, served in turn
+	pacer      pacer
+	holdsUntil time.Duration
+
+	heir          uint64
+	handOverIn    uint64 // the term that is being given up
+	handOverUntil time.Duration
+	invitedAt     time.Duration
+}
+
+// An Export asks for the next chunk of a backup, as in store.Export.
+type Export struct {
+	Cursor store.Cursor
+	Buffer []byte
+	// Done may read the store, which is then in the state that a final chunk describes. It must
+	// not block, and is never called if the replica closes first.
+	Done func(store.Chunk, *store.Store, error)
+}
+
+// Export queues a request, which is served at the pace of a checkpoint.
+func (r *Replica) Export(e Export) { r.maintenance.exports = append(r.maintenance.exports, e) }
+
+func (r *Replica) stepExports() {
+	m := &r.maintenance
+	r.store.HoldMarkers(m.holdsUntil != 0 && r.now < m.holdsUntil)
+	if len(m.exports) == 0 || !r.mayCopy(&m.pacer) {
+		return
+	}
+	e := m.exports[0]
+	m.exports[0], m.exports = Export{}, m.exports[1:]
+	r.again()
+	if r.whyNotServing() != "" {
+		e.Done(store.Chunk{}, r.store, api.ErrNotServing)
+		return
+	}
+	chunk, err := r.store.Export(e.Cursor, e.Buffer)
+	// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
+	m.pacer.credit -= max(len(chunk.Data), r.limits.BatchBytes/4) / (len(m.exports) + 1)
+	m.holdsUntil = r.now + holdMarkersFor
+	e.Done(chunk, r.store, err)
+}
+
+// MoveLeader makes one attempt to hand over to another member. Raft's own way stops all writes
+// until that member has caught up or a whole election timeout has passed. Here they pause for
+// handOverLasts at most, and only for a member that looks able.
+func (r *Replica) MoveLeader(to uint64, now time.Duration) error {
+	r.advance(now)
+	switch p := r.peer(to); {
+	case r.role != raft.StateLeader:
+		return rpctypes.ErrGRPCNotLeader
+	case to == r.cfg.ID:
+		return nil
+	case p == nil || p.Learner:
+		return rpctypes.ErrGRPCBadLeaderTransferee
+	case !p.present(now) || p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Unfit || r.health.Slow(to):
+		return status.Errorf(codes.FailedPrecondition, "steadyhand: %s cannot lead now: it is unreachable, slow or catching up", p.Name)
+	}
+	m := &r.maintenance
+	m.heir, m.handOverIn, m.invitedAt = to, r.term, longAgo
+	m.handOverUntil = now + handOverLasts + 4*min(r.health.UsualReply(now), heartbeatEvery)
+	return nil
+}
+
+// stepHandOver reports whether the leader's log must stand still, so that its heir can have all of it.
+func (r *Replica) stepHandOver() bool {
+	m := &r.maintenance
+	if m.handOverIn != r.term || r.due(m.handOverUntil) {
+		return false
+	}
+	if p := r.peer(m.heir); p != nil && r.due(m.invitedAt+inviteEvery) {
+		m.invitedAt = r.now
+		r.due(r.now + inviteEvery)
+		r.send(p, wire.Log, &wire.Message{Invitation: &wire.Invitation{Term: r.term, LastIndex: r.tail.last().Index}})
+	}
+	return true
+}
+
+// receiveInvitation starts an ordinary election, so a late or repeated one is safe.
+func (r *Replica) receiveInvitation(p *peer, i *wire.Invitation) {
+	if last := r.tail.last(); p.ID == r.leader && i.Term == r.term && last.Term == i.Term && last.Index >= i.LastIndex &&
+		r.standing.confirmed() && !r.unfit() {
+		r.campaignNow()
+	}
+}

@@ -1,0 +1,24 @@
+package service
+
+import (
+	"context"
+	"io"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// A Maintainer is a Backend that has the state itself, and a part in elections. Its methods
+// block, and return gRPC status errors. They check nobody's permissions.
+type Maintainer interface {
+	// Snapshot writes a backup, at a pace that clients do not feel and no faster than w takes it.
+	// The backup has every write that was acknowledged before the call, or says that it may not.
+	Snapshot(ctx context.Context, w io.Writer) error
+	// MoveLeader has this replica, which must lead, hand over to the given member.
+	MoveLeader(ctx context.Context, to uint64) error
+}
+
+// An Alarm is one of etcd's alarms.
+type Alarm struct {
+	Member uint64 // 0 when the cluster has raised it itself, on reaching its quota
+	Type   pb.AlarmType
+}

@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/wal"
+)
+
+// foundingName is a file that marks a folder as half made. Without it, a folder whose restore
+// was cut short would pass for a new one, and might help to found an empty cluster.
+const foundingName = "restore-unfinished"
+
+// CheckEmpty returns an error unless Found may use the folder.
+func CheckEmpty(fs disk.FS) error {
+	names, err := fs.List()
+	if err == nil && slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
+		return errors.New("it is not empty, and a restore never overwrites anything: move it aside, or use another")
+	}
+	return err
+}
+
+// Found makes an empty folder that of a replica whose history begins with a given state.
+// Export appends the state's chunks, and describes it.
+func Found(fs disk.FS, id Identity, export func(add func(chunk []byte) error) (checkpoint.Meta, error)) error {
+	if err := CheckEmpty(fs); err != nil {
+		return err
+	}
+	marker, err := fs.Create(foundingName)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(marker.Close(), fs.SyncDir()); err != nil {
+		return err
+	}
+	s, _, err := Open(unmarked{fs}, id, Options{}, emptyMachine{})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(s.begin(export), s.Close()); err != nil {
+		return err
+	}
+	if err := fs.Remove(foundingName); err != nil {
+		return err
+	}
+	return fs.SyncDir()
+}
+
+func (s *Storage) begin(export func(add func(chunk []byte) error) (checkpoint.Meta, error)) error {
+	if err := s.Checkpoints.Begin(true); err != nil {
+		return err
+	}
+	meta, err := export(s.Checkpoints.Append)
+	if err != nil {
+		return err
+	}
+	if err := s.Checkpoints.Commit(meta); err != nil {
+		return err
+	}
+	// Provisional, as after a founding vote: not even --trust-disk lets it vote before it has met the others.
+	state := wal.State{Term: meta.Term, Commit: meta.Index, Whole: true, Provisional: true}
+	if err := s.Log.Write([]wal.Record{{Reset: &wal.Position{Index: meta.Index, Term: meta.Term}, State: &state}}); err != nil {
+		return err
+	}
+	return s.Log.Sync()
+}
+
+// unmarked hides the marker from Open.
+type unmarked struct{ disk.FS }
+
+func (u unmarked) List() ([]string, error) {
+	names, err := u.FS.List()
+	return slices.DeleteFunc(names, func(name string) bool { return name == foundingName }), err
+}
+
+// emptyMachine serves for a folder that has nothing to import or apply.
+type emptyMachine struct{ Machine }
+
+func (emptyMachine) Reset() {}

@@ -1,0 +1,55 @@
+package store
+
+// Each record's hash is taken from its bytes as it is written or imported, and the table keeps
+// their sum over the keys that exist. So the present hash is at hand, and an earlier one is
+// found by undoing the changes since, which never reads a value.
+
+// fold fits a hash into etcd's 32 bits.
+func fold(h uint64) uint32 { return uint32(mix(h) >> 32) }
+
+// KeysHash is what HashKV answers for the present revision. It covers each key's value,
+// revisions, version and lease.
+func (s *Store) KeysHash() uint32 { return fold(s.liveHash) }
+
+// contentHash answers etcd's Hash call. Unlike Store.Hash it leaves out what changes with mere
+// time, so replicas that are asked one after another agree.
+func (s *Store) contentHash() []byte {
+	h := fold(mix(s.liveHash, s.leases.grantedHash, uint64(s.rev), uint64(s.explicit)))
+	return appendInt(appendHeader(nil, s.rev), 2, int64(h))
+}
+
+// An undoing is a HashKV under way.
+type undoing struct {
+	sum       uint64
+	next, end uint64 // the records that remain to be undone
+	compacted int64
+}
+
+func (s *Store) newUndoing(rev int64) *longRead {
+	if rev <= 0 {
+		rev = s.rev
+	}
+	return &longRead{
+		oldest: rev, out: appendHeader(nil, s.rev),
+		undoing: &undoing{sum: s.liveHash, next: s.seqAfter(rev), end: s.nextSeq, compacted: s.compacted},
+	}
+}
+
+// undo takes the changes in any order, since the hash is a sum.
+func (r *Reading) undo(budget int) {
+	s, l, u := r.s, r.long, r.long.undoing
+	s.bySeq.ascend(u.next, func(seq uint64, at ref) bool {
+		if seq >= u.end {
+			return false
+		}
+		change := s.record(at)
+		if u.sum -= change.hash; change.prev != 0 { // a deletion's hash is 0
+			u.sum += s.record(change.prev).hash
+		}
+		u.next, budget = seq+1, budget-1
+		return budget > 0
+	})
+	if u.next >= u.end {
+		r.finish(Result{Body: appendInt(appendInt(appendInt(l.out, 2, int64(fold(u.sum))), 3, u.compacted), 4, l.oldest)})
+	}
+}

@@ -1,0 +1,48 @@
+// Package version names this build, and numbers every format that it stores or sends.
+package version
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// A format's number goes up with any change that an older program would misread.
+const (
+	Folder     = 2 // which files a data folder has, and what the log's entries may say
+	Log        = 1 // a segment of the log
+	Checkpoint = 1 // a checkpoint file
+	State      = 2 // the chunks in checkpoints, catch-ups and backups
+	Backup     = 1 // a backup file
+	Peer       = 2 // the protocol between replicas, and what the log's entries may say
+
+	// OldestFolder is the oldest that can still be read. It is marked as Folder when it is opened.
+	OldestFolder = 1
+)
+
+// release is set by scripts/release.
+var release string
+
+// String names this build: a release, or else what Go knows of its source.
+func String() string {
+	if release != "" {
+		return release
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
+		return info.Main.Version
+	}
+	return "development"
+}
+
+// A FormatError refuses something that is intact, but for another version to read.
+type FormatError struct {
+	What            string
+	Found, Readable int
+}
+
+func (e *FormatError) Error() string {
+	advice := "a newer"
+	if e.Found < e.Readable {
+		advice = "an older"
+	}
+	return fmt.Sprintf("%s has format %d, and this version of Steadyhand reads only format %d: it needs %s one", e.What, e.Found, e.Readable, advice)
+}
