@@ -23,7 +23,7 @@ func (s *Store) exportSmallState(b []byte) []byte {
 		b = appendNumbers(b, l.id, l.ttl, l.deadline)
 		return true
 	})
-	return s.alarms.export(s.exportAccess(s.exportRoster(s.sessions.export(b))))
+	return s.exportAccess(s.alarms.export(s.exportRoster(s.sessions.export(b))))
 }
 
 func (s *Store) importSmallState(data []byte) error {
@@ -37,9 +37,9 @@ func (s *Store) importSmallState(data []byte) error {
 	for n := d.count(); n > 0 && !d.short; n-- {
 		s.leases.add(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
 	}
-	ok := s.sessions.restore(d) && s.importRoster(d) && s.importAccess(d)
+	ok := s.sessions.restore(d) && s.importRoster(d)
 	s.alarms.restore(d)
-	if !ok || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
+	if !ok || !s.importAccess(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
 		return fmt.Errorf("%w: malformed final chunk", ErrCorrupt)
 	}
 	if got := s.Hash(); got != hash {
