@@ -9,82 +9,79 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/local"
+	"github.com/quarrystone/steadyhand/internal/demo"
 )
 
-const (
-	demoReplicas     = 5
-	demoFirstPort    = 2379 // etcd's, so that etcdctl works without flags
-	demoStartTimeout = time.Minute
-)
+func init() { root.AddCommand(demoCommand()) }
 
-func init() {
-	root.AddCommand(&cobra.Command{
+func demoCommand() *cobra.Command {
+	const maxRate = 50_000
+	replica := serveCommand(demo.RunReplica)
+	replica.Use, replica.Hidden = "replica", true
+	cfg := demo.Config{Command: []string{"demo", replica.Use}}
+	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Run a throwaway five-replica cluster on this machine",
-		Long: `Run five replicas as separate processes on loopback, and print things to try.
+		Short: "Run a throwaway five-replica cluster on this machine, and break it from a web page",
+		Long: `Run five replicas as separate processes on loopback, under a light load, with a console whose
+buttons slow a replica's disk, CPU or network, kill it, or heal it.
 It needs no privileges and no set-up. Ctrl-C ends the replicas and deletes their data.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runDemo(cmd.Context(), cmd.OutOrStdout()) },
-	})
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cfg.Rate < 0 || cfg.Rate > maxRate {
+				return fmt.Errorf("--rate must be from 0 to %d", maxRate)
+			}
+			return runDemo(cmd.Context(), cfg, cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().IntVar(&cfg.Rate, "rate", 500, "commands a second of background load, under /demo/")
+	cmd.AddCommand(replica)
+	return cmd
 }
 
-func runDemo(ctx context.Context, out io.Writer) (err error) {
+func runDemo(ctx context.Context, cfg demo.Config, out io.Writer) (err error) {
 	// Clean up after a closed terminal too, and in spite of a second Ctrl-C.
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP, os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// Otherwise printing to a closed pipe would end the process before it has cleaned up.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
-	binary, err := os.Executable()
-	if err != nil {
+	if cfg.Binary, err = os.Executable(); err != nil {
 		return fmt.Errorf("finding this program: %w", err)
 	}
-	cluster, err := local.Start(local.Config{Binary: binary, Replicas: demoReplicas, FirstPort: demoFirstPort})
-	if err != nil {
+	d, err := demo.Start(ctx, cfg)
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	defer func() {
-		if err = errors.Join(err, cluster.Stop()); err == nil {
-			fmt.Fprintln(out, "\nThe replicas have been stopped and their data deleted.")
-		}
-	}()
-
-	leader, err := awaitDemo(ctx, cluster)
-	if err != nil && ctx.Err() == nil {
-		return err
-	}
-	if err == nil {
-		describeDemo(out, cluster, leader, binary)
-	}
+	describeDemo(out, d, cfg.Binary)
 	<-ctx.Done()
-	return nil
-}
-
-func awaitDemo(ctx context.Context, cluster *local.Cluster) (leader int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, demoStartTimeout)
-	defer cancel()
-	if err := cluster.WaitServing(ctx); err != nil {
-		return 0, err
+	if err = d.Stop(); err == nil {
+		fmt.Fprintln(out, "\nThe replicas have been stopped and their data deleted.")
 	}
-	return cluster.Leader(ctx)
+	return err
 }
 
-func describeDemo(out io.Writer, cluster *local.Cluster, leader int, binary string) {
+func describeDemo(out io.Writer, d *demo.Demo, binary string) {
+	cluster := d.Cluster
 	fmt.Fprint(out, "Five replicas are serving:\n\n")
 	for i, endpoint := range cluster.Endpoints() {
 		role := ""
-		if i == leader {
+		if i == d.Leader {
 			role = "  (leader)"
 		}
-		fmt.Fprintf(out, "  %s  %s  pid %d  log %s%s\n", cluster.Name(i), endpoint, cluster.PID(i), cluster.LogPath(i), role)
+		fmt.Fprintf(out, "  %s  %s  pid %d  %s/metrics  log %s%s\n",
+			cluster.Name(i), endpoint, cluster.PID(i), cluster.MetricsURL(i), cluster.LogPath(i), role)
 	}
 	fmt.Fprintf(out, `
-In another terminal, use them as you would etcd:
+Open the console, slow the leader, and watch what happens:
+
+  %[3]s
+
+In another terminal, use the replicas as you would etcd:
 
   export ETCDCTL_ENDPOINTS=%[1]s
   etcdctl put greeting hello
@@ -93,13 +90,8 @@ In another terminal, use them as you would etcd:
 
 See who leads and who is slow:
 
-  %[2]s status --endpoints $ETCDCTL_ENDPOINTS
-
-Freeze the leader, look again, and let it come back:
-
-  kill -STOP %[3]d
-  kill -CONT %[3]d
+  %[2]s status --watch
 
 Press Ctrl-C to stop the replicas and delete their data.
-`, strings.Join(cluster.Endpoints(), ","), binary, cluster.PID(leader))
+`, strings.Join(cluster.Endpoints(), ","), binary, d.URL)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +31,12 @@ type Config struct {
 	Env       []string // added to every replica's environment
 	// Prepare, if set, is called for each replica before any starts, with the flags that say who it is.
 	Prepare func(i int, identity []string) error
+
+	Command []string // in place of "serve"
+	Metrics bool     // give each replica a metrics URL
+	// PeerRelay, if not nil, is given each replica's peer address in turn, and returns the one
+	// that the others are to call instead.
+	PeerRelay func(address string) (string, error)
 }
 
 // A Cluster is a set of replicas, numbered from 0. Its methods are safe for concurrent use,
@@ -61,10 +68,16 @@ func Start(cfg Config) (_ *Cluster, err error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	if c.ports, err = reservePorts(2*cfg.Replicas, cfg.FirstPort); err != nil {
+	ports := 2 * cfg.Replicas
+	if cfg.Metrics {
+		ports += cfg.Replicas
+	}
+	if c.ports, err = reservePorts(ports, cfg.FirstPort); err != nil {
 		return nil, err
 	}
-	c.plan(cfg)
+	if err := c.plan(cfg); err != nil {
+		return nil, err
+	}
 	for i := 0; i < len(c.replicas) && cfg.Prepare != nil; i++ {
 		if err := cfg.Prepare(i, c.replicas[i].identity()); err != nil {
 			return nil, err
@@ -79,7 +92,10 @@ func Start(cfg Config) (_ *Cluster, err error) {
 }
 
 // plan gives each replica its addresses and its command line.
-func (c *Cluster) plan(cfg Config) {
+func (c *Cluster) plan(cfg Config) error {
+	if cfg.Command == nil {
+		cfg.Command = []string{"serve"}
+	}
 	var members []string
 	for i := range cfg.Replicas {
 		name := fmt.Sprintf("r%d", i+1)
@@ -92,10 +108,22 @@ func (c *Cluster) plan(cfg Config) {
 			env:      cfg.Env,
 		}
 		clientURL, peerURL := "http://"+r.endpoint, "http://"+c.ports[2*i+1].address()
-		r.args = []string{
-			"serve", "--name", name, "--data-dir", r.dataDir,
+		listenPeerURL := peerURL
+		if cfg.PeerRelay != nil {
+			relay, err := cfg.PeerRelay(c.ports[2*i+1].address())
+			if err != nil {
+				return err
+			}
+			peerURL = "http://" + relay
+		}
+		r.args = append(slices.Clone(cfg.Command),
+			"--name", name, "--data-dir", r.dataDir,
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
-			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
+			"--listen-peer-urls", listenPeerURL, "--initial-advertise-peer-urls", peerURL,
+		)
+		if cfg.Metrics {
+			r.metricsURL = "http://" + c.ports[2*cfg.Replicas+i].address()
+			r.args = append(r.args, "--listen-metrics-urls", r.metricsURL)
 		}
 		c.replicas = append(c.replicas, r)
 		members = append(members, name+"="+peerURL)
@@ -103,6 +131,7 @@ func (c *Cluster) plan(cfg Config) {
 	for _, r := range c.replicas {
 		r.args = append(append(r.args, "--initial-cluster", strings.Join(members, ",")), cfg.Flags...)
 	}
+	return nil
 }
 
 // Endpoints returns each replica's client address, as host:port.
@@ -116,6 +145,9 @@ func (c *Cluster) Endpoints() []string {
 
 // Name returns replica i's member name.
 func (c *Cluster) Name(i int) string { return c.replicas[i].name }
+
+// MetricsURL returns where replica i serves its console and metrics, if Config.Metrics was set.
+func (c *Cluster) MetricsURL(i int) string { return c.replicas[i].metricsURL }
 
 // DataDir returns replica i's data folder.
 func (c *Cluster) DataDir(i int) string { return c.replicas[i].dataDir }

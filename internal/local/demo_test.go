@@ -62,7 +62,7 @@ func TestDemoServesAndCtrlCLeavesNothing(t *testing.T) {
 		t.Errorf("Get = %v, %v", resp, err)
 	}
 
-	// Visitors are invited to freeze a replica, and may forget it.
+	// Visitors may freeze a replica, and may forget it.
 	must(t, syscall.Kill(d.pids[0], syscall.SIGSTOP))
 	must(t, syscall.Kill(-d.cmd.Process.Pid, syscall.SIGINT))
 	must(t, d.cmd.Wait())

@@ -25,6 +25,7 @@ const (
 
 type replica struct {
 	name, endpoint   string
+	metricsURL       string
 	dataDir, logPath string
 	binary           string
 	args, env        []string

@@ -1,0 +1,99 @@
+# Alert rules for Steadyhand. Give each cluster a job of its own, with "steadyhand" in its name.
+# Rules on metrics that etcd has too are joined to steadyhand_serving, so that they leave a real etcd alone.
+groups:
+  - name: steadyhand
+    rules:
+      - alert: SteadyhandReplicaSlow
+        # Every replica reports on every member. One that is cut off has old news, so go by most.
+        expr: avg by (job, member, resource) (steadyhand_member_slow{resource!="silent"}) > 0.5
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is slow: {{ $labels.resource }}"
+          description: The others are working round it, so clients may notice nothing. steadyhand status has the evidence.
+
+      - alert: SteadyhandReplicaOftenSlow
+        expr: avg by (job, member) (sum without (resource) (avg_over_time(steadyhand_member_slow{resource!="silent"}[1h]))) > 0.1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has been slow for over a tenth of the last hour"
+          description: A fault that comes and goes may never last long enough for SteadyhandReplicaSlow.
+
+      - alert: SteadyhandReplicaSilent
+        expr: avg by (job, member) (steadyhand_member_slow{resource="silent"}) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is stopped, frozen or cut off"
+
+      - alert: SteadyhandNoReplicaToSpare
+        expr: |
+          count by (job) (avg by (job, member) (sum without (resource) (steadyhand_member_slow)) > 0.5)
+            >= floor(count by (job) (count by (job, member) (steadyhand_member_info)) / 2)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: As many replicas are slow or silent as the cluster can do without
+          description: If one more is, clients will feel it.
+
+      - alert: SteadyhandSlowSyncs
+        # A verdict compares replicas with each other. This also fires when every disk is slow.
+        expr: |
+          (histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[1m])) > 0.1
+            or steadyhand_disk_delay_seconds > 1)
+          and on (job, instance) steadyhand_serving
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} take over 100 ms"
+
+      - alert: SteadyhandNoLeader
+        expr: max by (job) (etcd_server_has_leader and on (job, instance) steadyhand_serving) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: There is no leader, so writes and linearizable reads are failing
+          description: steadyhand status says what the replicas are waiting for.
+
+      - alert: SteadyhandFrequentLeaderChanges
+        expr: max by (job) (increase(etcd_server_leader_changes_seen_total[15m]) and on (job, instance) steadyhand_serving) > 15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The leader is changing more than once a minute
+          description: Each change is cheap, but so many mean that whoever leads becomes slow. The machines may be too small.
+
+      - alert: SteadyhandHighLatency
+        expr: |
+          sum by (job) (rate(steadyhand_request_duration_seconds_bucket{le="0.025"}[1m]))
+            / sum by (job) (rate(steadyhand_request_duration_seconds_count[1m])) < 0.99
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: p99 is over 25 ms
+
+      - alert: SteadyhandRequestsFailing
+        expr: |
+          sum by (job) (rate(steadyhand_requests_failed_total[1m]))
+            > 0.01 * sum by (job) (rate(steadyhand_request_duration_seconds_count[1m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of calls are refused or time out
+          description: With no replica slow, this is overload.
+
+      - alert: SteadyhandQueueNearlyFull
+        expr: steadyhand_queue_depth{retains="false", unit="bytes"} / steadyhand_queue_limit > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.queue }} on {{ $labels.instance }} is over 80% full"
+          description: docs/architecture.md says what happens when each queue fills. keys_and_values is the quota.
+
+      - alert: SteadyhandReplicaNotServing
+        expr: steadyhand_serving == 0 or up{job=~".*steadyhand.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or has not caught up"

@@ -1,0 +1,81 @@
+# promtool test rules monitoring/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: of three replicas, r3's disk takes 300 ms from the second minute to the fifth
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_serving{job="steadyhand", instance="r1"}', values: 1x40}
+      - {series: 'steadyhand_serving{job="steadyhand", instance="r3"}', values: 1x40}
+      - {series: 'steadyhand_member_info{job="steadyhand", instance="r1", member="r1"}', values: 1x40}
+      - {series: 'steadyhand_member_info{job="steadyhand", instance="r1", member="r2"}', values: 1x40}
+      - {series: 'steadyhand_member_info{job="steadyhand", instance="r1", member="r3"}', values: 1x40}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r1", member="r3", resource="disk"}', values: 0x7 1x11 0x20}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r2", member="r3", resource="disk"}', values: 0x7 1x11 0x20}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r3", member="r3", resource="disk"}', values: 0x7 1x11 0x20}
+      # One replica's opinion is not enough.
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r1", member="r1", resource="network"}', values: 0x40}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r2", member="r1", resource="network"}', values: 0x40}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="r3", member="r1", resource="network"}', values: 1x40}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="steadyhand", instance="r3", le="0.0016"}', values: 0+1000x7 7000x11 8000+1000x20}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="steadyhand", instance="r3", le="0.25"}', values: 0+1000x7 7000x11 8000+1000x20}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="steadyhand", instance="r3", le="0.4"}', values: 0+1000x7 7050+50x11 8600+1000x20}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="steadyhand", instance="r3", le="+Inf"}', values: 0+1000x7 7050+50x11 8600+1000x20}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="steadyhand", instance="r1", le="0.0016"}', values: 0+1000x40}
+      - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="steadyhand", instance="r1", le="+Inf"}', values: 0+1000x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m45s, exp_samples: []}
+      - {expr: ALERTS, eval_time: 7m, exp_samples: []}
+    alert_rule_test:
+      - alertname: SteadyhandReplicaSlow
+        eval_time: 2m15s
+        exp_alerts:
+          - exp_labels: {severity: warning, job: steadyhand, member: r3, resource: disk}
+            exp_annotations:
+              summary: "r3 is slow: disk"
+              description: The others are working round it, so clients may notice nothing. steadyhand status has the evidence.
+      - alertname: SteadyhandSlowSyncs
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: steadyhand, instance: r3}
+            exp_annotations: {summary: Syncs on r3 take over 100 ms}
+      - alertname: SteadyhandNoReplicaToSpare
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: steadyhand}
+            exp_annotations:
+              summary: As many replicas are slow or silent as the cluster can do without
+              description: If one more is, clients will feel it.
+
+  - name: every other rule fires on its own trouble, and none on a real etcd or a queue that retains
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_serving{job="steadyhand", instance="a"}', values: 0x400}
+      - {series: 'up{job="steadyhand", instance="b"}', values: 0x400}
+      - {series: 'etcd_server_has_leader{job="steadyhand", instance="a"}', values: 0x400}
+      - {series: 'etcd_server_has_leader{job="etcd", instance="e"}', values: 0x400}
+      - {series: 'etcd_server_leader_changes_seen_total{job="steadyhand", instance="a"}', values: 0+1x400}
+      - {series: 'steadyhand_disk_delay_seconds{job="steadyhand", instance="a"}', values: 0+15x400}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="a", member="b", resource="silent"}', values: 1x400}
+      - {series: 'steadyhand_member_slow{job="steadyhand", instance="a", member="c", resource="cpu"}', values: 0x99 1x49 0x250}
+      - {series: 'steadyhand_request_duration_seconds_bucket{job="steadyhand", instance="a", le="0.025"}', values: 0+980x400}
+      - {series: 'steadyhand_request_duration_seconds_count{job="steadyhand", instance="a"}', values: 0+1000x400}
+      - {series: 'steadyhand_requests_failed_total{job="steadyhand", instance="a"}', values: 0+20x400}
+      - {series: 'steadyhand_queue_depth{job="steadyhand", instance="a", queue="door", unit="bytes", retains="false"}', values: 90x400}
+      - {series: 'steadyhand_queue_limit{job="steadyhand", instance="a", queue="door", unit="bytes", retains="false"}', values: 100x400}
+      - {series: 'steadyhand_queue_depth{job="steadyhand", instance="a", queue="tail", unit="bytes", retains="true"}', values: 100x400}
+      - {series: 'steadyhand_queue_limit{job="steadyhand", instance="a", queue="tail", unit="bytes", retains="true"}', values: 100x400}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="SteadyhandReplicaOftenSlow"}', value: 1}
+          - {labels: '{alertname="SteadyhandReplicaSilent"}', value: 1}
+          - {labels: '{alertname="SteadyhandSlowSyncs"}', value: 1}
+          - {labels: '{alertname="SteadyhandNoLeader"}', value: 1}
+          - {labels: '{alertname="SteadyhandFrequentLeaderChanges"}', value: 1}
+          - {labels: '{alertname="SteadyhandHighLatency"}', value: 1}
+          - {labels: '{alertname="SteadyhandRequestsFailing"}', value: 1}
+          - {labels: '{alertname="SteadyhandQueueNearlyFull"}', value: 1}
+          - {labels: '{alertname="SteadyhandReplicaNotServing"}', value: 2}
