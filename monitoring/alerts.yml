@@ -13,7 +13,7 @@ groups:
           description: The others are working round it, so clients may notice nothing. steadyhand status has the evidence.
 
       - alert: SteadyhandReplicaOftenSlow
-        expr: avg by (job, member) (sum without (resource) (avg_over_time(steadyhand_member_slow{resource!="silent"}[1h]))) > 0.1
+        expr: quantile by (job, member) (0.5, sum without (resource) (avg_over_time(steadyhand_member_slow{resource!="silent"}[1h]))) > 0.1
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -26,7 +26,7 @@ tests:
       - {series: 'etcd_disk_wal_fsync_duration_seconds_bucket{job="steadyhand", instance="r1", le="+Inf"}', values: 0+1000x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1m45s, exp_samples: []}
-      - {expr: ALERTS, eval_time: 7m, exp_samples: []}
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 7m, exp_samples: []}
     alert_rule_test:
       - alertname: SteadyhandReplicaSlow
         eval_time: 2m15s

@@ -48,6 +48,7 @@ come back by itself. "lab list" shows the built-in scenarios.`,
 	}
 	options := labFlags(cmd, "random")
 	logs := cmd.Flags().String("logs", "", "keep the logs and the record in this folder (default: a temporary one, kept if the run fails)")
+	report := cmd.Flags().String("report", "", "also write the run to this file, as a web page")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		o, err := options(args)
 		if err != nil {
@@ -58,7 +59,10 @@ come back by itself. "lab list" shows the built-in scenarios.`,
 		if err != nil {
 			return err
 		}
-		return errors.Join(result.Print(cmd.OutOrStdout()), result.Err())
+		if *report != "" {
+			err = lab.WritePage(*report, result)
+		}
+		return errors.Join(result.Print(cmd.OutOrStdout()), result.Err(), err)
 	}
 	return cmd
 }

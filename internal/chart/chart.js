@@ -45,7 +45,7 @@ function key(series) {
 // marks: [{at, label}]}.
 function timeChart(box, { series, log, x, y, yTick = y }) {
   let view = { x: [0, 1], y: [1, 10], bands: [], marks: [] };
-  const font = "11.5px " + getComputedStyle(document.body).fontFamily;
+  const font = "12px " + getComputedStyle(document.body).fontFamily;
   const axis = { font, stroke: () => colour("--faint"), ticks: { show: false }, grid: { stroke: () => colour("--grid"), width: 1 } };
   const decades = (_u, _axis, from, to) => [0.1, 1, 10, 100, 1e3, 1e4].filter(v => v >= from && v <= to);
   const tip = el("div", "tip");

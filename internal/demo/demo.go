@@ -28,7 +28,7 @@ const (
 	firstPort    = 2379 // etcd's, so that etcdctl works without flags
 	consolePort  = 2378 // or any, if that is taken
 	startTimeout = time.Minute
-	askTimeout   = 200 * time.Millisecond
+	askTimeout   = time.Second
 )
 
 //go:embed demo.js

@@ -36,6 +36,6 @@ cardHooks.push((card, member) => {
   queueMicrotask(showFaults);
 });
 
-document.querySelector("h1").append(" ", el("span", "faint", "demo: slow the leader, and watch the blue line"));
+document.querySelector("h1").after(el("p", "faint", "Demo: slow the leader, and watch the blue line."));
 askDemo("faults");
 setInterval(askDemo, 1000, "faults");

@@ -147,7 +147,20 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 		c.result.Faults = append(c.result.Faults, d)
 	}
 	c.result.LeaderChanges = c.cluster.LeaderChanges() - changesBefore
+	c.recordCourse(&g.Meter, changesBefore)
 	return nil
+}
+
+func (c *conductor) recordCourse(latencies *meter.Meter, earlierChanges int) {
+	course := newCourse(c.Scenario, latencies)
+	course.Server, course.Stock = filepath.Base(c.Server[0]), c.Stock
+	if c.Server[0] == c.Self {
+		course.Server = "Steadyhand"
+	}
+	for _, change := range c.cluster.Changes()[earlierChanges:] {
+		course.Leaders = append(course.Leaders, Takeover{change.At.Sub(c.start).Seconds(), change.Leader})
+	}
+	c.result.Course = course
 }
 
 // sample notes what the replicas take, and describes it for the progress line.

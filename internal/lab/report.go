@@ -51,6 +51,8 @@ type Result struct {
 	Windows       []Window       `json:"windows,omitempty"`
 	MustNotFail   bool           `json:"must_not_fail,omitempty"`
 
+	Course *Course `json:"course,omitempty"`
+
 	*history.Verdict // nil until the record has been checked
 }
 
@@ -58,6 +60,7 @@ type Result struct {
 type Disturbance struct {
 	What          string   `json:"what"`
 	At            float64  `json:"at_s"`
+	For           float64  `json:"for_s"`
 	Replicas      []string `json:"replicas,omitempty"`
 	Skipped       string   `json:"skipped,omitempty"`
 	Recovery      float64  `json:"recovery"`    // from its start until p99 is within 2x healthy
@@ -130,6 +133,7 @@ func (m *ruler) recovery(from, to time.Duration) float64 {
 // measure fills in d. Its figures stop where the next disturbance begins, and go on until then
 // if it leaves a replica to catch up.
 func (m *ruler) measure(d *Disturbance, span scenario.Span, onset time.Duration, catchUp bool) {
+	d.For = float64(span.For)
 	end := m.next(span.Start())
 	if !catchUp {
 		end = min(end, span.End())
@@ -203,7 +207,9 @@ func (r *Result) Print(w io.Writer) error {
 	if r.Scenario == "" {
 		return json.NewEncoder(w).Encode(r.Verdict)
 	}
-	return json.NewEncoder(w).Encode(r)
+	brief := *r
+	brief.Course = nil
+	return json.NewEncoder(w).Encode(&brief)
 }
 
 func (r *Result) printFigures(w io.Writer) {

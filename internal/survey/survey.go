@@ -146,7 +146,7 @@ func Summarize(answers []Answer) *Report {
 		m := describe(seen, witness, answers)
 		unexplained = slices.DeleteFunc(unexplained, func(a Answer) bool {
 			its := !m.Answered && servesAt(seen, a.Endpoint)
-			if its {
+			if its && (seen.Slow == "" || !errors.Is(a.Err, errNotAwaited)) {
 				m.Error = a.Err.Error()
 			}
 			return its

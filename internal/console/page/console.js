@@ -54,7 +54,7 @@ function showChart(state) {
   const columns = series.map(s => points.map(p => p[s.field] || null)), values = columns.flat().filter(Boolean);
   const now = state.now / 1000, from = Math.min(now - 20, (points[0]?.at ?? state.now) / 1000), events = state.events ?? [];
   drawChart([points.map(p => p.at / 1000), ...columns], {
-    x: [from, now], y: [Math.min(1, ...values) * 0.8, Math.max(100, ...values) * 1.4],
+    x: [from, now], y: [Math.min(1, ...values) * 0.8, Math.max(80, ...values) * 2.2],
     bands: events.filter(e => e.kind === "slow")
       .map(e => ({ from: e.at / 1000, to: e.until / 1000 || now, label: `${e.member}: ${verdictName(e.resource)}` })),
     marks: events.filter(e => e.kind === "leader").map(e => ({ at: e.at / 1000, label: e.member + " leads" })),

@@ -63,7 +63,7 @@ type Cluster struct {
 	mu      sync.Mutex
 	leader  *replica
 	term    uint64
-	changes int
+	changes []Change
 	claims  int
 }
 
@@ -201,7 +201,7 @@ func (r *replica) poll() {
 		c.mu.Lock()
 		if err == nil && status.Leader != 0 && status.Leader == status.Header.GetMemberId() && status.RaftTerm > c.term {
 			if c.leader != nil {
-				c.changes++
+				c.changes = append(c.changes, Change{time.Now(), r.name})
 			}
 			c.leader, c.term = r, status.RaftTerm
 			c.Note("%s leads term %d", r.name, c.term)
@@ -222,9 +222,20 @@ func (c *Cluster) Leader() string {
 
 // LeaderChanges counts the elections seen since the first. It misses a term shorter than the poll.
 func (c *Cluster) LeaderChanges() int {
+	return len(c.Changes())
+}
+
+// A Change is when a new leader was first seen.
+type Change struct {
+	At     time.Time
+	Leader string
+}
+
+// Changes lists what LeaderChanges counts.
+func (c *Cluster) Changes() []Change {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.changes
+	return slices.Clone(c.changes)
 }
 
 // Crashes counts the times that a replica exited without having been killed, or having had a sync fail.
