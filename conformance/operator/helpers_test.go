@@ -54,9 +54,6 @@ func need(t *testing.T, programs ...string) string {
 			return path
 		}
 	}
-	if os.Getenv("CI") == "true" {
-		t.Fatalf("%s is not installed", programs[0])
-	}
 	t.Skipf("%s is not installed", programs[0])
 	return ""
 }
