@@ -30,7 +30,7 @@ groups:
       - alert: SteadyhandNoReplicaToSpare
         expr: |
           count by (job) (avg by (job, member) (sum without (resource) (steadyhand_member_slow)) > 0.5)
-            >= floor(count by (job) (count by (job, member) (steadyhand_member_info)) / 2)
+            >= floor(count by (job) (count by (job, member) (steadyhand_member_info{learner!="true"})) / 2)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -107,7 +107,10 @@ var resources = []string{"disk", "cpu", "network", "behind", "silent"}
 
 func (s scrape) members() {
 	for _, m := range s.status.Members {
-		s.gauge("steadyhand_member_info", "Each member's name and ID.", 1, "member", m.Name, "id", hex(m.ID))
+		s.gauge("steadyhand_member_info", "Each member's name and ID.", 1, "member", m.Name, "id", hex(m.ID), "learner", strconv.FormatBool(m.Learner))
+		if m.ID == s.status.MemberID {
+			s.gauge("etcd_server_is_learner", "1 if this replica is a learner.", bit(m.Learner))
+		}
 		s.gauge("steadyhand_member_lag_entries", "How far a member is behind this replica, as last heard.",
 			float64(s.status.Applied-min(m.Applied, s.status.Applied)), "member", m.Name)
 		for _, resource := range resources {

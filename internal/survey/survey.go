@@ -110,7 +110,7 @@ type Report struct {
 type Member struct {
 	Name     string `json:"name"`
 	Endpoint string `json:"endpoint"`
-	// Role is "leader", "follower", "waiting", or "unknown" for any other of which there is no news.
+	// Role is "leader", "follower", "learner", "waiting", or "unknown" for any other of which there is no news.
 	Role string `json:"role"`
 	// Slow is the verdict, as in api.Member.
 	Slow     string  `json:"slow,omitempty"`
@@ -224,6 +224,8 @@ func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
 		m.Role = "waiting"
 	} else if seen.Id == witness.Leader {
 		m.Role = "leader"
+	} else if seen.Learner {
+		m.Role = "learner"
 	}
 	return m
 }
