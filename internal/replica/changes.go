@@ -16,6 +16,8 @@ import (
 const (
 	// drainTime is the longest that a removal waits for the member to hand over and answer its clients.
 	drainTime = time.Second
+	// leaverKept outlasts a client's pauses between retries, so that they do not restart that wait.
+	leaverKept = 10 * time.Second
 	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion.
 	inStepWithin = 100 * time.Millisecond
 	tendEvery    = 20 * time.Millisecond
@@ -91,7 +93,7 @@ func (r *Replica) view() members.View {
 			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < inStepWithin
 		})
 		// Its report is up to a probe old.
-		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < inStepWithin+r.now-p.heardAt
+		return ok && p != nil && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < inStepWithin+r.now-p.heardAt
 	}
 	return members.View{Active: active, InStep: inStep, Rand: r.cfg.Rand}
 }
@@ -100,18 +102,18 @@ func (r *Replica) view() members.View {
 // is replaced like any unfit one, and its successor does the removing.
 func (r *Replica) hasLeft(id uint64) bool {
 	c := &r.office.changes
-	c.leavers = slices.DeleteFunc(c.leavers, func(l leaver) bool { return r.now-l.askedAt > leavingLasts })
+	c.leavers = slices.DeleteFunc(c.leavers, func(l leaver) bool { return r.now-l.askedAt > leaverKept })
 	i := slices.IndexFunc(c.leavers, func(l leaver) bool { return l.id == id })
 	if i < 0 {
 		i, c.leavers, r.gossip.urgent = len(c.leavers), append(c.leavers, leaver{id: id, since: r.now}), true
 	}
 	c.leavers[i].askedAt = r.now
-	if p := r.peer(id); p == nil {
-		r.leave()
-	} else if !p.present(r.now) || p.report.Drained {
-		return true
+	overdue := r.now-c.leavers[i].since >= drainTime
+	if p := r.peer(id); p != nil {
+		return overdue || !p.present(r.now) || p.report.Drained
 	}
-	return r.now-c.leavers[i].since >= drainTime
+	r.leave()
+	return overdue || len(r.voters) == 2 && r.drained() // one follower is too few to replace it
 }
 
 func (r *Replica) asksToLeave(id uint64) bool {

@@ -155,7 +155,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		}
 		report.YouAreLeaving = r.asksToLeave(p.ID)
 		m := &wire.Message{Report: report}
-		if p.report.RosterVersion < r.roster.Version {
+		if p.report.RosterVersion < r.roster.Version || !p.present(r.now) { // one that knows no roster is silent
 			m.Roster = r.roster
 		}
 		r.send(p, lane, m)

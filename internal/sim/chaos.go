@@ -69,6 +69,9 @@ func (x *chaos) run() {
 	if x.chance(0.8) { // or else the faults meet the founding
 		x.RunUntil(time.Second, x.Whole)
 	}
+	if x.cfg.Spares > 0 {
+		x.changeMembers(pick(x.rand, 100*time.Millisecond, 400*time.Millisecond), pick(x.rand, 1, 3, 3, 3))
+	}
 	for eagerness := pick(x.rand, 0.1, 0.4, 0.8); x.now < x.end; {
 		// Delicate moments are short, so some faults lie in wait for one.
 		pounce := x.chance(eagerness)
@@ -110,13 +113,7 @@ func (x *chaos) blackout(_ *Machine, d time.Duration) {
 
 // mayLose reports whether m's disk can be lost with no more than a minority lost at once.
 func (x *chaos) mayLose(m *Machine) bool {
-	lost := 0
-	for _, other := range x.Machines {
-		if other.lost || other == m {
-			lost++
-		}
-	}
-	return lost <= (len(x.Machines)-1)/2
+	return m.id != 0 && x.minorityLost(m, x.operator.removals)
 }
 
 func (x *chaos) wipe(m *Machine, d time.Duration) {

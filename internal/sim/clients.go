@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/history"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -81,7 +82,7 @@ type request struct {
 func (cs *clients) start(c *Cluster) {
 	cs.c, cs.load = c, c.cfg.Load
 	for i := range nativeClients {
-		n := len(c.Machines)
+		n := c.cfg.Replicas
 		cs.sessions = append(cs.sessions, &session{id: c.rand.Uint64() | 1, home: c.Machines[i%n], standby: c.Machines[(i+1+i/n)%n]})
 	}
 	cs.startWorkload()
@@ -153,8 +154,10 @@ func (s *session) shuns(m *Machine) bool {
 }
 
 func (m *Machine) blames(other *Machine) string {
-	if members := m.Status().Members; members != nil {
-		return members[other.index].Slow
+	for _, member := range m.Status().Members {
+		if member.ID == other.id {
+			return member.Slow
+		}
 	}
 	return ""
 }
@@ -232,7 +235,7 @@ func (cs *clients) receive(r *request, from *Machine, kind store.Kind, a service
 			}
 		}
 	case a.Outcome == service.Final:
-		if a.Err != nil && !errors.Is(a.Err, rpctypes.ErrGRPCLeaseNotFound) {
+		if a.Err != nil && !errors.Is(a.Err, rpctypes.ErrGRPCLeaseNotFound) && !members.Changes(r.command.Op) {
 			c.fail("well-formed", "%s answered a %v with: %v", from.name, &r.op, a.Err)
 		}
 		r.answer = a
@@ -258,7 +261,9 @@ func (cs *clients) end(r *request, outcome history.Outcome) {
 	if outcome == history.OK && cs.c.tamper == nil {
 		r.finish(&r.op, r.answer)
 	}
-	cs.history = append(cs.history, r.op)
+	if !members.Changes(r.command.Op) {
+		cs.history = append(cs.history, r.op)
+	}
 }
 
 // Measure runs for d, and returns the 99th percentile of the time to answer the requests sent

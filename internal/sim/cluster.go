@@ -24,8 +24,10 @@ import (
 
 // Config describes a cluster in good health. Only Replicas and Fail are required.
 type Config struct {
-	Seed      uint64
-	Replicas  int
+	Seed     uint64
+	Replicas int
+	// Spares are further machines, each of which can be added as a member once.
+	Spares    int
 	Limits    replica.Limits
 	TrustDisk bool
 	// SegmentBytes is the size of the log's files.
@@ -71,11 +73,12 @@ type Cluster struct {
 	eventful *Machine
 	tamper   func(*wire.Message) // if not nil, it alters each message that arrives, and clients believe no answer
 
-	running int // processes
+	up      bool // a majority runs
 	outages []history.Outage
 
-	ledger  ledger
-	clients clients
+	ledger   ledger
+	clients  clients
+	operator operator
 }
 
 // New starts a cluster on empty disks. Close frees it.
@@ -85,12 +88,15 @@ func New(cfg Config) *Cluster {
 	cfg.Latency, cfg.Fsync = cmp.Or(cfg.Latency, 100*time.Microsecond), cmp.Or(cfg.Fsync, time.Millisecond)
 	c := &Cluster{cfg: cfg, rand: rand.New(rand.NewPCG(cfg.Seed, 1)), Reached: map[string]int{}}
 	c.founders = &wire.Roster{Version: members.Founders}
-	c.ledger.start(c)
-	for i := range cfg.Replicas {
+	for i := range cfg.Replicas + cfg.Spares {
 		m := newMachine(c, i)
-		c.Machines, c.links = append(c.Machines, m), append(c.links, make([]Link, cfg.Replicas))
-		c.founders.Members = append(c.founders.Members, &wire.Member{Id: m.id, Name: m.name})
+		c.Machines, c.links = append(c.Machines, m), append(c.links, make([]Link, cfg.Replicas+cfg.Spares))
+		if i < cfg.Replicas {
+			m.id = uint64(i + 1)
+			c.founders.Members = append(c.founders.Members, &wire.Member{Id: m.id, Name: m.name})
+		}
 	}
+	c.ledger.start(c)
 	for _, m := range c.Machines {
 		m.Start()
 	}
@@ -136,7 +142,7 @@ func (c *Cluster) RunUntil(limit time.Duration, done func() bool) bool {
 // Leader returns the running machine that leads the latest term, or nil.
 func (c *Cluster) Leader() (leader *Machine) {
 	for _, m := range c.Machines {
-		if s := m.Status(); s.Leader == m.id && (leader == nil || s.Term > leader.Status().Term) {
+		if s := m.Status(); s.Leader != 0 && s.Leader == m.id && (leader == nil || s.Term > leader.Status().Term) {
 			leader = m
 		}
 	}
@@ -146,9 +152,9 @@ func (c *Cluster) Leader() (leader *Machine) {
 // Elections is the number of terms that have had a leader.
 func (c *Cluster) Elections() int { return len(c.ledger.leaders) }
 
-// Whole reports whether there is a leader and every replica serves.
+// Whole reports whether there is a leader and every member serves.
 func (c *Cluster) Whole() bool {
-	return !slices.ContainsFunc(c.Machines, func(m *Machine) bool { return !m.Status().Serving }) && c.Leader() != nil
+	return !slices.ContainsFunc(c.Members(), func(m *Machine) bool { return !m.Status().Serving }) && c.Leader() != nil
 }
 
 // patience is how long a healed cluster gets for each stage of Finish.
@@ -165,33 +171,37 @@ func (c *Cluster) Finish() {
 	c.clients.windDown()
 	healed := c.now
 	require("every replica to serve", c.Whole)
+	if c.cfg.Spares > 0 {
+		require("the members to settle", c.settled)
+	}
 	if c.now-healed > 5*time.Second {
 		c.Reached["recovery took over 5 s"]++
 	}
-	for _, m := range c.Machines {
+	for _, m := range c.Members() {
 		require("a write through "+m.name, func() bool { return c.Put(m, 0) != 0 })
 	}
 	require("abandoned leases to expire", func() bool { return c.ledger.store.Leases() == 0 })
 	c.clients.stop()
 	require("every call to be answered", func() bool {
-		return c.clients.outstanding == 0 && !slices.ContainsFunc(c.Machines, func(m *Machine) bool { return m.process == nil || m.process.calls > 0 })
+		return c.clients.outstanding == 0 && !slices.ContainsFunc(c.Members(), func(m *Machine) bool { return m.process == nil || m.process.calls > 0 })
 	})
 	revision := c.ledger.store.Revision()
 	require("replicas and watchers to catch up", func() bool {
-		return !slices.ContainsFunc(c.Machines, func(m *Machine) bool { return m.store.Revision() < revision }) && c.clients.watchersReach(revision)
+		return !slices.ContainsFunc(c.Members(), func(m *Machine) bool { return m.store.Revision() < revision }) && c.clients.watchersReach(revision)
 	})
 	c.clients.check()
 }
 
-// countProcesses notes one more or one fewer, and with it the times when no majority runs.
-func (c *Cluster) countProcesses(change int) {
-	quorum := len(c.Machines)/2 + 1
-	switch c.running += change; {
-	case change < 0 && c.running == quorum-1:
+// noteOutage is told when processes or voters change, and records the times when no majority runs.
+func (c *Cluster) noteOutage() {
+	down := !c.ledger.majority(func(m *Machine) bool { return m.process != nil })
+	switch n := len(c.outages); {
+	case down && c.up:
 		c.outages = append(c.outages, history.Outage{From: c.now})
-	case change > 0 && c.running == quorum && len(c.outages) > 0:
-		c.outages[len(c.outages)-1].To = c.now
+	case !down && !c.up && n > 0:
+		c.outages[n-1].To = c.now
 	}
+	c.up = !down
 }
 
 func (c *Cluster) describe() (text string) {

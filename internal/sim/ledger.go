@@ -2,11 +2,11 @@ package sim
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wal"
@@ -24,6 +24,7 @@ type ledger struct {
 	committed []*entry                // by index
 	store     *store.Store            // with those applied
 	leaders   map[uint64]*process     // by term
+	rosters   []*wire.Roster          // the founders, and all that were committed
 	closed    bool
 }
 
@@ -43,9 +44,10 @@ type witness struct {
 	backlog   int
 	mustReach uint64 // the index to apply before it may vote or answer
 	applied   uint64
-	furthest  uint64   // that it has applied; copying the whole state starts again from nothing
-	invitedIn []uint64 // the terms of the unanimous elections that it was asked into
-	donor     uint64   // of the state that it is copying
+	furthest  uint64       // that it has applied; copying the whole state starts again from nothing
+	invitedIn []uint64     // the terms of the unanimous elections that it was asked into
+	roster    *wire.Roster // the latest of its own that has been checked
+	donor     uint64       // of the state that it is copying
 }
 
 func (w *witness) put(e *entry) {
@@ -56,6 +58,7 @@ func (w *witness) put(e *entry) {
 func (l *ledger) start(c *Cluster) {
 	origin := &entry{}
 	*l = ledger{c: c, entries: map[wal.Position]*entry{{}: origin}, committed: []*entry{origin}, store: store.New(), leaders: map[uint64]*process{}}
+	l.rosters = []*wire.Roster{c.founders}
 	origin.hash = l.store.Hash()
 }
 
@@ -173,6 +176,7 @@ func (l *ledger) stepped(p *process) {
 			l.c.fail("equal states", "%s has the wrong state at %v", p.name, e.Position)
 		}
 	}
+	l.checkRoster(p)
 	if s.Serving {
 		l.requireCurrent(p, "serves")
 		p.lost = false
@@ -213,8 +217,8 @@ func (l *ledger) commit(last *entry) {
 		if e.previous != l.committed[e.Index-1] {
 			l.c.fail("one entry an index", "%v was committed after %v, and so was %v", e.previous.Position, e.previous.previous.Position, l.committed[e.Index-1].Position)
 		}
-		if copies := bits.OnesCount(e.durableOn); copies <= len(l.c.Machines)/2 {
-			l.c.fail("durable on a majority", "%v was applied with %d durable copies", e.Position, copies)
+		if !l.majority(func(m *Machine) bool { return e.durableOn>>m.index&1 != 0 }) {
+			l.c.fail("durable on a majority", "%v was applied when durable on machines %b, with the voters %x", e.Position, e.durableOn, members.Voters(l.roster()))
 		}
 		decoded, head := new(wire.Entry), l.store.Head()
 		if err := decoded.UnmarshalVTUnsafe(e.data); err != nil {
@@ -222,6 +226,7 @@ func (l *ledger) commit(last *entry) {
 		}
 		l.store.Apply(e.Index, e.Term, decoded, nil)
 		e.hash, l.committed = l.store.Hash(), append(l.committed, e)
+		l.noteRoster()
 		for change := range l.store.Changes(head) {
 			l.c.clients.noteChange(change)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // restartAfter is how long a supervisor takes to start a process that has exited.
@@ -28,13 +29,15 @@ type Machine struct {
 
 	c     *Cluster
 	index int
-	id    uint64
+	id    uint64 // zero for a spare
 	name  string
 	rate  float64 // of its clock
 	store *store.Store
 
-	process *process // nil while it is down
-	starts  int      // a planned start is off if this has moved
+	wanted  bool         // the operator has asked for it to be added
+	invited *wire.Roster // that added it, unless it is a founder
+	process *process     // nil while it is down
+	starts  int          // a planned start is off if this has moved
 
 	pausedUntil, logHungUntil, filesHungUntil time.Duration
 
@@ -46,7 +49,7 @@ type Machine struct {
 func newMachine(c *Cluster, index int) *Machine {
 	return &Machine{
 		CPU: 1, Fsync: c.cfg.Fsync, Disk: disk.NewMem(),
-		c: c, index: index, id: uint64(index + 1), name: fmt.Sprint("r", index+1),
+		c: c, index: index, name: fmt.Sprint("r", index+1),
 		rate: 1 + c.cfg.Drift*(2*c.rand.Float64()-1), store: store.New(),
 	}
 }
@@ -64,7 +67,7 @@ func (m *Machine) Status() *service.Status {
 // Start recovers the disk and runs a replica, unless one is running.
 func (m *Machine) Start() {
 	c := m.c
-	if m.starts++; m.process != nil {
+	if m.starts++; m.process != nil || m.id == 0 {
 		return
 	}
 	m.store.Reset()
@@ -84,10 +87,10 @@ func (m *Machine) Start() {
 	}
 	p := &process{Machine: m, files: files, startedAt: c.now, status: downStatus}
 	m.process = p
-	c.countProcesses(+1)
+	c.noteOutage()
 	c.ledger.started(p, recovered)
 	p.replica, err = replica.New(replica.Config{
-		ClusterID: 1, ID: m.id, Name: m.name, Roster: c.founders, Limits: c.cfg.Limits, TrustDisk: c.cfg.TrustDisk,
+		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: c.cfg.TrustDisk,
 		WatchProgressEvery: 300 * time.Millisecond,
 		Rand:               rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())
@@ -132,9 +135,9 @@ func (m *Machine) exit(err error) {
 func (m *Machine) Kill() {
 	if m.process != nil {
 		m.c.trace(m.name, "ends")
-		m.c.countProcesses(-1)
 	}
 	m.process, m.pausedUntil = nil, 0
+	m.c.noteOutage()
 	m.starts++
 	m.Disk.Kill()
 }

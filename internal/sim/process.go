@@ -111,6 +111,7 @@ func (p *process) turn() {
 		if in := p.inbox[i]; in.message != nil {
 			c.ledger.received(p, in.message)
 			p.replica.Receive(in.from, in.message, now)
+			p.greet(in.from, in.message)
 		} else {
 			in.do(now)
 		}
@@ -148,11 +149,16 @@ func (p *process) close() {
 func (p *process) Send(to uint64, lane wire.Lane, m *wire.Message) {
 	p.boot = m.Boot
 	p.c.ledger.sent(p, to, m)
-	p.c.transmit(p.Machine, p.c.Machines[to-1], lane, m, max(p.c.now, p.busyUntil))
+	if recipient := p.c.machine(to); recipient != nil {
+		p.c.transmit(p.Machine, recipient, lane, m, max(p.c.now, p.busyUntil))
+	}
 }
 
 // SetRoster implements replica.Effects.
-func (p *process) SetRoster(r *wire.Roster) { p.roster = r }
+func (p *process) SetRoster(r *wire.Roster) {
+	p.c.ledger.stepped(p) // a new member gets its machine before it gets a message
+	p.roster = r
+}
 
 // WriteLog implements replica.Effects.
 func (p *process) WriteLog(number uint64, r wal.Record) {

@@ -20,8 +20,18 @@ type Result struct {
 
 // Seed makes up a cluster, its load and some seconds of faults, runs them, heals the
 // cluster and checks it. A panic is a violation like any other. Trace may be nil.
-func Seed(seed uint64, trace io.Writer, verbose bool) (result Result) {
+func Seed(seed uint64, trace io.Writer, verbose bool) Result {
+	return run(randomConfig(seed), trace, verbose)
+}
+
+// SeedWithChanges is like Seed, but an operator adds, promotes and removes members among the faults.
+func SeedWithChanges(seed uint64, trace io.Writer, verbose bool) Result {
 	cfg := randomConfig(seed)
+	cfg.Spares = 2 + int(seed%4)
+	return run(cfg, trace, verbose)
+}
+
+func run(cfg Config, trace io.Writer, verbose bool) (result Result) {
 	cfg.Trace, cfg.Verbose, cfg.Fail = trace, verbose, func(v Violation) { panic(v) }
 	c := New(cfg)
 	defer c.Close()

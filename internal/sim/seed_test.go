@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -58,9 +59,11 @@ func seedsToRun() uint64 {
 	return n
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { testSeeds(t, Seed, seedsToRun(), rarePaths) }
+
+func testSeeds(t *testing.T, run func(uint64, io.Writer, bool) Result, count uint64, rarePaths []string) {
 	if *replay != 0 {
-		if v := Seed(*replay, os.Stdout, *messages).Violation; v != nil {
+		if v := run(*replay, os.Stdout, *messages).Violation; v != nil {
 			t.Fatal(v)
 		}
 		return
@@ -78,10 +81,10 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for stop := false; !stop; {
 				n := taken.Add(1) - 1
-				if n >= seedsToRun() {
+				if n >= count {
 					return
 				}
-				result := Seed(*firstSeed+n, nil, false)
+				result := run(*firstSeed+n, nil, false)
 				mu.Lock()
 				for path, count := range result.Reached {
 					times[path], seeds[path] = times[path]+count, seeds[path]+min(count, 1)
@@ -101,7 +104,7 @@ func TestSeeds(t *testing.T) {
 		fmt.Fprintf(&table, "\n%10d times in %7d seeds: %s", times[path], seeds[path], path)
 	}
 	for _, seed := range slices.Sorted(maps.Keys(failed)) {
-		t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -replay %d", seed, failed[seed], seed)
+		t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run %s$ -replay %d", seed, failed[seed], t.Name(), seed)
 	}
 	if t.Failed() {
 		t.Fatalf("%d of %d seeds failed", len(failed), ran)
