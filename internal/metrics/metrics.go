@@ -4,7 +4,6 @@
 package metrics
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 	"sync"
@@ -107,28 +106,25 @@ var resources = []string{"disk", "cpu", "network", "behind", "silent"}
 
 func (s scrape) members() {
 	for _, m := range s.status.Members {
-		s.gauge("steadyhand_member_info", "Each member's name and ID.", 1, "member", m.Name, "id", hex(m.ID), "learner", strconv.FormatBool(m.Learner))
+		name := s.status.Label(m.ID)
+		s.gauge("steadyhand_member_info", "Each member's name and ID.", 1, "member", name, "id", hex(m.ID), "learner", strconv.FormatBool(m.Learner))
 		if m.ID == s.status.MemberID {
 			s.gauge("etcd_server_is_learner", "1 if this replica is a learner.", bit(m.Learner))
 		}
 		s.gauge("steadyhand_member_lag_entries", "How far a member is behind this replica, as last heard.",
-			float64(s.status.Applied-min(m.Applied, s.status.Applied)), "member", m.Name)
+			float64(s.status.Applied-min(m.Applied, s.status.Applied)), "member", name)
 		for _, resource := range resources {
 			s.gauge("steadyhand_member_slow", "1 while the cluster's verdict is that a member is slow, for want of that resource.",
-				bit(m.Slow == resource), "member", m.Name, "resource", resource)
+				bit(m.Slow == resource), "member", name, "resource", resource)
 		}
 	}
 }
 
 func (s scrape) queues() {
-	names := map[uint64]string{}
-	for _, m := range s.status.Members {
-		names[m.ID] = m.Name
-	}
 	for _, q := range s.figures.Queues {
 		labels := []string{"queue", q.Name, "peer", "", "unit", "bytes", "retains", strconv.FormatBool(q.Retains)}
 		if q.Peer != 0 {
-			labels[3] = cmp.Or(names[q.Peer], hex(q.Peer))
+			labels[3] = s.status.Label(q.Peer)
 		}
 		if q.Counted {
 			labels[5] = "items"

@@ -109,7 +109,7 @@ func Describe(s *service.Status) *api.Status {
 	}
 	for _, m := range s.Members {
 		member := wireMember(m)
-		member.PeerUrls = m.PeerURLs
+		member.Name, member.PeerUrls = s.Label(m.ID), m.PeerURLs
 		member.Observed = &api.Observation{
 			Applied: m.Applied, Vitals: m.Vitals, VitalsAge: int64(m.VitalsAge),
 			SlowFor: int64(m.SlowFor), QuietFor: int64(m.QuietFor), Deposed: m.Deposed,

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/latency"
@@ -76,4 +78,16 @@ func (q Queue) Retaining() Queue {
 func (q Queue) For(peer uint64) Queue {
 	q.Peer = peer
 	return q
+}
+
+// Label is what operators are shown a member as: its name, or its ID if it has yet to give a name,
+// or shares it with another.
+func (s *Status) Label(id uint64) string {
+	for _, m := range s.Members {
+		namesake := func(other Member) bool { return other.Name == m.Name && other.ID != id }
+		if m.ID == id && m.Name != "" && !slices.ContainsFunc(s.Members, namesake) {
+			return m.Name
+		}
+	}
+	return fmt.Sprintf("%x", id)
 }
