@@ -58,7 +58,8 @@ func TestEveryCallOfEtcdIsDocumented(t *testing.T) {
 			for j := range methods.Len() {
 				m := methods.Get(j)
 				row := regexp.MustCompile(`(?m)^\|[^|]*\|[^|]*\b` + string(m.Name()) + `\b[^|]*\| (.*)\|$`).FindStringSubmatch(text)
-				if refused := isRefused(t.Context(), conn, m); row == nil || refused != strings.HasPrefix(row[1], "Refused") {
+				expected := row != nil && strings.HasPrefix(row[1], "Refused")
+				if refused := isRefused(t.Context(), conn, m, expected); row == nil || refused != expected {
 					t.Errorf("%s (refused: %t) has this in docs/etcd.md: %q", m.FullName(), refused, row)
 				}
 			}
@@ -66,10 +67,10 @@ func TestEveryCallOfEtcdIsDocumented(t *testing.T) {
 	}
 }
 
-// isRefused sends an empty request. A stream that has nothing to say to it is implemented.
-func isRefused(ctx context.Context, conn *grpc.ClientConn, m protoreflect.MethodDescriptor) bool {
+// isRefused sends an empty request. A call that waits, as a watch or a campaign may, is implemented.
+func isRefused(ctx context.Context, conn *grpc.ClientConn, m protoreflect.MethodDescriptor, expected bool) bool {
 	timeout := patience
-	if m.IsStreamingServer() {
+	if !expected {
 		timeout = 2 * time.Second
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -163,4 +163,7 @@ func TestProbes(t *testing.T) {
 	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Slow: "disk", Lasting: true}}})
 	f.expect(failed, "[-]not_slow failed: disk", "/readyz", "")
 	f.expect(ok, "ok", "/readyz?exclude=not_slow", "")
+
+	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Learner: true}}})
+	f.expect(failed, "[-]non_learner", "/readyz", "")
 }

@@ -46,6 +46,7 @@ func AddProbes(mux *http.ServeMux, backend service.Backend) {
 		check{"serializable_read", func(ctx context.Context) error { return p.read(ctx, true) }},
 		check{"linearizable_read", func(ctx context.Context) error { return p.read(ctx, false) }},
 		check{"data_corruption", func(context.Context) error { return p.alarm(pb.AlarmType_NOSPACE.String()) }},
+		check{"non_learner", p.notLearner},
 		check{"not_slow", p.notSlow})
 }
 
@@ -115,6 +116,14 @@ func (p prober) alarm(exclude ...string) error {
 func (p prober) alive(ctx context.Context) error {
 	if err := p.read(ctx, true); errors.Is(err, context.DeadlineExceeded) {
 		return err
+	}
+	return nil
+}
+
+func (p prober) notLearner(context.Context) error {
+	st, _ := p.Status()
+	if slices.ContainsFunc(st.Members, func(m service.Member) bool { return m.ID == st.MemberID && m.Learner }) {
+		return errors.New("this replica is a learner")
 	}
 	return nil
 }
