@@ -178,7 +178,7 @@ func (c *conductor) sample() string {
 func (c *conductor) summarizeUsage(elapsed time.Duration) {
 	step := (len(c.usage) + usageSamples - 1) / usageSamples
 	c.result.SampleSeconds = step
-	for i := range c.Scenario.Replicas {
+	for i := range c.Scenario.Machines() {
 		cpu := c.usage[len(c.usage)-1][i].CPU - c.usage[0][i].CPU
 		r := ReplicaUsage{Cores: math.Round(100*cpu.Seconds()/elapsed.Seconds()) / 100}
 		for span := range slices.Chunk(c.usage, step) {

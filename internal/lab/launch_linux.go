@@ -130,10 +130,11 @@ func (p *plan) pin(argv []string) ([]string, error) {
 			cores = append(cores, strconv.Itoa(core))
 		}
 	}
-	if len(cores) <= p.CoresPerReplica*p.Scenario.Replicas {
+	sets := min(p.Scenario.Machines(), p.Scenario.Replicas+1) // a replaced member's go to the next newcomer
+	if len(cores) <= p.CoresPerReplica*sets {
 		return nil, fmt.Errorf("%d cores leave none for the clients after %d a replica", len(cores), p.CoresPerReplica)
 	}
-	for range p.Scenario.Replicas {
+	for range sets {
 		p.ReplicaCores = append(p.ReplicaCores, strings.Join(cores[:p.CoresPerReplica], ","))
 		cores = cores[p.CoresPerReplica:]
 	}

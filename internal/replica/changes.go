@@ -51,18 +51,20 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 	}
 	for _, c := range b.Commands {
 		if isChange(c) && r.mayChange() {
-			r.decide(c)
+			r.decide(c, b.Boot)
 		}
 	}
 	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: slices.DeleteFunc(slices.Clone(b.Commands), isChange)}
 }
 
-func (r *Replica) decide(c *api.Command) {
+func (r *Replica) decide(c *api.Command, door uint64) {
 	d, err := members.Decide(r.roster, c.Op, c.Body, r.view())
-	if d.Removes != 0 && !r.hasLeft(d.Removes) {
+	// The store will refuse anyone but root, who alone may make a member leave meanwhile.
+	user, unknown := r.store.Auth().Identify(c.Credential)
+	if d.Removes != 0 && unknown == nil && user.Unlimited() && !r.hasLeft(d.Removes) {
 		return
 	}
-	change := &wire.Change{Batch: &wire.Batch{Commands: []*api.Command{c}}, Roster: d.Roster, Response: d.Response}
+	change := &wire.Change{Batch: &wire.Batch{Boot: door, Commands: []*api.Command{c}}, Roster: d.Roster, Response: d.Response}
 	if refusal := status.Convert(err); err != nil {
 		change.RefusalCode, change.Refusal = uint32(refusal.Code()), refusal.Message()
 	}

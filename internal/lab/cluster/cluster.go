@@ -65,6 +65,9 @@ type Cluster struct {
 	term    uint64
 	changes []Change
 	claims  int
+
+	replacing sync.Mutex
+	replaced  int // guarded by replacing
 }
 
 // Start returns a cluster that has a leader. After an error, nothing is left running.
@@ -72,7 +75,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	c := &Cluster{Config: config, Unavailable: map[scenario.Kind]error{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	err := c.build()
-	for i := 0; i < len(c.replicas) && err == nil; i++ {
+	for i := 0; i < c.Scenario.Replicas && err == nil; i++ {
 		r := c.replicas[i]
 		if r.direct, err = dialDirect(r.clientURL); err == nil {
 			err = r.start()
@@ -110,7 +113,7 @@ func (c *Cluster) build() (err error) {
 	filtered := []scenario.Kind{scenario.Loss, scenario.Delay, scenario.Partition, scenario.Mute, scenario.Deaf, scenario.Partial, scenario.Power}
 	c.lacks(c.NotIsolated, append(filtered, scenario.CPU, scenario.Bandwidth, scenario.Full)...)
 	if c.NotIsolated == nil {
-		if c.net, err = network.New(c.Scenario.Replicas); err != nil {
+		if c.net, err = network.New(c.Scenario.Machines()); err != nil {
 			return err
 		}
 		c.lacks(c.net.NoFilter, filtered...)
@@ -120,8 +123,8 @@ func (c *Cluster) build() (err error) {
 	c.trapWrites = c.trapSyncs && c.mayNeed(scenario.Write)
 
 	loopback := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
-	for i := range c.Scenario.Replicas {
-		r := &replica{cluster: c, name: fmt.Sprint("r", i+1), addr: fmt.Sprint(loopback, i+1)}
+	for i := range c.Scenario.Machines() {
+		r := &replica{cluster: c, name: fmt.Sprint("r", i+1), addr: fmt.Sprint(loopback, i+1), member: i < c.Scenario.Replicas}
 		c.replicas = append(c.replicas, r)
 		if c.net != nil {
 			r.host, r.addr = c.net.Hosts[i], c.net.Hosts[i].Addr
@@ -132,7 +135,7 @@ func (c *Cluster) build() (err error) {
 			c.lacks(err, scenario.CPU)
 		}
 		r.clientURL, r.peerURL = "http://"+r.addr+":12379", "http://"+r.addr+":12380"
-		if len(c.Cores) > 0 {
+		if i < len(c.Cores) {
 			r.cores = c.Cores[i]
 		}
 		if c.Unavailable[scenario.Full] == nil && c.mayNeed(scenario.Power, scenario.Full) {
@@ -248,7 +251,7 @@ func (c *Cluster) Crashes() (n int) {
 
 // Endpoints lists the client URLs.
 func (c *Cluster) Endpoints() (urls []string) {
-	for _, r := range c.replicas {
+	for _, r := range c.members() {
 		urls = append(urls, r.clientURL)
 	}
 	return urls
@@ -265,14 +268,15 @@ func (c *Cluster) Usage() (all []Usage) {
 // Await waits until each replica serves a linearizable read, or ctx ends. It returns clients
 // for those that did, and the names of those that did not.
 func (c *Cluster) Await(ctx context.Context) (serving map[string]*clientv3.Client, stuck []string) {
-	errs := make([]error, len(c.replicas))
+	members := c.members()
+	errs := make([]error, len(members))
 	var wg sync.WaitGroup
-	for i, r := range c.replicas {
+	for i, r := range members {
 		wg.Go(func() { errs[i] = r.await(ctx) })
 	}
 	wg.Wait()
 	serving = map[string]*clientv3.Client{}
-	for i, r := range c.replicas {
+	for i, r := range members {
 		if errs[i] == nil {
 			serving[r.name] = r.direct
 		} else {

@@ -53,6 +53,10 @@ func (c *Cluster) Inject(ctx context.Context, f scenario.Fault, start time.Time)
 		in.ServingAgain, err = c.restartInTurn(ctx, targets, end)
 		return in, err
 	}
+	if f.Kind == scenario.Replace {
+		in.ServingAgain, err = c.replace(ctx, targets[0])
+		return in, err
+	}
 	for again := true; again; {
 		length := time.Until(end)
 		if f.On > 0 {
@@ -93,7 +97,7 @@ func (c *Cluster) claim(f scenario.Fault) ([]*replica, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	free := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool {
-		return r.claimed || r == c.leader && f.Target == scenario.Follower
+		return !r.member || r.claimed || r == c.leader && f.Target == scenario.Follower
 	})
 	rank := func(r *replica) int {
 		if r == c.leader {
@@ -102,7 +106,7 @@ func (c *Cluster) claim(f scenario.Fault) ([]*replica, error) {
 		return r.lastClaim
 	}
 	slices.SortStableFunc(free, func(a, b *replica) int { return cmp.Compare(rank(a), rank(b)) })
-	size := f.Size(len(c.replicas))
+	size := f.Size(c.Scenario.Replicas)
 	if f.Target == scenario.All {
 		size = max(1, len(free))
 	}

@@ -33,6 +33,7 @@ type replica struct {
 	host    *network.Host // nil on loopback
 	group   *cgroup.Group // nil if there are none to be had
 	direct  *clientv3.Client
+	joining []string // the flags that it was given when it was added
 	crashes atomic.Int32
 	pid     atomic.Int64 // of the latest process
 
@@ -41,6 +42,7 @@ type replica struct {
 	sampledCPU, earlierCPU time.Duration
 
 	// Guarded by cluster.mu.
+	member    bool // not a spare, and not replaced
 	claimed   bool // by a fault, which alone may then change the host, the volume and the group
 	lastClaim int
 	damages   int // the faults that destroyed synced data, and that it has not yet recovered from
@@ -53,13 +55,16 @@ type replica struct {
 
 func (r *replica) argv() []string {
 	var members []string
-	for _, m := range r.cluster.replicas {
+	for _, m := range r.cluster.replicas[:r.cluster.Scenario.Replicas] {
 		members = append(members, m.name+"="+m.peerURL)
+	}
+	cluster := []string{"--initial-cluster", strings.Join(members, ",")}
+	if r.joining != nil {
+		cluster = r.joining
 	}
 	return slices.Concat(r.cluster.Server, []string{"--name", r.name, "--data-dir", r.volume.Data,
 		"--listen-client-urls", r.clientURL, "--advertise-client-urls", r.clientURL,
-		"--listen-peer-urls", r.peerURL, "--initial-advertise-peer-urls", r.peerURL,
-		"--initial-cluster", strings.Join(members, ",")})
+		"--listen-peer-urls", r.peerURL, "--initial-advertise-peer-urls", r.peerURL}, cluster)
 }
 
 func (r *replica) start() error {

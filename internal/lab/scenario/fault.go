@@ -36,6 +36,9 @@ const (
 // work, not a fault, so it is not among the Kinds that random schedules draw from.
 const Restart Kind = "restart"
 
+// Replace swaps the target for a new machine, with `steadyhand member replace`. It is planned work too.
+const Replace Kind = "replace-member"
+
 // Kinds lists them all.
 var Kinds = []Kind{CPU, Loss, Delay, Bandwidth, Partition, Mute, Deaf, Partial, Fsync, Write, FailSync, Full,
 	Pause, Kill, Power, Wipe, Rollback, Corrupt}
@@ -45,7 +48,7 @@ func (k Kind) Damages() bool { return k == Wipe || k == Rollback || k == Corrupt
 
 // Restarts reports whether the replica has to catch up after the fault.
 func (k Kind) Restarts() bool {
-	return k.Damages() || k == Kill || k == Power || k == FailSync || k == Restart
+	return k.Damages() || k == Kill || k == Power || k == FailSync || k == Restart || k == Replace
 }
 
 func (k Kind) hasAmount() bool {
@@ -99,8 +102,10 @@ func (f Fault) Size(n int) int {
 func (f Fault) validate(s *Scenario) error {
 	size := f.Size(s.Replicas)
 	switch {
-	case !slices.Contains(Kinds, f.Kind) && f.Kind != Restart:
-		return fmt.Errorf("kind must be %s or one of %v", Restart, Kinds)
+	case !slices.Contains(Kinds, f.Kind) && f.Kind != Restart && f.Kind != Replace:
+		return fmt.Errorf("kind must be %s, %s or one of %v", Restart, Replace, Kinds)
+	case f.Kind == Replace && (size > 1 || f.On > 0):
+		return errors.New("one fault replaces one member, once")
 	case f.Target != Leader && f.Target != Follower && f.Target != All:
 		return errors.New("target must be leader, follower or all")
 	case f.At < 0 || f.For <= 0 || f.At >= s.Seconds:
@@ -119,6 +124,11 @@ func (f Fault) validate(s *Scenario) error {
 		return errors.New("disks may be damaged only once a fault, and only a minority of them")
 	}
 	return nil
+}
+
+// Machines is how many the run needs: the founders, and one for each replacement.
+func (s *Scenario) Machines() int {
+	return s.Replicas + len(slices.DeleteFunc(slices.Clone(s.Faults), func(f Fault) bool { return f.Kind != Replace }))
 }
 
 // Plan returns the scenario's faults in order of time. If it is Random, those include

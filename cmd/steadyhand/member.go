@@ -1,0 +1,205 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/client"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "member",
+		Short: "List, add, remove and replace the members",
+		Long: "List, add, remove and replace the members. A MEMBER is a name, or an ID in hexadecimal.\n" +
+			"A change that would leave too few working members for a quorum is refused.",
+	}
+	cmd.AddCommand(
+		memberCommand("list", "Show the members", 0, (*roster).list),
+		memberCommand("remove MEMBER", "Remove a member, once it has handed over and answered its clients", 1, (*roster).removeNamed),
+		memberCommand("promote MEMBER", "Give a learner its vote", 1, (*roster).promote),
+		addCommand(), replaceCommand(),
+	)
+	root.AddCommand(cmd)
+}
+
+// A roster is an operator's session with a cluster's membership.
+type roster struct {
+	cli     *clientv3.Client
+	timeout time.Duration
+	out     io.Writer
+	members []*pb.Member // as last read
+}
+
+func memberCommand(use, short string, args int, run func(*roster, context.Context, []string) error) *cobra.Command {
+	var target clusterFlags
+	cmd := &cobra.Command{
+		Use: use, Short: short, Args: cobra.ExactArgs(args),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := target.check(); err != nil {
+				return err
+			}
+			cli, err := client.New(target.config())
+			if err != nil {
+				return err
+			}
+			defer cli.Close()
+			r := &roster{cli: cli, timeout: target.timeout, out: cmd.OutOrStdout()}
+			if err := r.read(cmd.Context()); err != nil {
+				return err
+			}
+			return run(r, cmd.Context(), args)
+		},
+	}
+	target.register(cmd, 10*time.Second)
+	return cmd
+}
+
+func addCommand() *cobra.Command {
+	var peerURLs []string
+	var learner bool
+	cmd := memberCommand("add NAME", "Add a member, which gets its vote when it has caught up", 1,
+		func(r *roster, ctx context.Context, args []string) error {
+			_, err := r.add(ctx, args[0], peerURLs, learner)
+			return err
+		})
+	peerURLsFlag(cmd, &peerURLs)
+	cmd.Flags().BoolVar(&learner, "learner", false, "leave it without a vote until `member promote`")
+	return cmd
+}
+
+func peerURLsFlag(cmd *cobra.Command, urls *[]string) {
+	cmd.Flags().StringSliceVar(urls, "peer-urls", nil, "where the other replicas can reach the new one")
+	_ = cmd.MarkFlagRequired("peer-urls") // it fails only for an unknown flag
+}
+
+func (r *roster) read(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	resp, err := r.cli.MemberList(ctx)
+	if err != nil {
+		return fmt.Errorf("reading the members (`steadyhand status` works without a quorum): %w", err)
+	}
+	r.members = resp.Members
+	return nil
+}
+
+func (r *roster) list(context.Context, []string) error {
+	w := tabwriter.NewWriter(r.out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "ID\tNAME\tROLE\tPEER URLS\tCLIENT URLS")
+	for _, m := range r.members {
+		role := "voter"
+		if m.IsLearner {
+			role = "learner"
+		}
+		fmt.Fprintf(w, "%x\t%s\t%s\t%s\t%s\n", m.ID, cmp.Or(m.Name, "(not started)"), role, strings.Join(m.PeerURLs, ","), strings.Join(m.ClientURLs, ","))
+	}
+	return w.Flush()
+}
+
+func (r *roster) find(word string) (*pb.Member, error) {
+	id, _ := strconv.ParseUint(word, 16, 64)
+	found := slices.DeleteFunc(slices.Clone(r.members), func(m *pb.Member) bool { return m.ID != id && (m.Name != word || word == "") })
+	switch len(found) {
+	case 0:
+		return nil, fmt.Errorf("no member has the name or ID %q", word)
+	case 1:
+		return found[0], nil
+	}
+	return nil, fmt.Errorf("%d members are called %q: give the ID, from `steadyhand member list`", len(found), word)
+}
+
+func describeMember(m *pb.Member) string {
+	return strings.TrimSpace(fmt.Sprintf("%s (%x)", m.Name, m.ID))
+}
+
+func (r *roster) add(ctx context.Context, name string, peerURLs []string, learner bool) (*pb.Member, error) {
+	if name == "" || strings.ContainsAny(name, ",= ") {
+		return nil, fmt.Errorf("%q cannot be a name in --initial-cluster", name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	add := r.cli.MemberAdd
+	if learner {
+		add = r.cli.MemberAddAsLearner
+	}
+	resp, err := add(ctx, peerURLs)
+	if err != nil {
+		return nil, fmt.Errorf("adding %s: %w", name, err)
+	}
+	r.members = resp.Members
+	fmt.Fprintf(r.out, "Added %s (%x), as a learner.\n", name, resp.Member.ID)
+	r.explainStart(name, resp.Member)
+	return resp.Member, nil
+}
+
+// explainStart prints the flags with which the new member joins.
+func (r *roster) explainStart(name string, added *pb.Member) {
+	var initial []string
+	for _, m := range r.members {
+		for _, u := range m.PeerURLs {
+			if m.ID == added.ID {
+				initial = append(initial, name+"="+u)
+			} else if m.Name != "" && m.Name != name {
+				initial = append(initial, m.Name+"="+u)
+			}
+		}
+	}
+	fmt.Fprintf(r.out, "Start it on an empty data folder, with its addresses to listen on and:\n\n"+
+		"    --name %s --initial-advertise-peer-urls %s --initial-cluster-state existing --initial-cluster %s\n\n",
+		name, strings.Join(added.PeerURLs, ","), strings.Join(initial, ","))
+}
+
+func (r *roster) removeNamed(ctx context.Context, args []string) error {
+	m, err := r.find(args[0])
+	if err != nil {
+		return err
+	}
+	return r.remove(ctx, m)
+}
+
+func (r *roster) remove(ctx context.Context, m *pb.Member) error {
+	// The endpoints given may be only that member's.
+	endpoints := r.cli.Endpoints()
+	for _, other := range r.members {
+		endpoints = append(endpoints, slices.DeleteFunc(slices.Clone(other.ClientURLs), func(u string) bool {
+			return slices.ContainsFunc(endpoints, func(known string) bool { return strings.HasSuffix(u, known) })
+		})...)
+	}
+	r.cli.SetEndpoints(endpoints...)
+
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	resp, err := r.cli.MemberRemove(ctx, m.ID)
+	if err != nil {
+		return fmt.Errorf("removing %s: %w", describeMember(m), err)
+	}
+	r.members = resp.Members
+	_, err = fmt.Fprintf(r.out, "Removed %s. It can be switched off.\n", describeMember(m))
+	return err
+}
+
+func (r *roster) promote(ctx context.Context, args []string) error {
+	m, err := r.find(args[0])
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	if _, err := r.cli.MemberPromote(ctx, m.ID); err != nil {
+		return fmt.Errorf("promoting %s: %w", describeMember(m), err)
+	}
+	_, err = fmt.Fprintf(r.out, "%s now votes.\n", describeMember(m))
+	return err
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const promotionPoll = 200 * time.Millisecond
+
+func replaceCommand() *cobra.Command {
+	var peerURLs []string
+	cmd := memberCommand("replace MEMBER NAME", "Swap a member for a new machine", 2,
+		func(r *roster, ctx context.Context, args []string) error {
+			return r.replace(ctx, args[0], args[1], peerURLs)
+		})
+	cmd.Long = `Swap a member, working or dead, for a new machine called NAME. This adds the new member, says how
+to start it, waits for as long as it takes to catch up and get its vote, and only then removes
+the old one. So the cluster never has fewer copies than before, and clients carry on.
+
+If it is interrupted, run it again.`
+	peerURLsFlag(cmd, &peerURLs)
+	return cmd
+}
+
+func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []string) error {
+	old, err := r.find(oldName)
+	if err != nil {
+		return err
+	}
+	var next *pb.Member
+	for _, m := range r.members {
+		if slices.ContainsFunc(m.PeerURLs, func(u string) bool { return slices.Contains(peerURLs, u) }) {
+			next = m
+		}
+	}
+	switch {
+	case next == old:
+		return errors.New("a machine that takes over a member's peer URL needs no change of membership: " +
+			"switch the old one off, and start the new one with the same flags and an empty data folder")
+	case next == nil:
+		if next, err = r.add(ctx, name, peerURLs, false); err != nil {
+			return err
+		}
+	case next.Name == "":
+		r.explainStart(name, next)
+	case next.Name != name:
+		return fmt.Errorf("%s already has that peer URL", describeMember(next))
+	}
+	fmt.Fprintf(r.out, "Waiting for %s to start and catch up.\n", name)
+	if err := r.awaitVote(ctx, next.ID); err != nil {
+		return fmt.Errorf("%s has not been removed; the same command carries on from here: %w", describeMember(old), err)
+	}
+	fmt.Fprintf(r.out, "%s has caught up, and votes.\n", name)
+	return r.remove(ctx, old)
+}
+
+// awaitVote also asks for the promotion, in case the member was added as a standing learner.
+func (r *roster) awaitVote(ctx context.Context, id uint64) error {
+	for {
+		if err := r.read(ctx); err != nil {
+			return err
+		}
+		switch i := slices.IndexFunc(r.members, func(m *pb.Member) bool { return m.ID == id }); {
+		case i < 0:
+			return errors.New("somebody has removed the new member")
+		case !r.members[i].IsLearner:
+			return nil
+		case r.members[i].Name != "":
+			asking, cancel := context.WithTimeout(ctx, r.timeout)
+			_, _ = r.cli.MemberPromote(asking, id) // it is refused until the learner is ready
+			cancel()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(promotionPoll):
+		}
+	}
+}
