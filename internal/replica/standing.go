@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -22,6 +23,8 @@ type standing struct {
 	admittedIn uint64 // the term of the unanimous election, if any
 	caughtUp   bool
 	durableAt  uint64 // the log record by which all that caughtUp stands for is on disk
+
+	confirmedAt time.Duration
 }
 
 func (s *standing) admitted() bool  { return s.level != wire.Standing_STANDING_UNCONFIRMED }
@@ -65,8 +68,16 @@ func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
 func (r *Replica) stepStanding() {
 	if s := &r.standing; !s.confirmed() && s.caughtUp && r.journal.synced >= s.durableAt {
 		s.level, r.gossip.urgent = wire.Standing_STANDING_CONFIRMED, true
-		r.election.heardLeaderAt = r.now
+		r.election.heardLeaderAt, s.confirmedAt = r.now, r.now
 		r.repeatAck()
 		r.log.Info("caught up and confirmed", "index", r.applied())
 	}
+}
+
+// onlyRestarted reports whether nobody has accused this replica since just after it caught up.
+// Any verdict against it is then for its absence, and no reason to turn clients away.
+func (r *Replica) onlyRestarted() bool {
+	const accusationsLinger = time.Second
+	_, quiet := r.health.Spell(r.cfg.ID, r.now)
+	return r.standing.confirmed() && !r.health.Accused(r.cfg.ID) && r.now-quiet < r.standing.confirmedAt+accusationsLinger
 }

@@ -89,9 +89,10 @@ func (r *Replica) Status() *service.Status {
 	}
 	for _, m := range r.roster.Members {
 		v := r.health.Verdict(m.Id)
+		lasting := r.health.Lasting(m.Id) && (m.Id != r.cfg.ID || !r.onlyRestarted())
 		s.Members = append(s.Members, service.Member{
 			ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner,
-			Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: r.health.Lasting(m.Id),
+			Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: lasting,
 		})
 		r.observe(&s.Members[len(s.Members)-1])
 	}

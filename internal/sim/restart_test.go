@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// A replica is convicted while it is down, and stays on probation for a while after it is back.
+// That is a reason to turn etcd's own clients away only if it has come back slow.
+func TestARestartedReplicaTakesStockClientsUnlessItIsSlow(t *testing.T) {
+	for name, slow := range map[string]bool{"well": false, "slow": true} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := warm(t, busy())
+			m := followers(c)[0]
+			m.Kill()
+			if c.Run(3 * time.Second); slow {
+				m.Fsync = 100 * ms
+			}
+			m.Start()
+			within(t, c, 5*time.Second, "the restart", func() bool { return m.Status().Serving })
+			if c.Run(1200 * ms); slow {
+				c.Run(time.Second)
+			}
+			if self := m.Status().Members[m.index]; self.Slow == "" || self.Lasting != slow {
+				t.Errorf("its verdict is %q, and it turns them away: %v%s", self.Slow, self.Lasting, c.describe())
+			}
+			c.Finish()
+		})
+	}
+}
