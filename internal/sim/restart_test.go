@@ -17,8 +17,9 @@ func TestARestartedReplicaTakesStockClientsUnlessItIsSlow(t *testing.T) {
 				m.Fsync = 100 * ms
 			}
 			m.Start()
+			m.HangDisk(2 * time.Second) // catching up takes a while
 			within(t, c, 5*time.Second, "the restart", func() bool { return m.Status().Serving })
-			if c.Run(1200 * ms); slow {
+			if c.Run(time.Second); slow {
 				c.Run(time.Second)
 			}
 			if self := m.Status().Members[m.index]; self.Slow == "" || self.Lasting != slow {
