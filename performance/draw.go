@@ -5,6 +5,7 @@ import (
 	"errors"
 	"image/color"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,7 +45,13 @@ var (
 	client = figure{"cores of all clients, per 10,000/s", func(r row) float64 { return per10000(r.ClientCores, r) }, nil}
 )
 
-func per10000(cores float64, r row) float64 { return cores * 10000 / max(r.Goodput, 1) }
+// per10000 has no value for a system that has fallen behind, whose cores go on other things.
+func per10000(cores float64, r row) float64 {
+	if cores == 0 || r.Goodput < 0.9*r.Offered {
+		return math.NaN()
+	}
+	return cores * 10000 / max(r.Goodput, 1)
+}
 
 func draw(rows []row, folder string) error {
 	picture := func(name, experiment string, figures ...figure) error {
@@ -85,17 +92,13 @@ func drawPicture(path string, rows []row, experiment string, figures []figure) e
 func panel(rows []row, experiment string, f figure) (*plot.Plot, error) {
 	p := plot.New()
 	p.X.Label.Text, p.Y.Label.Text, p.Legend.Top = xLabels[experiment], f.label, true
-	if len(rows) == 0 {
-		p.Title.Text = "not measured yet"
-		return p, nil
-	}
 	p.Add(plotter.NewGrid())
 	var xs []float64
 	for _, system := range systems {
 		var points plotter.XYs
 		var commit string
 		for _, r := range rows {
-			if r.system == system {
+			if r.system == system && !math.IsNaN(f.of(r)) {
 				points, xs, commit = append(points, plotter.XY{X: r.x, Y: f.of(r)}), append(xs, r.x), r.commit
 			}
 		}
@@ -110,6 +113,10 @@ func panel(rows []row, experiment string, f figure) (*plot.Plot, error) {
 		marks.GlyphStyle, line.Color, line.Width = looks[system], looks[system].Color, 1.5
 		p.Add(line, marks)
 		p.Legend.Add(system+" "+commit, line, marks)
+	}
+	if len(xs) == 0 {
+		p.Title.Text = "not measured yet"
+		return p, nil
 	}
 	slices.Sort(xs)
 	p.X.Tick.Marker = ticks(slices.Compact(xs))
