@@ -60,6 +60,7 @@ type Server struct {
 	ctx     context.Context // ends with Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	sinks   sync.Map                      // the keys are the open streams' *watchSink
 	cut     atomic.Pointer[chan struct{}] // closed when the cut ends; nil unless there is one
 
 	mu       sync.Mutex

@@ -25,6 +25,8 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	leaderLost := g.leader.lostFor(ctx)
 	sink := &watchSink{wake: make(chan struct{}, 1)}
+	g.sinks.Store(sink, nil)
+	defer g.sinks.Delete(sink)
 	requests := &watchRequests{stream: g.backend.OpenWatch(sink, credentialOf(ctx))}
 	defer requests.close()
 	go requests.read(stream, sink)

@@ -157,12 +157,13 @@ func (n *node) figuresAge() (age time.Duration, taken bool) {
 func (n *node) Figures() *service.Figures {
 	f := *n.monitor.latest.Load()
 	f.Age, _ = n.figuresAge()
-	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), []service.Queue{service.Bytes("inbox", n.inbox.Bytes(), inboxBytes)})
+	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
+	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), inboxBytes))
 	if o := n.cfg.LogOutput; o != nil {
 		f.Queues = append(f.Queues, service.Bytes("log_lines", o.lines.Bytes(), logBytes))
 	}
 	if s := n.monitor.servers.Load(); s != nil {
-		f.Queues = slices.Concat(f.Queues, s.native.Queues(), s.native.FullestQueues())
+		f.Queues = slices.Concat(f.Queues, s.native.Queues(), s.native.FullestQueues(), s.etcd.FullestQueues())
 	}
 	return &f
 }

@@ -40,7 +40,8 @@ function showLatency(run) {
     el("p", "faint", `${s.replicas} replicas, ${plural(s.clients, c.stock_client ? "etcd client" : "native client")}, ` +
       `${count(run.offered_per_s)} commands a second, ${count(s.keys)} keys of ${size(s.value_bytes)}`),
     el("p", "", el("b", "", `Over 25 ms for ${seconds(run.stalled / 1000)}`),
-      ` · ${count(run.failed)} failed · healthy p99 ${latency(run.healthy_p99)} · ${plural(run.leader_changes, "leader change")}`), box);
+      ` · ${count(run.failed)} failed · healthy p99 ${latency(run.healthy_p99)} · ${plural(run.leader_changes, "leader change")}`), box,
+    c.p99.includes(never) && el("p", "faint", "Where the line is flat at the top, over 1% of commands failed."));
   const series = [{ label: "p99", colour: runColour(run), width: 1.75, fill: true }];
   const y = ms => ms > ceiling ? latency(never) : millis(ms);
   return () => timeChart(box, { series, log: true, x: seconds, y, yTick: decade })(
