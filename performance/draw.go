@@ -41,8 +41,8 @@ type figure struct {
 var (
 	p99    = figure{"p99, ms", func(r row) float64 { return min(r.P99, ceilingMillis) }, []float64{2, 5, 10, 25, 100, ceilingMillis}}
 	memory = figure{"GiB in one replica", func(r row) float64 { return r.MemoryMiB / 1024 }, nil}
-	cores  = figure{"cores of all replicas, per 10,000/s", func(r row) float64 { return per10000(r.Cores, r) }, nil}
-	client = figure{"cores of all clients, per 10,000/s", func(r row) float64 { return per10000(r.ClientCores, r) }, nil}
+	cores  = figure{"replicas' cores per 10k/s", func(r row) float64 { return per10000(r.Cores, r) }, nil}
+	client = figure{"clients' cores per 10k/s", func(r row) float64 { return per10000(r.ClientCores, r) }, nil}
 )
 
 // per10000 has no value for a system that has fallen behind, whose cores go on other things.
@@ -85,13 +85,16 @@ func drawPicture(path string, rows []row, experiment string, figures []figure) e
 	if _, err := canvas.WriteTo(&svg); err != nil {
 		return err
 	}
-	return os.WriteFile(path, svg.Bytes(), 0o644)
+	// Few machines have the font that the text was laid out in. These have the same widths.
+	text := bytes.ReplaceAll(svg.Bytes(), []byte("Liberation Serif"), []byte("Liberation Serif,Times New Roman,Times,serif"))
+	return os.WriteFile(path, text, 0o644)
 }
 
 // panel marks every run, and joins the medians.
 func panel(rows []row, experiment string, f figure) (*plot.Plot, error) {
 	p := plot.New()
-	p.X.Label.Text, p.Y.Label.Text, p.Legend.Top = xLabels[experiment], f.label, true
+	p.X.Label.Text, p.Y.Label.Text = xLabels[experiment], f.label
+	p.Legend.Left, p.Legend.Top, p.Legend.Padding = true, f.ticks != nil, 2
 	p.Add(plotter.NewGrid())
 	var xs []float64
 	for _, system := range systems {
@@ -119,7 +122,10 @@ func panel(rows []row, experiment string, f figure) (*plot.Plot, error) {
 		return p, nil
 	}
 	slices.Sort(xs)
-	p.X.Tick.Marker = ticks(slices.Compact(xs))
+	if xs = slices.Compact(xs); len(xs) > 3 && f.ticks == nil { // a narrow panel has no room for them all
+		xs = slices.DeleteFunc(xs, func(x float64) bool { return !slices.Contains([]float64{2500, 5e3, 10e3, 20e3, 60e3, 120e3}, x) })
+	}
+	p.X.Tick.Marker = ticks(xs)
 	if experiment != "replicas" {
 		p.X.Scale = plot.LogScale{}
 	}
@@ -127,7 +133,7 @@ func panel(rows []row, experiment string, f figure) (*plot.Plot, error) {
 	if f.ticks == nil {
 		p.Y.Min, p.Y.Max = 0, p.Y.Max*1.25
 	} else {
-		p.Y.Scale, p.Y.Tick.Marker, p.Legend.Left = plot.LogScale{}, ticks(f.ticks), true
+		p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, ticks(f.ticks)
 		p.Y.Min, p.Y.Max = max(0.1, min(p.Y.Min, f.ticks[0])), max(p.Y.Max*1.25, 30)
 	}
 	return p, nil
