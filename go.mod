@@ -24,6 +24,9 @@ require (
 )
 
 require (
+	github.com/KimMachineGun/automemlimit v0.7.5
+	github.com/dustin/go-humanize v1.0.1
+	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58
 	github.com/schollz/progressbar/v3 v3.19.1
 	go.etcd.io/bbolt v1.5.0
 	go.yaml.in/yaml/v3 v3.0.4

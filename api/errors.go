@@ -17,6 +17,11 @@ var (
 	// large to keep.
 	ErrResultDropped = status.Error(codes.Aborted, "steadyhand: the command was applied, but its result is no longer kept")
 
+	// ErrTooManyKeys answers a delete or a transaction whose ranges cover so many keys that it
+	// would hold up every other client. It changed nothing.
+	ErrTooManyKeys = status.Error(codes.InvalidArgument,
+		"steadyhand: the delete or transaction covers more keys than --max-write-keys allows; work through the range in parts")
+
 	// ErrNotServing is a refusal by a replica that is starting, catching up, stopping or
 	// damaged. It has not passed the command on, and another replica should be tried.
 	ErrNotServing = status.Error(codes.Unavailable, "steadyhand: this replica is not serving")

@@ -156,7 +156,9 @@ type Request struct {
 	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Another replica has been slow to answer this command. This one sends a notice at once, so
 	// that if the answer is late here too, the client knows that the cluster is, and not the replica.
-	Hedge         bool `protobuf:"varint,4,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	Hedge bool `protobuf:"varint,4,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	// An earlier copy may have run. If the replica has its result, this one need not cross the log.
+	Repeat        bool `protobuf:"varint,43,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 func (x *Request) GetHedge() bool {
 	if x != nil {
 		return x.Hedge
+	}
+	return false
+}
+
+func (x *Request) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
 	}
 	return false
 }
@@ -574,19 +583,21 @@ func (x *Member) GetLearner() bool {
 
 // Status is what one replica knows of itself and its cluster.
 type Status struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MemberId      uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	Leader        uint64                 `protobuf:"fixed64,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
-	Revision      int64                  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
-	StateBytes    int64                  `protobuf:"varint,8,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	QuotaBytes    int64                  `protobuf:"varint,9,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	Serving       bool                   `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
-	Waiting       string                 `protobuf:"bytes,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Members       []*Member              `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MemberId   uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Leader     uint64                 `protobuf:"fixed64,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Commit     uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Applied    uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	Revision   int64                  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	StateBytes int64                  `protobuf:"varint,8,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	QuotaBytes int64                  `protobuf:"varint,9,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	Serving    bool                   `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
+	Waiting    string                 `protobuf:"bytes,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Members    []*Member              `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
+	// Commands that this run of the replica has been sent, copies and refused ones included.
+	Received      uint64 `protobuf:"varint,43,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +714,13 @@ func (x *Status) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Status) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
 }
 
 // WatchControl drives the equivalent of one etcd Watch stream. A connection carries many. The
@@ -858,13 +876,14 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\x81\x01\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\x99\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x14\n" +
-	"\x05hedge\x18\x04 \x01(\bR\x05hedge\"\xce\x01\n" +
+	"\x05hedge\x18\x04 \x01(\bR\x05hedge\x12\x16\n" +
+	"\x06repeat\x18+ \x01(\bR\x06repeat\"\xce\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -895,7 +914,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\xe6\x02\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\x82\x03\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -912,7 +931,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\aserving\x18\n" +
 	" \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\v \x01(\tR\awaiting\x120\n" +
-	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\xa2\x01\n" +
+	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1a\n" +
+	"\breceived\x18+ \x01(\x04R\breceived\"\xa2\x01\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +

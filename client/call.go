@@ -49,6 +49,7 @@ type call struct {
 	session       *session // nil for a read, for a borrowed identity, and until first sent
 	out           response
 
+	began    time.Time
 	copies   []sentCopy // unanswered, oldest first, at most one a link
 	mayRun   bool       // a copy that is no longer in copies may have been applied
 	failures int
@@ -56,6 +57,7 @@ type call struct {
 	notUntil time.Time // no further copy before this, unless rushed
 	paid     bool      // the next copy is the first, or the retry budget has allowed it
 	queued   bool      // waiting in a lane for that
+	held     bool      // waiting for room in a throttle
 	rush     bool      // home has changed: send there now, whatever the budget
 	delay    time.Duration
 	wakeAt   time.Time // when its timer is set for
@@ -175,7 +177,14 @@ func (r *router) await(ctx context.Context, c *call) error {
 			return err
 		}
 		now := time.Now()
+		giveUpAt := r.giveUpAt(ctx, c, now)
+		if !giveUpAt.IsZero() && now.After(giveUpAt) {
+			return rpctypes.ErrGRPCRequestTooManyRequests
+		}
 		next := r.advance(ctx, c, now)
+		if !giveUpAt.IsZero() && len(c.copies) == 0 && (next.IsZero() || next.After(giveUpAt)) {
+			next = giveUpAt.Add(time.Millisecond)
+		}
 		c.wakeAt = next
 		r.unlock()
 		if !next.IsZero() {
@@ -205,7 +214,7 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 		c.timer.Stop()
 	}
 	r.lastID++
-	c.id, c.class, c.paid = r.lastID, class, true
+	c.id, c.class, c.paid, c.began = r.lastID, class, true, now
 	r.calls[c.id] = c
 	r.hedges.earn(1)
 	r.laneOf(c).budget.earn(1)
@@ -219,6 +228,7 @@ func (r *router) recycle(c *call) {
 		r.scout = nil
 	}
 	r.laneOf(c).leave(c)
+	r.unhold(c)
 	if len(r.idle) < maxIdleCalls {
 		clear(c.copies)
 		*c = call{wake: c.wake, timer: c.timer, copies: c.copies[:0]}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/quarrystone/steadyhand/api"
 )
 
@@ -195,7 +197,13 @@ func (r *router) pick(c *call, now time.Time) (fallback *link, next time.Time) {
 		if l.grade >= silent || l.grade > max(r.home.grade, shunned) || l.full() || c.copyOn(l) >= 0 {
 			continue
 		}
-		switch until := l.awayUntil[c.lane()]; {
+		until := l.awayUntil[c.lane()]
+		if c.class != renewal && !now.Before(until) && l.throttle.free(1, now) == 0 {
+			if until = l.throttle.ends(); len(c.copies) == 0 {
+				r.holdBack(c)
+			}
+		}
+		switch {
 		case now.Before(until):
 			if next.IsZero() || until.Before(next) {
 				next = until
@@ -222,8 +230,11 @@ func (r *router) send(ctx context.Context, c *call, l *link, now time.Time) time
 		c.command.LowestUnanswered = c.session.lowest()
 	}
 	r.request = api.Request{Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(ctx, now), Hedge: c == r.scout && len(c.copies) > 0}
+	r.request.Repeat = c.mayRun || len(c.copies) > 0
 	l.enqueue(api.Kind_KIND_REQUEST, &r.request)
 	r.laneOf(c).leave(c)
+	r.unhold(c)
+	l.throttle.inFlight++
 	c.copies = append(c.copies, sentCopy{l, now})
 	c.paid, c.notUntil = false, now.Add(c.delay)
 	return c.notUntil
@@ -233,6 +244,10 @@ func (r *router) send(ctx context.Context, c *call, l *link, now time.Time) time
 func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if l.throttle.inFlight--; a.RetryAfterMs > 0 && a.Failure.GetCode() == uint32(codes.ResourceExhausted) {
+		l.throttle.refused(time.Now().Add(time.Duration(a.RetryAfterMs) * time.Millisecond))
+	}
+	r.releaseHeld(l)
 	c := r.calls[a.Id]
 	if c == nil || c.done || c.copyOn(l) < 0 {
 		return

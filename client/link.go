@@ -34,6 +34,7 @@ type link struct {
 	leaderNews  time.Time // when the replica last gained or lost its leader; zero if never
 	grade       grade
 	awayUntil   [laneCount]time.Time // as asked by the replica
+	throttle    throttle
 	out         *buffer
 	unsentBytes int
 	flushing    bool

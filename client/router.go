@@ -50,7 +50,8 @@ type router struct {
 
 	readPace, writePace pace
 	hedges              bucket
-	scout               *call // the latest to be hedged, until it ends
+	held                []*call // by a throttle, oldest first
+	scout               *call   // the latest to be hedged, until it ends
 	lanes               [laneCount]lane
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrystone/steadyhand/internal/budget"
 	"github.com/quarrystone/steadyhand/internal/etcdflags"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/replica"
@@ -19,7 +20,9 @@ import (
 func init() { root.AddCommand(serveCommand(node.Run)) }
 
 func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
-	cfg := node.Config{Limits: replica.DefaultLimits()}
+	var cfg node.Config
+	var wishes budget.Wishes
+	var maxWriteKeys uint32
 	var httpURLs []string
 	var logging logFlags
 	var clusterState string
@@ -44,7 +47,10 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if err := checkLoginFlags(cfg.Login); err != nil {
 				return err
 			}
-			cfg.Limits.QuotaBytes = cmp.Or(cfg.Limits.QuotaBytes, replica.DefaultLimits().QuotaBytes)
+			if cfg.Budget, err = budget.Share(wishes); err != nil {
+				return err
+			}
+			cfg.Budget.Limits.MaxWriteKeys = int64(maxWriteKeys)
 			if len(cfg.AdvertiseClientURLs) == 0 {
 				cfg.AdvertiseClientURLs = cfg.ListenClientURLs
 			}
@@ -57,7 +63,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				cfg.Log.Warn(note)
 			}
 
-			go node.ManageHeap(cmd.Context())
+			go node.ManageHeap(cmd.Context(), cfg.Budget.GarbageBytes)
 			return run(cmd.Context(), cfg)
 		},
 	}
@@ -72,8 +78,10 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.StringVar(&cfg.InitialCluster, "initial-cluster", "", "every replica, as name=peerURL,... (default: this one alone)")
 	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
 	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
-	f.Int64Var(&cfg.Limits.QuotaBytes, "quota-backend-bytes", cfg.Limits.QuotaBytes, "the size of the keys and values beyond which they may not grow")
-	f.Int64Var(&cfg.Limits.HistoryBytes, "history-bytes", cfg.Limits.HistoryBytes, "how much history to keep for watches and reads at past revisions")
+	f.Var((*budget.Bytes)(&wishes.Total), "memory-budget", "the memory from which all limits derive, such as 8GiB (default: 3/4 of the machine's, or 9/10 of the container's)")
+	f.Int64Var(&wishes.QuotaBytes, "quota-backend-bytes", 0, "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
+	f.Int64Var(&wishes.HistoryBytes, "history-bytes", 0, "how much history to keep for watches and reads at past revisions (default: 1/20 of the budget, up to 256 MiB)")
+	f.Uint32Var(&maxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that one delete or transaction may cover, or 0 for any number")
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")

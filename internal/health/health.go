@@ -94,6 +94,7 @@ type Detector struct {
 	other   member    // stands in for anyone else
 	quorum  int
 	updated time.Duration
+	surge   surge
 
 	accusations []Accusation
 	scratch     []time.Duration
@@ -200,6 +201,8 @@ func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verd
 	d.self.testimony, d.self.heardAt = Testimony{DiskDelay: disk, LoopDelay: loop}, now
 	usualReply := norm{d.UsualReply(now), d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) })}
 	usualDisk := norm{now: d.UsualDisk(now)}
+	allowance := d.surge.allowance(d.worstReply(now), now)
+	usualReply.tail, usualDisk.tail = max(usualReply.tail, allowance), allowance
 	usualLag := norm{
 		d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
 		max(usualReply.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
@@ -211,7 +214,7 @@ func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verd
 	for _, m := range d.members {
 		reply := m.probes.delay(now)
 		m.pauses.observe(pauseRule, reply, usualReply, elapsed, now)
-		m.drag.observe(dragRule, reply, norm{now: usualReply.now}, elapsed, now)
+		m.drag.observe(dragRule, reply, norm{usualReply.now, allowance}, elapsed, now)
 		m.replyTail.observe(reply, elapsed)
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
@@ -234,6 +237,16 @@ func (d *Detector) Accusations() []Accusation { return d.accusations }
 // UsualReply is the time within which a quorum answers this replica's probes.
 func (d *Detector) UsualReply(now time.Duration) time.Duration {
 	return d.usual(func(m *member) time.Duration { return m.probes.delay(now) })
+}
+
+// worstReply is the longest that a replica in good standing takes to answer probes.
+func (d *Detector) worstReply(now time.Duration) (worst time.Duration) {
+	for _, m := range d.members {
+		if m.sentence.Resource == None {
+			worst = max(worst, m.probes.delay(now))
+		}
+	}
+	return worst
 }
 
 // UsualDisk is the time within which a quorum syncs its log. It is huge while no quorum is heard.

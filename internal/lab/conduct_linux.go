@@ -35,6 +35,7 @@ type conductor struct {
 
 	start    time.Time // of the load
 	readings []reading
+	receipts []receipt
 }
 
 // Conduct is the child process of Run. It reads its plan from standard input, shows progress
@@ -136,10 +137,15 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 	}
 	ruler := c.result.measure(g.Scenario, &g.Meter, g.Stats(), starts)
 	c.measureWindows(&g.Meter)
+	c.result.Received, _ = c.during(&g.Meter, warmUp, c.Scenario.Seconds.Duration())
+	for i, b := range c.Scenario.Bursts { // they come first
+		c.result.Bursts[i].Received, c.result.Bursts[i].LeaderChanges = c.during(&g.Meter, b.Start(), b.End())
+	}
 	for i, f := range faults {
 		d := Disturbance{What: f.String(), At: float64(f.At), Replicas: injections[i].Replicas, Skipped: injections[i].Skipped}
 		if d.Skipped == "" {
 			ruler.measure(&d, f.Span, injections[i].Onset, f.Kind.Restarts())
+			d.Received, d.LeaderChanges = c.during(&g.Meter, f.Start(), f.End())
 		}
 		for _, took := range injections[i].ServingAgain {
 			d.ServingAgain = append(d.ServingAgain, meter.Millis(took))
@@ -167,6 +173,7 @@ func (c *conductor) recordCourse(latencies *meter.Meter, earlierChanges int) {
 func (c *conductor) sample() string {
 	usage := c.cluster.Usage()
 	c.usage = append(c.usage, usage)
+	c.noteReceived()
 	c.readings = append(c.readings, newReading(c.start, usage))
 	var memory, disk int
 	for _, u := range usage {

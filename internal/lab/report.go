@@ -28,6 +28,7 @@ type Result struct {
 
 	Offered    float64 `json:"offered_per_s"`
 	Goodput    float64 `json:"goodput_per_s"`
+	Received   float64 `json:"received_per_offered,omitempty"`
 	Failed     int     `json:"failed"`
 	HealthyP50 float64 `json:"healthy_p50"`
 	HealthyP99 float64 `json:"healthy_p99"`
@@ -67,6 +68,8 @@ type Disturbance struct {
 	SettledP99    float64  `json:"settled_p99"` // from 5 s in (or halfway, if sooner) to its end
 	Stalled       float64  `json:"stalled"`
 	Goodput       float64  `json:"goodput_per_s"`
+	Received      float64  `json:"received_per_offered,omitempty"`
+	LeaderChanges int      `json:"leader_changes,omitempty"`
 	RecoveryAfter float64  `json:"recovery_after"` // like Recovery, from its end to the next disturbance
 
 	ServingAgain []float64 `json:"serving_again,omitempty"` // of each replica that was restarted in turn
@@ -163,6 +166,9 @@ func (r *Result) measure(s *scenario.Scenario, latencies *meter.Meter, stats loa
 	for _, span := range s.Reconnects {
 		m.starts = append(m.starts, span.Start())
 	}
+	for _, hog := range s.Hogs {
+		m.starts = append(m.starts, hog.Start())
+	}
 	healthy, all := m.Between(warmUp, m.next(-1)), m.Between(warmUp, m.length)
 	m.baseline = healthy.P99
 	r.MustNotFail = s.MustNotFail
@@ -174,6 +180,11 @@ func (r *Result) measure(s *scenario.Scenario, latencies *meter.Meter, stats loa
 	for _, b := range s.Bursts {
 		d := Disturbance{What: fmt.Sprintf("burst x%g", b.Factor), At: float64(b.At)}
 		m.measure(&d, b.Span, b.Start(), false)
+		r.Bursts = append(r.Bursts, d)
+	}
+	for _, hog := range s.Hogs {
+		d := Disturbance{What: fmt.Sprintf("one client with %d of %s in flight", hog.Calls, hog.Command), At: float64(hog.At)}
+		m.measure(&d, hog.Span, hog.Start(), false)
 		r.Bursts = append(r.Bursts, d)
 	}
 	for _, span := range s.Reconnects {
@@ -232,6 +243,9 @@ func (r *Result) printFigures(w io.Writer) {
 		}
 	}
 	printWindows(w, r.Windows)
+	if r.Received > 0 {
+		fmt.Fprintf(w, "the replicas received %.3f commands for each one offered\n", r.Received)
+	}
 	if r.Reach != nil {
 		fmt.Fprintf(w, "%d changes reached 99%% of their watchers in %s ms at the median, and %s ms at worst; %d leases lost\n",
 			r.Reach.Changes, millis(r.Reach.Median), millis(r.Reach.Worst), r.LeasesLost)

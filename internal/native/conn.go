@@ -215,6 +215,7 @@ func (c *conn) submit(message []byte) error {
 	call.Call = service.Call{
 		Command: &call.command,
 		Client:  c.number,
+		Repeat:  c.request.Repeat,
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		Done:    call.done,
 	}

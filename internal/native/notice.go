@@ -106,6 +106,7 @@ func Describe(s *service.Status) *api.Status {
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Leader: s.Leader, Term: s.Term,
 		Commit: s.Commit, Applied: s.Applied, Revision: s.Revision,
 		StateBytes: s.StateBytes, QuotaBytes: s.QuotaBytes, Serving: s.Serving, Waiting: s.Waiting,
+		Received: s.Received,
 	}
 	for _, m := range s.Members {
 		member := wireMember(m)

@@ -40,7 +40,7 @@ func (p *poller) park(c *conn) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, c.raw.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.raw.fd)}) != nil {
+	if unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, c.raw.fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP, Fd: int32(c.raw.fd)}) != nil {
 		return false
 	}
 	p.parked[int32(c.raw.fd)] = c
@@ -66,19 +66,25 @@ func (p *poller) run() {
 				return false
 			}
 			for _, event := range events[:n] {
-				p.read(event.Fd, buffer)
+				p.read(event.Fd, event.Events&unix.EPOLLRDHUP != 0, buffer)
 			}
 		}
 	})
 }
 
-func (p *poller) read(fd int32, buffer []byte) {
+// read serves one connection. What a client sent before it hung up is dropped: after a stall,
+// that can be seconds of commands for which nobody waits.
+func (p *poller) read(fd int32, hungUp bool, buffer []byte) {
 	p.mu.Lock()
 	c := p.parked[fd]
 	p.mu.Unlock()
 	n, errno := transfer(unix.SYS_READ, int(fd), buffer)
 	if errno == unix.EAGAIN || errno == unix.EINTR {
 		return
+	}
+	if hungUp {
+		n = 0
+		c.close()
 	}
 	rest, violation := c.handleWhole(buffer[:n])
 	if n > 0 && len(rest) == 0 && violation == nil {

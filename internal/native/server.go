@@ -81,6 +81,9 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	return s
 }
 
+// LimitUnsent sets how much may wait for all clients together. Call it before ServeConn.
+func (s *Server) LimitUnsent(bytes int) { s.limits.totalBytes = int64(bytes) }
+
 // ServeConn takes over a connection whose preface has been read. It may return before the
 // connection has ended.
 func (s *Server) ServeConn(socket net.Conn) {

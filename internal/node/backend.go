@@ -29,6 +29,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 		}
 	}
 	n.monitor.annotate(s, n.now())
+	s.Received = n.received.Load()
 	previous := n.status.Load()
 	if previous != nil && !changed {
 		n.status.Store(&publishedStatus{s, previous.changed})
@@ -53,7 +54,10 @@ func (n *node) Status() (*service.Status, <-chan struct{}) {
 	return s.Status, s.changed
 }
 
-func (n *node) Submit(call *service.Call) { n.logins.Submit(call) }
+func (n *node) Submit(call *service.Call) {
+	n.received.Add(1)
+	n.logins.Submit(call)
+}
 
 func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()

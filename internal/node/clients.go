@@ -74,6 +74,7 @@ func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve f
 // serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.
 func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(n, n.log)
+	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)
 	httpServer := &http.Server{
 		Handler: n.httpHandler(etcdServer), ConnContext: gateway.ConnContext,
 		ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute,

@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/budget"
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/login"
 	"github.com/quarrystone/steadyhand/internal/members"
-	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -31,7 +31,7 @@ type Config struct {
 	// say who this replica is.
 	Existing bool
 
-	Limits             replica.Limits
+	Budget             budget.Plan
 	WatchProgressEvery time.Duration
 	TrustDisk          bool
 	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow

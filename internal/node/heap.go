@@ -10,31 +10,27 @@ import (
 )
 
 const (
-	// garbageBytes is how much the heap may grow between two collections.
-	garbageBytes = 640 << 20
-	// workingHeapBytes is about what a busy replica's heap reaches.
-	workingHeapBytes = 1536 << 20
-	heapCheckEvery   = 50 * time.Millisecond
+	heapCheckEvery = 50 * time.Millisecond
 	// An idle replica collects after this long, once it has so much garbage.
 	idleCollectEvery = time.Minute
 	idleGarbageBytes = 16 << 20
 )
 
 // ManageHeap takes over the pacing of garbage collection in a process that runs one replica,
-// until ctx ends, unless GOGC is set.
+// until ctx ends, unless GOGC is set. The heap may grow by garbageBytes between two collections.
 //
 // The heap holds only what is in passing, and its scanning is mostly goroutines' stacks. The
 // runtime would collect it many times a second, and each time so late that whoever allocates,
 // the loop included, is made to help. A collection that is asked for, with no limit in sight,
 // runs on spare processors alone.
-func ManageHeap(ctx context.Context) {
+func ManageHeap(ctx context.Context, garbageBytes int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	// Where huge pages are given only on request, ask for the addresses that the heap will
 	// grow into: in a virtual machine a missed translation is very dear.
-	preferHugePages(make([]byte, workingHeapBytes))
+	preferHugePages(make([]byte, garbageBytes/5*12)) // about what a busy replica's heap reaches
 	runtime.GC()
 
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
@@ -48,7 +44,7 @@ func ManageHeap(ctx context.Context) {
 		}
 		metrics.Read(heap)
 		garbage := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
-		if garbage > garbageBytes || garbage > idleGarbageBytes && time.Since(collectedAt) > idleCollectEvery {
+		if garbage > int64(garbageBytes) || garbage > idleGarbageBytes && time.Since(collectedAt) > idleCollectEvery {
 			runtime.GC()
 			collectedAt = time.Now()
 		}

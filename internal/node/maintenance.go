@@ -74,7 +74,7 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool) error {
 	})
 	var chunk store.Chunk
 	var summary snapshot.Summary
-	buffer, done := make([]byte, 0, n.cfg.Limits.BatchBytes), make(chan error, 1)
+	buffer, done := make([]byte, 0, n.cfg.Budget.Limits.BatchBytes), make(chan error, 1)
 	for !chunk.Final {
 		export := replica.Export{Cursor: chunk.Next, Buffer: buffer, Done: func(c store.Chunk, st *store.Store, err error) {
 			if chunk = c; c.Final {

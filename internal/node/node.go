@@ -29,10 +29,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
-// inboxBytes bounds the events that wait for the loop. When it is full, peers' connections
-// wait and clients' calls are refused.
-const inboxBytes = 32 << 20
-
 type node struct {
 	cfg     Config
 	log     *slog.Logger
@@ -43,6 +39,7 @@ type node struct {
 	status     atomic.Pointer[publishedStatus]
 	auth       atomic.Pointer[auth.State]
 	logins     *login.Desk
+	received   atomic.Uint64
 	transport  *peer.Transport
 	starvation *starvation
 	loading    atomic.Bool // the data folder is being read
@@ -68,7 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("--advertise-client-urls: %w", err)
 		}
 	}
-	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](inboxBytes)}
+	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](cfg.Budget.InboxBytes)}
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	defer n.logins.Close()
 
@@ -145,7 +142,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	_, _ = crand.Read(seed[:])
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs,
-		Roster: n.cluster.roster, ListenFirst: listenTime, Limits: n.cfg.Limits,
+		Roster: n.cluster.roster, ListenFirst: listenTime, Limits: n.cfg.Budget.Limits,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
@@ -153,7 +150,8 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 		return errors.Join(err, files.Close())
 	}
 	n.log.Info("started", "name", n.cfg.Name, "member", fmt.Sprintf("%x", n.cluster.self),
-		"cluster", fmt.Sprintf("%x", n.cluster.id), "index", recovered.State.Commit, "took", time.Since(n.started))
+		"cluster", fmt.Sprintf("%x", n.cluster.id), "index", recovered.State.Commit, "took", time.Since(n.started),
+		"memory_budget", n.cfg.Budget.String())
 
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { n.shareFigures(running) })
@@ -172,7 +170,7 @@ func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store
 	defer n.loading.Store(false)
 	for {
 		machine := newLoader(st)
-		files, recovered, err := storage.Open(folder, identity, storage.Options{TailBytes: n.cfg.Limits.TailBytes / 4}, machine)
+		files, recovered, err := storage.Open(folder, identity, storage.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4}, machine)
 		machine.close()
 		for _, damage := range recovered.Damage {
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)

@@ -15,7 +15,7 @@ func serveFor(a *admission, from, length, waited time.Duration) (end time.Durati
 
 func newAdmission() *admission {
 	a := &admission{byClient: map[uint64]int{}}
-	a.calibrate(time.Millisecond, 0)
+	a.calibrate(time.Millisecond, 0, false)
 	return a
 }
 
@@ -46,5 +46,17 @@ func TestOverloadFallsOnTheGreedy(t *testing.T) {
 	now := serveFor(a, time.Second, time.Second, time.Second)
 	if a.allows(greedy, total, now) || !a.allows(modest, total, now) {
 		t.Errorf("greedy allowed: %v, modest allowed: %v", a.allows(greedy, total, now), a.allows(modest, total, now))
+	}
+}
+
+func TestASparedLeaderTakesOnlyAFewCalls(t *testing.T) {
+	a := newAdmission()
+	a.spareLeader(time.Second)
+	client, total := uint64(0), 0
+	for ; client < 1000 && a.allows(client, total, time.Second); client, total = client+1, total+1000 {
+		a.took(client, 1000)
+	}
+	if client < 10 || client > 200 || !a.allows(client, total, time.Second+overloadLingers) {
+		t.Errorf("it took calls from %d clients, or still refuses afterwards", client)
 	}
 }

@@ -106,6 +106,11 @@ type Limits struct {
 
 	// HistoryBytes and QuotaBytes bound the store. The leader's apply to all.
 	HistoryBytes, QuotaBytes int64
+	// StateBytes bounds the store's Footprint, as QuotaBytes does its Bytes, and MaxWriteKeys the
+	// keys that one write's ranges cover. The leader's apply to all, and zero means no limit.
+	StateBytes, MaxWriteKeys int64
+	// ResponseBytes bounds the responses that long reads are building. Zero means 2 GiB.
+	ResponseBytes int
 
 	// BatchSpacing is the least time between two batches, entries or read rounds.
 	BatchSpacing time.Duration
@@ -129,6 +134,7 @@ func DefaultLimits() Limits {
 		MaxLogBytes:      1 << 30,
 		HistoryBytes:     256 << 20,
 		QuotaBytes:       8 << 30,
+		MaxWriteKeys:     100_000,
 		BatchSpacing:     400 * time.Microsecond,
 		BusyProbeEvery:   5 * time.Millisecond,
 		IdleProbeEvery:   50 * time.Millisecond,
@@ -145,6 +151,8 @@ func (c *Config) check() error {
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")
+	case min(l.StateBytes, l.MaxWriteKeys, int64(l.ResponseBytes)) < 0:
+		return errors.New("no limit may be negative")
 	case l.WindowBytes < 2*l.BatchBytes:
 		return errors.New("the window must hold two batches")
 	case l.BacklogBytes <= l.WindowBytes:

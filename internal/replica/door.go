@@ -21,23 +21,29 @@ const (
 	// an empty batch, whose arrival in the log shows that earlier ones were lost.
 	nudgeAfter = 100 * time.Millisecond
 	sweepEvery = 50 * time.Millisecond
-	// refusalRest is how long a refused client is asked to stay away.
-	refusalRest = 100 * time.Millisecond
+	// leastWindow is how many full batches a door may always have on their way.
+	leastWindow = 4
 )
 
 // A door takes clients' calls. It forwards writes to the leader in batches, and answers
 // each when any copy of it is applied here. A write may be forwarded any number of times,
 // since its identity lets it run only once.
+//
+// Only a window of writes is on its way at a time. The rest wait here, where they can still be
+// dropped and overtaken, and not in the leader's queues, ahead of heartbeats and renewals.
 type door struct {
-	bytes     int // of all unanswered calls, reads included
+	bytes     int    // of all unanswered calls, reads included
+	offered   uint64 // bytes of all calls but repeats, taken or not
 	admission admission
 
-	calls   map[identity]*call // the unanswered writes
-	waiting []*call            // for the next batch
-	sent    []sentBatch        // in order, and not yet seen in the log
-	number  uint64
-	sentAt  time.Duration
-	sweptAt time.Duration
+	calls     map[identity]*call // the unanswered writes
+	waiting   []*call            // for the next batch
+	renewals  []*call            // for the next batch, whatever the window
+	sentBytes int                // in sent
+	sent      []sentBatch        // in order, and not yet seen in the log
+	number    uint64
+	sentAt    time.Duration
+	sweptAt   time.Duration
 
 	lent         []*call // writes under the door's own session, from the lowest unanswered on
 	lentSequence uint64
@@ -47,6 +53,7 @@ type identity struct{ session, sequence uint64 }
 
 type sentBatch struct {
 	number uint64
+	bytes  int
 	calls  []*call
 }
 
@@ -68,10 +75,15 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	r.advance(now)
 	r.gossip.busyAt = now
 	r.tally.received++
+	if !request.Repeat {
+		r.door.offered += uint64(callBytes(request))
+	} else if kind == store.Write && r.answerRepeat(request) {
+		return
+	}
 	if refusal := r.admit(request); refusal != nil {
 		r.tally.refused++
 		r.traffic.Refused++
-		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: refusalRest, Index: r.applied()})
+		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: r.door.admission.rest(r.now), Index: r.applied()})
 		return
 	}
 	timeout := r.limits.CallTimeout
@@ -85,6 +97,40 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 		r.takeWrite(c)
 	} else {
 		r.takeRead(c, kind)
+	}
+}
+
+// answerRepeat answers a copy of a write that has already been applied here, if it is one.
+func (r *Replica) answerRepeat(c *service.Call) (answered bool) {
+	if !r.serving {
+		return false
+	}
+	result, ran := r.store.ResultOf(c.Command)
+	if ran {
+		r.tally.twins++
+		c.Done(service.Answer{Body: result.Body, Err: result.Err, Index: r.applied()})
+	}
+	return ran
+}
+
+// reviewAdmission tells admission what the rest of the replica knows of the load.
+func (r *Replica) reviewAdmission() {
+	d, surging := &r.door, r.health.Surging(r.now)
+	d.admission.calibrate(r.health.UsualDisk(r.now), r.health.UsualReply(r.now), surging)
+	if !surging {
+		return
+	}
+	if len(d.waiting) > 0 {
+		d.admission.queuedInSurge(r.now-d.waiting[0].takenAt, r.now)
+	}
+	refusing := 0
+	for _, p := range r.peers {
+		if p.present(r.now) && p.report.Overloaded {
+			refusing++
+		}
+	}
+	if r.role == raft.StateLeader && refusing > 0 && 2*refusing >= len(r.peers) {
+		d.admission.spareLeader(r.now)
 	}
 }
 
@@ -125,8 +171,14 @@ func (r *Replica) takeWrite(c *call) {
 		r.tally.twins++
 		return
 	}
-	d.calls[id], d.waiting = c, append(d.waiting, c)
+	if d.calls[id] = c; c.isRenewal() {
+		d.renewals = append(d.renewals, c)
+	} else {
+		d.waiting = append(d.waiting, c)
+	}
 }
+
+func (c *call) isRenewal() bool { return c.Command.Op == api.Op_OP_LEASE_RENEW }
 
 // sameSender reports whether two copies of a write may share an answer. Otherwise each must cross
 // the log for itself, where the store checks that the session is its user's.
@@ -171,30 +223,41 @@ func (r *Replica) resendCalls() { r.resendBatches(len(r.door.sent)) }
 // resendBatches puts what is unanswered in the n oldest batches at the head of the queue.
 func (r *Replica) resendBatches(n int) {
 	d := &r.door
+	if !r.windowOpen() {
+		r.again()
+	}
 	var again []*call
 	for _, b := range d.sent[:n] {
-		again = append(again, slices.DeleteFunc(b.calls, answered)...)
+		d.sentBytes -= b.bytes
+		for _, c := range slices.DeleteFunc(b.calls, answered) {
+			if c.isRenewal() {
+				d.renewals = append(d.renewals, c)
+			} else {
+				again = append(again, c)
+			}
+			r.tally.resent++
+			r.again()
+		}
 	}
 	clear(d.sent[:n])
 	if d.sent = d.sent[n:]; len(again) > 0 {
-		d.waiting, r.tally.resent = append(again, d.waiting...), r.tally.resent+len(again)
-		r.again()
+		d.waiting = append(again, d.waiting...)
 	}
 }
 
 func (r *Replica) stepDoor() {
 	d := &r.door
-	if d.bytes > 0 && r.due(d.sweptAt+sweepEvery) {
+	if at := d.sweptAt + sweepEvery; r.now >= at || d.bytes > 0 && r.due(at) {
 		d.sweptAt = r.now
-		d.admission.calibrate(r.health.UsualDisk(r.now), r.health.UsualReply(r.now))
 		r.expireWrites()
 		r.expireReads()
+		r.reviewAdmission()
 	}
 	switch {
 	case r.leader == raft.None || r.puller.importing():
-	case len(d.waiting) > 0:
-		if r.due(d.sentAt + r.limits.BatchSpacing) {
-			for len(d.waiting) > 0 {
+	case r.canForward():
+		if r.due(d.sentAt + r.spacing()) {
+			for r.canForward() {
 				r.forward()
 			}
 		}
@@ -203,22 +266,43 @@ func (r *Replica) stepDoor() {
 	}
 }
 
-// forward sends the leader one batch from the head of the queue.
+func (r *Replica) windowOpen() bool {
+	d := &r.door
+	return d.sentBytes < leastWindow*r.limits.BatchBytes || d.sentBytes < d.admission.capacity()
+}
+
+func (r *Replica) canForward() bool {
+	return len(r.door.renewals) > 0 || len(r.door.waiting) > 0 && r.windowOpen()
+}
+
+// spacing is the least time between two batches, entries or read rounds.
+func (r *Replica) spacing() time.Duration {
+	return r.door.admission.spacing(r.limits.BatchSpacing, r.now)
+}
+
+// forward sends the leader one batch: renewals, and then what the window allows.
 func (r *Replica) forward() {
 	d := &r.door
 	d.number++
 	d.sentAt = r.now
-	batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: make([]*api.Command, 0, min(len(d.waiting), 256))}
-	n := 0
-	for size := 0; n < len(d.waiting) && size < r.limits.BatchBytes; n++ {
-		if c := d.waiting[n]; !answered(c) {
-			batch.Commands, c.forwarded = append(batch.Commands, c.Command), true
-			size += len(c.Command.Body) + entryOverhead
+	room := min(len(d.renewals)+len(d.waiting), 256)
+	batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: make([]*api.Command, 0, room)}
+	sent := sentBatch{number: d.number, calls: make([]*call, 0, room)}
+	take := func(queue []*call) (rest []*call) {
+		n := 0
+		for ; n < len(queue) && sent.bytes < r.limits.BatchBytes; n++ {
+			if c := queue[n]; !r.expireWrite(c) {
+				batch.Commands, c.forwarded = append(batch.Commands, c.Command), true
+				sent.calls, sent.bytes = append(sent.calls, c), sent.bytes+callBytes(c.Call)
+			}
 		}
+		return slices.Delete(queue, 0, n)
 	}
-	if n > 0 {
-		d.sent = append(d.sent, sentBatch{d.number, slices.Clone(d.waiting[:n])})
-		d.waiting = slices.Delete(d.waiting, 0, n)
+	if d.renewals = take(d.renewals); r.windowOpen() {
+		d.waiting = take(d.waiting)
+	}
+	if len(sent.calls) > 0 {
+		d.sent, d.sentBytes = append(d.sent, sent), d.sentBytes+sent.bytes
 	}
 	if p := r.peer(r.leader); p != nil {
 		r.send(p, wire.Log, &wire.Message{Forward: batch})
@@ -227,23 +311,28 @@ func (r *Replica) forward() {
 	}
 }
 
+// expireWrite ends a write that has passed its deadline, and reports whether it is now answered.
+func (r *Replica) expireWrite(c *call) bool {
+	if !answered(c) && r.now >= c.deadline {
+		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
+		a := service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
+		if !c.forwarded {
+			a = service.Answer{Err: rpctypes.ErrGRPCNoLeader, Outcome: service.Refused}
+		}
+		r.answer(c, a)
+		r.tally.timedOut++
+	}
+	return answered(c)
+}
+
 func (r *Replica) expireWrites() {
 	d := &r.door
-	expired := func(c *call) bool {
-		if !answered(c) && r.now >= c.deadline {
-			delete(d.calls, identity{c.Command.Session, c.Command.Sequence})
-			a := service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
-			if !c.forwarded {
-				a = service.Answer{Err: rpctypes.ErrGRPCNoLeader, Outcome: service.Refused}
-			}
-			r.answer(c, a)
-			r.tally.timedOut++
-		}
-		return answered(c)
-	}
-	d.waiting = slices.DeleteFunc(d.waiting, expired)
+	d.waiting, d.renewals = slices.DeleteFunc(d.waiting, r.expireWrite), slices.DeleteFunc(d.renewals, r.expireWrite)
 	for i := range d.sent {
-		d.sent[i].calls = slices.DeleteFunc(d.sent[i].calls, expired)
+		b := &d.sent[i]
+		if b.calls = slices.DeleteFunc(b.calls, r.expireWrite); len(b.calls) == 0 {
+			d.sentBytes -= b.bytes
+		}
 	}
 	d.sent = slices.DeleteFunc(d.sent, func(b sentBatch) bool { return len(b.calls) == 0 })
 }

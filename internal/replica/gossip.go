@@ -62,6 +62,7 @@ type gossip struct {
 
 	assessedAt   time.Duration
 	newTestimony bool
+	offered      uint64           // the door's count, at that time
 	loopDelays   [2]time.Duration // the worst of this window and of the last
 	windowEnd    time.Duration
 
@@ -103,6 +104,7 @@ func (r *Replica) report() *wire.Report {
 		WantsChange:  r.replacement.wantsIn,
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
+		Offered: r.door.offered, Overloaded: r.door.admission.overloaded(r.now),
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term
@@ -181,6 +183,8 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {
 		return
+	} else if r.now-p.heardAt < time.Second && report.Offered >= p.report.Offered {
+		r.health.Offered(p.ID, int(min(report.Offered-p.report.Offered, 1<<30)), report.Overloaded, r.now)
 	}
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
@@ -228,6 +232,8 @@ func (r *Replica) assessHealth() {
 	if r.now >= g.windowEnd {
 		g.loopDelays, g.windowEnd = [2]time.Duration{0, g.loopDelays[0]}, r.now+loopDelayWindow
 	}
+	r.health.Offered(r.cfg.ID, int(r.door.offered-g.offered), r.door.admission.overloaded(r.now), r.now)
+	g.offered = r.door.offered
 	accusations, changed := r.health.Update(r.diskDelay(), r.loopDelay(), r.now)
 	g.urgent = g.urgent || accusations || len(changed) > 0
 	for _, id := range changed {

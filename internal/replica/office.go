@@ -101,7 +101,7 @@ func (r *Replica) stepOffice() {
 
 	// Reads and writes leave together, so that they share system calls.
 	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()
-	if (len(o.batches) > 0 || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
+	if (len(o.batches) > 0 || canRead) && r.due(o.proposedAt+r.spacing()) {
 		o.proposedAt = r.now
 		if canRead {
 			r.startReadRound()
@@ -132,6 +132,7 @@ func (r *Replica) proposeBatches() {
 
 func (r *Replica) propose(e *wire.Entry) {
 	o := &r.office
+	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
 	size := e.SizeVT()
 	o.encoded = slices.Grow(o.encoded[:0], size)[:size]
 	if _, err := e.MarshalToSizedBufferVT(o.encoded); err != nil {

@@ -21,8 +21,10 @@ const (
 	longReadBudget  = 512
 	// readsAStep bounds the reads started in one step.
 	readsAStep = 256
-	// maxLongReads bounds the partial results in memory. Further long reads wait their turn.
-	maxLongReads = 8
+	// maxLongReads bounds the partial results in memory, and longReadsAClient one client's share
+	// of them. Further long reads wait their turn.
+	maxLongReads     = 8
+	longReadsAClient = 2
 )
 
 // reads takes each linearizable read through three queues: it waits for a round to start,
@@ -36,8 +38,9 @@ type reads struct {
 	askedAt time.Duration
 	askNow  bool
 
-	ready []*call
-	long  []longRead
+	ready  []*call
+	long   []longRead // under way
+	queued []*call    // long ones, waiting for a place
 }
 
 type readRound struct {
@@ -76,7 +79,7 @@ func (r *Replica) stepReadRounds() {
 		return
 	case len(q.waiting) > 0:
 		// A round goes with a batch if there is one, to share its system call.
-		if r.door.sentAt != r.now && !r.due(max(q.askedAt, r.door.sentAt)+r.limits.BatchSpacing) {
+		if r.door.sentAt != r.now && !r.due(max(q.askedAt, r.door.sentAt)+r.spacing()) {
 			return
 		}
 	case !unconfirmed || !q.askNow && !r.due(q.askedAt+nudgeAfter):
@@ -117,28 +120,53 @@ func (r *Replica) stepReads() {
 	}
 	n := min(len(q.ready), readsAStep)
 	for _, c := range q.ready[:n] {
-		if long := (longRead{c, r.store.Read(c.Command.Op, c.Command.Body).As(c.Command.Credential)}); !r.continueRead(long, shortReadBudget) {
-			if len(q.long) >= maxLongReads {
-				long.reading.Close()
-				long.reading = nil
-			}
+		switch long := (longRead{c, r.beginRead(c)}); {
+		case r.continueRead(long, shortReadBudget):
+		case q.hasPlaceFor(c):
 			q.long = append(q.long, long)
+		default:
+			long.reading.Close()
+			q.queued = append(q.queued, c)
 		}
 	}
 	q.ready = slices.Delete(q.ready, 0, n)
 
 	if len(q.long) > 0 {
-		i := r.cfg.Rand.IntN(min(len(q.long), maxLongReads))
-		long := &q.long[i]
-		if long.reading == nil {
-			long.reading = r.store.Read(long.Command.Op, long.Command.Body).As(long.Command.Credential)
-		}
-		if r.continueRead(*long, longReadBudget) {
+		if i := r.cfg.Rand.IntN(len(q.long)); r.continueRead(q.long[i], longReadBudget) {
 			q.long = slices.Delete(q.long, i, i+1)
+			r.startQueuedReads()
 		}
 	}
 	if len(q.ready)+len(q.long) > 0 {
 		r.again()
+	}
+}
+
+func (r *Replica) beginRead(c *call) *store.Reading {
+	return r.store.Read(c.Command.Op, c.Command.Body).As(c.Command.Credential)
+}
+
+// hasPlaceFor reports whether c may become one of the long reads under way.
+func (q *reads) hasPlaceFor(c *call) bool {
+	own := 0
+	for _, long := range q.long {
+		if long.Client == c.Client {
+			own++
+		}
+	}
+	return len(q.long) < maxLongReads && own < longReadsAClient
+}
+
+// startQueuedReads fills the free places, oldest first.
+func (r *Replica) startQueuedReads() {
+	q := &r.reads
+	for i := 0; i < len(q.queued) && len(q.long) < maxLongReads; {
+		if c := q.queued[i]; q.hasPlaceFor(c) {
+			q.long = append(q.long, longRead{c, r.beginRead(c)})
+			q.queued = slices.Delete(q.queued, i, i+1)
+		} else {
+			i++
+		}
 	}
 }
 
@@ -176,9 +204,11 @@ func (r *Replica) dropReads(err error, unwanted func(*call) bool) {
 	q.rounds = slices.DeleteFunc(q.rounds, func(round readRound) bool { return len(round.calls) == 0 })
 	q.long = slices.DeleteFunc(q.long, func(long longRead) bool {
 		dropped := drop(long.call)
-		if dropped && long.reading != nil {
+		if dropped {
 			long.reading.Close()
 		}
 		return dropped
 	})
+	q.queued = slices.DeleteFunc(q.queued, drop)
+	r.startQueuedReads()
 }

@@ -8,8 +8,10 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -75,6 +77,7 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, startedAt: now, now: now, wakeAt: now,
 		boot: cfg.Rand.Uint64() | 1, statusChanged: true,
 	}
+	st.LimitResponses(cmp.Or(r.limits.ResponseBytes, math.MaxInt32))
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
 	if cfg.WatchProgressEvery > 0 {

@@ -42,6 +42,8 @@ type Call struct {
 	Command *api.Command
 	// Client tells one connection from another, so that overload falls on the greedy.
 	Client uint64
+	// Repeat says that an earlier copy of the command may have run.
+	Repeat bool
 	// Timeout is how long the client will wait. Zero, or more than the replica's own
 	// limit, means that limit.
 	Timeout time.Duration
@@ -106,6 +108,7 @@ type Status struct {
 	StateBytes          int64
 	QuotaBytes          int64
 	Alarms              []Alarm
+	Received            uint64 // commands sent to this run, copies and refused ones included
 
 	// Serving is false while calls get api.ErrNotServing, and Waiting then says why.
 	// Waiting also explains the lack of a leader.

@@ -73,6 +73,7 @@ type request struct {
 	command *api.Command
 	session *session // nil for a stock client's
 	copies  int
+	sent    bool
 	done    bool
 	answer  service.Answer
 	// finish completes op from a final answer, and does what follows from it.
@@ -173,7 +174,8 @@ func (cs *clients) move(s *session) {
 
 // send carries one copy to a replica, and its answer back.
 func (cs *clients) send(r *request, m *Machine) {
-	c, from := cs.c, r.command
+	c, from, repeat := cs.c, r.command, r.sent
+	r.sent = true
 	command := &api.Command{Op: from.Op, Body: from.Body, Session: from.Session, Sequence: from.Sequence, Born: from.Born}
 	if s := r.session; s != nil {
 		command.LowestUnanswered = s.unanswered[0]
@@ -191,17 +193,17 @@ func (cs *clients) send(r *request, m *Machine) {
 		if p := m.process; p == nil {
 			reply(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 		} else {
-			p.post(input{bytes: len(command.Body), do: func(now time.Duration) { p.submit(command, kind, now, reply) }})
+			p.post(input{bytes: len(command.Body), do: func(now time.Duration) { p.submit(command, kind, repeat, now, reply) }})
 		}
 	})
 }
 
 // submit hands the replica a call, and holds it to the contract of one.
-func (p *process) submit(command *api.Command, kind store.Kind, now time.Duration, reply func(service.Answer)) {
+func (p *process) submit(command *api.Command, kind store.Kind, repeat bool, now time.Duration, reply func(service.Answer)) {
 	c, size, answered := p.c, len(command.Body)+callOverhead, false
 	before := p.callBytes
 	p.calls, p.callBytes = p.calls+1, p.callBytes+size
-	p.replica.Submit(&service.Call{Command: command, Done: func(a service.Answer) {
+	p.replica.Submit(&service.Call{Command: command, Repeat: repeat, Done: func(a service.Answer) {
 		if answered {
 			c.fail("one answer to each call", "%s answered a %v twice", p.name, command.Op)
 		}

@@ -98,5 +98,8 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 
 // Packets implements replica.Effects, with a packet for each message.
 func (p *process) Packets(to uint64) replica.Packets {
-	return p.c.Link(p.Machine, p.c.Machines[to-1]).packets
+	if peer := p.c.machine(to); peer != nil {
+		return p.c.Link(p.Machine, peer).packets
+	}
+	return replica.Packets{}
 }

@@ -47,7 +47,7 @@ func (s *Store) Alarms() []service.Alarm {
 func (s *Store) noteFull(growth int64) { s.alarms.wanted = min(growth, s.quotaLimit/10+1) }
 
 func (s *Store) noteRoom() {
-	if s.liveBytes+s.alarms.wanted <= s.quotaLimit {
+	if !s.noSpace && s.liveBytes+s.alarms.wanted <= s.quotaLimit {
 		s.alarms.wanted = 0
 	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,7 +14,7 @@ import (
 var (
 	errNotARead         = status.Error(codes.InvalidArgument, "steadyhand: the command is not a read")
 	errReadClosed       = status.Error(codes.Canceled, "steadyhand: the read was abandoned")
-	errResponseTooLarge = status.Error(codes.ResourceExhausted, "steadyhand: the response would exceed 2 GiB; read the range in pages")
+	errResponseTooLarge = status.Error(codes.ResourceExhausted, "steadyhand: the response would exceed what --memory-budget allows; read the range in pages")
 )
 
 // A Reading is a read command under way. It sees the state as of its first Step, whatever
@@ -110,7 +109,10 @@ func (r *Reading) start() {
 	case !r.admit(&req):
 		return
 	case r.op == api.Op_OP_TXN:
-		_, err = s.decide(&req.txn)
+		// A read's ranges are sliced, but its comparisons are not.
+		if err = s.checkReach(&operation{txn: &txn{compares: req.txn.compares}}); err == nil {
+			_, err = s.decide(&req.txn)
+		}
 	case r.op == api.Op_OP_HASH_KV && req.first > 0:
 		err = s.checkRevision(req.first)
 	case req.op.rev > 0:
@@ -178,11 +180,14 @@ func (r *Reading) advance(budget int) {
 		for i := range l.ranges {
 			size += nestedSize(nestedSize(l.ranges[i].size()))
 		}
-		if size > math.MaxInt32 {
+		if size > r.s.responseBytes {
 			r.finish(Result{Err: errResponseTooLarge})
 			return
 		}
-		l.out = append(make([]byte, 0, size), l.out...)
+		if !r.s.hasRoomForResponse(size) {
+			return
+		}
+		l.out = append(responseBuffer(size), l.out...)
 	}
 	for ; l.encoded < len(l.ranges); l.encoded++ {
 		current := &l.ranges[l.encoded]

@@ -7,6 +7,8 @@
 package store
 
 import (
+	"math"
+
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -53,6 +55,10 @@ type Store struct {
 	partial     bool
 	imported    cursor // what the store holds while it is partial
 
+	responseBytes int // see LimitResponses
+
+	noSpace  bool  // as the latest entry says
+	maxKeys  int64 // likewise
 	writeRev int64 // the revision that the running command writes at
 	request  request
 	decided  *wire.Change // of the entry being applied
@@ -84,7 +90,7 @@ type position struct {
 
 // New returns an empty store, at revision 1. It maps no memory until the first write.
 func New() *Store {
-	s := new(Store)
+	s := &Store{responseBytes: math.MaxInt32}
 	s.Reset()
 	return s
 }
@@ -102,8 +108,8 @@ func (s *Store) Reset() {
 			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
-		tidiedSeq: 1,
-		epoch:     s.epoch + 1,
+		tidiedSeq: 1, responseBytes: s.responseBytes,
+		epoch: s.epoch + 1,
 	}
 	s.resetTable()
 	s.leases.reset()
@@ -123,6 +129,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		panic("store: Apply during an import")
 	}
 	s.index, s.term = index, term
+	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	firstSeq := s.nextSeq
 	prefetched := 0
 	for j, b := range e.GetBatches() {

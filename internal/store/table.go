@@ -66,6 +66,7 @@ type table struct {
 	bySeq    seqIndex      // records, in the order written
 	attached map[int64]ref // by lease: the first entry attached to it
 
+	liveKeys  int64
 	liveBytes int64
 	liveHash  uint64 // sum over the keys that exist
 }
@@ -160,6 +161,7 @@ func (t *table) addRecord(r *record, value []byte) {
 		old.until = r.rev
 		if !old.deleted() {
 			oldLease = old.lease
+			t.liveKeys--
 			t.liveBytes -= e.size() + old.size()
 			t.liveHash -= old.hash
 		}
@@ -168,6 +170,7 @@ func (t *table) addRecord(r *record, value []byte) {
 		if r.hash == 0 { // an import has worked it out already
 			r.hash = r.hashWith(e.key(), value)
 		}
+		t.liveKeys++
 		t.liveBytes += e.size() + r.size()
 		t.liveHash += r.hash
 	}

@@ -40,7 +40,9 @@ func (s *Store) write(op api.Op, r *request) Result {
 	case api.Op_OP_PUT:
 		err = w.checkedPut(&r.op)
 	case api.Op_OP_DELETE_RANGE:
-		w.deleteRange(&r.op)
+		if err = s.checkReach(&r.op); err == nil {
+			w.deleteRange(&r.op)
+		}
 	case api.Op_OP_TXN:
 		err = w.checkedTxn(&r.txn)
 	case api.Op_OP_COMPACT:
@@ -92,7 +94,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 }
 
 func (s *Store) checkQuota(growth int64) error {
-	if growth > 0 && s.liveBytes+growth > s.quotaLimit {
+	if growth > 0 && (s.noSpace || s.liveBytes+growth > s.quotaLimit) {
 		s.noteFull(growth)
 		return rpctypes.ErrGRPCNoSpace
 	}
@@ -171,6 +173,9 @@ func (w *writer) deleteRange(o *operation) {
 }
 
 func (w *writer) checkedTxn(t *txn) error {
+	if err := w.checkReach(&operation{txn: t}); err != nil {
+		return err
+	}
 	growth, err := w.decide(t)
 	if err = cmp.Or(err, w.checkQuota(growth)); err != nil {
 		return err

@@ -31,7 +31,11 @@ type Entry struct {
 	// The boots of the restarted replicas that this entry readmits.
 	Rejoins []uint64 `protobuf:"fixed64,3,rep,packed,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// An entry with a change has nothing else.
-	Change        *Change `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
+	Change *Change `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
+	// The keys have used up the leader's memory budget: commands that would grow them are refused.
+	NoSpace bool `protobuf:"varint,43,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
+	// The most keys that the ranges of one command may cover. Zero means any number.
+	MaxWriteKeys  int64 `protobuf:"varint,44,opt,name=max_write_keys,json=maxWriteKeys,proto3" json:"max_write_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +96,20 @@ func (x *Entry) GetChange() *Change {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *Entry) GetNoSpace() bool {
+	if x != nil {
+		return x.NoSpace
+	}
+	return false
+}
+
+func (x *Entry) GetMaxWriteKeys() int64 {
+	if x != nil {
+		return x.MaxWriteKeys
+	}
+	return 0
 }
 
 // A Roster says who the members are. Only one that has been committed is ever used or passed on.
@@ -463,12 +481,14 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xaf\x01\n" +
+	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xf0\x01\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
 	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12/\n" +
-	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\"o\n" +
+	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\x19\n" +
+	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
+	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\"o\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +

@@ -608,6 +608,8 @@ type Report struct {
 	PacketsLost   uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
 	Accusations   []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	Convicts      []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
+	Offered       uint64        `protobuf:"varint,43,opt,name=offered,proto3" json:"offered,omitempty"`       // bytes of calls that this run has been sent, leaving out repeats
+	Overloaded    bool          `protobuf:"varint,44,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // its door is refusing calls
 	HashIndex     uint64        `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64        `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
 	RosterVersion uint64        `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -814,6 +816,20 @@ func (x *Report) GetConvicts() []uint64 {
 		return x.Convicts
 	}
 	return nil
+}
+
+func (x *Report) GetOffered() uint64 {
+	if x != nil {
+		return x.Offered
+	}
+	return 0
+}
+
+func (x *Report) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
 }
 
 func (x *Report) GetHashIndex() uint64 {
@@ -1258,7 +1274,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xda\a\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x94\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1288,7 +1304,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fpackets_sent\x18< \x01(\x04R\vpacketsSent\x12!\n" +
 	"\fpackets_lost\x18= \x01(\x04R\vpacketsLost\x12=\n" +
 	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
-	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1d\n" +
+	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x18\n" +
+	"\aoffered\x18+ \x01(\x04R\aoffered\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18, \x01(\bR\n" +
+	"overloaded\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
 	"\x04hash\x18\x16 \x01(\x06R\x04hash\x12%\n" +

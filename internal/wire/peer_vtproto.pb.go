@@ -527,6 +527,25 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Overloaded {
+		i--
+		if m.Overloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Offered != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offered))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Convicts) > 0 {
 		for iNdEx := len(m.Convicts) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1298,6 +1317,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if len(m.Convicts) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Convicts)*8)) + len(m.Convicts)*8
+	}
+	if m.Offered != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Offered))
+	}
+	if m.Overloaded {
+		n += 3
 	}
 	if m.RosterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RosterVersion))
@@ -3178,6 +3203,45 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Convicts", wireType)
 			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offered", wireType)
+			}
+			m.Offered = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offered |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overloaded = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RosterVersion", wireType)

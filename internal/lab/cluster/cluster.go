@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,6 +60,7 @@ type Cluster struct {
 	ctx        context.Context // ends at Stop
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
+	received   atomic.Uint64
 
 	mu      sync.Mutex
 	leader  *replica
@@ -80,6 +82,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		if r.direct, err = dialDirect(r.clientURL); err == nil {
 			err = r.start()
 			c.running.Go(r.poll)
+			c.running.Go(r.count)
 		}
 	}
 	for deadline := time.Now().Add(time.Minute); err == nil && c.Leader() == ""; time.Sleep(pollInterval) {

@@ -98,7 +98,7 @@ func (c caller) attempt(o *history.Op, request func(context.Context) error) (err
 	o.Done = c.now()
 	switch {
 	case err == nil:
-	case !c.Stock && !identified && o.Kind != history.Renew && errors.Is(err, context.DeadlineExceeded):
+	case !c.Stock && !identified && o.Kind != history.Renew && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, rpctypes.ErrTooManyRequests)):
 		o.Outcome = history.Refused // the native client says so, and the checker holds it to that
 	default:
 		o.Outcome = history.Unknown

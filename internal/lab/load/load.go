@@ -24,6 +24,7 @@ import (
 const (
 	maxInFlight     = 64 // a client; a command beyond that counts as failed
 	maxFailureKinds = 20
+	tooLate         = 10 * time.Second // to send a command, which then counts as failed too
 	// patience is how long the steps before and after the load wait for one answer.
 	patience = 2 * time.Minute
 )
@@ -57,6 +58,7 @@ type Generator struct {
 
 	lastID, nextLease   atomic.Uint64
 	retries, leasesLost atomic.Int64
+	hogged              atomic.Int64
 
 	mu       sync.Mutex
 	failures map[string]int
@@ -66,6 +68,7 @@ type Generator struct {
 type Stats struct {
 	Retries    int64          `json:"retries"`     // by the application, on top of the client library's own
 	LeasesLost int64          `json:"leases_lost"` // although their holders kept trying to renew them
+	Hogged     int64          `json:"hogs_answered,omitempty"`
 	Failures   map[string]int `json:"failures,omitempty"`
 }
 
@@ -116,7 +119,7 @@ func (g *Generator) Close() {
 func (g *Generator) Stats() Stats {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return Stats{g.retries.Load(), g.leasesLost.Load(), maps.Clone(g.failures)}
+	return Stats{g.retries.Load(), g.leasesLost.Load(), g.hogged.Load(), maps.Clone(g.failures)}
 }
 
 // now is Unix time as it was at the start, advanced by the monotonic clock: comparable between
@@ -147,6 +150,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 			clients.Go(func() { g.hold(ctx, i, start) })
 		}
 	}
+	for _, hog := range g.Scenario.Hogs {
+		clients.Go(func() { g.hog(ctx, hog, start) })
+	}
 	for _, r := range g.Scenario.Reconnects {
 		clients.Go(func() {
 			if sleep(ctx, time.Until(start.Add(r.Start()))) {
@@ -173,7 +179,7 @@ type job struct {
 	dice    uint32
 }
 
-var errBacklog = errors.New("not sent: the client had too many commands in flight")
+var errBacklog = errors.New("not sent: the client was too far behind")
 
 // drive sends one client's commands on a Poisson schedule that never waits for an answer.
 func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
@@ -198,7 +204,8 @@ func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
 		if next.command == "renew" {
 			lane = renewals
 		}
-		if !lane.offer(next) {
+		// A generator that is itself seconds behind must not stretch the run by sending it all.
+		if time.Since(start)-due > tooLate || !lane.offer(next) {
 			g.Meter.Add(due, meter.Never)
 			g.noteFailure(errBacklog)
 		}

@@ -51,6 +51,7 @@ type Scenario struct {
 	Timeout    Millis             `json:"timeout_ms"`
 	Retries    int                `json:"retries"`
 	Bursts     []Burst            `json:"bursts"`
+	Hogs       []Hog              `json:"hogs"`
 	Reconnects []Span             `json:"reconnects"` // every client's connections are cut as each begins
 
 	Window      Seconds   `json:"window_s"` // if not 0, figures are also given for each stretch this long
@@ -77,6 +78,13 @@ func (s Span) End() time.Duration { return (s.At + s.For).Duration() }
 type Burst struct {
 	Span
 	Factor float64 `json:"factor"`
+}
+
+// A Hog is one more client, which keeps so many commands in flight. It is not timed.
+type Hog struct {
+	Span
+	Command string `json:"command"` // "put", or "range" for a read of every key
+	Calls   int    `json:"calls"`
 }
 
 // Commands are the names that Mix may use.
@@ -161,6 +169,11 @@ func (s *Scenario) Validate() error {
 			return errors.New("a burst needs a positive factor and for_s, and an at_s of 0 or more")
 		}
 	}
+	for _, h := range s.Hogs {
+		if h.Calls <= 0 || h.At < 0 || h.For <= 0 || h.Command != "put" && h.Command != "range" {
+			return errors.New(`a hog needs positive calls and for_s, an at_s of 0 or more, and the command "put" or "range"`)
+		}
+	}
 	for i, f := range s.Faults {
 		if err := f.validate(s); err != nil {
 			return fmt.Errorf("fault %d (%v): %w", i+1, f, err)
@@ -177,7 +190,7 @@ func (s *Scenario) Share(part, parts int) *Scenario {
 	share.Rate *= float64(share.Clients) / float64(s.Clients)
 	share.Leases = min(s.Leases, max(1, divide(s.Leases)))
 	if part > 1 {
-		share.Updates = 0
+		share.Updates, share.Hogs = 0, nil
 	}
 	return &share
 }

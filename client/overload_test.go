@@ -1,0 +1,58 @@
+package client
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// overload has each replica work on one call at a time, for 20 ms, and refuse any other.
+func overload(c *fakeCluster) (refusals *atomic.Int64) {
+	refusals = new(atomic.Int64)
+	for _, r := range c.replicas {
+		var busy atomic.Bool
+		r.follow(func(call *service.Call) {
+			if !busy.CompareAndSwap(false, true) {
+				refusals.Add(1)
+				call.Done(service.Answer{Err: refusal.Err, Outcome: service.Refused, RetryAfter: 100 * time.Millisecond})
+				return
+			}
+			done := call.Done
+			call.Done = func(a service.Answer) { busy.Store(false); done(a) }
+			c.serveAfter(20 * time.Millisecond)(call)
+		})
+	}
+	return refusals
+}
+
+func TestOverloadIsKeptAtTheClient(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		c.connected(cli)
+		refusals := overload(c)
+		wait := offer(cli, 5000, 2*time.Millisecond, time.Second) // five times what two replicas can do
+		if _, err := cli.Put(within(t, time.Second), "k", "v"); err != nil && !errors.Is(err, rpctypes.ErrTooManyRequests) {
+			t.Errorf("a call that was kept out ended with %v", err)
+		}
+		end := time.Now()
+		wait()
+		if took := time.Since(end); c.revision() < 700 || refusals.Load() > int64(c.revision()/4) || took > 300*time.Millisecond {
+			t.Errorf("%d applied and %d refused; the backlog lasted %v", c.revision(), refusals.Load(), took)
+		}
+	})
+}
+
+func TestPatientCallsOutlastAnOverload(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		overload(c)
+		if failed := offer(cli, 500, time.Millisecond, time.Hour)(); failed > 0 || c.revision() != 500 {
+			t.Errorf("%d failed, %d applied", failed, c.revision())
+		}
+	})
+}

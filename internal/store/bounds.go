@@ -1,0 +1,113 @@
+package store
+
+import (
+	"math"
+	"strings"
+	"unsafe"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// This file bounds what the keys, and one command, may cost.
+
+const (
+	// keyOverhead is the memory of a key beside its name and value: its record, its entry, and
+	// its places in three indexes.
+	keyOverhead = recordBytes + entryBytes + 64
+	// leaseOverhead is the same for a lease, which lives on the Go heap.
+	leaseOverhead = 160
+	// A response smaller than this never waits for room.
+	largeResponseBytes = 1 << 20
+)
+
+// Footprint estimates the memory that the present keys and leases take, history aside. Unlike
+// Bytes it counts their overhead, which for small values is most of it.
+func (s *Store) Footprint() int64 {
+	return s.liveBytes + s.liveBytes/32 + s.liveKeys*keyOverhead + int64(s.Leases())*leaseOverhead
+}
+
+// LimitResponses bounds the responses that readings are building. One that would not fit beside
+// the others waits for them, and one that never would fails.
+func (s *Store) LimitResponses(bytes int) { s.responseBytes = min(bytes, math.MaxInt32) }
+
+func (s *Store) hasRoomForResponse(size int) bool {
+	if size < largeResponseBytes {
+		return true
+	}
+	for _, r := range s.readings {
+		if r.long.begun > 0 {
+			size += cap(r.long.out)
+		}
+	}
+	return size <= s.responseBytes
+}
+
+// responseBuffer returns an empty slice with room for size bytes. Clearing a large one would
+// stop the loop for as long as many slices of work, and only a Builder allocates without that.
+func responseBuffer(size int) []byte {
+	if size < largeResponseBytes {
+		return make([]byte, 0, size)
+	}
+	var b strings.Builder
+	b.Grow(size)
+	b.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(b.String()), size)[:0]
+}
+
+// checkReach refuses an operation whose ranges, in all its branches, cover too many keys. A
+// write is atomic and every later one waits for it, so slicing it would spare nobody.
+func (s *Store) checkReach(o *operation) error {
+	if left := s.maxKeys; left > 0 && !s.withinReach(o, &left) {
+		return api.ErrTooManyKeys
+	}
+	return nil
+}
+
+func (s *Store) withinReach(o *operation, left *int64) bool {
+	t := o.txn
+	if t == nil {
+		return s.spend(o.key, o.end, left)
+	}
+	for i := range t.compares {
+		if !s.spend(t.compares[i].key, t.compares[i].end, left) {
+			return false
+		}
+	}
+	for _, ops := range [...][]operation{t.success, t.failure} {
+		for i := range ops {
+			if !s.withinReach(&ops[i], left) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// spend takes a range's keys from left, and reports whether there were enough. Only keys that
+// exist count, since replicas forget deleted ones at different times.
+func (s *Store) spend(key, end []byte, left *int64) bool {
+	if len(end) > 0 {
+		s.each(key, end, func(e ref) bool {
+			if s.live(e) != nil {
+				*left--
+			}
+			return *left >= 0
+		})
+	}
+	return *left >= 0
+}
+
+// ResultOf returns the kept result of the command's identity, if it has run. It changes nothing.
+func (s *Store) ResultOf(c *api.Command) (_ Result, ran bool) {
+	if s.partial || c.Session == 0 {
+		return Result{}, false
+	}
+	session := s.sessions.table.find(c.Session)
+	if session == nil || c.Born < session.minBorn || c.Sequence < max(session.lowest, c.LowestUnanswered) {
+		return Result{}, false
+	}
+	if user, refusal := s.auth.Identify(c.Credential); refusal != nil || user.ID() != session.owner.number() {
+		return Result{}, false // the log will say what this sender gets
+	}
+	return session.result(c.Sequence)
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+func TestAWriteCoversOnlySoManyKeys(t *testing.T) {
+	s := newStore(t)
+	for i := range 30 {
+		must[*pb.PutResponse](t, s, putOf(keyName(i), 1))
+	}
+	first := func(n int) *pb.DeleteRangeRequest {
+		return &pb.DeleteRangeRequest{Key: keyName(0), RangeEnd: keyName(n)}
+	}
+	del := func(n int) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: first(n)}}
+	}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: putOf([]byte("z"), 1)}}
+	wide := []*pb.Compare{{Key: keyName(0), RangeEnd: keyName(11)}}
+	limited := func(request proto.Message) error {
+		e := entryOf(command(request))
+		e.MaxWriteKeys = 10
+		return apply(s, e).Err
+	}
+	for name, request := range map[string]proto.Message{
+		"a delete":            first(11),
+		"ranges together":     &pb.TxnRequest{Success: []*pb.RequestOp{put, del(6), del(5)}},
+		"a comparison":        &pb.TxnRequest{Compare: wide, Success: []*pb.RequestOp{put}},
+		"a read's comparison": &pb.TxnRequest{Compare: wide},
+		"a nested range": &pb.TxnRequest{Success: []*pb.RequestOp{
+			{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: []*pb.RequestOp{del(11)}}}}}},
+	} {
+		if before, err := s.Revision(), limited(request); !errors.Is(err, api.ErrTooManyKeys) || s.Revision() != before {
+			t.Errorf("%s: %v, at revision %d after %d", name, err, s.Revision(), before)
+		}
+	}
+	// Keys that are already deleted do not count, so the same prefix can be worked through.
+	for n := 10; n <= 30; n += 10 {
+		if err := limited(first(n)); err != nil {
+			t.Errorf("up to key %d: %v", n, err)
+		}
+	}
+	if s.Footprint() != 0 {
+		t.Errorf("an empty store has a footprint of %d", s.Footprint())
+	}
+}
+
+func TestLargeResponsesTakeTurns(t *testing.T) {
+	s := newStore(t)
+	for i := range 200 {
+		must[*pb.PutResponse](t, s, putOf(keyName(i), 10<<10))
+	}
+	all := command(everything())
+	s.LimitResponses(3 << 20)
+	first, second := s.Read(all.Op, all.Body), s.Read(all.Op, all.Body)
+	for first.long == nil || first.long.begun == 0 {
+		first.Step(10)
+	}
+	if _, done := second.Step(unlimited); done {
+		t.Error("two responses of 2 MB were built within 3 MiB")
+	}
+	for _, r := range []*Reading{first, second} {
+		if got, err := decode(t, finish(r, 100), new(pb.RangeResponse)); err != nil || len(got.(*pb.RangeResponse).Kvs) != 200 {
+			t.Errorf("a reading ended with %v", err)
+		}
+	}
+	s.LimitResponses(1 << 20)
+	if err := finish(s.Read(all.Op, all.Body), 100).Err; !errors.Is(err, errResponseTooLarge) {
+		t.Errorf("a response over the limit: %v", err)
+	}
+}
+
+// BenchmarkWidestDelete is the longest that the default limit lets one write stop the loop.
+func BenchmarkWidestDelete(b *testing.B) {
+	const keys = 100_000
+	s := newStore(b)
+	for b.Loop() {
+		b.StopTimer()
+		for i := range keys {
+			apply(s, entryOf(command(putOf(keyName(i*7919%keys), 1024))))
+		}
+		tidy(s)
+		e := entryOf(command(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}))
+		e.MaxWriteKeys = keys
+		b.StartTimer()
+		if err := apply(s, e).Err; err != nil {
+			b.Fatal(err)
+		}
+	}
+}
