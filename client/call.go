@@ -17,7 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 )
 
-// maxIdleCalls is how many finished calls, with their timers, a client keeps for reuse.
+// maxIdleCalls is how many finished calls a client keeps for reuse.
 const maxIdleCalls = 8
 
 // errClosed has the code that clientv3.IsConnCanceled looks for.
@@ -36,13 +36,13 @@ const (
 )
 
 // A call is one command, from the caller's first attempt to its last. The caller's goroutine
-// drives it; everyone else only records news in it and wakes that goroutine.
+// sends the first copy and the minder any others; everyone else only records news and nudges it.
 type call struct {
-	wake  chan struct{}
-	timer *time.Timer
+	wake chan struct{} // for the caller, once it is done or stopped
 
 	// Guarded by router.mu.
 	id            uint64
+	ctx           context.Context
 	class         class
 	requireLeader bool
 	command       api.Command
@@ -60,10 +60,12 @@ type call struct {
 	held     bool      // waiting for room in a throttle
 	rush     bool      // home has changed: send there now, whatever the budget
 	delay    time.Duration
-	wakeAt   time.Time // when its timer is set for
+	lookAt   time.Time // when the minder should look at it; zero if only when nudged
+	nudged   bool
 
-	done bool
-	err  error
+	stopped error // why it ended without an answer
+	done    bool
+	err     error
 	// A large response is left for the caller to decode, so that it holds up no other.
 	undecoded []byte
 	origin    *api.Notice // of the replica that sent it
@@ -124,13 +126,13 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	}
 	c := r.begin(class, time.Now())
 	defer r.recycle(c)
-	c.out, c.requireLeader, c.delay = out, needsLeader, r.paceOf(c).hedgeDelay(len(body))
+	c.ctx, c.out, c.requireLeader, c.delay = ctx, out, needsLeader, r.paceOf(c).hedgeDelay(len(body))
 	c.command.Op, c.command.Body = op, body
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
 	}
-	if err := r.await(ctx, c); err != nil {
-		return r.abandon(c, err)
+	if r.await(c); !c.done {
+		return r.abandon(c, c.stopped)
 	}
 	if c.err != nil && errors.Is(c.err, api.ErrForgotten) {
 		r.retire(c.session)
@@ -170,35 +172,21 @@ func (r *router) noteResult(c *call) {
 	}
 }
 
-// await sends c until it is done, or returns why not. It releases r.mu while it waits.
-func (r *router) await(ctx context.Context, c *call) error {
-	for cancelled := ctx.Done(); !c.done; {
-		if err := r.reasonToStop(ctx, c); err != nil {
-			return err
-		}
-		now := time.Now()
-		giveUpAt := r.giveUpAt(ctx, c, now)
-		if !giveUpAt.IsZero() && now.After(giveUpAt) {
-			return rpctypes.ErrGRPCRequestTooManyRequests
-		}
-		next := r.advance(ctx, c, now)
-		if !giveUpAt.IsZero() && len(c.copies) == 0 && (next.IsZero() || next.After(giveUpAt)) {
-			next = giveUpAt.Add(time.Millisecond)
-		}
-		c.wakeAt = next
+// await sends c, and sleeps until it is done or stopped, with r.mu released.
+func (r *router) await(c *call) {
+	if r.look(c, c.began); !r.minder.scanAt.IsZero() {
+		r.minder.set(r.minder.scanAt)
+	}
+	for cancelled := c.ctx.Done(); !c.done && c.stopped == nil; {
 		r.unlock()
-		if !next.IsZero() {
-			c.timer.Reset(next.Sub(now))
-		}
 		select {
 		case <-c.wake:
-		case <-c.timer.C:
+			r.mu.Lock()
 		case <-cancelled:
+			r.mu.Lock()
+			c.stopped = c.ctx.Err()
 		}
-		c.timer.Stop()
-		r.mu.Lock()
 	}
-	return nil
 }
 
 func requiresLeader(ctx context.Context) bool {
@@ -210,20 +198,21 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 	if n := len(r.idle); n > 0 {
 		c, r.idle = r.idle[n-1], r.idle[:n-1]
 	} else {
-		c = &call{wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
-		c.timer.Stop()
+		c = &call{wake: make(chan struct{}, 1)}
 	}
 	r.lastID++
 	c.id, c.class, c.paid, c.began = r.lastID, class, true, now
 	r.calls[c.id] = c
 	r.hedges.earn(1)
 	r.laneOf(c).budget.earn(1)
-	r.laneOf(c).release(now)
+	r.release(r.laneOf(c), now)
 	return c
 }
 
 func (r *router) recycle(c *call) {
-	delete(r.calls, c.id)
+	if delete(r.calls, c.id); len(r.calls) == 0 {
+		r.minder.rest()
+	}
 	if r.scout == c {
 		r.scout = nil
 	}
@@ -231,15 +220,15 @@ func (r *router) recycle(c *call) {
 	r.unhold(c)
 	if len(r.idle) < maxIdleCalls {
 		clear(c.copies)
-		*c = call{wake: c.wake, timer: c.timer, copies: c.copies[:0]}
+		*c = call{wake: c.wake, copies: c.copies[:0]}
 		r.idle = append(r.idle, c)
 	}
 }
 
-func (r *router) reasonToStop(ctx context.Context, c *call) error {
+func (r *router) reasonToStop(c *call) error {
 	switch {
-	case ctx.Err() != nil:
-		return ctx.Err()
+	case c.ctx.Err() != nil:
+		return c.ctx.Err()
 	case r.closed:
 		return errClosed
 	case c.requireLeader && r.noLeader:

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -54,12 +53,12 @@ func (c *call) lane() int {
 func (r *router) laneOf(c *call) *lane { return &r.lanes[c.lane()] }
 
 // release lets as many calls retry as the budget allows.
-func (l *lane) release(now time.Time) {
+func (r *router) release(l *lane, now time.Time) {
 	for len(l.waiting) > 0 && l.budget.allow(now) {
 		c := l.waiting[0]
 		l.leave(c)
 		c.paid = true
-		signal(c.wake)
+		r.nudge(c)
 	}
 }
 
@@ -74,15 +73,15 @@ func (l *lane) leave(c *call) {
 func (r *router) releaseRetries(now time.Time) {
 	for i := range r.lanes {
 		l := &r.lanes[i]
-		if l.release(now); len(l.waiting) > 0 {
+		if r.release(l, now); len(l.waiting) > 0 {
 			r.lookAgain(l.budget.nextProbe())
 		}
 	}
 }
 
 // advance sends the call's next copy if one is due. It returns when to call it again, or zero to
-// wait until woken.
-func (r *router) advance(ctx context.Context, c *call, now time.Time) time.Time {
+// wait until nudged.
+func (r *router) advance(c *call, now time.Time) time.Time {
 	before := len(c.copies)
 	c.copies = slices.DeleteFunc(c.copies, func(s sentCopy) bool { return s.link.closed })
 	if len(c.copies) < before {
@@ -102,7 +101,7 @@ func (r *router) advance(ctx context.Context, c *call, now time.Time) time.Time 
 		return c.notUntil
 	}
 	if !c.paid && len(c.copies) > 0 {
-		return r.hedge(ctx, c, now)
+		return r.hedge(c, now)
 	}
 	if !c.paid && !r.payForRetry(c, now) {
 		return time.Time{}
@@ -111,15 +110,15 @@ func (r *router) advance(ctx context.Context, c *call, now time.Time) time.Time 
 	if l == nil {
 		return next
 	}
-	return r.send(ctx, c, l, now)
+	return r.send(c, l, now)
 }
 
-// payForRetry reports whether c may be retried now. If not, it is woken when it may.
+// payForRetry reports whether c may be retried now. If not, it is nudged when it may.
 func (r *router) payForRetry(c *call, now time.Time) bool {
 	if l := r.laneOf(c); !c.queued {
 		l.waiting, c.queued = append(l.waiting, c), true
-		if l.release(now); len(l.waiting) == 1 {
-			r.rerouteSoon(now) // to schedule the probe
+		if r.release(l, now); len(l.waiting) == 1 {
+			r.reroute(now) // to schedule the probe
 		}
 	}
 	return c.paid
@@ -127,11 +126,11 @@ func (r *router) payForRetry(c *call, now time.Time) bool {
 
 // hedge sends a late call to one more replica. When the whole cluster stalls, as in a change of
 // leader, every client is here at once, and what they do together must not be the next stall.
-func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
+func (r *router) hedge(c *call, now time.Time) time.Time {
 	if r.noHedging || len(c.copies) >= maxCopies {
 		return time.Time{}
 	}
-	if r.noteWake(c.wakeAt, now); now.Before(r.starvedUntil) {
+	if now.Before(r.starvedUntil) {
 		c.notUntil = r.starvedUntil
 		return c.notUntil
 	}
@@ -140,7 +139,7 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 		if l, _ := r.pick(c, now); l != nil {
 			r.hedges.take()
 			r.scout = c
-			return r.send(ctx, c, l, now)
+			return r.send(c, l, now)
 		}
 	}
 	spareDue := first.Add(max(minSpareDelay, spareFactor*c.delay))
@@ -148,14 +147,14 @@ func (r *router) hedge(ctx context.Context, c *call, now time.Time) time.Time {
 		// Just after a move, commands are late because of the backlog, and thousands lack a standby.
 		if now.Before(r.standbyAt) && !r.heardSince(now.Add(-minSpareDelay)) {
 			r.standbyAt = now
-			r.rerouteSoon(now)
+			r.reroute(now)
 		}
 		if !now.Before(spareDue) && now.After(r.spareUntil) {
 			r.spareUntil = now.Add(spareLifetime)
-			r.rerouteSoon(now)
+			r.reroute(now)
 		}
 	}
-	// Look again ever more rarely: in an outage every call is here. News wakes it sooner.
+	// Look again ever more rarely: in an outage every call is here. News nudges it sooner.
 	next := now.Add(max(now.Sub(first), c.delay))
 	if now.Before(spareDue) && spareDue.Before(next) {
 		next = spareDue
@@ -218,7 +217,7 @@ func (r *router) pick(c *call, now time.Time) (fallback *link, next time.Time) {
 }
 
 // send queues a copy of c on l, and returns when that copy will be late.
-func (r *router) send(ctx context.Context, c *call, l *link, now time.Time) time.Time {
+func (r *router) send(c *call, l *link, now time.Time) time.Time {
 	if c.class != read && c.command.Session == 0 {
 		if r.session == nil {
 			r.session = newSession()
@@ -229,7 +228,7 @@ func (r *router) send(ctx context.Context, c *call, l *link, now time.Time) time
 	if c.session != nil {
 		c.command.LowestUnanswered = c.session.lowest()
 	}
-	r.request = api.Request{Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(ctx, now), Hedge: c == r.scout && len(c.copies) > 0}
+	r.request = api.Request{Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(c.ctx, now), Hedge: c == r.scout && len(c.copies) > 0}
 	r.request.Repeat = c.mayRun || len(c.copies) > 0
 	l.enqueue(api.Kind_KIND_REQUEST, &r.request)
 	r.laneOf(c).leave(c)
@@ -255,11 +254,12 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	now, i := time.Now(), c.copyOn(l)
 	sent := c.copies[i].at
 	c.copies = slices.Delete(c.copies, i, i+1)
-	defer signal(c.wake)
 	if a.Outcome != api.Outcome_OUTCOME_FINAL {
 		r.turnedDown(c, l, a, now)
+		r.nudge(c)
 		return
 	}
+	defer signal(c.wake)
 	c.done, c.err, c.origin = true, a.Failure.Err(), l.notice.Notice
 	switch {
 	case c.err != nil:
@@ -274,10 +274,10 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	}
 	for i := range r.lanes {
 		r.lanes[i].budget.succeeded(now)
-		r.lanes[i].release(now)
+		r.release(&r.lanes[i], now)
 	}
 	if c == r.scout && i > 0 {
-		r.wakeCalls() // they may follow it
+		r.nudgeAll() // they may follow it
 	}
 	r.paceOf(c).observe(now.Sub(sent))
 	if now.Sub(sent) < c.delay {

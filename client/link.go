@@ -144,7 +144,7 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 	l.unsentBytes -= len(written.bytes)
 	written.release()
 	if wasFull && !l.full() {
-		l.router.wakeCalls()
+		l.router.nudgeAll()
 	}
 	next, l.out = l.out, nil
 	l.flushing = next != nil

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"slices"
 	"time"
 )
@@ -54,7 +53,7 @@ func (r *router) unhold(c *call) {
 	}
 }
 
-// releaseHeld wakes as many of the oldest as l has room for.
+// releaseHeld nudges as many of the oldest as l has room for.
 func (r *router) releaseHeld(l *link) {
 	if len(r.held) == 0 {
 		return
@@ -62,7 +61,7 @@ func (r *router) releaseHeld(l *link) {
 	n := l.throttle.free(len(r.held), time.Now())
 	for _, c := range r.held[:n] {
 		c.held = false
-		signal(c.wake)
+		r.nudge(c)
 	}
 	r.held = slices.Delete(r.held, 0, n)
 }
@@ -70,11 +69,11 @@ func (r *router) releaseHeld(l *link) {
 // giveUpAt returns when c should stop waiting to be let in, or zero. Calls left to wait for their
 // deadlines would each be retried by their callers, and the backlog would prolong an overload long
 // after its cause. Renewals never give up, nor do calls without a deadline.
-func (r *router) giveUpAt(ctx context.Context, c *call, now time.Time) time.Time {
+func (r *router) giveUpAt(c *call, now time.Time) time.Time {
 	if len(c.copies) > 0 || c.class == renewal || r.home == nil || !r.home.throttle.on(now) {
 		return time.Time{}
 	}
-	deadline, ok := ctx.Deadline()
+	deadline, ok := c.ctx.Deadline()
 	if !ok {
 		return time.Time{}
 	}

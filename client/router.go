@@ -22,7 +22,7 @@ import (
 const bornLifetime = 5 * time.Second
 
 // A router is the state of one client: its connections, and the calls and watches that use them.
-// It has no goroutine of its own. Callers, the links' readers and one timer take turns under its
+// It has no goroutine of its own. Callers, the links' readers and two timers take turns under its
 // mutex, and nothing blocks while holding it.
 type router struct {
 	options
@@ -46,6 +46,7 @@ type router struct {
 	lastID  uint64
 	calls   map[uint64]*call
 	idle    []*call // for reuse
+	minder  minder
 	watches map[uint64]*watch
 
 	readPace, writePace pace
@@ -70,6 +71,8 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router 
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.minder.timer = time.AfterFunc(time.Hour, r.mind)
+	r.minder.rest()
 	r.timer = time.AfterFunc(time.Hour, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -106,7 +109,7 @@ func (r *router) close() {
 	for len(r.links) > 0 {
 		r.drop(r.links[0])
 	}
-	r.wakeCalls()
+	r.nudgeAll()
 	r.mu.Unlock()
 	r.readers.Wait()
 }
@@ -202,19 +205,13 @@ func (r *router) hearIndex(l *link, index uint64, now time.Time) {
 		return
 	}
 	if !r.bornIsFresh(now) {
-		r.wakeCalls()
+		r.nudgeAll()
 	}
 	r.born, r.bornAt = max(r.born, index), now.Round(0)
 }
 
 func (r *router) bornIsFresh(now time.Time) bool {
 	return !r.bornAt.IsZero() && now.Sub(r.bornAt).Abs() < bornLifetime
-}
-
-func (r *router) wakeCalls() {
-	for _, c := range r.calls {
-		signal(c.wake)
-	}
 }
 
 func signal(wake chan struct{}) {

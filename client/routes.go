@@ -118,18 +118,12 @@ func (r *router) reroute(now time.Time) {
 	r.releaseRetries(now)
 	if r.changed {
 		r.changed = false
-		r.wakeCalls()
+		r.nudgeAll()
 		for _, w := range r.watches {
 			signal(w.wake)
 		}
 	}
 	r.timer.Reset(r.timerAt.Sub(now))
-}
-
-// rerouteSoon has the timer's goroutine reroute, which spares a caller's stack.
-func (r *router) rerouteSoon(now time.Time) {
-	r.timerAt = now
-	r.timer.Reset(0)
 }
 
 // lookAgain makes the reroute in progress schedule another, no later than at.
