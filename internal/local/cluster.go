@@ -43,6 +43,7 @@ type Config struct {
 // except that only one at a time may start or stop any one replica.
 type Cluster struct {
 	replicas []*replica
+	cfg      Config
 	tempDir  string
 	ports    []reservation
 }
@@ -75,6 +76,7 @@ func Start(cfg Config) (_ *Cluster, err error) {
 	if c.ports, err = reservePorts(ports, cfg.FirstPort); err != nil {
 		return nil, err
 	}
+	c.cfg = cfg
 	if err := c.plan(cfg); err != nil {
 		return nil, err
 	}
@@ -125,6 +127,7 @@ func (c *Cluster) plan(cfg Config) error {
 			r.metricsURL = "http://" + c.ports[2*cfg.Replicas+i].address()
 			r.args = append(r.args, "--listen-metrics-urls", r.metricsURL)
 		}
+		r.peerURL = peerURL
 		c.replicas = append(c.replicas, r)
 		members = append(members, name+"="+peerURL)
 	}
@@ -254,7 +257,7 @@ func (c *Cluster) Leader(ctx context.Context) (int, error) {
 
 func (c *Cluster) awake() (replicas []int) {
 	for i, r := range c.replicas {
-		if p := r.process.Load(); !p.killed.Load() && !p.paused.Load() {
+		if p := r.process.Load(); p != nil && !p.killed.Load() && !p.paused.Load() {
 			replicas = append(replicas, i)
 		}
 	}

@@ -25,6 +25,7 @@ const (
 
 type replica struct {
 	name, endpoint   string
+	peerURL          string
 	metricsURL       string
 	dataDir, logPath string
 	binary           string
@@ -103,6 +104,9 @@ func (r *replica) signal(sig syscall.Signal) error {
 
 func (r *replica) crashed() error {
 	p := r.process.Load()
+	if p == nil {
+		return nil
+	}
 	select {
 	case <-p.exited:
 		if !p.killed.Load() {

@@ -100,7 +100,7 @@ func Found(t testing.TB, replicas int, command func(i int) []string, flags ...st
 			t.Error(err)
 		}
 		if t.Failed() {
-			for i := range replicas {
+			for i := range c.Endpoints() {
 				t.Logf("log of %s:\n%s", c.Name(i), c.Log(i))
 			}
 		}
