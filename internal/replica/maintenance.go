@@ -103,7 +103,7 @@ func (r *Replica) stepHandOver() bool {
 // receiveInvitation starts an ordinary election, so a late or repeated one is safe.
 func (r *Replica) receiveInvitation(p *peer, i *wire.Invitation) {
 	if last := r.tail.last(); p.ID == r.leader && i.Term == r.term && last.Term == i.Term && last.Index >= i.LastIndex &&
-		r.standing.confirmed() && !r.unfit() {
+		r.standing.confirmed() && !r.unfit() && r.rosterIsRecent() {
 		r.campaignNow()
 	}
 }
