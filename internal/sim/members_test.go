@@ -99,9 +99,7 @@ func TestAnOldDiskAndTwoFormerMembersElectNobody(t *testing.T) {
 		t.Errorf("read %d, want %d", got, written)
 	}
 	for _, m := range []*Machine{first, second} {
-		if why := m.Status().Waiting; !strings.Contains(why, "removed") {
-			t.Errorf("%s says %q", m.name, why)
-		}
+		within(t, c, time.Second, "the news of the removal", func() bool { return strings.Contains(m.Status().Waiting, "has been removed") })
 	}
 	c.Finish()
 }
