@@ -95,6 +95,9 @@ func panel(rows []row, experiment string, f figure) (*plot.Plot, error) {
 	p := plot.New()
 	p.X.Label.Text, p.Y.Label.Text = xLabels[experiment], f.label
 	p.Legend.Left, p.Legend.Top, p.Legend.Padding = true, f.ticks != nil, 2
+	if experiment == "load" && f.ticks == nil { // these lines start high and end low
+		p.Legend.Top, p.Legend.XOffs = true, 4.5*vg.Centimeter
+	}
 	p.Add(plotter.NewGrid())
 	var xs []float64
 	for _, system := range systems {
