@@ -41,6 +41,13 @@ func (d clientDriver) do(ctx context.Context, req proto.Message) (proto.Message,
 	case *pb.CompactionRequest:
 		resp, err := d.Compact(ctx, r.Revision, when(r.Physical, clientv3.WithCompactPhysical())...)
 		return (*pb.CompactionResponse)(resp), err
+	case *pb.AlarmRequest:
+		return d.alarm(ctx, r)
+	case *pb.HashRequest:
+		return d.leases.do(ctx, r)
+	case *pb.HashKVRequest:
+		resp, err := d.HashKV(ctx, d.Endpoints()[0], r.Revision)
+		return (*pb.HashKVResponse)(resp), err
 	}
 	return d.doLease(ctx, req)
 }

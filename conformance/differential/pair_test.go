@@ -131,6 +131,7 @@ func (p *pair) normalize(resp proto.Message) {
 	if h := headerOf(resp); h != nil {
 		h.ClusterId, h.MemberId, h.RaftTerm = min(h.ClusterId, 1), min(h.MemberId, 1), min(h.RaftTerm, 1)
 	}
+	normalizeMaintenance(resp)
 	switch r := resp.(type) {
 	case *pb.LeaseTimeToLiveResponse:
 		slices.SortFunc(r.Keys, bytes.Compare)

@@ -73,6 +73,12 @@ func (d *rawDriver) do(ctx context.Context, req proto.Message) (proto.Message, e
 		return leases.LeaseTimeToLive(ctx, r)
 	case *pb.LeaseLeasesRequest:
 		return leases.LeaseLeases(ctx, r)
+	case *pb.AlarmRequest:
+		return pb.NewMaintenanceClient(conn).Alarm(ctx, r)
+	case *pb.HashRequest:
+		return pb.NewMaintenanceClient(conn).Hash(ctx, r)
+	case *pb.HashKVRequest:
+		return pb.NewMaintenanceClient(conn).HashKV(ctx, r)
 	case *pb.LeaseKeepAliveRequest:
 		return renewOnce(ctx, leases, r)
 	}

@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
 
@@ -150,6 +152,31 @@ func each(tx *bbolt.Tx, bucket string, visit func(value []byte) error) error {
 	return nil
 }
 
-func loadAuth(tx *bbolt.Tx, _ *store.Store) error {
-	return each(tx, "authUsers", func([]byte) error { return errors.New("the snapshot has users, which cannot be imported yet") })
+func loadAuth(tx *bbolt.Tx, st *store.Store) error {
+	var users []*authpb.User
+	var roles []*authpb.Role
+	err := errors.Join(
+		each(tx, "authUsers", func(value []byte) error {
+			users = append(users, new(authpb.User))
+			return proto.Unmarshal(value, users[len(users)-1])
+		}),
+		each(tx, "authRoles", func(value []byte) error {
+			roles = append(roles, new(authpb.Role))
+			return proto.Unmarshal(value, roles[len(roles)-1])
+		}))
+	if err != nil {
+		return fmt.Errorf("the snapshot is damaged: a user or role is malformed: %w", err)
+	}
+	var enabled bool
+	var revision uint64
+	if settings := tx.Bucket([]byte("auth")); settings != nil {
+		enabled = bytes.Equal(settings.Get([]byte("authEnabled")), []byte{1})
+		if value := settings.Get([]byte("authRevision")); len(value) == 8 {
+			revision = binary.BigEndian.Uint64(value)
+		}
+	}
+	if enabled || len(users)+len(roles) > 0 {
+		st.SetAuth(auth.Import(enabled, revision, users, roles))
+	}
+	return nil
 }

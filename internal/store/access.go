@@ -1,6 +1,7 @@
 package store
 
 import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -93,6 +94,8 @@ func (s *Store) permits(u *auth.User, op api.Op, r *request) bool {
 		return s.permitsTxn(u, &r.txn)
 	case api.Op_OP_LEASE_GRANT, api.Op_OP_MEMBER_LIST:
 		return true
+	case api.Op_OP_ALARM:
+		return r.first == int64(pb.AlarmRequest_GET)
 	case api.Op_OP_LEASE_REVOKE, api.Op_OP_LEASE_RENEW:
 		return s.permitsLease(u, r.first, (*auth.State).MayWrite)
 	case api.Op_OP_LEASE_TIME_TO_LIVE:
