@@ -48,7 +48,7 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 | Progress request while a watch starts at the next revision | dropped | answered |
 | Progress request while a watch is catching up | dropped | answered when it has caught up |
 | History | kept until compacted | also trimmed to `--history-bytes` |
-| A full store | an alarm that must be cleared | refuses growth until there is room; no alarms are listed or raised |
+| A full store | an alarm that must be cleared | refuses growth until there is room; its alarm only reports that, and ends by itself |
 | `Defragment` | rewrites the file | succeeds and does nothing |
 | `Status.version` | its own | "3.7.4", by which Kubernetes chooses features |
 | `MemberList` | linearizable on request | from local knowledge |

@@ -19,6 +19,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/local"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
 
@@ -161,6 +162,35 @@ func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {
 	if resp, err := cli.Put(patient(t), "planted", "again", clientv3.WithPrevKV()); err != nil ||
 		resp.Header.Revision != saved.Revision+1001 || string(resp.PrevKv.GetValue()) != "safe" {
 		t.Errorf("after revision %d and a bump, a put gave %v, %v", saved.Revision, resp, err)
+	}
+}
+
+func TestAMemberRestoredFromAnotherBackupNeverServes(t *testing.T) {
+	old, dir := localtest.Start(t, 1), t.TempDir()
+	for _, name := range []string{"earlier", "later"} {
+		_, err := connect(t, old.Endpoints()...).Put(patient(t), "taken", name)
+		must(t, err)
+		snapshotJSON(t, "save", filepath.Join(dir, name), endpointsFlag(old))
+	}
+	for odd := range 3 { // one of them is the first to stand for election
+		c, err := local.Start(local.Config{Binary: localtest.Binary(t), Replicas: 3, Flags: []string{"--keep-stock-clients"},
+			Prepare: func(i int, identity []string) error {
+				snapshotJSON(t, append([]string{"restore", filepath.Join(dir, map[bool]string{true: "later", false: "earlier"}[i == odd])}, identity...)...)
+				return nil
+			}})
+		must(t, err)
+		t.Cleanup(func() { c.Stop() })
+		must(t, c.WaitServing(patient(t), (odd+1)%3, (odd+2)%3))
+		if resp, err := connect(t, c.Endpoints()...).Get(patient(t), "taken"); err != nil || string(resp.Kvs[0].Value) != "earlier" {
+			t.Errorf("got %v, %v", resp, err)
+		}
+		if st := inspect(t, c, odd); st.Serving || !strings.Contains(st.Waiting, "differs from the majority") {
+			t.Errorf("the odd one has %v", st)
+		}
+		if log := c.Log(odd); strings.Contains(strings.Split(log, "differs from the majority")[0], "leader known") {
+			t.Errorf("it found out only after the election:\n%s", log)
+		}
+		must(t, c.Stop())
 	}
 }
 

@@ -79,7 +79,10 @@ func TestHashes(t *testing.T) {
 			p.settle()
 			p.do(&pb.HashRequest{})
 			for rev := range p.revision + 2 {
-				p.do(&pb.HashKVRequest{Revision: rev})
+				// For the very revision compacted at, etcd repeats an answer from before the compaction.
+				if compaction, _ := req.(*pb.CompactionRequest); compaction == nil || rev != compaction.Revision {
+					p.do(&pb.HashKVRequest{Revision: rev})
+				}
 			}
 		}
 		// What the two have in common is that a cluster's members agree.

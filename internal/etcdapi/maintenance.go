@@ -50,20 +50,12 @@ func (g *generation) downgrade(*pb.DowngradeRequest) (*pb.DowngradeResponse, err
 	return nil, errNoDowngrade
 }
 
-// maintainer returns the backend, if the caller may maintain it.
-func (g *generation) maintainer(ctx context.Context) (service.Maintainer, error) {
+func (g *generation) moveLeader(ctx context.Context, req *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
 	m, ok := g.backend.(service.Maintainer)
 	if !ok {
 		return nil, errNotAReplica
 	}
-	return m, g.requireRoot(ctx)
-}
-
-func (g *generation) moveLeader(ctx context.Context, req *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
-	m, err := g.maintainer(ctx)
-	if err == nil {
-		err = m.MoveLeader(ctx, req.TargetID)
-	}
+	err := m.MoveLeader(ctx, req.TargetID)
 	st, _ := g.backend.Status()
 	return &pb.MoveLeaderResponse{Header: header(st, st.Revision)}, err
 }
@@ -72,13 +64,14 @@ func (g *generation) snapshot(stream grpc.ServerStream) error {
 	if err := stream.RecvMsg(new(pb.SnapshotRequest)); err != nil {
 		return err
 	}
-	m, err := g.maintainer(stream.Context())
-	if err != nil {
-		return err
+	m, ok := g.backend.(service.Maintainer)
+	if !ok {
+		return errNotAReplica
 	}
 	st, _ := g.backend.Status()
 	out := &blobWriter{stream: stream, remaining: st.StateBytes}
-	if err = m.Snapshot(stream.Context(), out); err == nil {
+	err := m.Snapshot(stream.Context(), out)
+	if err == nil {
 		return stream.SendMsg(&pb.SnapshotResponse{Version: StorageVersion})
 	} else if !out.begun && errors.Is(err, api.ErrNotServing) {
 		return errTryElsewhere

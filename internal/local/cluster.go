@@ -13,6 +13,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -222,7 +223,7 @@ func (c *Cluster) WaitServing(ctx context.Context, replicas ...int) error {
 				_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
 				return err
 			})
-			if err == nil {
+			if err == nil || errors.Is(err, rpctypes.ErrGRPCUserEmpty) { // only a store that is up to date refuses it so
 				break
 			}
 			if err := c.Crashed(); err != nil {

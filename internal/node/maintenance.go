@@ -50,7 +50,7 @@ func (n *node) isCurrent() bool {
 	answer := make(chan service.Answer, 1)
 	for deadline := time.Now().Add(confirmTimeout); time.Now().Before(deadline); {
 		n.Submit(&service.Call{
-			Command: &api.Command{Op: api.Op_OP_ALARM}, // the cheapest linearizable read
+			Command: &api.Command{Op: api.Op_OP_ALARM}, // the cheapest linearizable read; a lack of rights shows only after the wait
 			Timeout: max(time.Until(deadline), time.Millisecond),
 			Done:    func(a service.Answer) { answer <- a },
 		})
@@ -98,7 +98,7 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool) error {
 // await has the loop do something, and waits for the result. It enters a full inbox, since the
 // callers are few and each waits.
 func (n *node) await(ctx context.Context, do func(now time.Duration), result <-chan error) error {
-	if !n.inbox.Force(event{do: do}) {
+	if ctx.Err() == nil && !n.inbox.Force(event{do: do}) {
 		return api.ErrNotServing
 	}
 	select {

@@ -31,6 +31,9 @@ func (s *standing) admitted() bool  { return s.level != wire.Standing_STANDING_U
 func (s *standing) confirmed() bool { return s.level == wire.Standing_STANDING_CONFIRMED }
 
 func (r *Replica) startStanding(from storage.Recovered) {
+	if from.State.Provisional && r.applied() > 0 {
+		r.noteHash(r.applied()) // the others may have been restored from another backup
+	}
 	// A founding vote is not enough: the founding may have been cut short, or have come too late.
 	if r.cfg.TrustDisk && from.State.Whole && !from.State.Provisional && from.Base.Index+uint64(len(from.Entries)) > 0 {
 		r.standing.level = wire.Standing_STANDING_CONFIRMED

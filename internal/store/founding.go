@@ -12,8 +12,13 @@ import (
 // This file prepares the state from which a new cluster starts. None of it may be used on the
 // store of a running replica.
 
-// maxFoundingRevision leaves room to count on.
-const maxFoundingRevision = 1 << 62
+const (
+	// maxFoundingRevision leaves room to count on.
+	maxFoundingRevision = 1 << 62
+	// A new cluster's log begins at a multiple of foundingIndex. Members that were given different
+	// states then begin at the same index, where they compare their hashes.
+	foundingIndex = 1 << 32
+)
 
 // LoadChange adds one change from another system's history, with the revisions that it had
 // there. Changes must come in order. A version of 0 is a deletion.
@@ -66,7 +71,7 @@ func (s *Store) CompactAt(rev int64) error {
 // Refound makes the state that of a new cluster, whose log begins after the position returned.
 // The index never falls, because sessions are dated by it. The old members, and their alarms, are dropped.
 func (s *Store) Refound() (index, term uint64) {
-	s.index, s.term, s.alarms = s.index+1, 1, alarms{}
+	s.index, s.term, s.alarms = s.index-s.index%foundingIndex+foundingIndex, 1, alarms{}
 	s.ForgetRoster()
 	return s.index, s.term
 }
