@@ -141,7 +141,7 @@ function showTimeline(events) {
   const text = JSON.stringify(events);
   if (text === shownEvents) return; // which keeps a reader's selection
   shownEvents = text;
-  byId("timeline").replaceChildren(...events.slice().reverse().map(e =>
+  byId("timeline").replaceChildren(...events.slice().sort((a, b) => a.at - b.at).reverse().map(e =>
     el("li", eventTones[e.kind] ?? "plain", el("time", "faint", clock(e.at)), el("i"), el("span", "", e.text))));
 }
 
