@@ -26,9 +26,9 @@ const (
 type Vitals struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Clients uint32                 `protobuf:"varint,1,opt,name=clients,proto3" json:"clients,omitempty"` // open connections
-	Waiting string                 `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`  // as in Status
+	Waiting string                 `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`  // why it is not serving, if it is not
 	Window  int64                  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`   // the time that the rest covers
-	// The calls that it answered, counted by how long they took, in ten buckets a decade from 0.1 ms.
+	// The calls that it answered, counted by how long they took, in twenty buckets a decade from 0.1 ms.
 	Latencies     []uint64     `protobuf:"varint,4,rep,packed,name=latencies,proto3" json:"latencies,omitempty"`
 	Failed        uint64       `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`                  // calls that it refused, or gave up on
 	SyncP99       int64        `protobuf:"varint,6,opt,name=sync_p99,json=syncP99,proto3" json:"sync_p99,omitempty"` // or the sync in progress, if that is longer

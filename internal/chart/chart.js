@@ -31,7 +31,7 @@ function size(bytes) {
 // key makes the legend's entry for a series.
 function key(series) {
   const entry = el("span", "", series.label);
-  entry.style.setProperty("--swatch", colour(series.colour));
+  entry.style.setProperty("--swatch", series.colour.startsWith("--") ? `var(${series.colour})` : series.colour);
   return entry;
 }
 

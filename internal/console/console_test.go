@@ -19,13 +19,15 @@ func look(leader string, term uint64, a survey.Member) Look {
 func TestTheTimelineTellsEachChangeOnce(t *testing.T) {
 	var b Board
 	well, cpu := survey.Member{}, survey.Member{Slow: "cpu", Evidence: "replies take 90 ms"}
+	restarted := survey.Member{Waiting: "restarted"}
 	for i, l := range []Look{
 		look("a", 1, well), look("a", 1, well),
 		look("", 1, well), // a brief election
 		look("b", 2, survey.Member{Slow: "network", Evidence: "replies take 31 ms"}),
 		look("b", 2, cpu), look("b", 2, cpu), look("b", 2, cpu), look("b", 2, cpu),
 		look("b", 2, survey.Member{Slow: "disk", Evidence: "fsync takes 1.0 s"}),
-		look("b", 2, survey.Member{Waiting: "restarted"}), look("b", 2, well),
+		look("b", 2, restarted), look("b", 2, restarted), look("b", 2, restarted), look("b", 2, well),
+		look("b", 2, survey.Member{Waiting: "a moment"}), look("b", 2, well),
 		look("", 2, survey.Member{Waiting: "electing"}), look("", 2, well), look("", 2, well),
 		look("b", 2, well),
 	} {

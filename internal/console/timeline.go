@@ -14,8 +14,8 @@ const (
 	// settleMillis is how long a verdict's line follows its evidence. The first is only what
 	// crossed a threshold, and a stopped processor looks like a slow network until it wakes.
 	settleMillis = 2000
-	// An election that is over within electionMillis is shown only by its result.
-	electionMillis = 1000
+	// An election or other wait that is over within briefMillis is shown only by its result.
+	briefMillis = 750
 )
 
 // An event is a line of the timeline.
@@ -36,7 +36,13 @@ type timeline struct {
 	term       uint64
 	ledAt      int64
 	leaderless bool
-	waiting    map[string]bool // by member
+	waits      map[string]wait // by member
+}
+
+// A wait is a member's present spell of not serving.
+type wait struct {
+	since int64
+	told  bool
 }
 
 func (t *timeline) add(e event) {
@@ -61,19 +67,18 @@ func (t *timeline) observe(r *survey.Report, now int64) {
 			}
 		}
 	}
-	waiting := map[string]bool{}
+	waits := map[string]wait{}
 	for _, m := range r.Members {
-		waiting[m.Name] = t.waiting[m.Name]
+		waits[m.Name] = t.waits[m.Name]
 		if r.Leader == "" {
 			continue // everyone is waiting, and there may be no majority to give verdicts
 		}
 		t.observeVerdict(m, now)
-		if known := m.Answered || m.Figures != nil; known && waiting[m.Name] != (m.Waiting != "") {
-			waiting[m.Name] = m.Waiting != ""
-			t.observeWaiting(m, now)
+		if known := m.Answered || m.Figures != nil; known {
+			waits[m.Name] = t.observeWait(m, waits[m.Name], now)
 		}
 	}
-	t.waiting = waiting
+	t.waits = waits
 	t.observeLeader(r, now)
 }
 
@@ -96,17 +101,25 @@ func (t *timeline) observeVerdict(m survey.Member, now int64) {
 	}
 }
 
-func (t *timeline) observeWaiting(m survey.Member, now int64) {
-	if m.Waiting != "" {
-		t.add(event{At: now, Kind: "waiting", Member: m.Name, Text: fmt.Sprintf("%s says: %s.", m.Name, m.Waiting)})
-	} else {
-		t.add(event{At: now, Kind: "healthy", Member: m.Name, Text: m.Name + " is serving."})
+func (t *timeline) observeWait(m survey.Member, w wait, now int64) wait {
+	switch {
+	case m.Waiting == "":
+		if w.told {
+			t.add(event{At: now, Kind: "healthy", Member: m.Name, Text: m.Name + " is serving."})
+		}
+		return wait{}
+	case w.since == 0:
+		w.since = now
+	case !w.told && now-w.since >= briefMillis:
+		w.told = true
+		t.add(event{At: w.since, Kind: "waiting", Member: m.Name, Text: fmt.Sprintf("%s says: %s.", m.Name, m.Waiting)})
 	}
+	return w
 }
 
 func (t *timeline) observeLeader(r *survey.Report, now int64) {
 	if r.Leader == "" {
-		if t.leader != "" && !t.leaderless && now-t.ledAt >= electionMillis {
+		if t.leader != "" && !t.leaderless && now-t.ledAt >= briefMillis {
 			t.leaderless = true
 			t.add(event{At: now, Kind: "leaderless", Text: r.Findings[0]})
 		}

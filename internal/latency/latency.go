@@ -8,11 +8,12 @@ import (
 )
 
 // Buckets is the number of counts in a Histogram. The last is for all beyond the highest bound.
-const Buckets = 52
+const Buckets = 102
 
-// bounds runs from 0.1 ms to 10 s in ten round steps a decade, and so includes 25 ms.
+// bounds runs from 0.1 ms to 10 s in twenty round steps a decade, and so includes 25 ms.
 var bounds = func() (b [Buckets - 1]time.Duration) {
-	steps, unit := [...]time.Duration{100, 125, 160, 200, 250, 320, 400, 500, 640, 800}, time.Microsecond
+	steps := [...]time.Duration{100, 112, 125, 140, 160, 180, 200, 225, 250, 280, 320, 360, 400, 450, 500, 560, 640, 720, 800, 900}
+	unit := time.Microsecond
 	for i := range b {
 		if i > 0 && i%len(steps) == 0 {
 			unit *= 10
@@ -71,7 +72,7 @@ func (h Histogram) Count() (n uint64) {
 }
 
 // Quantile estimates the duration that the share q is within, or returns zero if h is empty.
-// It is off by at most a bucket's width, which is about a quarter.
+// It is off by at most a bucket's width, which is about an eighth.
 func (h Histogram) Quantile(q float64) time.Duration {
 	rank, lower := q*float64(h.Count()), time.Duration(0)
 	if rank == 0 {

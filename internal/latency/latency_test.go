@@ -19,7 +19,7 @@ func TestQuantilesAreWithinABucket(t *testing.T) {
 		}
 		// Of fewer than a hundred, the p99 is the longest.
 		got, want := float64(h.Since(earlier).Quantile(0.99)), float64(slices.Max(all))
-		if got > want*1.28 || want > got*1.28 {
+		if got > want*1.15 || want > got*1.15 {
 			t.Fatalf("p99 = %v, want about %v", got, want)
 		}
 	})

@@ -158,11 +158,11 @@ func (s scrape) counter(name, help string, value uint64, labels ...string) {
 	s.send(prometheus.NewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value)))
 }
 
-// histogram gives every second bound, which still includes 1 ms, 25 ms and 1 s.
+// histogram gives every fourth bound, which still includes 1 ms, 25 ms and 1 s.
 func (s scrape) histogram(name, help string, h latency.Histogram, labels ...string) {
 	buckets, within := map[float64]uint64{}, uint64(0)
 	for i, n := range h.Counts[:latency.Buckets-1] {
-		if within += n; i%2 == 0 {
+		if within += n; i%4 == 0 {
 			buckets[latency.Bound(i).Seconds()] = within
 		}
 	}

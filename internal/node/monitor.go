@@ -119,7 +119,9 @@ func (n *node) shareFigures(ctx context.Context) {
 		now := n.now()
 		status, _ := n.Status()
 		v := vitalsBetween(recent[0].Figures, f)
-		v.Window, v.Waiting = int64(now-recent[0].at), status.Waiting
+		if v.Window = int64(now - recent[0].at); !status.Serving {
+			v.Waiting = status.Waiting
+		}
 		m.heard(status.MemberID, v, now)
 		for _, p := range f.Peers {
 			n.transport.Send(p.ID, wire.Control, &wire.Message{Vitals: v})

@@ -43,7 +43,7 @@ func TestReports(t *testing.T) {
 		"the whole story from one endpoint": {[]Answer{answerOf(1, func(s *api.Status) {
 			accuseC(s)
 			s.Members[2].Observed = &api.Observation{Applied: 90, SlowFor: 14e9, Deposed: true,
-				Vitals: &api.Vitals{Clients: 7, Window: 5e8, Latencies: []uint64{10: 100}, SyncP99: 302e6}}
+				Vitals: &api.Vitals{Clients: 7, Window: 5e8, Latencies: []uint64{20: 100}, SyncP99: 302e6}}
 		})}, false, []string{
 			"c c:1 follower - 90 10 7 200 1.0 ms 302 ms slow: disk", "c has a slow disk: fsync takes 1s, for 14 s; leadership moved to a."}},
 		"probation": {[]Answer{answerOf(1, func(s *api.Status) {
