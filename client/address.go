@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tlsconn"
 )
 
 // An address is a parsed endpoint.
@@ -60,11 +61,12 @@ func (a address) connect(ctx context.Context, dial dialFunc) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The socket is closed beneath TLS, whose own Close would wait to write to a frozen peer.
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	conn := socket
 	if a.tls != nil {
-		conn = tls.Client(socket, a.tls)
+		if conn, err = tlsconn.Client(ctx, socket, a.tls); err != nil {
+			return nil, err
+		}
 	}
 	_, err = io.WriteString(conn, api.Preface)
 	return conn, err

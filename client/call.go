@@ -49,7 +49,9 @@ type call struct {
 	session       *session // nil for a read, for a borrowed identity, and until first sent
 	out           response
 
-	began    time.Time
+	began            time.Time
+	logins, refusals int // the account's when it got its token; and of its tokens
+
 	copies   []sentCopy // unanswered, oldest first, at most one a link
 	mayRun   bool       // a copy that is no longer in copies may have been applied
 	failures int
@@ -124,14 +126,21 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	if !slices.Equal(names, r.names) {
 		r.reroute(time.Now())
 	}
-	c := r.begin(class, time.Now())
+	now := time.Now()
+	c := r.begin(class, now)
 	defer r.recycle(c)
 	c.ctx, c.out, c.requireLeader, c.delay = ctx, out, needsLeader, r.paceOf(c).hedgeDelay(len(body))
 	c.command.Op, c.command.Body = op, body
+	c.command.Credential, c.logins = r.credential(now), r.account.logins
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
 	}
-	if r.await(c); !c.done {
+	for r.await(c); c.err != nil && refusesToken(c.err); r.await(c) {
+		if err := r.logInAgain(ctx, c); err != nil {
+			return r.abandon(c, err)
+		}
+	}
+	if !c.done {
 		return r.abandon(c, c.stopped)
 	}
 	if c.err != nil && errors.Is(c.err, api.ErrForgotten) {

@@ -29,10 +29,10 @@ import (
 const grpcIdle = 5 * time.Second
 
 // New returns a client whose KV, Lease, Watcher and Cluster use the native protocol. Like clientv3.New it
-// does not wait for a connection.
+// does not wait for a connection, unless it has a user name and a password to log in with.
 //
 // Maintenance and Auth use gRPC, on one connection that exists only while they are in
-// use. The configuration's DialOptions, credentials, keep-alive and retry settings apply to that
+// use. The configuration's DialOptions, keep-alive and retry settings apply to that
 // connection alone.
 func New(cfg clientv3.Config) (*clientv3.Client, error) {
 	return newClient(cfg, options{dial: dialSocket})
@@ -51,6 +51,11 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig":[{"pick_first":{"shuffleAddressList":true}}]}`),
 		grpc.WithIdleTimeout(grpcIdle),
 	}, cfg.DialOptions)
+	user, password, login := cfg.Username, cfg.Password, new(grpcLogin)
+	logsIn := user != "" && password != "" && cfg.Token == ""
+	if logsIn {
+		cfg.Username, cfg.Password, cfg.DialOptions = "", "", append(cfg.DialOptions, login.options()...)
+	}
 	cli, err := clientv3.New(cfg)
 	if err != nil {
 		return nil, err
@@ -63,5 +68,12 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	cli.Lease = lessor{clientv3.NewLeaseFromLeaseClient(leaseStub{r}, cli, cfg.DialTimeout+time.Second), r}
 	cli.Watcher = newWatcher(r)
 	cli.Cluster = clientv3.NewClusterFromClusterClient(clusterStub{r, clientv3.RetryClusterClient(cli)}, cli)
+	if logsIn {
+		login.r = r
+		if err := r.logInFirst(user, password, cfg.DialTimeout); err != nil {
+			_ = cli.Close()
+			return nil, err
+		}
+	}
 	return cli, nil
 }

@@ -3,8 +3,13 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -12,7 +17,7 @@ import (
 // Inspect returns what the replica at endpoint knows of itself and its cluster. The replica
 // answers from local knowledge, so this works without a quorum. tlsConfig may be nil.
 func Inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config) (*api.Status, error) {
-	body, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_INSPECT)
+	body, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_INSPECT, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -27,13 +32,31 @@ func Inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config) (*api.
 // elect a leader, although a missing or emptied one may have held the only copy of a write. It
 // fails unless the cluster is waiting for just that. tlsConfig may be nil.
 func AcceptRisk(ctx context.Context, endpoint string, tlsConfig *tls.Config) error {
-	_, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK)
+	return AcceptRiskAs(ctx, endpoint, tlsConfig, "", "")
+}
+
+// AcceptRiskAs is AcceptRisk by a user, who logs in at that replica.
+func AcceptRiskAs(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string) error {
+	var login pb.AuthenticateResponse
+	if user != "" {
+		body, err := proto.Marshal(&pb.AuthenticateRequest{Name: user, Password: password})
+		if err == nil {
+			body, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_REQUEST, &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body})
+		}
+		if err == nil {
+			err = proto.Unmarshal(body, &login)
+		}
+		if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
+			return err
+		}
+	}
+	_, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK, &api.Command{Credential: []byte(login.Token)})
 	return err
 }
 
 // ask makes one request on a connection of its own, and returns the answer's body.
-func ask(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.Kind) ([]byte, error) {
-	answer, err := exchange(ctx, parseAddress(endpoint, tlsConfig), kind)
+func ask(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.Kind, command *api.Command) ([]byte, error) {
+	answer, err := exchange(ctx, parseAddress(endpoint, tlsConfig), kind, command)
 	if err != nil {
 		if ctx.Err() != nil {
 			err = ctx.Err()
@@ -43,14 +66,14 @@ func ask(ctx context.Context, endpoint string, tlsConfig *tls.Config, kind api.K
 	return answer.Body, answer.Failure.Err()
 }
 
-func exchange(ctx context.Context, to address, kind api.Kind) (*api.Answer, error) {
+func exchange(ctx context.Context, to address, kind api.Kind, command *api.Command) (*api.Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := to.connect(ctx, dialSocket)
 	if err != nil {
 		return nil, err
 	}
-	request := &api.Request{TimeoutMs: timeoutMs(ctx, time.Now())}
+	request := &api.Request{Command: command, TimeoutMs: timeoutMs(ctx, time.Now())}
 	if _, err := conn.Write(api.AppendFrame(nil, kind, request)); err != nil {
 		return nil, err
 	}

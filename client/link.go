@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tlsconn"
 )
 
 // maxUnsentBytes is the backlog at which a link takes no more commands. They go to another
@@ -25,8 +27,10 @@ type link struct {
 	heard    atomic.Int64 // when bytes last arrived, as time since dialed
 
 	// Set before the link is ready. Only whoever set flushing may write.
-	conn  net.Conn
-	eager *eagerWriter
+	conn   net.Conn // for reading
+	socket net.Conn // for writing; the same, or else beneath secure
+	secure *tlsconn.Conn
+	eager  *eagerWriter
 
 	// Guarded by router.mu.
 	closed      bool
@@ -50,7 +54,11 @@ func (l *link) lastHeard() time.Time { return l.dialed.Add(time.Duration(l.heard
 func (l *link) run(ctx context.Context) {
 	conn, err := l.endpoint.address.connect(ctx, l.router.dial)
 	if err == nil {
-		l.conn, l.eager = conn, newEagerWriter(conn)
+		l.conn, l.socket = conn, conn
+		if l.secure, _ = conn.(*tlsconn.Conn); l.secure != nil {
+			l.socket = l.secure.Socket()
+		}
+		l.eager = newEagerWriter(l.socket)
 		err = l.readFrames()
 	}
 	l.router.broken(l, err)
@@ -116,6 +124,7 @@ func (l *link) enqueue(kind api.Kind, m api.Message) {
 
 // flush writes out, which was l.out. It never blocks.
 func (l *link) flush(out *buffer) {
+	l.seal(out)
 	written := l.eager.write(out.bytes)
 	if written == len(out.bytes) {
 		if out, written = l.nextBatch(out), 0; out == nil {
@@ -128,10 +137,21 @@ func (l *link) flush(out *buffer) {
 // drain writes until nothing is left or the connection closes.
 func (l *link) drain(out *buffer, from int) {
 	for ; out != nil; out, from = l.nextBatch(out), 0 {
-		if _, err := l.conn.Write(out.bytes[from:]); err != nil {
+		l.seal(out)
+		if _, err := l.socket.Write(out.bytes[from:]); err != nil {
 			l.router.broken(l, err)
 			return
 		}
+	}
+}
+
+// seal encrypts out, unless it has been or the link is plain.
+func (l *link) seal(out *buffer) {
+	if l.secure != nil && out.plainBytes == 0 {
+		sealed := getBuffer()
+		out.plainBytes = len(out.bytes)
+		out.bytes, sealed.bytes = l.secure.Seal(sealed.bytes, out.bytes), out.bytes
+		sealed.release()
 	}
 }
 
@@ -141,7 +161,7 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 	l.router.mu.Lock()
 	defer l.router.mu.Unlock()
 	wasFull := l.full()
-	l.unsentBytes -= len(written.bytes)
+	l.unsentBytes -= cmp.Or(written.plainBytes, len(written.bytes))
 	written.release()
 	if wasFull && !l.full() {
 		l.router.nudgeAll()
@@ -152,7 +172,10 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 }
 
 // A buffer is borrowed for the length of a command or a write, so an idle client holds none.
-type buffer struct{ bytes []byte }
+type buffer struct {
+	bytes      []byte
+	plainBytes int // its length before it was sealed, if it has been
+}
 
 const maxPooledBytes = 64 << 10
 
@@ -161,7 +184,7 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 func getBuffer() *buffer { return buffers.Get().(*buffer) }
 
 func (b *buffer) release() {
-	if b.bytes = b.bytes[:0]; cap(b.bytes) <= maxPooledBytes {
+	if b.bytes, b.plainBytes = b.bytes[:0], 0; cap(b.bytes) <= maxPooledBytes {
 		buffers.Put(b)
 	}
 }

@@ -42,6 +42,7 @@ type router struct {
 	bornAt   time.Time // by the wall clock, which goes on while the machine sleeps
 	revision int64     // of the latest result
 	session  *session
+	account  account
 
 	lastID  uint64
 	calls   map[uint64]*call
@@ -63,6 +64,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router 
 		maxSendBytes: min(cmp.Or(max(cfg.MaxCallSendMsgSize, 0), api.MaxBodyBytes), api.MaxBodyBytes),
 		maxRecvBytes: cmp.Or(max(cfg.MaxCallRecvMsgSize, 0), math.MaxInt32),
 		calls:        map[uint64]*call{},
+		account:      account{token: []byte(cfg.Token)},
 		watches:      map[uint64]*watch{},
 		hedges:       bucket{burst: hedgeBurst},
 	}

@@ -42,13 +42,14 @@ type watch struct {
 	progressWanted atomic.Bool
 
 	// Owned by the goroutine.
-	cursor       cursor
-	unread       []unreadResponse
-	unreadBytes  int
-	pendingBytes int // of the fragments that the cursor holds
-	consumed     int // bytes not yet credited
-	probeAt      time.Time
-	reopenAt     time.Time
+	cursor           cursor
+	unread           []unreadResponse
+	unreadBytes      int
+	pendingBytes     int // of the fragments that the cursor holds
+	consumed         int // bytes not yet credited
+	probeAt          time.Time
+	reopenAt         time.Time
+	logins, refusals int // as in a call
 
 	// Guarded by router.mu.
 	id    uint64
@@ -131,6 +132,11 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 		resp := new(pb.WatchResponse)
 		if err := w.r.decode(body, resp, origin); err != nil {
 			return cancelled(err)
+		}
+		if again, err := w.logInAgain(ctx, resp); err != nil {
+			return cancelled(err)
+		} else if again {
+			continue
 		}
 		out, show := w.cursor.take(resp)
 		if out.Canceled {
@@ -232,7 +238,8 @@ func (w *watch) tend(now time.Time) error {
 func (w *watch) attach(l *link) error {
 	w.link, w.create.StartRevision = l, w.cursor.next
 	w.cursor.restart()
-	err := w.send(&api.WatchControl{Open: true}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
+	w.logins = w.r.account.logins
+	err := w.send(&api.WatchControl{Open: true, Credential: w.r.credential(time.Now())}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
 	if err == nil && w.cursor.owed > 0 {
 		err = w.send(&api.WatchControl{}, progressRequest)
 	}

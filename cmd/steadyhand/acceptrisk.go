@@ -70,7 +70,7 @@ func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
 		}
 		// One replica is enough, since it tells the others.
 		asking, cancel := context.WithTimeout(ctx, target.timeout)
-		err := client.AcceptRisk(asking, a.Endpoint, target.tls)
+		err := client.AcceptRiskAs(asking, a.Endpoint, target.tls, target.user, target.password)
 		cancel()
 		if err == nil {
 			waiting, _, _ := strings.Cut(a.Status.Waiting, ";")

@@ -45,7 +45,7 @@ func TestBadFlags(t *testing.T) {
 		"--history-bytes lots":               "--history-bytes",
 		"--quota-backend-bytes -1":           "must be positive",
 		"--listen-client-urls localhost":     "--listen-client-urls: \"localhost\" is not of the form",
-		"--listen-client-urls https://a:1":   "does not speak TLS",
+		"--listen-client-urls https://a:1":   "needs --cert-file",
 		"--advertise-client-urls http://a":   "--advertise-client-urls",
 		"--initial-cluster default":          "is not name=URL",
 		"--initial-cluster other=http://a:1": `--name "default" is not in --initial-cluster`,

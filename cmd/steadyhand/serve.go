@@ -44,7 +44,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
-			if err := checkLoginFlags(cfg.Login); err != nil {
+			if err := settleSecurity(&cfg); err != nil {
 				return err
 			}
 			if cfg.Budget, err = budget.Share(wishes); err != nil {
@@ -94,7 +94,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many of this replica's backups to keep")
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client and metrics URLs")
 	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
-	loginFlags(f, &cfg.Login)
+	securityFlags(f, &cfg)
 	logging.register(f)
 	return cmd
 }

@@ -17,7 +17,10 @@ import (
 // clientOf names the connection that a call came on.
 func clientOf(ctx context.Context) uint64 {
 	if p, ok := peer.FromContext(ctx); ok {
-		if address, ok := p.Addr.(*net.TCPAddr); ok {
+		switch address := p.Addr.(type) {
+		case *net.TCPAddr:
+			return xxhash.Sum64(address.IP) + uint64(address.Port)
+		case *service.CertifiedAddr:
 			return xxhash.Sum64(address.IP) + uint64(address.Port)
 		}
 	}

@@ -7,6 +7,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -64,6 +65,7 @@ type Server struct {
 	cut     atomic.Pointer[chan struct{}] // closed when the cut ends; nil unless there is one
 
 	mu       sync.Mutex
+	streams  uint32
 	shedding bool
 	cutAt    time.Time
 	current  *generation // nil until a connection needs one
@@ -85,6 +87,13 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	return s
+}
+
+// LimitStreams replaces the limit on one connection's calls, unless n is 0. It must come before ServeConn.
+func (s *Server) LimitStreams(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.streams = uint32(n)
 }
 
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
@@ -143,7 +152,7 @@ func (s *Server) newGeneration() *generation {
 	g.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.MaxConcurrentStreams(maxStreamsPerConn),
+		grpc.MaxConcurrentStreams(cmp.Or(s.streams, maxStreamsPerConn)),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connWindowBytes),
 		grpc.ReadBufferSize(readBufferBytes),

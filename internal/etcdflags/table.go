@@ -24,7 +24,6 @@ var rules = []rule{
 	{flags: "corrupt-check-time compact-hash-check-time", why: "the log and checkpoints are checked whenever they are read"},
 	{flags: "grpc-keepalive-min-time grpc-keepalive-interval grpc-keepalive-timeout",
 		why: "clients may ping once a second, and TCP keep-alives find dead ones"},
-	{flags: "max-concurrent-streams", why: "a connection has a fixed limit on its streams"},
 	{flags: "socket-reuse-address? socket-reuse-port?", why: "a port can be listened on again at once, and is never shared"},
 	{flags: "strict-reconfig-check? max-learners", why: "changes of membership are always checked, by fixed rules"},
 	{flags: "unsafe-no-fsync?", why: "the log is always synced"},
@@ -35,8 +34,8 @@ var rules = []rule{
 	{flags: "metrics", why: "there is one set of metrics"},
 	{flags: "enable-distributed-tracing? distributed-tracing-address distributed-tracing-instance-id " +
 		"distributed-tracing-sampling-rate distributed-tracing-service-name", why: "there is no tracing"},
-	{flags: "self-signed-cert-validity", why: "this is not adjustable"},
-	{flags: "peer-skip-client-san-verification?", why: "a peer's certificate is not matched against the address that it calls from"},
+	{flags: "self-signed-cert-validity", why: "no certificate is made here"},
+	{flags: "client-cert-file client-key-file", why: "a replica never calls its own client URLs"},
 	{flags: "discovery-cacert discovery-cert discovery-key discovery-user discovery-password discovery-fallback discovery-proxy " +
 		"discovery-dial-timeout discovery-request-timeout discovery-keepalive-time discovery-keepalive-timeout " +
 		"discovery-insecure-transport? discovery-insecure-skip-tls-verify? discovery-srv-name", why: "there is no discovery of members"},
@@ -44,13 +43,9 @@ var rules = []rule{
 	{refused: true, flags: "discovery discovery-endpoints discovery-token discovery-srv",
 		why: "there is no discovery of members; list them in --initial-cluster"},
 	{refused: true, flags: "force-new-cluster?", why: "use `steadyhand accept-risk`, or restore a backup"},
-	{refused: true, flags: "max-txn-ops=128 max-request-bytes=1572864", why: "the limit is fixed at etcd's default"},
+	{refused: true, flags: "max-txn-ops=128", why: "the limit is fixed at etcd's default"},
 	{refused: true, flags: "auto-tls? peer-auto-tls?", why: "certificates that nobody checks protect little; supply your own"},
 	{refused: true, flags: "auth-token=simple", why: "there is one kind of token"},
-	{refused: true, flags: "cert-file key-file trusted-ca-file client-cert-auth? client-cert-file client-key-file client-crl-file " +
-		"client-cert-allowed-hostname peer-cert-file peer-key-file peer-trusted-ca-file peer-client-cert-auth? peer-client-cert-file " +
-		"peer-client-key-file peer-crl-file peer-cert-allowed-cn peer-cert-allowed-hostname cipher-suites tls-min-version=TLS1.2 tls-max-version",
-		why: "it is not supported, and to ignore it could leave the cluster less protected than was meant"},
 }
 
 // differences says how flags that the program defines differ from etcd's: mostly not at all. A flag
@@ -58,20 +53,28 @@ var rules = []rule{
 var differences = map[string]string{
 	"name": "", "listen-client-urls": "", "listen-peer-urls": "", "initial-advertise-peer-urls": "",
 	"initial-cluster-token": "", "watch-progress-notify-interval": "", "enable-pprof": "", "enable-grpc-gateway": "",
+	"cert-file": "", "key-file": "", "trusted-ca-file": "", "client-cert-auth": "", "client-crl-file": "", "client-cert-allowed-hostname": "",
+	"peer-cert-file": "", "peer-key-file": "", "peer-trusted-ca-file": "", "peer-client-cert-file": "", "peer-client-key-file": "",
+	"peer-crl-file": "", "peer-cert-allowed-cn": "", "peer-cert-allowed-hostname": "",
+	"cipher-suites": "", "tls-min-version": "", "tls-max-version": "",
 	"log-level": "", "initial-cluster-state": "",
 
-	"advertise-client-urls":   "defaults to --listen-client-urls",
-	"config-file":             "may also set Steadyhand's own flags",
-	"cors":                    "allows no web page by default, where etcd allows all",
-	"data-dir":                "defaults to NAME.steadyhand; a folder of etcd's is refused",
-	"auth-token-ttl":          "counts from the login, not from the last use; a stream outlives the token that opened it",
-	"bcrypt-cost":             "a cost out of range is an error",
-	"host-whitelist":          "applies to the JSON API, with TLS as well as without",
-	"initial-cluster":         "founds a cluster of 1, 3, 5 or 7",
-	"listen-client-http-urls": "these and --listen-client-urls all speak every protocol",
-	"listen-metrics-urls":     "also serves the console",
-	"log-format":              "text by default, and the messages are our own",
-	"quota-backend-bytes":     "counts keys and values, not a file's size",
+	"advertise-client-urls":             "defaults to --listen-client-urls",
+	"config-file":                       "may also set Steadyhand's own flags",
+	"cors":                              "allows no web page by default, where etcd allows all",
+	"data-dir":                          "defaults to NAME.steadyhand; a folder of etcd's is refused",
+	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it",
+	"bcrypt-cost":                       "a cost out of range is an error",
+	"max-concurrent-streams":            "16,384 by default, and also limits a native connection's watches",
+	"max-request-bytes":                 "can only be lowered",
+	"peer-client-cert-auth":             "always on with https, which needs --peer-trusted-ca-file",
+	"peer-skip-client-san-verification": "without it a peer's certificate must name a member's host, wherever it calls from",
+	"host-whitelist":                    "applies to the JSON API, with TLS as well as without",
+	"initial-cluster":                   "founds a cluster of 1, 3, 5 or 7",
+	"listen-client-http-urls":           "these and --listen-client-urls all speak every protocol",
+	"listen-metrics-urls":               "also serves the console",
+	"log-format":                        "text by default, and the messages are our own",
+	"quota-backend-bytes":               "counts keys and values, not a file's size",
 }
 
 // sections gives the flags for the keys that etcd's configuration file nests. Each section has a

@@ -4,6 +4,7 @@ package local
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -32,6 +33,10 @@ type Config struct {
 	Env       []string // added to every replica's environment
 	// Prepare, if set, is called for each replica before any starts, with the flags that say who it is.
 	Prepare func(i int, identity []string) error
+
+	// TLS, if not nil, makes the client and peer URLs https, and is how the Cluster itself connects.
+	// Flags must name the replicas' certificates.
+	TLS *tls.Config
 
 	Command []string // in place of "serve"
 	Metrics bool     // give each replica a metrics URL
@@ -99,6 +104,10 @@ func (c *Cluster) plan(cfg Config) error {
 	if cfg.Command == nil {
 		cfg.Command = []string{"serve"}
 	}
+	scheme := "http://"
+	if cfg.TLS != nil {
+		scheme = "https://"
+	}
 	var members []string
 	for i := range cfg.Replicas {
 		name := fmt.Sprintf("r%d", i+1)
@@ -109,15 +118,16 @@ func (c *Cluster) plan(cfg Config) error {
 			logPath:  filepath.Join(cfg.Dir, name+".log"),
 			binary:   cfg.Binary,
 			env:      cfg.Env,
+			tls:      cfg.TLS,
 		}
-		clientURL, peerURL := "http://"+r.endpoint, "http://"+c.ports[2*i+1].address()
+		clientURL, peerURL := scheme+r.endpoint, scheme+c.ports[2*i+1].address()
 		listenPeerURL := peerURL
 		if cfg.PeerRelay != nil {
 			relay, err := cfg.PeerRelay(c.ports[2*i+1].address())
 			if err != nil {
 				return err
 			}
-			peerURL = "http://" + relay
+			peerURL = scheme + relay
 		}
 		r.args = append(slices.Clone(cfg.Command),
 			"--name", name, "--data-dir", r.dataDir,

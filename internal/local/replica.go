@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 )
 
@@ -29,6 +31,7 @@ type replica struct {
 	metricsURL       string
 	dataDir, logPath string
 	binary           string
+	tls              *tls.Config
 	args, env        []string
 
 	process atomic.Pointer[process] // the latest
@@ -135,7 +138,11 @@ type clientConn = grpc.ClientConnInterface
 // ask makes a call on a new connection: an old one would be backing off from the times when
 // the replica refused it.
 func (r *replica) ask(ctx context.Context, call func(context.Context, clientConn) error) error {
-	conn, err := grpc.NewClient("passthrough:///"+r.endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	transport := insecure.NewCredentials()
+	if r.tls != nil {
+		transport = credentials.NewTLS(r.tls)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+r.endpoint, grpc.WithTransportCredentials(transport))
 	if err != nil {
 		return err
 	}

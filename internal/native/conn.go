@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -28,8 +29,9 @@ const (
 type conn struct {
 	server *Server
 	socket net.Conn
-	raw    *rawSocket // nil if only blocking calls will do
-	poller *poller    // likewise
+	secure *tlsconn.Conn // the same as socket, or nil without TLS
+	raw    *rawSocket    // nil if only blocking calls will do
+	poller *poller       // likewise
 	caller *service.Caller
 	number uint64
 	turn   int // for its periodic notice
@@ -53,8 +55,16 @@ type conn struct {
 
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, caller: service.CallerOf(socket), raw: newRawSocket(socket)}
+	if c.secure, _ = socket.(*tlsconn.Conn); c.secure != nil {
+		c.raw = newRawSocket(c.secure.Socket())
+	}
 	c.readable.L = &c.mu
 	return c
+}
+
+// park leaves the reading to the poller, if it can. That hears only of what is still in the socket.
+func (c *conn) park() bool {
+	return c.poller != nil && (c.secure == nil || c.secure.Drained()) && c.poller.park(c)
 }
 
 // read is the connection's reader, starting with bytes already taken from the socket, until it
@@ -118,7 +128,7 @@ func (c *conn) release() {
 func (c *conn) readLoop(taken *bytes.Reader) (parked bool, violation error) {
 	frames := api.NewFrameReader(io.MultiReader(taken, c.socket), api.MaxClientFrameBytes)
 	for first := true; c.awaitRoom(); first = false {
-		if !first && taken.Len() == 0 && !frames.Buffered() && c.poller.park(c) {
+		if !first && taken.Len() == 0 && !frames.Buffered() && c.park() {
 			return true, nil
 		}
 		kind, message, err := frames.Next()

@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 
+	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/queue"
 )
 
@@ -61,14 +62,20 @@ func (f *flusher) run(ctx context.Context) {
 // An eagerWriter writes what its socket takes at once, and keeps the rest.
 type eagerWriter struct {
 	socket *rawSocket
-	rest   []byte
+	secure *tlsconn.Conn // nil without TLS
+	sealed []byte        // scratch space
+	rest   []byte        // for the socket itself, beneath TLS
 }
 
 func (w *eagerWriter) Write(p []byte) (int, error) {
-	n := 0
+	n, taken := 0, len(p)
+	if w.secure != nil {
+		w.sealed = w.secure.Seal(w.sealed[:0], p)
+		p = w.sealed
+	}
 	if len(w.rest) == 0 {
 		n = w.socket.tryWrite(p)
 	}
 	w.rest = append(w.rest, p[n:]...)
-	return len(p), nil
+	return taken, nil
 }

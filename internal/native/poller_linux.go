@@ -19,6 +19,8 @@ type poller struct {
 	file *os.File // the epoll instance, on which the runtime's own poller waits
 	fd   int
 
+	opened []byte // what was last read from a TLS connection, decrypted
+
 	mu     sync.Mutex
 	parked map[int32]*conn // by descriptor
 }
@@ -86,8 +88,14 @@ func (p *poller) read(fd int32, hungUp bool, buffer []byte) {
 		n = 0
 		c.close()
 	}
-	rest, violation := c.handleWhole(buffer[:n])
-	if n > 0 && len(rest) == 0 && violation == nil {
+	data, open := buffer[:n], n > 0
+	if c.secure != nil {
+		var err error
+		p.opened, err = c.secure.Open(p.opened[:0], data)
+		data, open = p.opened, open && err == nil
+	}
+	rest, violation := c.handleWhole(data)
+	if open && len(rest) == 0 && violation == nil {
 		return
 	}
 	p.mu.Lock()

@@ -8,6 +8,7 @@
 package native
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -84,13 +85,16 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 // LimitUnsent sets how much may wait for all clients together. Call it before ServeConn.
 func (s *Server) LimitUnsent(bytes int) { s.limits.totalBytes = int64(bytes) }
 
+// LimitStreams replaces the limit on one connection's watches, unless n is 0. It must come before ServeConn.
+func (s *Server) LimitStreams(n int) { s.limits.streams = cmp.Or(n, s.limits.streams) }
+
 // ServeConn takes over a connection whose preface has been read. It may return before the
 // connection has ended.
 func (s *Server) ServeConn(socket net.Conn) {
 	switch c := newConn(s, socket); {
 	case !s.add(c):
 		_ = socket.Close()
-	case !c.poller.park(c):
+	case !c.park():
 		c.read(nil, nil)
 	}
 }

@@ -104,7 +104,10 @@ func (c *conn) flush(u urgency, socket *eagerWriter) {
 	if !ok {
 		return
 	}
-	*socket = eagerWriter{socket: c.raw}
+	if cap(socket.sealed) > 4*writeBytes {
+		socket.sealed = nil
+	}
+	*socket = eagerWriter{socket: c.raw, secure: c.secure, sealed: socket.sealed}
 	_ = b.writeTo(socket)
 	if rest := socket.rest; len(rest) > 0 {
 		c.server.running.Go(func() { c.drain(rest, b.frames) })
@@ -121,7 +124,11 @@ func (c *conn) flush(u urgency, socket *eagerWriter) {
 // drain sends the rest of a batch, and then all that is queued, waiting for the client to read.
 func (c *conn) drain(rest []byte, frames []outgoing) {
 	socket := &impatientWriter{conn: c.socket, stall: c.server.limits.writeStall}
+	if c.secure != nil {
+		socket.conn = c.secure.Socket() // the rest has been sealed
+	}
 	_, err := socket.Write(rest)
+	socket.conn = c.socket
 	for err == nil {
 		c.sent(frames)
 		c.mu.Lock()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -65,6 +66,8 @@ func (n *node) Pass(call *service.Call) {
 	switch {
 	case err != nil:
 		call.Done(service.Answer{Err: err, Index: status.Applied})
+	case kind == store.Write && len(call.Command.Body) > cmp.Or(n.cfg.ClientLimits.RequestBytes, service.MaxRequestBytes):
+		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge, Index: status.Applied})
 	case !status.Serving:
 		call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused, Index: status.Applied})
 	case !n.inbox.Offer(event{call: call, kind: kind}, len(call.Command.Body)+eventOverhead):

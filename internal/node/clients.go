@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/native"
+	"github.com/quarrystone/steadyhand/internal/secure"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -23,7 +24,7 @@ const (
 	http2Preface    = "PRI * HT"
 )
 
-func listen(flag string, urls []string) (listeners []net.Listener, err error) {
+func listen(flag string, urls []string, keys *secure.Keys) (listeners []net.Listener, err error) {
 	for _, u := range urls {
 		address, err := hostPort(u)
 		if err != nil {
@@ -32,6 +33,9 @@ func listen(flag string, urls []string) (listeners []net.Listener, err error) {
 		l, err := net.Listen("tcp", address)
 		if err != nil {
 			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		if isHTTPS(u) {
+			l = secureListener{l.(*net.TCPListener), keys}
 		}
 		listeners = append(listeners, l)
 	}
@@ -48,8 +52,8 @@ func closeAll(listeners []net.Listener) {
 }
 
 // accept serves each connection on its own goroutine, until ctx and all of them have ended.
-// It closes at once those whose descriptors are not below limit.
-func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve func(net.Conn)) {
+// It closes at once those whose descriptors are not below limit. Serve must begin with handshake.
+func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve func(net.Listener, net.Conn)) {
 	defer context.AfterFunc(ctx, func() { closeAll(listeners) })()
 	var wg sync.WaitGroup
 	for _, l := range listeners {
@@ -59,7 +63,7 @@ func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve f
 				case err == nil && beyond(conn, limit):
 					conn.Close()
 				case err == nil:
-					wg.Go(func() { serve(conn) })
+					wg.Go(func() { serve(l, conn) })
 				case errors.Is(err, net.ErrClosed):
 					return
 				default: // out of descriptors, most likely
@@ -75,6 +79,8 @@ func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve f
 func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(n, n.log)
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)
+	nativeServer.LimitStreams(n.cfg.ClientLimits.Streams)
+	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	httpServer := &http.Server{
 		Handler: n.httpHandler(etcdServer), ConnContext: gateway.ConnContext,
 		ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute,
@@ -88,18 +94,29 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		etcdServer.Close()
 		httpServer.Close()
 	})
-	accept(ctx, listeners, descriptorLimit(), func(conn net.Conn) {
+	clients := &headcount{limit: n.cfg.ClientLimits.Connections, native: nativeServer}
+	accept(ctx, listeners, descriptorLimit(), func(l net.Listener, socket net.Conn) {
+		leave, room := clients.enter()
+		if !room {
+			socket.Close()
+			return
+		}
+		conn := handshake(ctx, l, socket)
+		if conn == nil {
+			leave()
+			return
+		}
 		switch greeting, err := readGreeting(ctx, conn); {
 		case err != nil:
+			leave()
 			conn.Close()
 		case string(greeting) == api.Preface:
+			leave()
 			nativeServer.ServeConn(conn)
-		case api.IsOtherPreface(greeting):
-			refuseVersion(conn, greeting)
 		case string(greeting) == http2Preface:
-			etcdServer.ServeConn(&rewoundConn{conn, greeting})
+			etcdServer.ServeConn(&rewoundConn{conn, greeting, leave})
 		default:
-			_ = httpServer.Serve(&oneConn{conn: &rewoundConn{conn, greeting}, address: conn.LocalAddr()})
+			_ = httpServer.Serve(&oneConn{conn: &rewoundConn{conn, greeting, leave}, address: conn.LocalAddr()})
 		}
 	})
 }
@@ -165,23 +182,6 @@ func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {
 	})
 	return mux
 }
-
-// A rewoundConn gives back the bytes that were read to tell its protocol.
-type rewoundConn struct {
-	net.Conn
-	unread []byte
-}
-
-func (c *rewoundConn) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
-
-func (c *rewoundConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
 
 // oneConn is a listener that yields one connection, already accepted.
 type oneConn struct {

@@ -39,6 +39,8 @@ type Config struct {
 	EnablePprof        bool
 	Gateway            gateway.Config
 	Login              login.Config
+	Security           Security
+	ClientLimits       ClientLimits
 
 	ListenMetricsURLs []string // for the console and Prometheus; may be empty
 
@@ -127,10 +129,8 @@ func hostPort(rawURL string) (string, error) {
 	switch {
 	case err != nil:
 		return "", err
-	case u.Scheme == "https":
-		return "", fmt.Errorf("%s: this version does not speak TLS; use http://", rawURL)
-	case u.Scheme != "http" || u.Port() == "" || strings.Trim(u.Path, "/") != "":
-		return "", fmt.Errorf("%q is not of the form http://host:port", rawURL)
+	case u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || strings.Trim(u.Path, "/") != "":
+		return "", fmt.Errorf("%q is not of the form http://host:port or https://host:port", rawURL)
 	}
 	return net.JoinHostPort(u.Hostname(), u.Port()), nil
 }

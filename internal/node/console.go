@@ -35,7 +35,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	if len(n.cfg.ListenMetricsURLs) == 0 {
 		return func() {}, nil
 	}
-	listeners, err := listen("--listen-metrics-urls", n.cfg.ListenMetricsURLs)
+	listeners, err := listen("--listen-metrics-urls", n.cfg.ListenMetricsURLs, n.keys.clients)
 	if err != nil {
 		closeAll(listeners)
 		return nil, err
@@ -51,8 +51,10 @@ func (n *node) serveConsole() (stop func(), err error) {
 	running.Go(func() { board.Follow(ctx, func() console.Look { return console.Look{Report: n.report()} }) })
 	running.Go(func() {
 		// Past the clients' limit, so that a crowd of them does not blind the operator.
-		accept(ctx, listeners, descriptorLimit()+reservedDescriptors/8, func(conn net.Conn) {
-			_ = server.Serve(&oneConn{conn: conn, address: conn.LocalAddr()})
+		accept(ctx, listeners, descriptorLimit()+reservedDescriptors/8, func(l net.Listener, socket net.Conn) {
+			if conn := handshake(ctx, l, socket); conn != nil {
+				_ = server.Serve(&oneConn{conn: conn, address: conn.LocalAddr()})
+			}
 		})
 		server.Close()
 	})

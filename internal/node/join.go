@@ -43,7 +43,7 @@ func (n *node) identify(ctx context.Context, folder disk.FS, listeners []net.Lis
 			n.log.Info("waiting to be called by the cluster; if this lasts, check that `member list` has this replica", "peer_urls", mine)
 		}
 		// The first to call may have an old roster, in which another member had this address.
-		hello := overhear(listeners[i%len(listeners)])
+		hello := n.overhear(ctx, listeners[i%len(listeners)])
 		if !invites(hello, mine) {
 			continue
 		}
@@ -58,13 +58,16 @@ func (n *node) identify(ctx context.Context, folder disk.FS, listeners []net.Lis
 }
 
 // overhear returns the next caller's greeting, or nil if none comes soon.
-func overhear(listener net.Listener) *wire.Hello {
+func (n *node) overhear(ctx context.Context, listener net.Listener) *wire.Hello {
 	if l, ok := listener.(interface{ SetDeadline(time.Time) error }); ok {
 		_ = l.SetDeadline(time.Now().Add(listenTime / 4))
 		defer func() { _ = l.SetDeadline(time.Time{}) }()
 	}
 	conn, err := listener.Accept()
 	if err != nil {
+		return nil
+	}
+	if conn = handshake(ctx, listener, conn); conn == nil || !n.admitsPeer(conn, peerURLsOf(n.cluster.roster)) {
 		return nil
 	}
 	hello, err := peer.Overhear(conn)

@@ -33,6 +33,7 @@ type node struct {
 	cfg     Config
 	log     *slog.Logger
 	cluster *cluster
+	keys    keys
 	started time.Time
 
 	inbox      *queue.Queue[event]
@@ -68,18 +69,22 @@ func Run(ctx context.Context, cfg Config) error {
 	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](cfg.Budget.InboxBytes)}
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	defer n.logins.Close()
+	if n.keys, err = cfg.loadKeys(cluster); err != nil {
+		return err
+	}
+	defer n.keys.watch()()
 
 	folder, err := cfg.openFolder()
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	clientListeners, err := listen("--listen-client-urls", cfg.ListenClientURLs)
+	clientListeners, err := listen("--listen-client-urls", cfg.ListenClientURLs, n.keys.clients)
 	defer closeAll(clientListeners)
 	if err != nil {
 		return err
 	}
-	peerListeners, err := listen("--listen-peer-urls", cfg.ListenPeerURLs)
+	peerListeners, err := listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
 	defer closeAll(peerListeners)
 	if err != nil {
 		return err
@@ -106,6 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 func (n *node) connect() {
 	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
+		Secure:    n.keys.dialPeer,
 		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
 			if m.Vitals != nil {
@@ -158,8 +164,13 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.transport.Run(running) })
 	others.Go(func() { n.backUpOnSchedule(running) })
 	others.Go(func() {
-		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, func(conn net.Conn) { n.transport.ServeConn(running, conn) })
+		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, func(l net.Listener, socket net.Conn) {
+			if conn := handshake(running, l, socket); conn != nil {
+				n.servePeer(running, conn)
+			}
+		})
 	})
+	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
 	return n.loop(ctx)
 }
 

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -40,6 +41,9 @@ type Config struct {
 	ClientURLs    []string          // told to peers
 	Peers         map[uint64]string // host:port, by member ID, until SetPeers
 	Log           *slog.Logger
+
+	// Secure, if not nil, makes a new outgoing connection ready for use. Incoming ones must be so.
+	Secure func(ctx context.Context, socket net.Conn, address string) (net.Conn, error)
 
 	// Deliver takes a message of the given size. It may block, which slows that one connection.
 	Deliver func(from uint64, m *wire.Message, bytes int)
@@ -104,14 +108,20 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 	outbox := to.lanes[lane]
 	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
 	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: tuneSocket}
-	conn, err := dialer.DialContext(ctx, "tcp", to.address)
+	socket, err := dialer.DialContext(ctx, "tcp", to.address)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
 
+	conn := socket
 	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	if t.cfg.Secure != nil {
+		if conn, err = t.cfg.Secure(ctx, socket, to.address); err != nil {
+			return err
+		}
+	}
 	hello := &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster}
 	if err := writeHello(conn, hello); err != nil {
 		return err
@@ -126,11 +136,11 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 	// Nothing more comes this way, so a read ends only when the connection does.
 	broken := make(chan error, 1)
 	go func() { _, err := conn.Read(make([]byte, 1)); broken <- err }()
-	socket, err := conn.(*net.TCPConn).SyscallConn()
+	raw, err := socket.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return err
 	}
-	counter := packetCounter{total: &to.packets[lane], socket: socket}
+	counter := packetCounter{total: &to.packets[lane], socket: raw}
 	var messages []*wire.Message
 	var buffer []byte
 	for {
@@ -160,7 +170,11 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if socket, ok := conn.(syscall.Conn); ok {
+	beneath := conn
+	if secure, ok := conn.(*tlsconn.Conn); ok {
+		beneath = secure.Socket()
+	}
+	if socket, ok := beneath.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = tuneSocket("", "", raw)
 		}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+const (
+	loginTimeout = 10 * time.Second
+	// minRenewDelay stops a client whose clock is ahead from logging in without end.
+	minRenewDelay = time.Second
+	// maxLogins is how often one call or watch may have its token refused.
+	maxLogins = 3
+)
+
+// An account is a client's credentials. It is guarded by router.mu.
+type account struct {
+	user, password string
+
+	token   []byte
+	logins  int       // that have succeeded
+	renewAt time.Time // well before the token expires; zero if it cannot
+	pending *attempt
+}
+
+// An attempt to log in is shared by all who need it.
+type attempt struct {
+	done chan struct{}
+	err  error
+}
+
+// refusesToken reports whether an error says that a copy went no further for want of a good token.
+func refusesToken(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty)
+}
+
+// credential returns the token to send now. An ageing one is replaced in the background, so no call
+// waits for that.
+func (r *router) credential(now time.Time) []byte {
+	if a := &r.account; !a.renewAt.IsZero() && now.After(a.renewAt) {
+		a.renewAt = now.Add(minRenewDelay)
+		r.startLogin()
+	}
+	return r.account.token
+}
+
+// logInFirst waits for as long as timeout, or without end if that is zero.
+func (r *router) logInFirst(user, password string, timeout time.Duration) error {
+	ctx := r.cli.Ctx()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.account.user, r.account.password = user, password
+	return rpctypes.Error(r.awaitLogin(ctx, 0))
+}
+
+func (r *router) startLogin() *attempt {
+	a := &r.account
+	if a.pending == nil {
+		a.pending = &attempt{done: make(chan struct{})}
+		go r.logIn(a.pending, &pb.AuthenticateRequest{Name: a.user, Password: a.password})
+	}
+	return a.pending
+}
+
+// logIn is a read like any other: hedged, and retried elsewhere.
+func (r *router) logIn(at *attempt, request *pb.AuthenticateRequest) {
+	ctx, cancel := context.WithTimeout(r.cli.Ctx(), loginTimeout)
+	defer cancel()
+	resp, err := command[pb.AuthenticateResponse](ctx, r, api.Op_OP_AUTHENTICATE, read, request)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := &r.account
+	if err == nil || errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
+		a.token, a.renewAt, err = []byte(resp.GetToken()), time.Time{}, nil
+		a.logins++
+	}
+	if token, ok := api.ParseToken(a.token); ok && err == nil {
+		life := max(time.Until(token.Expiry()), 2*minRenewDelay)
+		a.renewAt = time.Now().Add(between(life/2, life*3/4))
+	}
+	a.pending, at.err = nil, err
+	close(at.done)
+}
+
+// awaitLogin returns once there have been more logins than before, or the password has been refused.
+// It releases the mutex meanwhile.
+func (r *router) awaitLogin(ctx context.Context, before int) error {
+	for r.account.logins == before {
+		at := r.startLogin()
+		r.unlock()
+		select {
+		case <-at.done:
+		case <-ctx.Done():
+		}
+		r.mu.Lock()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if at.err != nil && !errors.Is(at.err, context.DeadlineExceeded) {
+			return at.err
+		}
+	}
+	return nil
+}
+
+// logInAgain reopens a call whose token was refused, under the same identity, or returns why not.
+func (r *router) logInAgain(ctx context.Context, c *call) error {
+	if c.refusals++; c.refusals > maxLogins || r.account.password == "" {
+		return c.err
+	}
+	// An answer names only its call, so another replica's to the old token could pass for the new one's.
+	c.mayRun = c.mayRun || len(c.copies) > 0
+	delete(r.calls, c.id)
+	r.lastID++
+	c.id, c.copies = r.lastID, c.copies[:0]
+	r.calls[c.id] = c
+	if err := r.awaitLogin(ctx, c.logins); err != nil {
+		return err
+	}
+	c.done, c.err, c.paid, c.notUntil, c.began = false, nil, true, time.Time{}, time.Now()
+	c.command.Credential, c.logins = r.account.token, r.account.logins
+	return nil
+}
+
+// logInAgain prepares a watch to open another stream, if its last was refused for its token.
+func (w *watch) logInAgain(ctx context.Context, resp *pb.WatchResponse) (retry bool, err error) {
+	r := w.r
+	if resp.CancelReason != rpctypes.ErrGRPCInvalidAuthToken.Error() && resp.CancelReason != rpctypes.ErrGRPCUserEmpty.Error() {
+		w.refusals = 0
+		return false, nil
+	}
+	r.mu.Lock()
+	defer r.unlock()
+	if w.refusals++; w.refusals > maxLogins || r.account.password == "" {
+		return false, nil
+	}
+	w.detach()
+	w.reopenAt = time.Now().Add(time.Duration(w.refusals-1) * reopenDelay) // the replica may be behind
+	return true, r.awaitLogin(ctx, w.logins)
+}
+
+// A grpcLogin gives gRPC calls the router's token. clientv3 would get its own, from one replica,
+// which might be the slow one.
+type grpcLogin struct{ r *router }
+
+func (g *grpcLogin) options() []grpc.DialOption {
+	return []grpc.DialOption{grpc.WithPerRPCCredentials(g), grpc.WithChainUnaryInterceptor(g.call), grpc.WithChainStreamInterceptor(g.open)}
+}
+
+func (*grpcLogin) RequireTransportSecurity() bool { return false }
+
+func (g *grpcLogin) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	if token, _ := g.current(); len(token) > 0 {
+		return map[string]string{rpctypes.TokenFieldNameGRPC: string(token)}, nil
+	}
+	return nil, nil
+}
+
+func (g *grpcLogin) current() (token []byte, logins int) {
+	g.r.mu.Lock()
+	defer g.r.mu.Unlock()
+	return g.r.account.token, g.r.account.logins
+}
+
+func (g *grpcLogin) await(ctx context.Context, before int) error {
+	g.r.mu.Lock()
+	defer g.r.mu.Unlock()
+	return g.r.awaitLogin(ctx, before)
+}
+
+func (g *grpcLogin) call(ctx context.Context, method string, req, resp any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	_, logins := g.current()
+	if err := invoke(ctx, method, req, resp, cc, opts...); !refusesToken(err) {
+		return err
+	}
+	if err := g.await(ctx, logins); err != nil {
+		return err
+	}
+	return invoke(ctx, method, req, resp, cc, opts...)
+}
+
+// open logs in afresh, as clientv3 does, because a stream cannot be tried again.
+func (g *grpcLogin) open(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	_, logins := g.current()
+	if err := g.await(ctx, logins); err != nil {
+		return nil, err
+	}
+	return open(ctx, desc, cc, method, opts...)
+}

@@ -1,0 +1,275 @@
+// Package secure turns etcd's TLS flags into connections. It reads the files again while running,
+// so certificates, CAs and revocation lists can be replaced without a restart.
+package secure
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+const (
+	reloadEvery   = 500 * time.Millisecond
+	complainEvery = 10 * time.Second
+)
+
+// Settings describe one kind of connection: those of clients, or those between peers.
+type Settings struct {
+	CertFile, KeyFile string
+	// ClientCertFile and ClientKeyFile, if set, are shown instead when dialling.
+	ClientCertFile, ClientKeyFile string
+	// TrustedCAFile, if set, makes a certificate necessary. CRLFile lists those revoked.
+	TrustedCAFile, CRLFile string
+	// If either of these is set, the certificate of whoever dials must match one entry.
+	AllowedCNs, AllowedHostnames []string
+
+	// CertAuth makes a certificate's common name a user's name. Proxies are the common names of
+	// those who may speak for other users.
+	CertAuth bool
+	Proxies  []string
+
+	CipherSuites           []string
+	MinVersion, MaxVersion string
+}
+
+// Keys are the files of some Settings, as last read. Their methods are safe for concurrent use.
+type Keys struct {
+	settings Settings
+	log      *slog.Logger
+	base     *tls.Config
+	current  atomic.Pointer[loaded]
+	// turns keeps a crowd of arriving clients from taking every processor from the loop.
+	turns        chan struct{}
+	complainedAt atomic.Int64
+}
+
+type loaded struct {
+	files          map[string][]byte
+	server, client *tls.Config
+}
+
+// Load reads the files.
+func Load(s Settings, log *slog.Logger) (*Keys, error) {
+	// Without tickets, every connection is checked against the present CAs and lists.
+	base := &tls.Config{SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
+	var minErr, maxErr, suitesErr error
+	base.MinVersion, minErr = tlsutil.GetTLSVersion(cmp.Or(s.MinVersion, "TLS1.2"))
+	base.MaxVersion, maxErr = tlsutil.GetTLSVersion(s.MaxVersion)
+	if len(s.CipherSuites) > 0 {
+		base.CipherSuites, suitesErr = tlsutil.GetCipherSuites(s.CipherSuites)
+	}
+	if err := errors.Join(minErr, maxErr, suitesErr); err != nil {
+		return nil, err
+	}
+	if base.MaxVersion != 0 && base.MaxVersion < base.MinVersion {
+		return nil, errors.New("--tls-max-version is below --tls-min-version")
+	}
+	k := &Keys{settings: s, log: log, base: base, turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	if _, err := k.reload(); err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
+// Watch reloads the files until ctx ends. While they are unusable, as between the writing of a
+// certificate and of its key, the last good set stays. Open connections are not affected.
+func (k *Keys) Watch(ctx context.Context) {
+	ticker := time.NewTicker(reloadEvery)
+	defer ticker.Stop()
+	for reported := ""; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		changed, err := k.reload()
+		if changed {
+			k.log.Info("reloaded the TLS files", "certificate", k.settings.CertFile)
+		} else if err != nil && err.Error() != reported {
+			k.log.Error("keeping the old TLS files, because the new ones are unusable", "error", err)
+		}
+		reported = fmt.Sprint(err)
+	}
+}
+
+func (k *Keys) reload() (changed bool, err error) {
+	s, files := &k.settings, map[string][]byte{}
+	for _, name := range []string{s.CertFile, s.KeyFile, s.ClientCertFile, s.ClientKeyFile, s.TrustedCAFile, s.CRLFile} {
+		if name != "" {
+			if files[name], err = os.ReadFile(name); err != nil {
+				return false, err
+			}
+		}
+	}
+	if old := k.current.Load(); old != nil && maps.EqualFunc(old.files, files, bytes.Equal) {
+		return false, nil
+	}
+	next, err := k.parse(files)
+	if err == nil {
+		k.current.Store(next)
+	}
+	return err == nil, err
+}
+
+func (k *Keys) parse(files map[string][]byte) (*loaded, error) {
+	s, server, client := &k.settings, k.base.Clone(), k.base.Clone()
+	for _, side := range []struct {
+		config    *tls.Config
+		cert, key string
+	}{{server, s.CertFile, s.KeyFile}, {client, cmp.Or(s.ClientCertFile, s.CertFile), cmp.Or(s.ClientKeyFile, s.KeyFile)}} {
+		if side.cert != "" {
+			pair, err := tls.X509KeyPair(files[side.cert], files[side.key])
+			if err != nil {
+				return nil, fmt.Errorf("%s and %s: %w", side.cert, side.key, err)
+			}
+			side.config.Certificates = []tls.Certificate{pair}
+		}
+	}
+	if s.TrustedCAFile != "" {
+		pool := x509.NewCertPool()
+		if !pool.AppendCertsFromPEM(files[s.TrustedCAFile]) {
+			return nil, fmt.Errorf("%s holds no certificate", s.TrustedCAFile)
+		}
+		server.ClientCAs, server.ClientAuth, client.RootCAs = pool, tls.RequireAndVerifyClientCert, pool
+	}
+	var revoked revocations
+	if s.CRLFile != "" {
+		var err error
+		if revoked, err = parseRevocations(files[s.CRLFile]); err != nil {
+			return nil, fmt.Errorf("%s: %w", s.CRLFile, err)
+		}
+	}
+	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
+	server.NextProtos = []string{"http/1.1", "h2"}
+	server.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(revoked.check(state), s.checkAllowed(state)) }
+	client.VerifyConnection = revoked.check
+	return &loaded{files, server, client}, nil
+}
+
+func (s *Settings) checkAllowed(state tls.ConnectionState) error {
+	if len(s.AllowedCNs)+len(s.AllowedHostnames) == 0 {
+		return nil
+	}
+	if len(state.VerifiedChains) > 0 {
+		cert := state.VerifiedChains[0][0]
+		if slices.Contains(s.AllowedCNs, cert.Subject.CommonName) ||
+			slices.ContainsFunc(s.AllowedHostnames, func(host string) bool { return cert.VerifyHostname(host) == nil }) {
+			return nil
+		}
+	}
+	return errors.New("the certificate has none of the allowed names")
+}
+
+// revocations holds the issuer and serial number of each revoked certificate.
+type revocations map[[2]string]bool
+
+// parseRevocations reads one list in DER, or any number in PEM.
+func parseRevocations(data []byte) (revocations, error) {
+	var lists [][]byte
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		lists = append(lists, block.Bytes)
+	}
+	if lists == nil {
+		lists = [][]byte{data}
+	}
+	revoked := revocations{}
+	for _, der := range lists {
+		list, err := x509.ParseRevocationList(der)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range list.RevokedCertificateEntries {
+			revoked[[2]string{list.Issuer.String(), entry.SerialNumber.String()}] = true
+		}
+	}
+	return revoked, nil
+}
+
+func (r revocations) check(state tls.ConnectionState) error {
+	for _, cert := range slices.Concat(state.VerifiedChains...) {
+		if len(r) > 0 && r[[2]string{cert.Issuer.String(), cert.SerialNumber.String()}] {
+			return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
+		}
+	}
+	return nil
+}
+
+// ClientConfig returns the present settings for dialling. The caller must not modify them.
+func (k *Keys) ClientConfig() *tls.Config { return k.current.Load().client }
+
+// Dial shakes hands on a new connection to host:port.
+func (k *Keys) Dial(ctx context.Context, socket net.Conn, address string) (net.Conn, error) {
+	config := k.ClientConfig().Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	conn, err := tlsconn.Client(ctx, socket, config)
+	if err != nil {
+		k.complain(socket, err)
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Accept shakes hands on an incoming TCP connection. The result's remote address tells
+// service.CallerOf whose it is.
+func (k *Keys) Accept(ctx context.Context, socket net.Conn) (net.Conn, error) {
+	conn, err := tlsconn.Server(ctx, socket, k.current.Load().server, k.turns)
+	if err != nil {
+		k.complain(socket, err)
+		return nil, err
+	}
+	if chains := conn.State().VerifiedChains; len(chains) > 0 {
+		name := chains[0][0].Subject.CommonName
+		caller := &service.Caller{Proxy: name != "" && slices.Contains(k.settings.Proxies, name)}
+		if k.settings.CertAuth && !caller.Proxy {
+			caller.Certified = api.Vouch(name)
+		}
+		conn.Remote = &service.CertifiedAddr{TCPAddr: socket.RemoteAddr().(*net.TCPAddr), Caller: caller}
+	}
+	return conn, nil
+}
+
+// Admits reports whether an accepted connection's certificate is good for the host of one of some
+// addresses, and closes it if not. A list of allowed names takes the place of this check.
+func (k *Keys) Admits(conn net.Conn, addresses []string) bool {
+	cert := conn.(*tlsconn.Conn).State().PeerCertificates[0]
+	if len(k.settings.AllowedCNs)+len(k.settings.AllowedHostnames) > 0 || slices.ContainsFunc(addresses, func(address string) bool {
+		host, _, _ := net.SplitHostPort(address)
+		return cert.VerifyHostname(host) == nil
+	}) {
+		return true
+	}
+	k.complain(conn, fmt.Errorf("the certificate %q names no member's host", cert.Subject.CommonName))
+	conn.Close()
+	return false
+}
+
+// complain logs a failed handshake, but not each one, nor a port scan or a lost connection.
+func (k *Keys) complain(socket net.Conn, err error) {
+	var broken *net.OpError
+	if errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) || errors.As(err, &broken) && broken.Op != "remote error" {
+		return
+	}
+	if last, now := k.complainedAt.Load(), time.Now().UnixNano(); now-last > int64(complainEvery) && k.complainedAt.CompareAndSwap(last, now) {
+		k.log.Warn("a TLS handshake failed", "with", socket.RemoteAddr(), "error", err)
+	}
+}
