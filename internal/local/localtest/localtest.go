@@ -78,7 +78,7 @@ func Start(t testing.TB, replicas int, flags ...string) *local.Cluster {
 // Found is like Start, but first runs the command, if any, that makes each replica's data folder.
 func Found(t testing.TB, replicas int, command func(i int) []string, flags ...string) *local.Cluster {
 	t.Helper()
-	c, err := local.Start(local.Config{
+	return StartWith(t, local.Config{
 		Prepare: func(i int, identity []string) error {
 			if args := command(i); args != nil {
 				if out, err := exec.Command(Binary(t), slices.Concat(args, identity)...).CombinedOutput(); err != nil {
@@ -87,11 +87,16 @@ func Found(t testing.TB, replicas int, command func(i int) []string, flags ...st
 			}
 			return nil
 		},
-		Binary:   Binary(t),
 		Replicas: replicas,
 		Flags:    flags,
-		Env:      []string{"GORACE=halt_on_error=1"},
 	})
+}
+
+// StartWith is like Start, for any configuration. It supplies the binary.
+func StartWith(t testing.TB, cfg local.Config) *local.Cluster {
+	t.Helper()
+	cfg.Binary, cfg.Env = Binary(t), append(cfg.Env, "GORACE=halt_on_error=1")
+	c, err := local.Start(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
