@@ -70,7 +70,7 @@ func (c localConn) Invoke(ctx context.Context, name string, req, resp any, _ ...
 }
 
 // NewStream starts a handler that runs until it ends or ctx does.
-func (c localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, name string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (c localConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, name string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	m, err := c.find(name)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,10 @@ func (c localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, name strin
 		s.err = m.stream(m.service, handlerSide{s})
 		close(s.responses)
 	}()
-	return callerSide{s}, nil
+	if !desc.ClientStreams { // as in gRPC, whose stubs would return io.EOF in place of the handler's error
+		return callerSide{s, nil}, nil
+	}
+	return callerSide{s, io.EOF}, nil
 }
 
 // transcode copies a message as the network would.
@@ -121,11 +124,14 @@ func (s *localStream) send(to chan<- []byte, m any, ifEnded error) error {
 	}
 }
 
-type callerSide struct{ *localStream }
+type callerSide struct {
+	*localStream
+	ended error // SendMsg's, once the handler has returned
+}
 
 func (callerSide) Header() (metadata.MD, error) { return nil, nil }
 func (callerSide) Trailer() metadata.MD         { return nil }
-func (s callerSide) SendMsg(m any) error        { return s.send(s.requests, m, io.EOF) }
+func (s callerSide) SendMsg(m any) error        { return s.send(s.requests, m, s.ended) }
 
 func (s callerSide) CloseSend() error {
 	s.halfClose.Do(func() { close(s.halfClosed) })

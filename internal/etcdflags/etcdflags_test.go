@@ -29,7 +29,7 @@ func TestLoad(t *testing.T) {
 			note: "--name is taken only from",
 		},
 		{name: "a file restores a list", args: "--listen-client-urls a", file: "proxy: 'off'", want: "listen-client-urls=[x,y]", note: "proxy in"},
-		{name: "a refused setting", file: "peer-transport-security: {allowed-cn: [a]}", refusal: "--peer-cert-allowed-cn is refused"},
+		{name: "a refused setting", file: "peer-transport-security: {auto-tls: true}", refusal: "--peer-auto-tls is refused"},
 		{name: "an unknown restriction", file: "client-transport-security: {allowed-cn: [a]}", refusal: "not supported"},
 		{name: "a bad setting", file: "name: {a: b}", refusal: "name:"},
 		{name: "a bad file", file: "[", refusal: "--config-file"},

@@ -113,6 +113,9 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		case string(greeting) == api.Preface:
 			leave()
 			nativeServer.ServeConn(conn)
+		case api.IsOtherPreface(greeting):
+			refuseVersion(conn, greeting)
+			leave()
 		case string(greeting) == http2Preface:
 			etcdServer.ServeConn(&rewoundConn{conn, greeting, leave})
 		default:
