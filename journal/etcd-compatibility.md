@@ -51,7 +51,8 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 | A full store | an alarm that must be cleared | refuses growth until there is room; its alarm only reports that, and ends by itself |
 | `Defragment` | rewrites the file | succeeds and does nothing |
 | `Status.version` | its own | "3.7.4", by which Kubernetes chooses features |
-| `MemberList` | linearizable on request | from local knowledge |
+| `MemberAdd` | a voter at once, unless asked for a learner | a learner, promoted when it has caught up |
+| `MemberUpdate` with a malformed URL | accepted | refused |
 | `RangeStream` with a sort target but no order | sorts each chunk on its own | refused like other sorts |
 | `GetStream` through our client | chunks | one chunk |
 | A malformed command | `Internal` | `InvalidArgument` |

@@ -2,12 +2,17 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/local"
@@ -155,4 +160,34 @@ func TestAMemberMovesToAnotherAddress(t *testing.T) {
 	must(t, c.RestartWith(moved, "--name", c.Name(2), "--data-dir", c.DataDir(2),
 		"--initial-cluster-state", "existing", "--initial-cluster", c.Name(2)+"="+c.PeerURL(moved)))
 	requireValue(t, c, "v", moved)
+}
+
+func TestOnlyRootChangesTheMembers(t *testing.T) {
+	c, ctx := localtest.Start(t, 3, "--keep-stock-clients"), patient(t)
+	ok := func(_ any, err error) { t.Helper(); must(t, err) }
+	setup, last := connect(t, c.Endpoints()...), inspect(t, c, 2).MemberId
+	ok(setup.UserAdd(ctx, "root", "secret"))
+	ok(setup.RoleAdd(ctx, "root"))
+	ok(setup.UserGrantRole(ctx, "root", "root"))
+	ok(setup.UserAdd(ctx, "guest", "secret"))
+	ok(setup.AuthEnable(ctx))
+	as := func(dial func(clientv3.Config) (*clientv3.Client, error), user string) *clientv3.Client {
+		cli, err := dial(clientv3.Config{Endpoints: c.Endpoints(), Username: user, Password: "secret", Logger: zap.NewNop()})
+		must(t, err)
+		t.Cleanup(func() { cli.Close() })
+		return cli
+	}
+	for _, dial := range []func(clientv3.Config) (*clientv3.Client, error){clientv3.New} {
+		guest, root := as(dial, "guest"), as(dial, "root")
+		ok(guest.MemberList(ctx))
+		if _, err := guest.MemberRemove(ctx, last); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Errorf("a guest's removal: %v", err)
+		}
+		if why := inspect(t, c, 2).Waiting; strings.Contains(why, "remove") {
+			t.Errorf("a guest made a member say %q", why)
+		}
+		added, err := root.MemberAdd(ctx, []string{"http://127.0.0.1:1"})
+		must(t, err)
+		ok(root.MemberRemove(ctx, added.Member.ID))
+	}
 }
