@@ -39,7 +39,7 @@ var layers = []string{
 var onlyImports = map[string]string{
 	"client":  "api",
 	"history": "",
-	"lab":     "api client history chart",
+	"lab":     "api client history secure chart",
 	"etcdapi": "api service queue",
 	"native":  "api service queue",
 }

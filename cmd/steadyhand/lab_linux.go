@@ -26,6 +26,7 @@ func labFlags(cmd *cobra.Command, fallback string) func(args []string) (lab.Opti
 	flags.BoolVar(&o.Stock, "stock-client", false, "use etcd's own client, as etcd itself requires")
 	flags.StringVar(&o.Dir, "dir", "", "keep the data under this folder, with its real fsync (default: in memory, with a 1 ms fsync)")
 	flags.IntVar(&o.CoresPerReplica, "cores-per-replica", 0, "pin each replica to this many cores, and the clients to the rest")
+	flags.BoolVar(&o.Secure, "secure", false, "use mutual TLS on every connection, and have the clients log in as a user with limited rights")
 	flags.BoolVar(&o.Loopback, "loopback", false, "run on loopback, with only the faults that need no root")
 	return func(args []string) (_ lab.Options, err error) {
 		if o.Scenario, err = find(args); err != nil {

@@ -65,7 +65,7 @@ func Conduct(ctx context.Context) error {
 
 func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err error) {
 	config := cluster.Config{Scenario: c.Scenario, Name: c.Name, Server: c.Server, Helper: []string{c.Self, "lab", SuperviseCommand},
-		Data: c.Data, Logs: c.Logs, Cores: c.ReplicaCores, BaseSync: c.BaseSync, Note: c.note}
+		Data: c.Data, Logs: c.Logs, Cores: c.ReplicaCores, BaseSync: c.BaseSync, Secure: c.Secure, Note: c.note}
 	if c.NotIsolated != "" {
 		config.NotIsolated = errors.New(c.NotIsolated)
 	}
@@ -74,7 +74,11 @@ func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err 
 		return err
 	}
 	defer c.cluster.Stop()
-	g, err := load.New(load.Config{Scenario: c.Scenario, Endpoints: c.cluster.Endpoints(), Stock: c.Stock,
+	login, err := c.cluster.Admit(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	g, err := load.New(load.Config{Login: login, Scenario: c.Scenario, Endpoints: c.cluster.Endpoints(), Stock: c.Stock,
 		Prefix: prefix, Part: 1, Parts: 1, Record: writer.Add})
 	if err != nil {
 		return err

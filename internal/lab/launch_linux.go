@@ -39,6 +39,7 @@ type Options struct {
 	Scenario        *scenario.Scenario
 	Server          []string // the command that runs a replica; empty means this executable's "serve"
 	Stock           bool
+	Secure          bool   // with TLS and authentication
 	Dir             string // for the data; empty means memory, with a sync made to take 1 ms
 	Logs            string // empty means a temporary folder, which is kept only if the run fails
 	CoresPerReplica int

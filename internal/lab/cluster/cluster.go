@@ -6,6 +6,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -41,6 +42,7 @@ type Config struct {
 	Logs     string
 	Cores    []string // for each replica, a list for taskset; or empty
 	BaseSync time.Duration
+	Secure   bool // TLS on every connection; see also Admit
 	// NotIsolated says why the caller is not root in a network and mount namespace of its own.
 	// If it is not nil, the replicas run on loopback.
 	NotIsolated error
@@ -54,6 +56,7 @@ type Cluster struct {
 	Unavailable map[scenario.Kind]error
 
 	replicas   []*replica
+	keys       *keys // nil unless Secure
 	net        *network.Network
 	trapSyncs  bool
 	trapWrites bool
@@ -77,9 +80,12 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	c := &Cluster{Config: config, Unavailable: map[scenario.Kind]error{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	err := c.build()
+	if err == nil && c.Secure {
+		err = c.makeKeys()
+	}
 	for i := 0; i < c.Scenario.Replicas && err == nil; i++ {
 		r := c.replicas[i]
-		if r.direct, err = dialDirect(r.clientURL); err == nil {
+		if r.direct, err = c.dialDirect(r.clientURL); err == nil {
 			err = r.start()
 			c.running.Go(r.poll)
 			c.running.Go(r.count)
@@ -137,7 +143,7 @@ func (c *Cluster) build() (err error) {
 			}
 			c.lacks(err, scenario.CPU)
 		}
-		r.clientURL, r.peerURL = "http://"+r.addr+":12379", "http://"+r.addr+":12380"
+		r.clientURL, r.peerURL = c.scheme()+r.addr+":12379", c.scheme()+r.addr+":12380"
 		if i < len(c.Cores) {
 			r.cores = c.Cores[i]
 		}
@@ -191,9 +197,13 @@ func (c *Cluster) Stop() {
 }
 
 // dialDirect makes etcd's own client for one replica. Unlike the native one, it cannot move to another.
-func dialDirect(url string) (*clientv3.Client, error) {
+func (c *Cluster) dialDirect(url string) (*clientv3.Client, error) {
 	redial := backoff.Config{BaseDelay: 2 * pollInterval, Multiplier: 1, MaxDelay: 2 * pollInterval}
-	return clientv3.New(clientv3.Config{Endpoints: []string{url}, Logger: zap.NewNop(),
+	var asRoot *tls.Config
+	if c.keys != nil {
+		asRoot = c.keys.ca.Trusting(c.keys.root)
+	}
+	return clientv3.New(clientv3.Config{Endpoints: []string{url}, TLS: asRoot, Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second})}})
 }
 

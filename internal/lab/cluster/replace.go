@@ -32,6 +32,7 @@ func (c *Cluster) replace(ctx context.Context, old *replica) ([]time.Duration, e
 	defer cancel()
 	cmd := exec.CommandContext(ctx, c.Helper[0], "member", "replace", old.name, next.name,
 		"--peer-urls", next.peerURL, "--endpoints", strings.Join(c.Endpoints(), ","))
+	cmd.Args = append(cmd.Args, c.keys.operatorFlags()...)
 	var complaint strings.Builder
 	cmd.Stderr = &complaint
 	out, err := cmd.StdoutPipe()
@@ -66,7 +67,7 @@ func (c *Cluster) replace(ctx context.Context, old *replica) ([]time.Duration, e
 }
 
 func (c *Cluster) admit(r *replica) (err error) {
-	if r.direct, err = dialDirect(r.clientURL); err == nil {
+	if r.direct, err = c.dialDirect(r.clientURL); err == nil {
 		err = r.start()
 		c.running.Go(r.poll)
 	}

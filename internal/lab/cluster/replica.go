@@ -64,7 +64,7 @@ func (r *replica) argv() []string {
 	}
 	return slices.Concat(r.cluster.Server, []string{"--name", r.name, "--data-dir", r.volume.Data,
 		"--listen-client-urls", r.clientURL, "--advertise-client-urls", r.clientURL,
-		"--listen-peer-urls", r.peerURL, "--initial-advertise-peer-urls", r.peerURL}, cluster)
+		"--listen-peer-urls", r.peerURL, "--initial-advertise-peer-urls", r.peerURL}, cluster, r.cluster.keys.serverFlags())
 }
 
 func (r *replica) start() error {

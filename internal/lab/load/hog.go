@@ -20,7 +20,7 @@ func (g *Generator) hog(ctx context.Context, h scenario.Hog, start time.Time) {
 	if g.Stock {
 		dial = clientv3.New
 	}
-	cli, err := dial(clientv3.Config{Endpoints: g.Endpoints, Logger: zap.NewNop()})
+	cli, err := dial(clientv3.Config{Endpoints: g.Endpoints, TLS: g.Login.TLS, Username: g.Login.Username, Password: g.Login.Password, Logger: zap.NewNop()})
 	if err != nil {
 		g.noteFailure(err)
 		return

@@ -33,9 +33,10 @@ const (
 type Config struct {
 	Scenario    *scenario.Scenario // this generator's share of it
 	Endpoints   []string
-	Stock       bool   // use etcd's own client, which has no identities
-	Prefix      string // of every key; nothing may be stored under it yet
-	Part, Parts int    // this generator's number, from 1, among those that share Prefix
+	Login       clientv3.Config // only its TLS, Username and Password count
+	Stock       bool            // use etcd's own client, which has no identities
+	Prefix      string          // of every key; nothing may be stored under it yet
+	Part, Parts int             // this generator's number, from 1, among those that share Prefix
 	Record      func(history.Op)
 }
 
@@ -94,7 +95,7 @@ func New(c Config) (*Generator, error) {
 		dial = clientv3.New
 	}
 	for range s.Clients {
-		cli, err := dial(clientv3.Config{Endpoints: c.Endpoints, Logger: zap.NewNop()})
+		cli, err := dial(clientv3.Config{Endpoints: c.Endpoints, TLS: c.Login.TLS, Username: c.Login.Username, Password: c.Login.Password, Logger: zap.NewNop()})
 		if err != nil {
 			g.Close()
 			return nil, err
