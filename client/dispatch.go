@@ -19,6 +19,11 @@ const (
 	// maxInlineBytes is the largest response that a link's reader decodes.
 	maxInlineBytes = 64 << 10
 
+	// An answer is overdue after minOverdue, or so many times the best that commands have taken.
+	minOverdue       = 6 * time.Millisecond
+	overdueFactor    = 2
+	maxGatheredBytes = 32 << 10
+
 	maxCopies = 3
 	// A third replica is dialled for a command that two have left unanswered this long, or for
 	// spareFactor hedge delays. It is longer than a change of leader, when all clients would.
@@ -101,6 +106,7 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		return c.notUntil
 	}
 	if !c.paid && len(c.copies) > 0 {
+		c.copies[0].link.release() // in case it was gathered
 		return r.hedge(c, now)
 	}
 	if !c.paid && !r.payForRetry(c, now) {
@@ -230,7 +236,12 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 	}
 	r.request = api.Request{Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(c.ctx, now), Hedge: c == r.scout && len(c.copies) > 0}
 	r.request.Repeat = c.mayRun || len(c.copies) > 0
-	l.enqueue(api.Kind_KIND_REQUEST, &r.request)
+	if l.owedSince.IsZero() {
+		l.owedSince = now
+	}
+	if l.hold(api.Kind_KIND_REQUEST, &r.request); !r.worthGathering(c, l, now) {
+		l.release()
+	}
 	r.laneOf(c).leave(c)
 	r.unhold(c)
 	l.throttle.inFlight++
@@ -239,19 +250,33 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 	return c.notUntil
 }
 
+// worthGathering reports whether a new command should wait to share a packet with those that
+// follow, until l's next answer or until the command is late. It should when an answer is
+// overdue. If the replica is the cause, the command would only wait there instead. If this
+// process is, then most of its CPU goes on system calls, and fewer are what lets it catch up.
+func (r *router) worthGathering(c *call, l *link, now time.Time) bool {
+	overdue := max(minOverdue, overdueFactor*max(r.readPace.best, r.writePace.best))
+	return c.class != renewal && !r.request.Repeat && l.unsentBytes < maxGatheredBytes && now.Sub(l.owedSince) > overdue
+}
+
 // answered handles an answer, which is valid only until it returns.
 func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
+	now := time.Now()
+	if l.owedSince = (time.Time{}); l.out != nil {
+		l.owedSince = now
+		l.release()
+	}
 	if l.throttle.inFlight--; a.RetryAfterMs > 0 && a.Failure.GetCode() == uint32(codes.ResourceExhausted) {
-		l.throttle.refused(time.Now().Add(time.Duration(a.RetryAfterMs) * time.Millisecond))
+		l.throttle.refused(now.Add(time.Duration(a.RetryAfterMs) * time.Millisecond))
 	}
 	r.releaseHeld(l)
 	c := r.calls[a.Id]
 	if c == nil || c.done || c.copyOn(l) < 0 {
 		return
 	}
-	now, i := time.Now(), c.copyOn(l)
+	i := c.copyOn(l)
 	sent := c.copies[i].at
 	c.copies = slices.Delete(c.copies, i, i+1)
 	if a.Outcome != api.Outcome_OUTCOME_FINAL {

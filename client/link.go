@@ -39,6 +39,7 @@ type link struct {
 	grade       grade
 	awayUntil   [laneCount]time.Time // as asked by the replica
 	throttle    throttle
+	owedSince   time.Time // when the first request since the last answer was sent
 	out         *buffer
 	unsentBytes int
 	flushing    bool
@@ -107,6 +108,12 @@ func (l *link) readFrames() error {
 
 // enqueue adds a frame, which is sent when the router is unlocked.
 func (l *link) enqueue(kind api.Kind, m api.Message) {
+	l.hold(kind, m)
+	l.release()
+}
+
+// hold adds a frame, which is sent with the next one or on release.
+func (l *link) hold(kind api.Kind, m api.Message) {
 	if l.closed {
 		return
 	}
@@ -116,7 +123,10 @@ func (l *link) enqueue(kind api.Kind, m api.Message) {
 	before := len(l.out.bytes)
 	l.out.bytes = api.AppendFrame(l.out.bytes, kind, m)
 	l.unsentBytes += len(l.out.bytes) - before
-	if !l.flushing {
+}
+
+func (l *link) release() {
+	if !l.flushing && l.out != nil {
 		l.flushing = true
 		l.router.unflushed = append(l.router.unflushed, l)
 	}

@@ -20,9 +20,16 @@ const (
 
 // A pace tracks the typical latency of one kind of command. It falls fast and rises slowly, so
 // that a stall does not put off the hedges that would hide the next one.
-type pace struct{ typical time.Duration }
+type pace struct {
+	typical time.Duration
+	best    time.Duration // about the least of the last few hundred
+}
 
 func (p *pace) observe(latency time.Duration) {
+	if p.best == 0 || latency < p.best {
+		p.best = latency
+	}
+	p.best += min(latency-p.best, p.best) / 256
 	switch {
 	case p.typical == 0:
 		p.typical = latency
