@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
-	"github.com/quarrystone/steadyhand/api/tunnel"
 )
 
 // An address is a parsed endpoint.
@@ -68,9 +67,6 @@ func (a address) connect(ctx context.Context, dial dialFunc) (net.Conn, error) {
 		if conn, err = tlsconn.Client(ctx, socket, a.tls); err != nil {
 			return nil, err
 		}
-	}
-	if tunnel.Wanted {
-		return tunnel.Open(ctx, conn)
 	}
 	_, err = io.WriteString(conn, api.Preface)
 	return conn, err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
-	"github.com/quarrystone/steadyhand/api/tunnel"
 )
 
 // maxUnsentBytes is the backlog at which a link takes no more commands. They go to another
@@ -137,9 +136,6 @@ func (l *link) release() {
 func (l *link) flush(out *buffer) {
 	l.seal(out)
 	written := l.eager.write(out.bytes)
-	if stream, ok := l.conn.(*tunnel.Conn); ok {
-		written, _ = stream.Write(out.bytes)
-	}
 	if written == len(out.bytes) {
 		if out, written = l.nextBatch(out), 0; out == nil {
 			return

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/api/tunnel"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -68,18 +67,13 @@ func (c *conn) notify(frame []byte, withMembers bool) {
 func (c *conn) wakeWriter(u urgency) {
 	switch {
 	case c.closed || c.writing:
-	case c.raw == nil && !c.tunnelled() || c.unsentBytes > writeBytes:
+	case c.raw == nil || c.unsentBytes > writeBytes:
 		c.writing = true
 		c.server.running.Go(func() { c.drain(nil, nil) })
 	case !c.listed[u]:
 		c.listed[u] = true
 		c.server.flusher.queues[u].Force(c)
 	}
-}
-
-func (c *conn) tunnelled() bool {
-	_, ok := c.socket.(*tunnel.Conn)
-	return ok
 }
 
 // A batch is all that was waiting to be sent.
@@ -114,11 +108,7 @@ func (c *conn) flush(u urgency, socket *eagerWriter) {
 		socket.sealed = nil
 	}
 	*socket = eagerWriter{socket: c.raw, secure: c.secure, sealed: socket.sealed}
-	if c.tunnelled() {
-		_ = b.writeTo(c.socket)
-	} else {
-		_ = b.writeTo(socket)
-	}
+	_ = b.writeTo(socket)
 	if rest := socket.rest; len(rest) > 0 {
 		c.server.running.Go(func() { c.drain(rest, b.frames) })
 		return

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/api/tunnel"
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/native"
@@ -82,7 +81,6 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)
 	nativeServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)
-	tunnelServer := tunnel.NewServer(nativeServer.ServeConn)
 	httpServer := &http.Server{
 		Handler: n.httpHandler(etcdServer), ConnContext: gateway.ConnContext,
 		ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute,
@@ -92,7 +90,6 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	defer wg.Wait()
 	wg.Go(func() {
 		n.shedWhileUnwell(ctx, etcdServer)
-		tunnelServer.Stop()
 		nativeServer.Close()
 		etcdServer.Close()
 		httpServer.Close()
@@ -119,9 +116,6 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		case api.IsOtherPreface(greeting):
 			refuseVersion(conn, greeting)
 			leave()
-		case string(greeting) == tunnel.Preface:
-			leave()
-			tunnelServer.ServeConn(conn)
 		case string(greeting) == http2Preface:
 			etcdServer.ServeConn(&rewoundConn{conn, greeting, leave})
 		default:
