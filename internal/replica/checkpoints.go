@@ -72,7 +72,7 @@ func (r *Replica) stepCheckpoints() {
 		if r.puller.importing() || r.gossip.diverged || !r.checkpointDue() || !r.checkpointsIdle() {
 			return
 		}
-		c.exporting, c.cursor = true, r.beginFile(true)
+		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
 	}
 	// Better that clients feel the checkpoint than that it becomes overdue on every replica.
 	hurry := c.logBytes > overdueFactor/2*r.limits.MaxLogBytes
