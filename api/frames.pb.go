@@ -158,7 +158,10 @@ type Request struct {
 	// that if the answer is late here too, the client knows that the cluster is, and not the replica.
 	Hedge bool `protobuf:"varint,4,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	// An earlier copy may have run. If the replica has its result, this one need not cross the log.
-	Repeat        bool `protobuf:"varint,43,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	Repeat bool `protobuf:"varint,43,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// From a relay: which of its clients this is, so that an overload is shared out among them, and
+	// does not fall on the relay as on one greedy client.
+	Origin        uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,13 @@ func (x *Request) GetRepeat() bool {
 		return x.Repeat
 	}
 	return false
+}
+
+func (x *Request) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 type Answer struct {
@@ -876,14 +886,15 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\x99\x01\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xb1\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x14\n" +
 	"\x05hedge\x18\x04 \x01(\bR\x05hedge\x12\x16\n" +
-	"\x06repeat\x18+ \x01(\bR\x06repeat\"\xce\x01\n" +
+	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
+	"\x06origin\x18& \x01(\rR\x06origin\"\xce\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +

@@ -212,6 +212,9 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 	r.lastID++
 	c.id, c.class, c.paid, c.began = r.lastID, class, true, now
 	r.calls[c.id] = c
+	if now.Before(r.dialAt) {
+		r.reroute(now)
+	}
 	r.hedges.earn(1)
 	r.laneOf(c).budget.earn(1)
 	r.release(r.laneOf(c), now)

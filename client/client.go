@@ -9,7 +9,10 @@
 //   - Writes are retried until their context ends, and applied exactly once. When the context
 //     ends first, an [UnknownOutcomeError] says so, and [WithIdentity] can settle the question.
 //     A context's error on its own means that the write did not happen and never will.
-//   - Retries and hedges have budgets, so clients do not add to an overload.
+//   - Retries and hedges have budgets, so clients do not add to an overload, and a fleet that
+//     loses its connections all at once comes back spread over a second or two.
+//   - A client that is given most of the members, under the URLs that they advertise, finds the
+//     rest and follows changes to them. Any other keeps to its endpoints; see [api.Directory].
 //
 // One behaviour differs from etcd's client, which buffers an unread watch without limit. Here a
 // watch runs about a megabyte ahead of its reader and then waits; if the cluster trims what

@@ -141,6 +141,9 @@ func (r *router) drop(l *link) {
 // fail drops a link, and puts off the next attempt on its endpoint.
 func (r *router) fail(l *link, now time.Time, err error) {
 	r.drop(l)
+	if l.ready() && len(r.links) == 0 {
+		r.lostAll(now)
+	}
 	e := l.endpoint
 	if l.ready() && now.Sub(l.dialed) > maxRedialDelay {
 		e.failures = 0
@@ -180,6 +183,15 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	}
 	if l.ready() && (l.notice.Leader == 0) != (n.Leader == 0) {
 		l.leaderNews = now
+	}
+	if r.directory.Foreign(n) && !slices.Contains(r.names, l.endpoint.name) {
+		r.fail(l, now, fmt.Errorf("it is now in another cluster, %x", n.ClusterId))
+		return
+	}
+	if r.directory.Hear(r.names, n) {
+		if r.useEndpoints(slices.Concat(r.names, r.directory.Found)); l.closed {
+			return
+		}
 	}
 	r.identify(n.Members)
 	n.Members = nil

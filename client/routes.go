@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 const (
@@ -68,7 +70,8 @@ type endpoint struct {
 // routes is the part of a router that decides which connections to hold. reroute derives every
 // decision afresh from this state, so an event need only record what happened and call it.
 type routes struct {
-	names     []string    // as configured
+	names     []string // as configured
+	directory api.Directory
 	endpoints []*endpoint // in this client's order of preference, which is random
 	links     []*link     // best first
 	home      *link       // links[0], or nil if that is not ready
@@ -84,6 +87,8 @@ type routes struct {
 
 	leaderLost time.Time // since when no connected replica has known a leader
 	noLeader   bool      // and that is noLeaderAfter ago
+
+	reconnection
 
 	changed bool // calls and watches should look again
 	timer   *time.Timer
@@ -147,7 +152,13 @@ func (r *router) adoptEndpoints(names []string) {
 	if slices.Equal(names, r.names) {
 		return
 	}
-	r.names, r.driftTo = names, nil
+	r.names, r.directory = names, api.Directory{}
+	r.useEndpoints(names)
+}
+
+// useEndpoints keeps what is known of the endpoints that stay.
+func (r *router) useEndpoints(names []string) {
+	r.driftTo = nil
 	r.endpoints = slices.DeleteFunc(r.endpoints, func(e *endpoint) bool {
 		gone := !slices.Contains(names, e.name)
 		if gone && e.link != nil {
@@ -317,8 +328,11 @@ func (r *router) hopeless(now time.Time) bool {
 
 // replenish dials for each of the first want places that could be better filled.
 func (r *router) replenish(want int, now time.Time) {
+	if r.holdsBack(now) {
+		return
+	}
 	patience := raceDelay
-	if r.home != nil && r.home.grade == fit && want == 2 {
+	if r.home != nil && r.home.grade == fit && want == 2 || now.Before(r.rushEnds) {
 		patience = standbyRaceDelay
 	}
 	hopeful := 0

@@ -26,7 +26,7 @@ var layers = []string{
 	"node",
 	"console metrics",
 	"survey",
-	"client history budget",
+	"relay client history budget",
 	"replica etcdapi native peer login secure",
 	"watch storage health snapshot etcdimport",
 	"store wal checkpoint",

@@ -224,7 +224,7 @@ func (c *conn) submit(message []byte) error {
 	call.id, call.command.Credential = c.request.Id, c.caller.Credential(call.command.Credential)
 	call.Call = service.Call{
 		Command: &call.command,
-		Client:  c.number,
+		Client:  c.number + uint64(c.request.Origin)<<32,
 		Repeat:  c.request.Repeat,
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		Done:    call.done,

@@ -94,7 +94,12 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		etcdServer.Close()
 		httpServer.Close()
 	})
-	clients := &headcount{limit: n.cfg.ClientLimits.Connections, native: nativeServer}
+	acceptClients(ctx, listeners, n.cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
+}
+
+// acceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
+func acceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
+	clients := &headcount{limit: limit, native: nativeServer}
 	accept(ctx, listeners, descriptorLimit(), func(l net.Listener, socket net.Conn) {
 		leave, room := clients.enter()
 		if !room {

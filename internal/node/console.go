@@ -24,10 +24,14 @@ const stuckAfter = 2 * time.Second
 func (n *node) addDiagnostics(mux *http.ServeMux) {
 	mux.Handle("GET /metrics", metrics.Handler(n))
 	if n.cfg.EnablePprof {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		addProfiles(mux)
 	}
+}
+
+func addProfiles(mux *http.ServeMux) {
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 }
 
 // serveConsole serves the metrics URLs, if there are any, until stop is called.

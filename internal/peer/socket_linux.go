@@ -12,9 +12,9 @@ const (
 	tcpMaxAckDelay          = 46
 )
 
-// tuneSocket does what the kernel allows to keep a connection from stalling. Whatever it
+// TuneSocket does what the kernel allows to keep a connection from stalling. Whatever it
 // refuses costs only time.
-func tuneSocket(_, _ string, conn syscall.RawConn) error {
+func TuneSocket(_, _ string, conn syscall.RawConn) error {
 	return conn.Control(func(descriptor uintptr) {
 		fd := int(descriptor)
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTimeout.Milliseconds()))

@@ -4,6 +4,6 @@ package peer
 
 import "syscall"
 
-func tuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func TuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
 func readCounts(syscall.RawConn) (counts socketCounts, ok bool) { return counts, false }

@@ -107,7 +107,7 @@ var errRefused = errors.New("refused")
 func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lane) error {
 	outbox := to.lanes[lane]
 	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
-	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: tuneSocket}
+	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: TuneSocket}
 	socket, err := dialer.DialContext(ctx, "tcp", to.address)
 	if err != nil {
 		return err
@@ -176,7 +176,7 @@ func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
 	}
 	if socket, ok := beneath.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = tuneSocket("", "", raw)
+			_ = TuneSocket("", "", raw)
 		}
 	}
 	t.complain(conn.RemoteAddr().String(), t.receive(conn))

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+func TestIdleClientsComeBackSpreadOut(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		const clients = 200
+		for range clients {
+			c.client()
+		}
+		time.Sleep(standbyJitter)
+		for _, r := range c.replicas[:4] {
+			r.kill()
+		}
+		survivor := c.replicas[4]
+		connections := func() (n int) { c.locked(func() { n = len(survivor.conns) }); return n }
+		stranded := clients - connections()
+		time.Sleep(reconnectSpread / 10)
+		if waiting := clients - connections(); waiting < stranded/2 {
+			t.Errorf("only %d of %d clients are still to come, after a tenth of the time", waiting, stranded)
+		}
+		time.Sleep(reconnectSpread)
+		if waiting := clients - connections(); waiting > 0 {
+			t.Errorf("%d clients did not come back", waiting)
+		}
+	})
+}

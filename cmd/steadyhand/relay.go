@@ -1,0 +1,56 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/relay"
+)
+
+// relayGarbageBytes is how much a relay's heap may grow between two collections.
+const relayGarbageBytes = 256 << 20
+
+func init() { root.AddCommand(relayCommand()) }
+
+func relayCommand() *cobra.Command {
+	var cfg node.Config
+	var upstream relay.Config
+	var files transport.TLSInfo
+	var logging logFlags
+	cmd := &cobra.Command{
+		Use:   "relay --endpoints URL,...",
+		Short: "Hold clients' connections on the replicas' behalf",
+		Long: `Serve clients just as a replica does, over one connection to each replica. A relay keeps no data
+and has no vote, so start and stop as many as the fleet needs, and give the clients all their URLs.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if files.TrustedCAFile != "" || files.CertFile != "" || files.KeyFile != "" {
+				if upstream.TLS, err = files.ClientConfig(); err != nil {
+					return err
+				}
+			}
+			if err := logging.open(&cfg); err != nil {
+				return err
+			}
+			defer cfg.LogOutput.Close()
+			go node.ManageHeap(cmd.Context(), relayGarbageBytes)
+			return node.RunRelay(cmd.Context(), cfg, upstream)
+		},
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&upstream.Endpoints, "endpoints", nil, "the replicas' client URLs")
+	f.StringVar(&files.TrustedCAFile, "cacert", "", "verify the replicas' certificates with this CA bundle")
+	f.StringVar(&files.CertFile, "cert", "", "the certificate to show to the replicas, whose --relay-cert-cn should name it")
+	f.StringVar(&files.KeyFile, "key", "", "the key of --cert")
+	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:23790"}, "where to listen for clients")
+	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/")
+	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
+	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
+	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/")
+	f.IntVar(&cfg.ClientLimits.Connections, "max-connections", 0, "hang up on clients beyond this many (default: as many as there are file descriptors for)")
+	clientTLSFlags(f, &cfg.Security.Clients)
+	logging.register(f)
+	_ = cmd.MarkFlagRequired("endpoints") // The flag exists.
+	return cmd
+}

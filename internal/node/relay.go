@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/native"
+	"github.com/quarrystone/steadyhand/internal/relay"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// RunRelay serves clients as a replica does, but from a relay, until ctx ends. Of cfg it uses what
+// concerns clients' connections, and the log.
+func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
+	upstream.Log = cfg.Log
+	r, err := relay.New(upstream)
+	if err != nil {
+		return err
+	}
+	keys, err := cfg.loadKeys(&cluster{roster: new(wire.Roster)})
+	if err != nil {
+		return err
+	}
+	defer keys.watch()()
+	listeners, err := listen("--listen-client-urls", cfg.ListenClientURLs, keys.clients)
+	defer closeAll(listeners)
+	if err != nil {
+		return err
+	}
+	nativeServer, etcdServer, mux := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log), http.NewServeMux()
+	gateway.AddProbes(mux, r)
+	gateway.AddAPI(mux, etcdServer.Local(), cfg.Gateway)
+	if cfg.EnablePprof {
+		addProfiles(mux)
+	}
+	httpServer := &http.Server{Handler: mux, ConnContext: gateway.ConnContext, ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute}
+
+	// The relay outlives its servers, so that the calls which they hold are answered.
+	relaying, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { r.Run(relaying) })
+	wg.Go(func() {
+		defer stop()
+		<-ctx.Done()
+		nativeServer.Close()
+		etcdServer.Close()
+		httpServer.Close()
+	})
+	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
+	acceptClients(ctx, listeners, cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
+	return nil
+}

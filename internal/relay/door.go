@@ -1,0 +1,159 @@
+package relay
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+// doorBytes limits the unanswered calls. The last quarter is for renewals only.
+const doorBytes = 64 << 20
+
+// A door holds the unanswered calls. A voter answers each within its timeout, or else its link
+// fails, so the door needs no clock of its own.
+type door struct {
+	calls map[uint64]*call // by the ID of the request that is out
+	bytes int
+
+	request api.Request // scratch space
+
+	// Writes from etcd's own clients have no identity. The relay lends them one, so that it can
+	// send them again.
+	session      uint64
+	lent         []*call // from the lowest unanswered on
+	lentSequence uint64
+}
+
+func newDoor() door { return door{calls: map[uint64]*call{}, session: rand.Uint64() | 1} }
+
+type call struct {
+	*service.Call // nil once answered
+	link          *link
+	takenAt       time.Time
+	mayRun        bool // an earlier copy got no answer
+}
+
+func callBytes(c *service.Call) int { return len(c.Command.Body) + overheadBytes }
+
+func (r *Relay) take(request *service.Call) {
+	limit, command := doorBytes, request.Command
+	if command.Op != api.Op_OP_LEASE_RENEW {
+		limit -= limit / 4
+	}
+	if r.bytes >= limit {
+		request.Done(tooBusy)
+		return
+	}
+	c := &call{Call: request, takenAt: r.now}
+	r.bytes += callBytes(request)
+	command.Credential = r.credential(command.Credential)
+	if len(command.Body) > service.MaxRequestBytes {
+		// A frame over the voter's limit would cost every client on the link.
+		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge})
+		return
+	}
+	if command.Session == 0 && command.Op != api.Op_OP_RANGE {
+		r.lend(c)
+	}
+	r.forward(c)
+}
+
+func (r *Relay) lend(c *call) {
+	command, informed := c.Command, r.bestInformed()
+	if kind, err := store.Check(command.Op, command.Body); err != nil || kind != store.Write || informed == nil {
+		return
+	}
+	for len(r.lent) > 0 && r.lent[0].Call == nil {
+		r.lent[0], r.lent = nil, r.lent[1:]
+	}
+	r.lent, r.lentSequence = append(r.lent, c), r.lentSequence+1
+	command.Session, command.Sequence, command.Born = r.session, r.lentSequence, informed.applied
+	command.LowestUnanswered = r.lent[0].Command.Sequence
+}
+
+// forward sends a copy of c, which has none out.
+func (r *Relay) forward(c *call) {
+	if r.chosen == nil {
+		r.chosen = r.pick(func(l *link) int { return l.calls })
+	}
+	left := c.Timeout - r.now.Sub(c.takenAt)
+	switch {
+	case r.chosen == nil:
+		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+		return
+	case c.Timeout == 0:
+		left = 0
+	case left <= 0:
+		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Refused})
+		return
+	}
+	r.lastID++
+	c.link, r.calls[r.lastID] = r.chosen, c
+	c.link.calls++
+	r.request = api.Request{
+		Id: r.lastID, Command: c.Command, Origin: uint32(c.Client), Repeat: c.Repeat || c.mayRun,
+		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
+	}
+	c.link.enqueue(api.Kind_KIND_REQUEST, &r.request)
+}
+
+func (r *Relay) withdraw(id uint64, c *call) {
+	delete(r.calls, id)
+	c.link.calls--
+}
+
+func (r *Relay) answered(l *link, a *api.Answer) {
+	l.applied = max(l.applied, a.Index)
+	c := r.calls[a.Id]
+	if c == nil || c.link != l {
+		return
+	}
+	r.withdraw(a.Id, c)
+	answer := service.Answer{Body: a.Body, Err: a.Failure.Err(), Index: a.Index, RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond}
+	switch a.Outcome {
+	case api.Outcome_OUTCOME_FINAL:
+	case api.Outcome_OUTCOME_REFUSED:
+		answer.Outcome = service.Refused
+	default:
+		answer.Outcome = service.Unknown
+	}
+	if answer.Outcome != service.Final && errors.Is(answer.Err, api.ErrNotServing) && l.notice != nil {
+		// The voter is stopping, and its notice has yet to say so.
+		l.notice.Serving, c.mayRun = false, c.mayRun || answer.Outcome == service.Unknown
+		r.reroute()
+		r.forward(c)
+		return
+	}
+	r.answer(c, answer)
+}
+
+func (r *Relay) answer(c *call, a service.Answer) {
+	if a.Outcome == service.Refused && c.mayRun {
+		// etcd's clients take the error of a refusal to mean that nothing happened.
+		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
+	}
+	request := c.Call
+	c.Call, r.bytes = nil, r.bytes-callBytes(request)
+	request.Done(a)
+}
+
+// moveCalls sends again what is waiting at a voter worth leaving.
+func (r *Relay) moveCalls() {
+	var stranded []*call
+	for id, c := range r.calls {
+		if r.worthLeaving(c.link) {
+			r.withdraw(id, c)
+			c.mayRun, stranded = true, append(stranded, c)
+		}
+	}
+	for _, c := range stranded {
+		r.chosen = nil
+		r.forward(c)
+	}
+}

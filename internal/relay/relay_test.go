@@ -1,0 +1,257 @@
+package relay_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/history"
+	"github.com/quarrystone/steadyhand/internal/lab/load"
+	"github.com/quarrystone/steadyhand/internal/lab/scenario"
+	"github.com/quarrystone/steadyhand/internal/local"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/relay"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// startRelay runs a relay in this process, until stop or the end of the test.
+func startRelay(t *testing.T, c *local.Cluster) (url string, stop func()) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	url = "http://" + l.Addr().String()
+	l.Close()
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() {
+		cfg := node.Config{ListenClientURLs: []string{url}, Log: slog.New(slog.DiscardHandler)}
+		done <- node.RunRelay(ctx, cfg, relay.Config{Endpoints: c.Endpoints()})
+	}()
+	stop = sync.OnceFunc(func() {
+		if cancel(); <-done != nil {
+			t.Error("the relay could not run")
+		}
+	})
+	t.Cleanup(stop)
+	for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {
+		if s, err := client.Inspect(ctx, url, nil); err == nil && s.Serving {
+			return url, stop
+		}
+		must(t, ctx.Err())
+	}
+}
+
+func connect(t *testing.T, dial func(clientv3.Config) (*clientv3.Client, error), url, user string) *clientv3.Client {
+	cli, err := dial(clientv3.Config{Endpoints: []string{url}, Username: user, Password: user, Logger: zap.NewNop()})
+	must(t, err)
+	t.Cleanup(func() { cli.Close() })
+	return cli
+}
+
+var libraries = map[string]func(clientv3.Config) (*clientv3.Client, error){"native": client.New, "stock": clientv3.New}
+
+func TestEveryAnswerIsRightThroughFaults(t *testing.T) {
+	for name := range libraries {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := localtest.Start(t, 3), patient(t)
+			first, stopFirst := startRelay(t, c)
+			second, _ := startRelay(t, c)
+			s, err := scenario.Find("healthy")
+			must(t, err)
+			s.Seconds, s.Rate, s.Keys, s.Clients, s.Watchers, s.Updates, s.LeaseTTL = 7, 400, 200, 20, 20, 50, 60
+			s.Reconnects = []scenario.Span{{At: 5, For: 2}}
+			var mu sync.Mutex
+			var ops []history.Op
+			g, err := load.New(load.Config{Scenario: s, Endpoints: []string{first, second}, Stock: name == "stock", Prefix: "/", Part: 1, Parts: 1,
+				Record: func(o history.Op) { mu.Lock(); ops = append(ops, o); mu.Unlock() }})
+			must(t, err)
+			closeLoad := sync.OnceFunc(g.Close)
+			defer closeLoad()
+			start, err := g.Prepare(ctx)
+			must(t, err)
+			var running sync.WaitGroup
+			running.Go(func() { g.Run(ctx, start) })
+			defer running.Wait()
+
+			time.Sleep(time.Second)
+			leader, err := c.Leader(ctx)
+			must(t, err)
+			must(t, c.Pause(leader))
+			time.Sleep(time.Second)
+			must(t, c.Resume(leader))
+			time.Sleep(time.Second)
+			c.Kill((leader + 1) % 3)
+			time.Sleep(time.Second)
+			stopFirst()
+			running.Wait()
+			must(t, g.Finish(ctx))
+			closeLoad()
+
+			v := history.Check(history.History{Ops: slices.Values(ops), Exclusive: true})
+			if v.Violations > 0 || v.Writes < 500 || v.WatchEvents < 500 {
+				t.Errorf("%+v", v)
+			}
+		})
+	}
+}
+
+// next returns the values of the next n events.
+func next(t *testing.T, watch clientv3.WatchChan, n int) (values []string) {
+	t.Helper()
+	for len(values) < n {
+		resp, open := <-watch
+		if !open || resp.Err() != nil {
+			t.Fatalf("the watch ended after %d of %d events: %v", len(values), n, resp.Err())
+		}
+		for _, e := range resp.Events {
+			values = append(values, strings.TrimSpace(string(e.Kv.Value)))
+		}
+	}
+	return values
+}
+
+// awaitWatches waits until the voters hold so many watches in all.
+func awaitWatches(t *testing.T, c *local.Cluster, want int) {
+	t.Helper()
+	for ctx := patient(t); ; time.Sleep(50 * time.Millisecond) {
+		got := 0
+		for _, endpoint := range c.Endpoints() {
+			got += watchesAt(t, endpoint)
+		}
+		if got == want {
+			return
+		} else if ctx.Err() != nil {
+			t.Fatalf("the voters hold %d watches, want %d", got, want)
+		}
+	}
+}
+
+func TestAlikeWatchesAreMerged(t *testing.T) {
+	c, ctx := localtest.Start(t, 3), patient(t)
+	url, _ := startRelay(t, c)
+	writer := connect(t, client.New, url, "")
+	put := func(key, value string) int64 {
+		resp, err := writer.Put(ctx, key, value)
+		must(t, err)
+		return resp.Header.Revision
+	}
+	first := put("config", "old")
+	var clients []*clientv3.Client
+	var watches []clientv3.WatchChan
+	for range 5 {
+		for _, dial := range libraries {
+			clients = append(clients, connect(t, dial, url, ""))
+			watches = append(watches, clients[len(clients)-1].Watch(ctx, "config", clientv3.WithRev(first)))
+		}
+	}
+	awaitWatches(t, c, 1)
+
+	// A second watch takes a stock client's stream out of the shared feed.
+	var others []clientv3.WatchChan
+	for _, cli := range clients[:2] {
+		others = append(others, cli.Watch(ctx, "other", clientv3.WithRev(first)))
+	}
+	put("other", "x")
+	// Nobody reads meanwhile, so the native clients fill their windows and must read history.
+	want := []string{"old"}
+	for i := range 40 {
+		want = append(want, fmt.Sprint(i))
+		put("config", fmt.Sprintf("%-100000d", i))
+	}
+	for i, watch := range watches {
+		if got := next(t, watch, len(want)); !slices.Equal(got, want) {
+			t.Errorf("watch %d got %v", i, got)
+		}
+	}
+	for _, watch := range others {
+		next(t, watch, 1)
+	}
+	last := put("unwatched", "")
+	for i, watch := range watches[2:] {
+		for revision := int64(0); revision < last; {
+			must(t, clients[2+i].RequestProgress(ctx))
+			select {
+			case resp := <-watch:
+				revision = resp.Header.GetRevision()
+			case <-time.After(100 * time.Millisecond):
+			}
+		}
+	}
+
+	_, err := writer.Compact(ctx, last)
+	must(t, err)
+	for name, dial := range libraries {
+		if resp := <-connect(t, dial, url, "").Watch(ctx, "config", clientv3.WithRev(first)); resp.CompactRevision != last {
+			t.Errorf("%s: a watch from before a compaction got %d events, and %v", name, len(resp.Events), resp.Err())
+		}
+	}
+}
+
+func TestEachClientKeepsItsOwnCredential(t *testing.T) {
+	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4"), patient(t)
+	url, _ := startRelay(t, c)
+	admin := connect(t, clientv3.New, url, "")
+	check := func(_ any, err error) { t.Helper(); must(t, err) }
+	for _, name := range []string{"root", "ann", "bob"} {
+		check(admin.UserAdd(ctx, name, name))
+		check(admin.RoleAdd(ctx, name))
+		check(admin.UserGrantRole(ctx, name, name))
+		check(admin.RoleGrantPermission(ctx, name, name, "", clientv3.PermissionType(clientv3.PermReadWrite)))
+	}
+	check(admin.AuthEnable(ctx))
+	for name, dial := range libraries {
+		ann, bob := connect(t, dial, url, "ann"), connect(t, dial, url, "bob")
+		watch := ann.Watch(ctx, "ann")
+		check(ann.Put(ctx, "ann", "secret"))
+		next(t, watch, 1)
+		if _, err := bob.Get(ctx, "ann"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Errorf("%s: another user's read: %v", name, err)
+		}
+		if resp := <-bob.Watch(ctx, "ann"); resp.Err() == nil {
+			t.Errorf("%s: another user could watch", name)
+		}
+		if _, err := connect(t, dial, url, "").Get(ctx, "ann"); err == nil {
+			t.Errorf("%s: nobody could read", name)
+		}
+	}
+}
+
+func watchesAt(t *testing.T, endpoint string) (n int) {
+	resp, err := http.Get("http://" + strings.TrimPrefix(endpoint, "http://") + "/metrics")
+	must(t, err)
+	defer resp.Body.Close()
+	text, err := io.ReadAll(resp.Body)
+	must(t, err)
+	_, figure, _ := strings.Cut(string(text), "\netcd_debugging_mvcc_watch_stream_total ")
+	_, err = fmt.Sscan(figure, &n)
+	must(t, err)
+	return n
+}
