@@ -177,7 +177,7 @@ func TestOnlyRootChangesTheMembers(t *testing.T) {
 		t.Cleanup(func() { cli.Close() })
 		return cli
 	}
-	for _, dial := range []func(clientv3.Config) (*clientv3.Client, error){clientv3.New} {
+	for _, dial := range []func(clientv3.Config) (*clientv3.Client, error){clientv3.New, client.New} {
 		guest, root := as(dial, "guest"), as(dial, "root")
 		ok(guest.MemberList(ctx))
 		if _, err := guest.MemberRemove(ctx, last); !errors.Is(err, rpctypes.ErrPermissionDenied) {
