@@ -15,8 +15,12 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/local"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/store"
 )
 
 var joiningFlags = regexp.MustCompile(`--name .*`)
@@ -190,4 +194,23 @@ func TestOnlyRootChangesTheMembers(t *testing.T) {
 		must(t, err)
 		ok(root.MemberRemove(ctx, added.Member.ID))
 	}
+}
+
+func TestAMemberJoinsOverTLSEvenIfRestartedBeforeItHasState(t *testing.T) {
+	s := startSecured(t, 1)
+	i := spare(t, s.Cluster)
+	added, err := s.root.MemberAddAsLearner(patient(t), []string{s.PeerURL(i)})
+	must(t, err)
+	folder, err := disk.OS(s.DataDir(i))
+	must(t, err)
+	files, _, err := storage.Open(folder, storage.Identity{ClusterID: added.Header.ClusterId, MemberID: added.Member.ID, Name: s.Name(i)},
+		storage.Options{}, replica.Machine(store.New()))
+	must(t, err)
+	must(t, errors.Join(files.Close(), folder.Close()))
+
+	must(t, s.RestartWith(i, "--initial-cluster-state", "existing", "--initial-cluster", "r1="+s.PeerURL(0)+",r2="+s.PeerURL(i)))
+	must(t, s.WaitServing(patient(t), i))
+	must(t, s.Wipe(i))
+	must(t, s.Restart(i))
+	must(t, s.WaitServing(patient(t), i))
 }

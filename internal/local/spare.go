@@ -13,13 +13,17 @@ func (c *Cluster) Spare() (int, error) {
 	if c.ports = append(c.ports, ports...); err != nil {
 		return 0, err
 	}
+	scheme := "http://"
+	if c.cfg.TLS != nil {
+		scheme = "https://"
+	}
 	name := fmt.Sprintf("r%d", len(c.replicas)+1)
 	r := &replica{
-		name: name, endpoint: ports[0].address(), peerURL: "http://" + ports[1].address(),
+		name: name, endpoint: ports[0].address(), tls: c.cfg.TLS, peerURL: scheme + ports[1].address(),
 		dataDir: filepath.Join(c.cfg.Dir, name), logPath: filepath.Join(c.cfg.Dir, name+".log"), binary: c.cfg.Binary, env: c.cfg.Env,
 	}
 	r.args = slices.Concat([]string{"serve", "--name", name, "--data-dir", r.dataDir,
-		"--listen-client-urls", "http://" + r.endpoint, "--listen-peer-urls", r.peerURL}, c.cfg.Flags)
+		"--listen-client-urls", scheme + r.endpoint, "--listen-peer-urls", r.peerURL}, c.cfg.Flags)
 	c.replicas = append(c.replicas, r)
 	return len(c.replicas) - 1, nil
 }

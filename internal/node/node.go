@@ -33,8 +33,10 @@ type node struct {
 	cfg     Config
 	log     *slog.Logger
 	cluster *cluster
-	keys    keys
-	started time.Time
+	// initialPeerURLs are those of --initial-cluster.
+	initialPeerURLs []string
+	keys            keys
+	started         time.Time
 
 	inbox      *queue.Queue[event]
 	status     atomic.Pointer[publishedStatus]
@@ -89,6 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	n.initialPeerURLs = peerURLsOf(cluster.roster)
 	if cfg.Existing {
 		if n.cluster, err = n.identify(ctx, folder, peerListeners); n.cluster == nil {
 			return err

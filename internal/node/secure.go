@@ -133,6 +133,9 @@ func (n *node) servePeer(ctx context.Context, conn net.Conn) {
 	for _, m := range status.Members {
 		peerURLs = append(peerURLs, m.PeerURLs...)
 	}
+	if len(status.Members) == 0 { // an added member, restarted before it had any state
+		peerURLs = n.initialPeerURLs
+	}
 	if n.admitsPeer(conn, peerURLs) {
 		n.transport.ServeConn(ctx, conn)
 	}
