@@ -177,6 +177,9 @@ func (d *Detector) Carried(id uint64, sent, lost uint64, now time.Duration) {
 	}
 }
 
+// Excuse lets id off the time that its unanswered probes have taken so far.
+func (d *Detector) Excuse(id uint64, now time.Duration) { d.member(id).probes.excuse(now, now) }
+
 // Restarted forgets what was held against id's previous run.
 func (d *Detector) Restarted(id uint64, now time.Duration) {
 	m := d.member(id)

@@ -99,6 +99,7 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	}
 	if fromLeader && m.Term >= r.term {
 		r.election.heardLeaderAt = r.now
+		r.excuseBacklog(p, m.Entries)
 	}
 	switch last := r.tail.last().Index; {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():

@@ -19,8 +19,8 @@ const (
 	assessEvery = time.Millisecond
 	// loopDelayWindow is how long, at least, a delay of this replica's loop is reported.
 	loopDelayWindow = 500 * time.Millisecond
-	// settleTime is how long after a change of leader nobody is blamed for lagging.
-	settleTime = 300 * time.Millisecond
+	// settleTime is how long after a change of leader nobody is blamed for the backlog.
+	settleTime = 500 * time.Millisecond
 	// maxHashes is how many recent hashes are kept to compare with peers'.
 	maxHashes = 64
 )
@@ -161,6 +161,14 @@ func (r *Replica) broadcast(lane wire.Lane) {
 			m.Roster = r.roster
 		}
 		r.send(p, lane, m)
+	}
+}
+
+// excuseBacklog is told of each append. A new leader's answers to probes queue behind the
+// backlog that it inherited, so while that flows only its silences count against it.
+func (r *Replica) excuseBacklog(from *peer, entries []*wire.LogEntry) {
+	if from.ID == r.leader && len(entries) > 0 && r.now-r.gossip.newLeaderAt < settleTime {
+		r.health.Excuse(from.ID, r.now)
 	}
 }
 
