@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/quarrystone/steadyhand/internal/budget"
 	"github.com/quarrystone/steadyhand/internal/etcdflags"
@@ -69,14 +70,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	}
 	f := cmd.Flags()
 	defer etcdflags.Complete(f) // last, since it supplies only what is missing
-	f.StringVar(&cfg.Name, "name", "default", "this replica's name in --initial-cluster")
-	f.StringVar(&cfg.DataDir, "data-dir", "", "the data folder (default NAME.steadyhand)")
-	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:2379"}, "where to listen for clients")
-	f.StringSliceVar(&cfg.AdvertiseClientURLs, "advertise-client-urls", nil, "where clients can reach this replica (default: where it listens)")
-	f.StringSliceVar(&cfg.ListenPeerURLs, "listen-peer-urls", []string{"http://localhost:2380"}, "where to listen for other replicas")
-	f.StringSliceVar(&cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
-	f.StringVar(&cfg.InitialCluster, "initial-cluster", "", "every replica, as name=peerURL,... (default: this one alone)")
-	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
+	memberFlags(f, &cfg)
 	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
 	f.Var((*budget.Bytes)(&wishes.Total), "memory-budget", "the memory from which all limits derive, such as 8GiB (default: 3/4 of the machine's, or 9/10 of the container's)")
 	f.Int64Var(&wishes.QuotaBytes, "quota-backend-bytes", 0, "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
@@ -89,14 +83,30 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/ on the client URLs")
 	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
 	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
-	f.StringVar(&cfg.Backups.Dir, "backup-dir", "", "save backups in this folder, best on another disk (default: save none)")
-	f.DurationVar(&cfg.Backups.Every, "backup-interval", time.Hour, "the time between this replica's backups")
-	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many of this replica's backups to keep")
+	backupFlags(f, &cfg.Backups)
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client and metrics URLs")
 	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
 	securityFlags(f, &cfg)
 	logging.register(f)
 	return cmd
+}
+
+// memberFlags say who a replica is, and where.
+func memberFlags(f *pflag.FlagSet, cfg *node.Config) {
+	f.StringVar(&cfg.Name, "name", "default", "this replica's name in --initial-cluster")
+	f.StringVar(&cfg.DataDir, "data-dir", "", "the data folder (default NAME.steadyhand)")
+	f.StringSliceVar(&cfg.ListenClientURLs, "listen-client-urls", []string{"http://localhost:2379"}, "where to listen for clients")
+	f.StringSliceVar(&cfg.AdvertiseClientURLs, "advertise-client-urls", nil, "where clients can reach this replica (default: where it listens)")
+	f.StringSliceVar(&cfg.ListenPeerURLs, "listen-peer-urls", []string{"http://localhost:2380"}, "where to listen for other replicas")
+	f.StringSliceVar(&cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
+	f.StringVar(&cfg.InitialCluster, "initial-cluster", "", "every replica, as name=peerURL,... (default: this one alone)")
+	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
+}
+
+func backupFlags(f *pflag.FlagSet, b *node.BackupSchedule) {
+	f.StringVar(&b.Dir, "backup-dir", "", "save backups in this folder, best on another disk (default: save none)")
+	f.DurationVar(&b.Every, "backup-interval", time.Hour, "the time between this replica's backups")
+	f.IntVar(&b.Keep, "backup-keep", 24, "how many of this replica's backups to keep")
 }
 
 // dataFolder refuses etcd's, beside which the replica would start empty as if all were well.

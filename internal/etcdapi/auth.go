@@ -33,11 +33,6 @@ func credentialOf(ctx context.Context) []byte {
 	return caller.Credential([]byte(strings.TrimPrefix(tokens[0], "Bearer ")))
 }
 
-// requireRoot guards an administrative call that is not a command.
-func (s *Server) requireRoot(ctx context.Context) error {
-	return service.RequireRoot(ctx, s.backend, credentialOf(ctx))
-}
-
 type credentialKey struct{}
 
 // pinCredential keeps a call's token from expiring while the call lasts.
