@@ -29,6 +29,8 @@ type Options struct {
 	ProgressInterval time.Duration
 	// Gateway asks etcd for its JSON API, which Steadyhand always has.
 	Gateway bool
+	// CheapPasswords sets the lowest bcrypt cost.
+	CheapPasswords bool
 }
 
 // Steadyhand starts a new three-replica cluster and returns its endpoints.
@@ -40,6 +42,9 @@ func Steadyhand(t *testing.T, opts Options) []string {
 	// On a busy test machine replicas really are slow now and then. Sending clients away would
 	// end gRPC streams, and make etcd's client replay a revision when it resumes a watch.
 	flags := []string{"--keep-stock-clients"}
+	if opts.CheapPasswords {
+		flags = append(flags, "--bcrypt-cost", "4")
+	}
 	if opts.ProgressInterval != 0 {
 		flags = append(flags, "--watch-progress-notify-interval", opts.ProgressInterval.String())
 	}
@@ -54,6 +59,9 @@ func Etcd(t *testing.T, opts Options) []string {
 	cfg.UnsafeNoFsync = true
 	cfg.WatchProgressNotifyInterval = opts.ProgressInterval
 	cfg.LogLevel = "panic"
+	if opts.CheapPasswords {
+		cfg.BcryptCost = 4
+	}
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = anyPort, anyPort
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = anyPort, anyPort

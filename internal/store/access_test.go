@@ -1,0 +1,82 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+	"unsafe"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+func twoRoots() *auth.State {
+	return auth.Import(true, 1, []*authpb.User{
+		{Name: []byte("root"), Roles: []string{"root"}}, {Name: []byte("other"), Roles: []string{"root"}},
+	}, nil)
+}
+
+// putAs applies a put under one session, through the door with a boot.
+func putAs(s *Store, user string, sequence, boot uint64) Result {
+	c := command(&pb.PutRequest{Key: []byte("k")})
+	c.Session, c.Sequence, c.Credential = 7, sequence, api.Vouch(user)
+	return apply(s, &wire.Entry{Batches: []*wire.Batch{{Boot: boot, Commands: []*api.Command{c}}}})
+}
+
+func transferred(t *testing.T, from *Store) *Store {
+	to := newStore(t)
+	chunk, err := from.Export(nil, nil)
+	if err == nil {
+		_, _, err = to.Import(chunk.Data)
+	}
+	if err != nil || to.Hash() != from.Hash() {
+		t.Fatalf("transfer: %v", err)
+	}
+	return to
+}
+
+func TestASessionKeepsItsOwner(t *testing.T) {
+	s := newStore(t)
+	first := putAs(s, "", 1, 0)
+	s.SetAuth(twoRoots())
+	if r := putAs(s, "", 1, 0); r.Err != rpctypes.ErrGRPCUserEmpty {
+		t.Errorf("nobody got %v", r)
+	}
+	// A client that must log in between two copies still has its write applied once.
+	if r := putAs(s, "root", 1, 0); !bytes.Equal(r.Body, first.Body) || s.Revision() != 2 {
+		t.Errorf("the retry got %v at revision %d", r, s.Revision())
+	}
+	for _, s := range []*Store{transferred(t, s), s} {
+		before := s.Hash()
+		for sequence := range uint64(2) {
+			if r := putAs(s, "other", 1+sequence, 0); r.Err != rpctypes.ErrGRPCPermissionDenied || s.Hash() != before {
+				t.Errorf("another user got %v", r)
+			}
+		}
+	}
+	if size := unsafe.Sizeof(session{}); size > 3*64 {
+		t.Errorf("a session takes %d bytes", size)
+	}
+}
+
+func TestADoorLendsItsSessionToAll(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	if a, b := putAs(s, "root", 1, 7), putAs(s, "other", 2, 7); a.Err != nil || b.Err != nil {
+		t.Fatal(a, b)
+	}
+	if r := putAs(s, "root", 1, 8); r.Err != rpctypes.ErrGRPCPermissionDenied {
+		t.Errorf("a client that named another door's session got %v", r)
+	}
+	// The door's client has been told of the refusal, so a late copy must not run.
+	refused := putAs(s, "", 3, 7)
+	s = transferred(t, s)
+	s.SetAuth(nil)
+	if r := putAs(s, "", 3, 7); refused.Err == nil || r.Err != refused.Err {
+		t.Errorf("the copies got %v and %v", refused, r)
+	}
+}
