@@ -91,6 +91,15 @@ func (s *State) User(name string) *User {
 	return u
 }
 
+// HasID reports whether the user with an ID still exists.
+func (s *State) HasID(id uint32) bool {
+	if s == nil {
+		return false
+	}
+	_, ok := s.byID.Get(id)
+	return ok
+}
+
 func (s *State) role(name string) *role {
 	r, _ := s.roles.Get(name)
 	return r

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -35,7 +37,7 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 	var session *session
 	var result Result
 	if c.Session != 0 {
-		if session, result = s.sessions.admit(c, owner, s.index, s.clock); session == nil {
+		if session, result = s.sessions.admit(c, owner, s.auth, s.index, s.clock); session == nil {
 			return result
 		}
 	}
@@ -155,6 +157,30 @@ type ownerID [3]byte
 func newOwnerID(id uint32) ownerID { return ownerID{byte(id), byte(id >> 8), byte(id >> 16)} }
 
 func (o ownerID) number() uint32 { return uint32(o[0]) | uint32(o[1])<<8 | uint32(o[2])<<16 }
+
+// vacate forgets the results in a session whose owner has been deleted, and reports whether another
+// may now have it. Otherwise the clients of a user who is made anew could not go on.
+func (ss *sessions) vacate(s *session, users *auth.State) bool {
+	if owner := s.owner.number(); owner == doorOwner || users.HasID(owner) {
+		return false
+	}
+	var newest uint64
+	if s.spilled != nil {
+		newest, _, _ = s.spilled.Max()
+	}
+	for i := range inlineResults {
+		if s.holds(i) {
+			newest = max(newest, s.sequences[i])
+		}
+	}
+	if newest == math.MaxUint64 { // giveUp would forget the session itself
+		return false
+	}
+	if newest >= s.lowest {
+		ss.giveUp(s, newest)
+	}
+	return true
+}
 
 // exportAccess ends the small state, with nothing if there has never been a user or a role.
 func (s *Store) exportAccess(b []byte) []byte {

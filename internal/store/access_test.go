@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
@@ -61,6 +62,18 @@ func TestASessionKeepsItsOwner(t *testing.T) {
 	if size := unsafe.Sizeof(session{}); size > 3*64 {
 		t.Errorf("a session takes %d bytes", size)
 	}
+}
+
+func TestADeletedUsersSessionIsEmptiedForItsHeir(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	putAs(s, "other", 1, 0)
+	body, _ := proto.Marshal(&pb.AuthUserDeleteRequest{Name: "other"})
+	apply(s, entryOf(&api.Command{Op: api.Op_OP_AUTH_USER_DELETE, Body: body, Credential: api.Vouch("root")}))
+	if old, next := putAs(s, "root", 1, 0), putAs(s, "root", 2, 0); old.Err != api.ErrForgotten || next.Err != nil || s.Revision() != 3 {
+		t.Errorf("got %v and %v, at revision %d", old, next, s.Revision())
+	}
+	transferred(t, s)
 }
 
 func TestADoorLendsItsSessionToAll(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
 )
 
 // These limits are part of the state machine: replicas that disagree on them diverge.
@@ -112,11 +113,11 @@ func (ss *sessions) reset() { *ss = sessions{table: newSessionTable()} }
 
 // admit returns the command's session if the command should run, or else its result. Owner is 0
 // while authentication is off.
-func (ss *sessions) admit(c *api.Command, owner uint32, index uint64, clock int64) (*session, Result) {
+func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index uint64, clock int64) (*session, Result) {
 	s := ss.table.find(c.Session)
 	minBorn := ss.minBorn
 	if s != nil {
-		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 {
+		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 && !ss.vacate(s, users) {
 			return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
 		}
 		minBorn = s.minBorn
