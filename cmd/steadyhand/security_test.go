@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -419,4 +420,45 @@ func TestExposureIsWarnedOf(t *testing.T) {
 	mustRefuse(t, "needs --peer-cert-file", "serve", "--listen-peer-urls", "https://localhost:1")
 	mustRefuse(t, "needs --trusted-ca-file", "serve", "--client-cert-auth")
 	mustRefuse(t, "no such file", "serve", "--listen-client-urls", "https://localhost:1", "--cert-file", "a", "--key-file", "b")
+}
+
+func TestARelayRefusesStrangersToo(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 3, "--relay-cert-cn", "relay")
+	startRelay := func(name string) string {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		l.Close()
+		endpoint, own := l.Addr().String(), issue(t, s.ca, name, "127.0.0.1")
+		cmd := exec.CommandContext(t.Context(), localtest.Binary(t), "relay", "--endpoints", strings.Join(s.Endpoints(), ","),
+			"--cacert", s.ca.File, "--cert", own.CertFile, "--key", own.KeyFile, "--listen-client-urls", "https://"+endpoint,
+			"--cert-file", own.CertFile, "--key-file", own.KeyFile, "--trusted-ca-file", s.ca.File, "--client-cert-auth")
+		must(t, cmd.Start())
+		t.Cleanup(func() { _ = cmd.Wait() })
+		eventually(t, func() error {
+			if status, err := client.Inspect(patient(t), endpoint, s.guest); err != nil || !status.Serving {
+				return fmt.Errorf("the relay is not serving: %w", err)
+			}
+			return nil
+		})
+		return endpoint
+	}
+	// Nobody gets the rights of the relay's own certificate.
+	ctx := patient(t)
+	s.do(s.root.UserAdd(ctx, "relay", "relay"))
+	s.do(s.root.UserGrantRole(ctx, "relay", "root"))
+	relay := startRelay("relay")
+	checkWaysIn(t, s, []string{relay}, map[string]wayIn{"native": byNative, "gRPC": byGRPC, "gateway": byGateway})
+	says(t, "a second user's write", byGRPC(ctx, relay, s.as("bob"), "", attempts("bob/key", 0)[0]), "")
+	says(t, "administration", byGRPC(ctx, relay, s.as("bob"), "", attempt{method: "Maintenance/Defragment", request: &pb.DefragmentRequest{}}), denied)
+
+	watch := s.connect(client.New, clientv3.Config{Endpoints: []string{relay}, TLS: s.guest, Username: "bob", Password: "bob"}).Watch(ctx, "bob/key")
+	s.do(s.root.UserRevokeRole(ctx, "bob", "bob"))
+	s.do(s.root.Put(ctx, "bob/key", "secret"))
+	last := <-watch
+	says(t, "a watch without its role", last.Err(), denied)
+
+	unlisted := startRelay("root")
+	says(t, "a relay that may not vouch", byGRPC(ctx, unlisted, s.as("alice"), "", attempts("alice/key", 0)[0]), badToken)
+	says(t, "nobody, through it", byGRPC(ctx, unlisted, s.as(""), "", attempts("alice/key", 0)[0]), "user name is empty")
 }

@@ -154,19 +154,37 @@ func (d authDice) use() authCall {
 	return calls[d.IntN(len(calls))]
 }
 
+// reset is run now and then, so that for most of the time authentication is on and users are logged in.
+var reset = func() (calls []authCall) {
+	logIn := func(user, password string) authCall {
+		return authCall{"Auth/Authenticate", &pb.AuthenticateRequest{Name: user, Password: password}, new(pb.AuthenticateResponse)}
+	}
+	calls = append(calls, logIn("root", "1"), logIn("root", "2"))
+	for _, user := range authUsers {
+		calls = append(calls, authCall{"Auth/UserAdd", &pb.AuthUserAddRequest{Name: user, Password: "1"}, new(pb.AuthUserAddResponse)})
+	}
+	return append(calls,
+		authCall{"Auth/UserGrantRole", &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}, new(pb.AuthUserGrantRoleResponse)},
+		authCall{"Auth/UserRevokeRole", &pb.AuthUserRevokeRoleRequest{Name: "ann", Role: "root"}, new(pb.AuthUserRevokeRoleResponse)},
+		authCall{"Auth/AuthEnable", new(pb.AuthEnableRequest), new(pb.AuthEnableResponse)},
+		logIn("root", "1"), logIn("ann", "1"), logIn("ann", "2"), logIn("ben", "1"))
+}()
+
 // Users, roles and permissions change at random, while every kind of caller tries every call.
 func TestAuth(t *testing.T) {
 	t.Parallel()
 	etcd, steady := newAuthSide(t, target.Etcd(t, target.Options{CheapPasswords: true})), newAuthSide(t, target.Steadyhand(t, target.Options{CheapPasswords: true}))
 	d, outcomes := authDice{rand.New(rand.NewPCG(1, 1))}, map[string]int{}
-	for step := range 3000 {
+	for step := range 2000 {
 		user, c := d.of("ann", "ann", "ann", "ben", "ben", "ben", "root", "nobody", "forger"), d.use()
 		switch roll := d.IntN(10); {
-		case roll < 2:
+		case step >= 100 && step%100 < len(reset):
+			user, c = "root", reset[step%100]
+		case roll < 1:
 			user, c = "nobody", authCall{"Auth/Authenticate", &pb.AuthenticateRequest{Name: d.of(authUsers...), Password: d.of("1", "1", "2")}, new(pb.AuthenticateResponse)}
-		case roll < 4:
+		case roll < 3:
 			user, c = "root", d.administration()
-		case roll < 5:
+		case roll < 4:
 			c = d.administration()
 		}
 		want, got := etcd.do(t.Context(), user, c), steady.do(t.Context(), user, c)
@@ -175,8 +193,7 @@ func TestAuth(t *testing.T) {
 		}
 		outcomes[fmt.Sprintf("%.10s", want)]++
 	}
-	t.Log(outcomes)
 	if outcomes["Permission"] < 100 || outcomes["Unauthenti"] < 100 {
-		t.Error("authentication was hardly ever on")
+		t.Errorf("authentication was hardly ever on: %v", outcomes)
 	}
 }

@@ -2,7 +2,7 @@ package relay
 
 import (
 	"errors"
-	"math/rand/v2"
+	"hash/maphash"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -25,12 +25,12 @@ type door struct {
 
 	// Writes from etcd's own clients have no identity. The relay lends them one, so that it can
 	// send them again.
-	session      uint64
+	seed         maphash.Seed
 	lent         []*call // from the lowest unanswered on
 	lentSequence uint64
 }
 
-func newDoor() door { return door{calls: map[uint64]*call{}, session: rand.Uint64() | 1} }
+func newDoor() door { return door{calls: map[uint64]*call{}, seed: maphash.MakeSeed()} }
 
 type call struct {
 	*service.Call // nil once answered
@@ -73,8 +73,17 @@ func (r *Relay) lend(c *call) {
 		r.lent[0], r.lent = nil, r.lent[1:]
 	}
 	r.lent, r.lentSequence = append(r.lent, c), r.lentSequence+1
-	command.Session, command.Sequence, command.Born = r.session, r.lentSequence, informed.applied
+	command.Session, command.Sequence, command.Born = r.sessionFor(command.Credential), r.lentSequence, informed.applied
 	command.LowestUnanswered = r.lent[0].Command.Sequence
+}
+
+// sessionFor returns the session lent to a user's writes, since the voters let only one user have each.
+// The sessions share one sequence.
+func (d *door) sessionFor(credential []byte) uint64 {
+	if token, ok := api.ParseToken(credential); ok {
+		return maphash.Comparable(d.seed, token.User) | 1
+	}
+	return maphash.Bytes(d.seed, credential) | 1
 }
 
 // forward sends a copy of c, which has none out.
@@ -134,7 +143,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 }
 
 func (r *Relay) answer(c *call, a service.Answer) {
-	if a.Outcome == service.Refused && c.mayRun {
+	if c.mayRun && (a.Outcome == service.Refused || errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(a.Err, rpctypes.ErrGRPCUserEmpty)) {
 		// etcd's clients take the error of a refusal to mean that nothing happened.
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}

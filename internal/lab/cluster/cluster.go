@@ -6,7 +6,6 @@ package cluster
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -199,11 +198,7 @@ func (c *Cluster) Stop() {
 // dialDirect makes etcd's own client for one replica. Unlike the native one, it cannot move to another.
 func (c *Cluster) dialDirect(url string) (*clientv3.Client, error) {
 	redial := backoff.Config{BaseDelay: 2 * pollInterval, Multiplier: 1, MaxDelay: 2 * pollInterval}
-	var asRoot *tls.Config
-	if c.keys != nil {
-		asRoot = c.keys.ca.Trusting(c.keys.root)
-	}
-	return clientv3.New(clientv3.Config{Endpoints: []string{url}, TLS: asRoot, Logger: zap.NewNop(),
+	return clientv3.New(clientv3.Config{Endpoints: []string{url}, TLS: c.keys.asRoot(), Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second})}})
 }
 

@@ -17,7 +17,7 @@ func (r *replica) count() {
 	c := r.cluster
 	for last := uint64(0); c.ctx.Err() == nil; {
 		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
-		status, err := client.Inspect(ctx, r.clientURL, nil)
+		status, err := client.Inspect(ctx, r.clientURL, c.keys.asRoot())
 		if cancel(); err == nil {
 			if status.Received < last {
 				last = 0

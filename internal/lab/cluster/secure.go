@@ -5,6 +5,7 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -54,6 +55,13 @@ func (k *keys) serverFlags() []string {
 		"--cert-file", k.replica.CertFile, "--key-file", k.replica.KeyFile, "--trusted-ca-file", k.ca.File, "--client-cert-auth",
 		"--peer-cert-file", k.replica.CertFile, "--peer-key-file", k.replica.KeyFile, "--peer-trusted-ca-file", k.ca.File, "--peer-client-cert-auth",
 	}
+}
+
+func (k *keys) asRoot() *tls.Config {
+	if k == nil {
+		return nil
+	}
+	return k.ca.Trusting(k.root)
 }
 
 func (k *keys) operatorFlags() []string {
