@@ -24,6 +24,10 @@ const (
 // the loop included, is made to help. A collection that is asked for, with no limit in sight,
 // runs on spare processors alone.
 func ManageHeap(ctx context.Context, garbageBytes int) {
+	// With one processor, the loop would wait out each sync and each collection.
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
+	}
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -34,8 +35,8 @@ func (r *Replica) receiveFetch(p *peer, boot uint64, f *wire.Fetch) {
 	p.fetchBoot, p.fetchNumber = boot, f.Number
 	d := &r.donor
 	d.gifts = slices.DeleteFunc(d.gifts, func(g gift) bool { return g.to == p })
-	d.gifts = append(d.gifts, gift{
-		to: p, boot: boot, fetch: f.Number, state: f.State, after: f.After, cursor: f.Cursor, room: r.limits.FetchBytes})
+	room := min(cmp.Or(int(f.Window), r.limits.FetchBytes), r.limits.FetchBytes)
+	d.gifts = append(d.gifts, gift{to: p, boot: boot, fetch: f.Number, state: f.State, after: f.After, cursor: f.Cursor, room: room})
 }
 
 func (r *Replica) stepDonor() {

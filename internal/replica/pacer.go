@@ -19,11 +19,16 @@ func (r *Replica) noteWrites(bytes int) {
 func (p *pacer) earn(bytes, most int) { p.credit = min(p.credit+bytes, most) }
 
 // mayCopy reports whether the next piece may go. The credit that time earns falls as this
-// replica's loop, and so its clients, are kept waiting.
+// replica's loop, and so its clients, are kept waiting. A donor's also falls as its own probes
+// come back late, which is how a full network link shows.
 func (r *Replica) mayCopy(p *pacer) bool {
 	const tolerableDelay = 4 * time.Millisecond
 	rate := float64(r.limits.CopyBytesASecond)
-	if delay := r.loopDelay(); delay > tolerableDelay {
+	delay := r.loopDelay()
+	if p == &r.donor.pacer {
+		delay = max(delay, r.health.UsualReply(r.now))
+	}
+	if delay > tolerableDelay {
 		rate *= max(0.25, float64(tolerableDelay)/float64(delay))
 	}
 	p.earn(int(rate*min(r.now-p.earnedAt, time.Second).Seconds()), r.limits.BatchBytes)

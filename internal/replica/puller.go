@@ -20,6 +20,8 @@ const (
 	orphanedAfter = 2 * time.Second
 	// fetchRest is the pause after a donor had nothing, or nothing more, to give.
 	fetchRest = 10 * time.Millisecond
+	// fetchTakes, and a few round trips, is how long one window should take to arrive.
+	fetchTakes = 40 * time.Millisecond
 )
 
 type pullPhase uint8
@@ -45,9 +47,13 @@ type puller struct {
 	stateTerm  uint64
 	importedAt time.Duration
 
-	donor     *peer
-	number    uint64 // of the fetch
-	fetching  bool
+	donor    *peer
+	number   uint64 // of the fetch
+	fetching bool
+	// window is how much a fetch asks for: about what arrives in fetchTakes. A donor sends all of
+	// one that is given up, ahead of the next donor's pieces, so it then starts again from one piece.
+	window    int
+	askedAt   time.Duration
 	nextPiece uint64
 	askAt     time.Duration // also the deadline of a fetch in progress
 	timeout   time.Duration
@@ -108,14 +114,16 @@ func (r *Replica) fetch() {
 		p.timeout *= 2
 	}
 	if p.fetching || p.donor == nil || r.unsuitableDonor(p.donor) {
+		p.window = 0
 		if p.donor = r.nextDonor(); p.donor == nil {
 			p.fetching, p.askAt = false, r.now+fetchRest
 			return
 		}
 	}
 	p.number, p.fetching, p.nextPiece = p.number+1, true, 0
+	p.askedAt = r.now
 	p.await(p.timeout, r.now)
-	f := &wire.Fetch{Number: p.number, After: r.commit}
+	f := &wire.Fetch{Number: p.number, After: r.commit, Window: uint32(max(p.window, r.limits.BatchBytes))}
 	if p.importing() {
 		f.After, f.State, f.Cursor = p.leftAt, true, p.cursor
 	}
@@ -159,12 +167,19 @@ func (r *Replica) nextDonor() (fallback *peer) {
 
 func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	p := &r.puller
+	if p.fetching && piece.Fetch < p.number {
+		// What is awaited may be queued behind this, and asking again would lengthen that queue.
+		p.await(p.timeout, r.now)
+	}
 	if !p.fetching || from != p.donor || piece.Fetch != p.number || piece.Number < p.nextPiece {
 		return
 	}
 	if piece.Number > p.nextPiece { // one was lost
-		p.fetching, p.askAt = false, r.now
+		p.fetching, p.askAt, p.window = false, r.now, 0
 		return
+	}
+	if piece.End == wire.Piece_END_WINDOW {
+		r.resizeWindow()
 	}
 	p.nextPiece++
 	p.await(4*(r.now-p.waitingAt), r.now)
@@ -189,6 +204,17 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		r.importChunk(piece.Chunk)
 	default:
 		r.appendFetched(piece)
+	}
+}
+
+// resizeWindow is told that a whole window has arrived.
+func (r *Replica) resizeWindow() {
+	p := &r.puller
+	switch took, aim := r.now-p.askedAt, fetchTakes+8*min(r.health.UsualReply(r.now), heartbeatEvery); {
+	case took < aim:
+		p.window = min(2*max(p.window, r.limits.BatchBytes), r.limits.FetchBytes)
+	case took > 2*aim:
+		p.window /= 2
 	}
 }
 

@@ -20,6 +20,11 @@ const restartAfter = 200 * time.Millisecond
 
 // A Machine is the hardware of one member, which outlasts its processes.
 type Machine struct {
+	// BytesASecond, if not zero, is the bandwidth that all catch-up traffic to this machine shares.
+	BytesASecond int
+	bulkUntil    time.Duration
+	bulkBytes    int
+
 	// CPU multiplies the time that work takes.
 	CPU float64
 	// Fsync is the usual time of a sync.

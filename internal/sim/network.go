@@ -69,6 +69,10 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 		arrival += retransmitAfter
 		l.packets.Lost++
 	}
+	if to.BytesASecond > 0 && lane == wire.Bulk {
+		to.bulkUntil = max(arrival, to.bulkUntil) + time.Duration(len(data))*time.Second/time.Duration(to.BytesASecond)
+		arrival, to.bulkBytes = to.bulkUntil, to.bulkBytes+len(data)
+	}
 	deliver := func() {
 		if p := to.process; p != nil {
 			received := new(wire.Message)

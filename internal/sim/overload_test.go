@@ -182,3 +182,28 @@ func TestTheMemoryBudgetRefusesGrowthButNotDeletes(t *testing.T) {
 		}
 	}
 }
+
+// A receiver that gives up on a donor is still sent all that it asked for. If that delays the next
+// donor's pieces, it gives up again, and the link fills with waste.
+func TestACopyOverANarrowLinkWastesLittle(t *testing.T) {
+	const keys, valueBytes = 300, 100 << 10
+	limits := replica.DefaultLimits()
+	limits.TailBytes = 1 << 20
+	c := founded(t, Config{Limits: limits})
+	m := followers(c)[0]
+	m.Kill()
+	for i := range keys {
+		if err := settle(t, c, c.Leader(), putOf(i, valueBytes)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.BytesASecond = 20 << 20
+	m.Start()
+	began := c.Now()
+	repeat(c, 500*ms, func() { m.bulkUntil = max(m.bulkUntil, c.Now()) + 150*ms }) // a lost packet
+	c.RunUntil(time.Minute, func() bool { return m.Status().Serving })
+	t.Logf("%d MB were sent for %d, in %v", m.bulkBytes/1e6, keys*valueBytes/1000_000, c.Now()-began)
+	if !m.Status().Serving || m.bulkBytes > 3*keys*valueBytes/2 {
+		t.Fail()
+	}
+}

@@ -1061,7 +1061,8 @@ type Fetch struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // the last index that the asker has committed
 	State         bool                   `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"` // a store.Cursor
+	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`   // a store.Cursor
+	Window        uint32                 `protobuf:"varint,43,opt,name=window,proto3" json:"window,omitempty"` // the most bytes to send, if fewer than the donor's own limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1123,13 @@ func (x *Fetch) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *Fetch) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
 }
 
 type Piece struct {
@@ -1331,12 +1339,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
-	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"c\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"{\n" +
 	"\x05Fetch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\bR\x05state\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\xcb\x02\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x16\n" +
+	"\x06window\x18+ \x01(\rR\x06window\"\xcb\x02\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\x04R\x05fetch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
