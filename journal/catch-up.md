@@ -1,0 +1,1 @@
+# Catching up: what to send, and how fast
