@@ -23,7 +23,6 @@ func init() { root.AddCommand(serveCommand(node.Run)) }
 func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	var cfg node.Config
 	var wishes budget.Wishes
-	var maxWriteKeys uint32
 	var httpURLs []string
 	var logging logFlags
 	var clusterState string
@@ -51,7 +50,6 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			if cfg.Budget, err = budget.Share(wishes); err != nil {
 				return err
 			}
-			cfg.Budget.Limits.MaxWriteKeys = int64(maxWriteKeys)
 			if len(cfg.AdvertiseClientURLs) == 0 {
 				cfg.AdvertiseClientURLs = cfg.ListenClientURLs
 			}
@@ -72,17 +70,12 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	defer etcdflags.Complete(f) // last, since it supplies only what is missing
 	memberFlags(f, &cfg)
 	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
-	f.Var((*budget.Bytes)(&wishes.Total), "memory-budget", "the memory from which all limits derive, such as 8GiB (default: 3/4 of the machine's, or 9/10 of the container's)")
-	f.Int64Var(&wishes.QuotaBytes, "quota-backend-bytes", 0, "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
-	f.Int64Var(&wishes.HistoryBytes, "history-bytes", 0, "how much history to keep for watches and reads at past revisions (default: 1/20 of the budget, up to 256 MiB)")
-	f.Uint32Var(&maxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that one delete or transaction may cover, or 0 for any number")
+	budgetFlags(f, &wishes)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
 	f.StringSliceVar(&httpURLs, "listen-client-http-urls", nil, "more places to listen for clients")
-	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/ on the client URLs")
-	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
-	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
+	gatewayFlags(f, &cfg)
 	backupFlags(f, &cfg.Backups)
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/ on the client and metrics URLs")
 	f.StringSliceVar(&cfg.ListenMetricsURLs, "listen-metrics-urls", nil, "where to serve the console, /metrics and /health")
@@ -101,6 +94,19 @@ func memberFlags(f *pflag.FlagSet, cfg *node.Config) {
 	f.StringSliceVar(&cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
 	f.StringVar(&cfg.InitialCluster, "initial-cluster", "", "every replica, as name=peerURL,... (default: this one alone)")
 	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
+}
+
+func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
+	f.Var((*budget.Bytes)(&w.Total), "memory-budget", "the memory from which all limits derive, such as 8GiB (default: 3/4 of the machine's, or 9/10 of the container's)")
+	f.Int64Var(&w.QuotaBytes, "quota-backend-bytes", 0, "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
+	f.Int64Var(&w.HistoryBytes, "history-bytes", 0, "how much history to keep for watches and reads at past revisions (default: 1/20 of the budget, up to 256 MiB)")
+	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that one delete or transaction may cover, or 0 for any number")
+}
+
+func gatewayFlags(f *pflag.FlagSet, cfg *node.Config) {
+	f.BoolVar(&cfg.Gateway.Enabled, "enable-grpc-gateway", true, "serve the API as JSON under /v3/ on the client URLs")
+	f.StringSliceVar(&cfg.Gateway.Origins, "cors", nil, "the origins of web pages that may use the JSON API, or *")
+	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
 }
 
 func backupFlags(f *pflag.FlagSet, b *node.BackupSchedule) {

@@ -39,8 +39,11 @@ type Plan struct {
 	InboxBytes, UnsentBytes int
 }
 
-// Wishes are an operator's figures. Zero leaves one to be derived.
-type Wishes struct{ Total, HistoryBytes, QuotaBytes int64 }
+// Wishes are an operator's figures.
+type Wishes struct {
+	Total, HistoryBytes, QuotaBytes int64  // zero leaves one to be derived
+	MaxWriteKeys                    uint32 // zero means any number
+}
 
 // Share makes a plan. Without a total it takes one from the machine.
 func Share(w Wishes) (Plan, error) {
@@ -59,7 +62,7 @@ func Share(w Wishes) (Plan, error) {
 		*limit = shrink(*limit)
 	}
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
-	l.ResponseBytes = int(min(p.Total/responseShare, 1<<31-1))
+	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
 	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(shrink(int(l.HistoryBytes))))
 
 	if l.StateBytes = p.Total - p.reserved(); l.HistoryBytes > p.Total || l.StateBytes < p.Total/10 {
