@@ -42,6 +42,8 @@ type Figures struct {
 
 func millis[D ~int64](d D) float64 { return math.Ceil(float64(d)/1e4) / 100 }
 
+func roundSeconds(nanos int64) float64 { return float64(nanos/1e6) / 1000 }
+
 func freshVitals(m *api.Member) *api.Vitals {
 	if time.Duration(m.Observed.GetVitalsAge()) > staleAfter {
 		return nil

@@ -202,12 +202,12 @@ func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
 		m.Endpoint = bare(seen.ClientUrls[0])
 	}
 	o := seen.Observed
-	m.Applied, m.SlowFor, m.Deposed = o.GetApplied(), millis(o.GetSlowFor())/1000, o.GetDeposed()
+	m.Applied, m.SlowFor, m.Deposed = o.GetApplied(), roundSeconds(o.GetSlowFor()), o.GetDeposed()
 	m.Probation = time.Duration(o.GetQuietFor()) >= probationAfter
 	if v := freshVitals(seen); v != nil {
 		m.Role, m.Waiting, m.Figures = "follower", v.Waiting, figuresOf(v, witness.Members)
 	} else {
-		m.Unheard = millis(o.GetVitalsAge()) / 1000
+		m.Unheard = roundSeconds(o.GetVitalsAge())
 	}
 	var furthest uint64
 	for _, a := range answers {
