@@ -41,7 +41,7 @@ The model does not cover changes: this argument and the simulator are all there 
 - A restarted newcomer with no roster calls nobody, and the others took its last run's word that it had one (7 of 400 seeds). They now send it to anyone silent.
 - A removal never ended if its client retried less often than every half second, because each try restarted the wait for the member to drain (7 of 1,500).
 
-After that, 24,000 seeds passed, on the code of `14a44e6`. They made about 71,000 additions and 70,000 removals, and in 10,000 of them a lost disk skipped at least one roster.
+After that, 24,000 seeds passed, just before `14a44e6`. They made about 71,000 additions and 70,000 removals, and in 10,000 of them a lost disk skipped at least one roster.
 
 | Planted bug | First seed | Check |
 |---|--:|---|

@@ -49,3 +49,8 @@ The tests and the fix in the first table were written by the reviewer, in `fd30c
 
 The auditor also read `dccca94`, in which the lab syncs a volume after it removes the filler. Accepted: no check changes, and the filler's return was the lab's own doing.
 The sync also saves what the replica has not yet synced at that instant, but nothing after it.
+
+`sim.TestEveryMemberIsReplacedUnderLoadUnnoticed` failed soon after it was written, on a request sent during the founding that took 623 ms.
+That is the simulated client's five pauses after refusals (20 to 320 ms): it moved to any machine, spares that had never started included.
+In that test it now moves only among voters, as the real client does. The limit of 500 ms, the load and the seed are the same.
+Nobody but its author has reviewed this change yet.

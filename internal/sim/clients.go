@@ -30,6 +30,8 @@ type Load struct {
 	Stock float64
 	// HedgeAfter is how long a native client waits before it asks a second replica as well.
 	HedgeAfter time.Duration
+	// FollowsMembers makes a native client move only to members, as a real one does, and not to any machine.
+	FollowsMembers bool
 
 	Watchers, LeaseHolders int
 }
@@ -164,9 +166,13 @@ func (m *Machine) blames(other *Machine) string {
 }
 
 func (cs *clients) move(s *session) {
-	others := slices.DeleteFunc(slices.Clone(cs.c.Machines), func(m *Machine) bool { return m == s.home || s.shuns(m) })
+	known := cs.c.Machines
+	if cs.load.FollowsMembers {
+		known = slices.DeleteFunc(slices.Clone(cs.c.Members()), func(m *Machine) bool { return m.Member().Learner })
+	}
+	others := slices.DeleteFunc(slices.Clone(known), func(m *Machine) bool { return m == s.home || s.shuns(m) })
 	if len(others) == 0 {
-		others = cs.c.Machines
+		others = known
 	}
 	order := cs.c.rand.Perm(len(others))
 	s.home, s.standby = others[order[0]], others[order[len(order)-1]]

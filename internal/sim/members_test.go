@@ -144,7 +144,7 @@ func TestNeitherALearnerNorARemovalStandsInForAQuorum(t *testing.T) {
 }
 
 func TestEveryMemberIsReplacedUnderLoadUnnoticed(t *testing.T) {
-	c := founded(t, Config{Spares: 5, Load: Load{Every: ms, MaxOutstanding: 1000, ValueBytes: 64, Stock: 0.3, HedgeAfter: 10 * ms}})
+	c := founded(t, Config{Spares: 5, Load: Load{Every: ms, MaxOutstanding: 1000, ValueBytes: 64, Stock: 0.3, HedgeAfter: 10 * ms, FollowsMembers: true}})
 	for _, next := range c.Machines[5:] {
 		replace(t, c, c.Leader(), next)
 		c.Run(200 * ms)
