@@ -20,10 +20,9 @@ const usage = `Usage: scripts/performance [COMMAND]
 
   draw              redraw the plots from the saved data (the default)
   measure [flags]   measure, print the new rows, merge them and redraw; -h lists the flags
-  merge [FILE]      merge rows that measure printed, from FILE or standard input, and redraw
-  print             print the saved data
-
-Merging replaces all the saved rows of each experiment and system that the new ones have.`
+  merge [FILE]      merge rows that measure printed, from FILE or standard input, and redraw;
+                    they replace the saved rows of the same experiment and system
+  print             print the saved data`
 
 // folder holds the data and the plots, relative to the repository's root.
 const folder = "docs/performance"
