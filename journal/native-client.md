@@ -5,7 +5,7 @@
 Thousands of clients must not notice a slow replica, must not add to an overload, and must cost
 little. A prototype had shown that unary gRPC cannot carry 60,000 commands a second and that
 length-prefixed protobuf on TCP needs about 60% of the client CPU of a gRPC stream, so the framing
-was taken as given. Unless a figure says otherwise, it comes from the package's tests, which run
+was taken as given at first, and [tested later](#against-a-grpc-stream). Unless a figure says otherwise, it comes from the package's tests, which run
 real servers over scripted backends in simulated time (`testing/synctest`), with a 3 ms command.
 
 ## Decisions
@@ -56,6 +56,30 @@ rejected: a replica forwards a command more than once, so one copy sent does not
 **Our own Watcher, with one stream for each watch.** clientv3's repeats a revision on resuming, drops the
 server's reason for a cancellation, and buffers an unread watch without limit, which would defeat flow
 control beneath it. The cost is a hidden progress request every 1-2 s for each quiet watch.
+
+## Against a gRPC stream
+
+A gRPC stream would pass through proxies and meshes, and give other languages a generated transport. So the same frames were
+also carried on one bidirectional stream for each connection (commit `d4ca8ff`, removed by the next), with everything above them unchanged.
+gRPC got its best case: no decoding, fixed windows, all waiting frames in one message, and sending on the caller's goroutine, which real use
+could not allow, since a frozen peer would block it.
+
+Real clusters in the lab: three replicas on three cores each, 2,000 clients on seven, and 30,000 commands a second of everyday traffic on
+50,000 skewed keys. The two ran side by side, changing cores between rounds, and each figure covers six seconds. No answer was wrong and no command failed.
+The clients' cores include the lab's own work. The runs were made before the commit was rebased, with TLS on the client connections only.
+
+| Three rounds | p50, ms | p99, ms | Cores of all replicas | Cores of all clients |
+|---|---|---|---|---|
+| Frames on TCP | 2.8, 2.5, 2.9 | 10.1, 5.9, 10.3 | 3.9, 4.0, 4.0 | 2.9, 3.3, 2.6 |
+| gRPC | 3.4, 2.7, 3.1 | 38.6, 30.2, 21.7 | 4.4, 4.7, 4.7 | 3.3, 3.5, 3.7 |
+| Frames on TLS | 2.7, 2.8, 2.8 | 9.5, 9.5, 9.6 | 4.0, 4.2, 4.1 | 3.0, 3.5, 2.8 |
+| gRPC on TLS | 3.5, 3.0, 3.2 | 152.9, 24.3, 38.3 | 4.9, 4.9, 5.2 | 3.9, 3.5, 4.0 |
+
+Earlier, five replicas were given 60,000 a second from 3,000 clients on nine cores, twice each, with other work on the machine. On TCP no command failed, and
+p99 was 17 ms and 1,386 ms. On gRPC the clients fell behind for good both times, and only 27,000 and 18,000 a second were answered.
+
+**Choice: frames on TCP or TLS.** gRPC costs about a fifth more CPU on each side, which is less than the prototype had led me to expect, but it has
+at least twice the p99. I suspect the collector, since each connection adds goroutines at both ends, but did not profile it.
 
 ## What went wrong
 
