@@ -2,7 +2,7 @@
 
 **Problem.** Checkpoints share a disk with the log, are written while apply runs ahead of that log,
 and must survive a crash at any step. The choices below were reasoned about and crash-tested on the
-simulated disk. None was timed, and the two 32 MB steps are guesses.
+simulated disk. Only the use of increments [was timed](#whole-or-incremental), and the two 32 MB steps are guesses.
 
 - **No manifest.** Each file's trailer names the base of its chain, so one rename commits a file,
   and there is no second file to fall out of step with it.
@@ -20,3 +20,31 @@ simulated disk. None was timed, and the two 32 MB steps are guesses.
 
 A missing *newest* file is noticed only if the log no longer reaches back to the one before. If it
 does, nothing was lost.
+
+## Whole or incremental
+
+Whole checkpoints would make the chain unnecessary, and a restart would read less. Commit `ffcce74`, removed by the next, writes
+a base whenever a checkpoint is due. The two ran side by side in the lab: three replicas on three cores each, 2 GB, and 60,000 Zipf-skewed
+1 KB writes a second from 500 clients, for 85 s, after which two followers were restarted under load. No answer was wrong and no command failed.
+Where a cell has three figures they are the three replicas', whose checkpoints are staggered.
+
+| | Incremental | Whole |
+|---|---|---|
+| One checkpoint, GB | 0.51, 0.48, 0.46 | 2.52 |
+| Seconds between them | 18.5, 15.7, 12.9 | 28.7, 26.0, 23.3 |
+| Checkpoint bytes for each byte of value written | 0.45, 0.50, 0.58 | 1.43, 1.58, 1.76 |
+| The same, with a base after every five increments (worked out: none fell in the load) | 0.68, 0.77, 0.89 | |
+| p50 / p99, ms | 3.6 / 8.8 | 4.0 / 14.5 |
+| Cores of the three replicas | 4.5 | 4.9 |
+| Most disk that a replica used, MiB | 7,506 | 6,895 |
+| A restart's loading, s | 4.2, 5.5 | 3.4, 2.7 |
+| From the stop until caught up, s | 7.1, 9.1 | 6.6, 5.5 |
+
+The log adds a little over one byte for each byte to both. The incremental restarts met the chain near its longest. With unskewed keys an increment
+would be nearly as large as the log that it replaces; that was not run.
+
+This is one round, not three.
+
+**Choice: incremental.** It writes half as much, and has the lower p99, because a whole checkpoint keeps each replica exporting for about 40% of the time.
+Whole ones restart up to 3 s sooner, but restarts are rare and the other replicas serve meanwhile. Making them rare enough to write as little would leave
+gigabytes of log to replay, and lose that advantage; this was only reasoned about.

@@ -24,4 +24,3 @@ clients still keep away for the probation, which costs them nothing.
 
 **The copy** takes about 3 s for 0.5 GB, at the donor's pace of 100 MB/s and one and a half times the writes. The same pace, not
 the import, limits a rebuild from nothing. It was left alone, since a faster donor would take bandwidth from its clients.
-
