@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -46,6 +47,10 @@ func (o *ReplicaOptions) validate() error {
 			return fmt.Errorf("%v: only steady fsync, cpu, loss and pause faults, one at a time, work across machines", f)
 		case f.Kind == scenario.Loss && o.Device == "":
 			return errors.New("loss needs --device")
+		case f.Kind == scenario.Loss:
+			if _, err := exec.LookPath("nft"); err != nil {
+				return fmt.Errorf("loss needs nftables: %w", err)
+			}
 		}
 		free = f.End()
 	}
