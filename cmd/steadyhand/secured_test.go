@@ -56,7 +56,7 @@ func startSecured(t *testing.T, replicas int, flags ...string) *secured {
 	s.Cluster = localtest.StartWith(t, local.Config{Replicas: replicas, TLS: s.as("root"), Flags: append([]string{
 		"--cert-file", s.replica.CertFile, "--key-file", s.replica.KeyFile, "--trusted-ca-file", s.ca.File, "--client-cert-auth",
 		"--peer-cert-file", s.replica.CertFile, "--peer-key-file", s.replica.KeyFile, "--peer-trusted-ca-file", s.ca.File,
-		"--client-crl-file", revoked, "--bcrypt-cost", "4",
+		"--client-crl-file", revoked, "--bcrypt-cost", "4", "--keep-stock-clients",
 	}, flags...)})
 	s.root = s.connect(client.New, clientv3.Config{TLS: s.as("root")})
 	s.do(s.root.UserAdd(patient(t), "root", "root's password"))

@@ -75,6 +75,10 @@ func checkWaysIn(t *testing.T, s *secured, endpoints []string, ways map[string]w
 			for i, a := range attempts("alice/key", int64(lease.ID)) {
 				ctx, cancel := context.WithCancel(ctx)
 				err := way(ctx, endpoints[i%len(endpoints)], c.tls, c.token, a)
+				// A relay that had to send a command twice cannot say that the first copy was refused too.
+				for err != nil && strings.Contains(err.Error(), "possibly due to connection lost") && ctx.Err() == nil {
+					err = way(ctx, endpoints[i%len(endpoints)], c.tls, c.token, a)
+				}
 				cancel()
 				// The handshake's alert can lose a race with the connection's reset.
 				if what := fmt.Sprintf("%s, %s, %s", name, c.name, a.name); c.want != "*" {
