@@ -9,17 +9,19 @@ The price is size: what is rewritten meanwhile is in the file twice. A catch-up 
 again, which a stream to `etcdctl` cannot, so more of them are kept while a backup runs.
 
 **Measured** with five replicas of four cores on one machine, their data in memory with no delay added to a sync, and the file on a disk.
-3,000 clients made 60,000 writes of 1 KB a second on 2.1 GB. One run each; no command failed and the leader stayed.
+3,000 clients made 60,000 writes of 1 KB a second on 2.1 GB. One run each; no command failed.
 
 | | Backup | p99 of the 60 s | Worst seconds' p99, by the second of the run |
 |---|---|--:|---|
 | No backup | | 2.5 ms | 95 ms (2), 33 ms (22), 62 ms (42) |
 | Backup in seconds 16 to 31 | 3.0 GB in 15.6 s | 4.0 ms | 63 ms (2), 12 ms (19), 16 ms (20), 67 ms (22), 59 ms (41) |
+| Everyday traffic instead, with 27,000 leases; backup in seconds 16 to 33 | 17.5 s | 3.8 ms | 50 ms (2), 53 ms (18), 50 ms (34), 39 ms (49), 65 ms (50) |
 
-The first was meant to have a backup too, and my script failed to start it. During the backup the median second had a p99 of 3.0 ms.
-The spikes 20 s apart come without one, and their cause was not found. Those in seconds 19 and 20 are probably the backup's; the same
-replica was writing its own checkpoint about then. All five replicas gave the backup's hash for its revision, and so did the three of a cluster
-restored from it. With one bit flipped in the middle, `verify` and `restore` refused it.
+The first was meant to have a backup too, and my script failed to start it. During the backup the median second had a p99 of 3.0 ms,
+and 2.0 ms with everyday traffic. That run changed its leader once, 16 s after the backup had ended.
+The spikes 16 or 20 s apart come without a backup too, and their cause was not found. Those in seconds 19 and 20 are probably the backup's; the same
+replica was writing its own checkpoint about then. All five replicas gave each backup's hash for its revision, and so did the three of a cluster
+restored from the first. With one bit flipped in the middle, `verify` and `restore` refused it.
 
 **Hashes.** The store already keeps a sum of hashes over its keys. So `HashKV` has the present one at hand, and finds an earlier one by
 undoing the changes since, in slices. It reads no value, and so would not see one that rots in memory: a backup's `verify` would, since an

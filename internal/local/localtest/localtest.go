@@ -34,6 +34,8 @@ func Main(m *testing.M) {
 		os.Exit(1)
 	}
 	defer os.RemoveAll(buildDir)
+	// Or every run of a program with the race detector would end with a second's sleep.
+	os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0")
 	m.Run()
 }
 
