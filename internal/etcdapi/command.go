@@ -43,17 +43,24 @@ func (s *Server) submit(ctx context.Context, command *api.Command) <-chan servic
 	return answer
 }
 
+func isRead(op api.Op) bool {
+	return op == api.Op_OP_RANGE || op == api.Op_OP_LEASE_TIME_TO_LIVE || op == api.Op_OP_LEASE_LIST || op == api.Op_OP_MEMBER_LIST
+}
+
+// repeatable reports whether a command need not wait out a slow replica. A write must, since it
+// may be applied yet, unless its client has an identity under which to repeat it.
+func repeatable(c *api.Command) bool { return isRead(c.Op) || c.Session != 0 }
+
 // run submits a command and waits for its response.
 func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
-	// A read need not wait out a slow replica. A write must, since it may be applied yet, unless
-	// its client has an identity under which to repeat it.
 	command := &api.Command{Op: op, Body: body}
+	if !isRead(op) {
+		if err := identify(ctx, command); err != nil {
+			return nil, err
+		}
+	}
 	var abandon <-chan struct{}
-	if op == api.Op_OP_RANGE || op == api.Op_OP_LEASE_TIME_TO_LIVE || op == api.Op_OP_LEASE_LIST || op == api.Op_OP_MEMBER_LIST {
-		abandon = g.retired
-	} else if err := identify(ctx, command); err != nil {
-		return nil, err
-	} else if command.Session != 0 {
+	if repeatable(command) {
 		abandon = g.retired
 	}
 	select {

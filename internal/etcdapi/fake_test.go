@@ -112,7 +112,7 @@ func start(t *testing.T) *fixture {
 			if err != nil {
 				return
 			}
-			f.server.ServeConn(conn)
+			f.server.ServeConn(conn, nil, nil)
 		}
 	}()
 	t.Cleanup(func() {

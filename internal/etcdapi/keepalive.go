@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -22,6 +23,8 @@ const maxPipelinedRenewals = 64
 func (g *generation) keepAlive(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	leaderLost := g.leader.lostFor(ctx)
+	var settled <-chan time.Time
+	var cutOff <-chan struct{}
 	pipeline := make(chan (<-chan service.Answer), maxPipelinedRenewals)
 	var readErr error // valid once pipeline is closed
 	go func() {
@@ -38,7 +41,15 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 			if oldest == nil {
 				return readErr
 			}
-			next = nil
+			if next = nil; movable(ctx) && settled == nil && cutOff == nil {
+				if g.usher.stance() == CutOff {
+					settled = time.After(shortestStream)
+				} else {
+					cutOff = g.usher.isCutOff()
+				}
+			}
+		case <-settled:
+			cutOff = g.usher.isCutOff()
 		case a := <-oldest:
 			if err := clientError(a); err != nil {
 				return err
@@ -48,6 +59,8 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 			}
 			next, oldest = pipeline, nil
 		case <-g.retired:
+			return errTryElsewhere
+		case <-cutOff:
 			return errTryElsewhere
 		case <-leaderLost:
 			return rpctypes.ErrGRPCNoLeader
@@ -61,7 +74,7 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 func (g *generation) readRenewals(stream grpc.ServerStream, pipeline chan<- (<-chan service.Answer)) error {
 	ctx := stream.Context()
 	var req pb.LeaseKeepAliveRequest
-	for {
+	for first := true; ; first = false {
 		if err := stream.RecvMsg(&req); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -70,6 +83,11 @@ func (g *generation) readRenewals(stream grpc.ServerStream, pipeline chan<- (<-c
 		// Encoding it afresh drops unknown fields, which could be of any size.
 		body := protowire.AppendTag(make([]byte, 0, 11), 1, protowire.VarintType)
 		body = protowire.AppendVarint(body, uint64(req.ID))
+		if first && movable(ctx) {
+			if err := g.usher.await(ctx, body); err != nil {
+				return err
+			}
+		}
 		select {
 		case pipeline <- g.submit(ctx, &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: body}):
 		case <-ctx.Done():

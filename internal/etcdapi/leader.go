@@ -51,14 +51,7 @@ func (m *leaderMonitor) run(ctx context.Context, b service.Backend) {
 	}
 }
 
-func (m *leaderMonitor) isLost() bool {
-	select {
-	case <-*m.lost.Load():
-		return true
-	default:
-		return false
-	}
-}
+func (m *leaderMonitor) isLost() bool { return isClosed(*m.lost.Load()) }
 
 // lostFor returns a channel that is closed when the stream with this context must end for
 // want of a leader. It is nil if the client does not require one.

@@ -1,13 +1,14 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
@@ -16,7 +17,10 @@ import (
 // handler that gRPC would, so it is admitted, checked and sent away like any other. Its
 // credentials are those of its context: the peer, and the incoming metadata.
 func (s *Server) Local() grpc.ClientConnInterface {
-	return localConn(func() *generation {
+	return localConn(func(name string) *generation {
+		if name == pb.Maintenance_Status_FullMethodName {
+			return s.inquiries
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return s.open()
@@ -24,7 +28,7 @@ func (s *Server) Local() grpc.ClientConnInterface {
 }
 
 // A localConn finds the generation that takes a call, which is nil while the server is shedding.
-type localConn func() *generation
+type localConn func(name string) *generation
 
 // A method is the handler of one call. Either unary or stream is set.
 type method struct {
@@ -36,17 +40,20 @@ type method struct {
 // add offers a service both over gRPC and to local callers.
 func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 	desc = g.guarded(desc)
-	g.grpc.RegisterService(desc, service)
+	add := func(name string, m method) {
+		name = "/" + desc.ServiceName + "/" + name
+		g.methods[name], g.remote[name] = m, g.offer(name, m)
+	}
 	for _, m := range desc.Methods {
-		g.methods["/"+desc.ServiceName+"/"+m.MethodName] = method{service: service, unary: m.Handler}
+		add(m.MethodName, method{service: service, unary: m.Handler})
 	}
 	for _, s := range desc.Streams {
-		g.methods["/"+desc.ServiceName+"/"+s.StreamName] = method{service: service, stream: s.Handler}
+		add(s.StreamName, method{service: service, stream: s.Handler})
 	}
 }
 
 func (c localConn) find(name string) (method, error) {
-	g := c()
+	g := c(name)
 	if g == nil {
 		return method{}, errTryElsewhere
 	}
@@ -91,12 +98,11 @@ func (c localConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, name st
 
 // transcode copies a message as the network would.
 func transcode(from, into any) error {
-	data, err := codec{}.Marshal(from)
+	parts, err := marshal(from)
 	if err != nil {
 		return err
 	}
-	defer data.Free()
-	return codec{}.Unmarshal(data, into)
+	return unmarshal(bytes.Join(parts, nil), into)
 }
 
 // A localStream queues nothing: each side waits for the other to take its message.
@@ -166,8 +172,4 @@ func (s handlerSide) RecvMsg(m any) error {
 	case <-s.ctx.Done():
 		return errCallerLeft
 	}
-}
-
-func unmarshal(data []byte, into any) error {
-	return codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, into)
 }

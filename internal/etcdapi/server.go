@@ -3,7 +3,7 @@
 // Requests and responses pass through as bytes: the backend validates the former and encodes
 // the latter. What this package adds is what an unmodified etcd client needs in order to
 // get away from a slow replica, since such a client takes turns among all the replicas that
-// it is connected to, whatever their speed.
+// it is connected to, whatever their speed. See Stance.
 package etcdapi
 
 import (
@@ -12,39 +12,23 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 const (
-	// shedGrace is how long writes in flight may take to finish once their clients have been
-	// sent away. Cutting one off leaves its caller with an unknown outcome, so the grace is
-	// generous; nothing else waits for it.
-	shedGrace = 3 * time.Second
-	// closeGrace is the same when the replica is stopping.
-	closeGrace = time.Second
-
 	// maxMessageBytes leaves etcd's margin, so that a request a little over the limit gets
 	// the backend's error, which clients recognise, and not gRPC's.
-	maxMessageBytes = service.MaxRequestBytes + 512<<10
-
-	// Fixed windows bound a stream's unread input, and spare each call the ping with which
-	// gRPC would otherwise estimate the bandwidth.
-	streamWindowBytes = 256 << 10
-	connWindowBytes   = 1 << 20
+	maxMessageBytes   = service.MaxRequestBytes + 512<<10
 	maxStreamsPerConn = 16384
-	// readBufferBytes is held by every connection, and fits one typical call.
-	readBufferBytes = 2 << 10
-	// streamWorkers keep their grown stacks between calls. When all are taken, a call gets a
-	// goroutine of its own.
-	streamWorkers = 256
+	maxConnBytes      = 64 << 20
+	maxTotalBytes     = 512 << 20
+	writeStall        = 30 * time.Second
 )
 
 // errTryElsewhere has the one text on which etcd's Go client repeats a write. It may answer
@@ -57,35 +41,31 @@ type Server struct {
 	log     *slog.Logger
 	headers headerCache
 	leader  *leaderMonitor
+	usher   *usher
+	// inquiries never retires, and has no connections. It answers a local call for the status.
+	inquiries *generation
 
 	ctx     context.Context // ends with Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	sinks   sync.Map                      // the keys are the open streams' *watchSink
-	cut     atomic.Pointer[chan struct{}] // closed when the cut ends; nil unless there is one
+	sinks   sync.Map // the keys are the open streams' *watchSink
 
-	mu       sync.Mutex
-	streams  uint32
-	shedding bool
-	cutAt    time.Time
-	current  *generation // nil until a connection needs one
+	mu      sync.Mutex
+	limits  transport.Limits
+	current *generation // nil until a client needs one
+	leaving *generation // the one before
+	lobby   lobby
 }
 
-// A generation is the connections taken between two sheddings. Each has its own gRPC server,
-// because stopping the server is gRPC's only way to send GOAWAY.
-type generation struct {
-	*Server
-	grpc     *grpc.Server
-	listener *handoffListener
-	retired  chan struct{}
-	methods  map[string]method // by full name, for local callers
-}
-
-// NewServer returns a server that takes connections until it is shed or closed.
+// NewServer returns a server whose stance is Welcoming. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
-	s := &Server{backend: b, log: log, leader: newLeaderMonitor()}
+	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: transport.Limits{
+		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, ConnBytes: maxConnBytes, TotalBytes: maxTotalBytes, WriteStall: writeStall,
+	}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
+	s.running.Go(func() { s.usher.run(s.ctx) })
 	return s
 }
 
@@ -93,38 +73,32 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 func (s *Server) LimitStreams(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.streams = uint32(n)
+	s.limits.Streams = cmp.Or(n, s.limits.Streams)
 }
 
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
-func (s *Server) ServeConn(conn net.Conn) {
+// Received is what has been read from it already. Closed, unless nil, is called at its end.
+func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
+	s.serve(transport.Socket{Conn: conn, Received: received, Closed: closed})
+}
+
+func (s *Server) serve(socket transport.Socket) {
 	s.mu.Lock()
 	g := s.open()
+	waits := g == nil && s.ctx.Err() == nil && s.lobby.enter(socket)
 	s.mu.Unlock()
-	if g == nil || !g.listener.offer(&cuttableConn{conn, s}) {
-		conn.Close()
+	if !waits && (g == nil || !g.transport.Serve(socket)) {
+		socket.Discard()
 	}
 }
 
 // open returns the generation that takes new clients, or nil if none does. It requires s.mu.
 func (s *Server) open() *generation {
-	if s.current == nil && !s.shedding && s.ctx.Err() == nil {
+	if s.current == nil && !s.usher.stance().sheds() && s.ctx.Err() == nil {
 		s.current = s.newGeneration()
+		s.current.transport = transport.NewServer(s.current.remote, s.limits)
 	}
 	return s.current
-}
-
-// Shed(true) sends all clients to other replicas, and turns new ones away until Shed(false).
-// Writes already submitted get a grace period in which to finish; all other calls and
-// streams end at once, with an error on which clients retry. Shed does not block.
-func (s *Server) Shed(on bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.shedding = on
-	s.endCut()
-	if on {
-		s.retireCurrent()
-	}
 }
 
 // Clients returns the number of open connections, apart from those being sent away.
@@ -134,79 +108,16 @@ func (s *Server) Clients() int {
 	if s.current == nil {
 		return 0
 	}
-	return int(s.current.listener.open.Load())
+	return s.current.transport.Conns()
 }
 
-// Close sends all clients away as Shed does, and waits until they are gone.
+// Close sends all clients away as Shedding does, and waits until they are gone.
 func (s *Server) Close() {
+	s.Adopt(Shedding)
 	s.mu.Lock()
-	s.endCut()
-	s.retireCurrent()
 	s.cancel()
+	s.retireCurrent(Shedding)
+	s.lobby.dismiss(0)
 	s.mu.Unlock()
 	s.running.Wait()
-}
-
-func (s *Server) newGeneration() *generation {
-	g := &generation{Server: s, listener: newHandoffListener(), retired: make(chan struct{}), methods: map[string]method{}}
-	g.grpc = grpc.NewServer(
-		grpc.ForceServerCodecV2(codec{}),
-		grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.MaxConcurrentStreams(cmp.Or(s.streams, maxStreamsPerConn)),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connWindowBytes),
-		grpc.ReadBufferSize(readBufferBytes),
-		grpc.NumStreamWorkers(streamWorkers),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.UnknownServiceHandler(unimplemented),
-	)
-	g.register()
-	s.running.Go(func() {
-		// Serve fails only if the generation was retired before it began.
-		_ = g.grpc.Serve(g.listener)
-	})
-	return g
-}
-
-// retireCurrent requires s.mu.
-func (s *Server) retireCurrent() {
-	if g := s.current; g != nil {
-		s.current = nil
-		s.running.Go(g.retire)
-	}
-}
-
-func (g *generation) retire() {
-	g.log.Debug("sending etcd clients away")
-	drained := make(chan struct{})
-	g.running.Go(func() {
-		g.grpc.GracefulStop()
-		close(drained)
-	})
-	close(g.retired)
-
-	deadline := time.After(shedGrace)
-	select {
-	case <-drained:
-		return
-	case <-deadline:
-	case <-g.ctx.Done():
-		select {
-		case <-drained:
-			return
-		case <-deadline:
-		case <-time.After(closeGrace):
-		}
-	}
-	g.log.Debug("closing the connections of etcd clients that have not left")
-	g.grpc.Stop()
-}
-
-func (g *generation) isRetired() bool {
-	select {
-	case <-g.retired:
-		return true
-	default:
-		return false
-	}
 }

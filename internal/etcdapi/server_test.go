@@ -115,7 +115,7 @@ func TestShed(t *testing.T) {
 	defer mute.Close()
 	mute.Read(make([]byte, 1))
 
-	f.server.Shed(true)
+	f.server.Adopt(Shedding)
 	for name, ended := range map[string]<-chan error{"read": read, "renewals": async(renewals.Recv), "watch": async(watches.Recv)} {
 		if err := <-ended; !errors.Is(err, errTryElsewhere) {
 			t.Errorf("the %s ended with %v", name, err)
@@ -130,9 +130,9 @@ func TestShed(t *testing.T) {
 	if _, err := pb.NewMaintenanceClient(f.dial(t)).Status(ctx, &pb.StatusRequest{}); status.Code(err) != codes.Unavailable {
 		t.Errorf("a new connection got %v", err)
 	}
-	f.server.Shed(false)
+	f.server.Adopt(Welcoming)
 	if _, err := pb.NewMaintenanceClient(f.dial(t)).Status(ctx, &pb.StatusRequest{}); err != nil {
-		t.Errorf("after Shed(false): %v", err)
+		t.Errorf("after Adopt(Welcoming): %v", err)
 	}
 }
 
@@ -142,7 +142,7 @@ func TestAWriteCutOffByShedIsNotBounced(t *testing.T) {
 	kv := pb.NewKVClient(f.dial(t))
 	write := async(func() (any, error) { return kv.Put(t.Context(), &pb.PutRequest{}) })
 	<-f.calls
-	f.server.Shed(true)
+	f.server.Adopt(Shedding)
 	if err := <-write; err == nil || errors.Is(err, errTryElsewhere) {
 		t.Errorf("a write that may yet be applied ended with %v", err)
 	}
@@ -153,14 +153,14 @@ func TestFlappingFailsNoWrite(t *testing.T) {
 	healthy.answerAll(t, service.Answer{})
 	flapping.answerAll(t, service.Answer{})
 	for range 30 {
-		flapping.server.Shed(false)
+		flapping.server.Adopt(Welcoming)
 		cli := stockClient(t, healthy, flapping)
 		var writers sync.WaitGroup
 		for i := range 4 {
 			writers.Go(func() {
 				for n := range 40 {
 					if i == 0 && n == 20 {
-						flapping.server.Shed(true)
+						flapping.server.Adopt(Shedding)
 					}
 					if _, err := cli.Put(t.Context(), "k", "v"); err != nil {
 						t.Error(err)
@@ -299,5 +299,44 @@ func TestUnimplementedCallsSaySo(t *testing.T) {
 		if status.Code(err) != codes.Unimplemented || !strings.Contains(err.Error(), method+" is not implemented") {
 			t.Errorf("%s: %v", method, err)
 		}
+	}
+}
+
+func TestStarvationFailsNoWrite(t *testing.T) {
+	healthy, starved := start(t), start(t)
+	healthy.answerAll(t, service.Answer{})
+	cli := stockClient(t, healthy, starved)
+	kv := pb.NewKVClient(starved.dial(t))
+	submitted := async(func() (any, error) { return kv.Put(t.Context(), &pb.PutRequest{}) })
+	call := <-starved.calls
+	starved.answerAll(t, service.Answer{})
+	var writers sync.WaitGroup
+	for i := range 8 {
+		writers.Go(func() {
+			for n := range 40 {
+				if i == 0 && n == 20 {
+					starved.server.Adopt(Starved)
+				}
+				if _, err := cli.Put(t.Context(), "k", "v"); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	if !starved.server.Preoccupied() {
+		t.Error("it does not know that it owes an answer")
+	}
+	call.Done(service.Answer{})
+	if err := <-submitted; err != nil {
+		t.Errorf("the write in flight failed: %v", err)
+	}
+}
+
+func TestStatusIsAnsweredLocallyWhileShedding(t *testing.T) {
+	f := start(t)
+	f.server.Adopt(Shedding)
+	if _, err := pb.NewMaintenanceClient(f.server.Local()).Status(t.Context(), &pb.StatusRequest{}); err != nil {
+		t.Error(err)
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -70,14 +68,9 @@ func (g *generation) register() {
 	}
 	g.add(g.authService(), nil)
 	// These two are made of calls to the others.
-	lines := locks.New(localConn(func() *generation { return g }))
+	lines := locks.New(localConn(func(string) *generation { return g }))
 	g.add(&v3lockpb.Lock_ServiceDesc, lines)
 	g.add(&v3electionpb.Election_ServiceDesc, lines)
-}
-
-func unimplemented(_ any, stream grpc.ServerStream) error {
-	method, _ := grpc.MethodFromServerStream(stream)
-	return status.Errorf(codes.Unimplemented, "steadyhand: %s is not implemented", method)
 }
 
 // admit decides whether a new call may start.

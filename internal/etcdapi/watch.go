@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -31,10 +32,20 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	defer requests.close()
 	go requests.read(stream, sink)
 
+	var settled <-chan time.Time
+	var cutOff <-chan struct{}
+	if movable(ctx) {
+		settled = time.After(shortestStream)
+	}
+
 	for {
 		select {
 		case <-sink.wake:
 		case <-g.retired:
+			return errTryElsewhere
+		case <-settled:
+			cutOff = g.usher.isCutOff()
+		case <-cutOff:
 			return errTryElsewhere
 		case <-leaderLost:
 			return rpctypes.ErrGRPCNoLeader
@@ -124,7 +135,7 @@ func (s *watchSink) Send(head, events []byte) (room bool) {
 	}
 	room = s.full == nil
 	s.mu.Unlock()
-	s.signal()
+	signal(s.wake)
 	return room
 }
 
@@ -134,14 +145,7 @@ func (s *watchSink) End(err error) {
 		s.end = err
 	}
 	s.mu.Unlock()
-	s.signal()
-}
-
-func (s *watchSink) signal() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	signal(s.wake)
 }
 
 // take returns the queued responses, and the error that follows them if the stream has ended.

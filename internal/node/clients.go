@@ -15,7 +15,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/native"
 	"github.com/quarrystone/steadyhand/internal/secure"
-	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 const (
@@ -53,12 +52,16 @@ func closeAll(listeners []net.Listener) {
 
 // accept serves each connection on its own goroutine, until ctx and all of them have ended.
 // It closes at once those whose descriptors are not below limit. Serve must begin with handshake.
-func accept(ctx context.Context, listeners []net.Listener, limit uint64, serve func(net.Listener, net.Conn)) {
+// While busy, unless that is nil, connections are left waiting in the kernel.
+func accept(ctx context.Context, listeners []net.Listener, limit uint64, busy func() bool, serve func(net.Listener, net.Conn)) {
 	defer context.AfterFunc(ctx, func() { closeAll(listeners) })()
 	var wg sync.WaitGroup
 	for _, l := range listeners {
 		wg.Go(func() {
 			for {
+				for busy != nil && busy() && ctx.Err() == nil {
+					time.Sleep(50 * time.Millisecond)
+				}
 				switch conn, err := l.Accept(); {
 				case err == nil && beyond(conn, limit):
 					conn.Close()
@@ -89,7 +92,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() {
-		n.shedWhileUnwell(ctx, etcdServer)
+		n.steerStockClients(ctx, etcdServer)
 		nativeServer.Close()
 		etcdServer.Close()
 		httpServer.Close()
@@ -100,7 +103,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 // acceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
 func acceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
 	clients := &headcount{limit: limit, native: nativeServer}
-	accept(ctx, listeners, descriptorLimit(), func(l net.Listener, socket net.Conn) {
+	accept(ctx, listeners, descriptorLimit(), etcdServer.Preoccupied, func(l net.Listener, socket net.Conn) {
 		leave, room := clients.enter()
 		if !room {
 			socket.Close()
@@ -122,7 +125,7 @@ func acceptClients(ctx context.Context, listeners []net.Listener, limit int, nat
 			refuseVersion(conn, greeting)
 			leave()
 		case string(greeting) == http2Preface:
-			etcdServer.ServeConn(&rewoundConn{conn, greeting, leave})
+			etcdServer.ServeConn(conn, greeting, leave)
 		default:
 			_ = httpServer.Serve(&oneConn{conn: &rewoundConn{conn, greeting, leave}, address: conn.LocalAddr()})
 		}
@@ -142,42 +145,6 @@ func readGreeting(ctx context.Context, conn net.Conn) ([]byte, error) {
 	}
 	_ = conn.SetReadDeadline(time.Time{})
 	return greeting, err
-}
-
-// shedWhileUnwell keeps etcd's own clients, which go on using any replica that accepts
-// their connections, away from this one while it is slow or catching up. Bringing thousands
-// of them back is dear, so a hiccup is not enough. When there has been no leader for a while
-// it lets them in, since they would do no better elsewhere, and can ask why.
-func (n *node) shedWhileUnwell(ctx context.Context, server *etcdapi.Server) {
-	const lookEvery, electionTime = 20 * time.Millisecond, 2 * time.Second
-	if n.cfg.KeepStockClients {
-		<-ctx.Done()
-		return
-	}
-	var ledAt time.Time
-	for ctx.Err() == nil {
-		slept := time.Now()
-		time.Sleep(lookEvery)
-		now := time.Now()
-		status, _ := n.Status()
-		if status.Leader != 0 {
-			ledAt = now
-		}
-		if n.starvation.woke(now.Sub(slept)-lookEvery, now) {
-			server.Cut()
-		} else {
-			server.Shed(now.Sub(ledAt) < electionTime && unwell(status))
-		}
-	}
-}
-
-func unwell(s *service.Status) bool {
-	for _, m := range s.Members {
-		if m.ID == s.MemberID && m.Lasting {
-			return true
-		}
-	}
-	return !s.Serving
 }
 
 func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {

@@ -55,7 +55,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	running.Go(func() { board.Follow(ctx, func() console.Look { return console.Look{Report: n.report()} }) })
 	running.Go(func() {
 		// Past the clients' limit, so that a crowd of them does not blind the operator.
-		accept(ctx, listeners, descriptorLimit()+reservedDescriptors/8, func(l net.Listener, socket net.Conn) {
+		accept(ctx, listeners, descriptorLimit()+reservedDescriptors/8, nil, func(l net.Listener, socket net.Conn) {
 			if conn := handshake(ctx, l, socket); conn != nil {
 				_ = server.Serve(&oneConn{conn: conn, address: conn.LocalAddr()})
 			}

@@ -167,7 +167,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.transport.Run(running) })
 	others.Go(func() { n.backUpOnSchedule(running) })
 	others.Go(func() {
-		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, func(l net.Listener, socket net.Conn) {
+		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, nil, func(l net.Listener, socket net.Conn) {
 			if conn := handshake(running, l, socket); conn != nil {
 				n.servePeer(running, conn)
 			}

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// So many long pauses within starvedWindow mean that the process hardly runs at all.
+	// So many long pauses within starvedWindow mean that the process hardly runs at all. So do two
+	// with no timer on time in between.
 	longPause     = 70 * time.Millisecond
 	longPauses    = 4
 	starvedWindow = 2 * time.Second
@@ -27,6 +28,7 @@ type starvation struct {
 	quorum  int
 	reports map[uint64]verdictOnSelf
 	starved bool
+	inARow  int
 	pauses  []time.Time // the latest
 }
 
@@ -52,12 +54,21 @@ func (s *starvation) heard(from uint64, m *wire.Message) {
 	}
 }
 
-// woke records how late a timer was, and reports whether the process is starved. Once it is,
-// it stays so until its peers release it.
-func (s *starvation) woke(late time.Duration, now time.Time) bool {
+type hunger uint8
+
+const (
+	fed     hunger = iota // or not convicted
+	paused                // a moment ago
+	starved               // and it stays so until its peers release it
+)
+
+// woke records how late a timer was.
+func (s *starvation) woke(late time.Duration, now time.Time) hunger {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if late >= longPause {
+	if s.inARow++; late < longPause {
+		s.inARow = 0
+	} else {
 		s.pauses = append(s.pauses[max(0, len(s.pauses)+1-longPauses):], now)
 	}
 	convictions := 0
@@ -66,6 +77,12 @@ func (s *starvation) woke(late time.Duration, now time.Time) bool {
 			convictions++
 		}
 	}
-	s.starved = convictions >= s.quorum && (s.starved || len(s.pauses) == longPauses && now.Sub(s.pauses[0]) < starvedWindow)
-	return s.starved
+	s.starved = convictions >= s.quorum && (s.starved || s.inARow >= 2 || len(s.pauses) == longPauses && now.Sub(s.pauses[0]) < starvedWindow)
+	switch {
+	case s.starved:
+		return starved
+	case convictions >= s.quorum && s.inARow > 0:
+		return paused
+	}
+	return fed
 }

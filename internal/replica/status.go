@@ -72,7 +72,7 @@ func (r *Replica) Status() *service.Status {
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
 		Commit: r.commit, Applied: r.applied(), Revision: r.store.Revision(),
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
-		Serving: r.serving, Waiting: r.whyNotServing(),
+		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff,
 	}
 	s.Members = make([]service.Member, 0, len(r.roster.Members))
 	if r.cutOff {

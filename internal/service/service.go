@@ -114,6 +114,8 @@ type Status struct {
 	// Waiting also explains the lack of a leader.
 	Serving bool
 	Waiting string
+	// CutOff says that the replica does not hear from a majority. There may be none anywhere.
+	CutOff bool
 
 	Members []Member
 }

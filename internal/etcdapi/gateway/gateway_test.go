@@ -136,10 +136,10 @@ func TestAStreamRunsBothWaysUntilTheReplicaSheds(t *testing.T) {
 		renew()
 		expect("result")
 	}
-	f.etcd.Shed(true)
+	f.etcd.Adopt(etcdapi.Shedding)
 	expect("no connection available")
 	f.expect(http.StatusServiceUnavailable, "no connection available", "/v3/kv/put", "{}")
-	f.etcd.Shed(false)
+	f.etcd.Adopt(etcdapi.Welcoming)
 	f.expect(http.StatusOK, "header", "/v3/kv/put", "{}")
 }
 

@@ -1,0 +1,85 @@
+package etcdapi
+
+import (
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
+)
+
+// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
+// free when it dials again.
+const lobbyPatience = 19 * time.Second
+
+// A lobby holds the connections that come while a server sheds, without a handshake. Their clients
+// make no calls on them, and do not dial again; and when the replica is well they are let in at a
+// pace of its choosing, and not of their back-off's.
+//
+// A client that tries one address at a time is better off refused. So each host has places only
+// for the etcd clients that were sent away from it, which are connected to the other replicas too.
+type lobby struct {
+	places     map[netip.Addr]int
+	waiting    []guest // oldest first
+	admittedAt time.Time
+}
+
+type guest struct {
+	transport.Socket
+	since time.Time
+}
+
+func hostOf(remote net.Addr) netip.Addr {
+	if tcp, ok := remote.(interface{ AddrPort() netip.AddrPort }); ok {
+		return tcp.AddrPort().Addr()
+	}
+	return netip.Addr{}
+}
+
+func (l *lobby) expect(remote net.Addr) {
+	if l.places == nil {
+		l.places = map[netip.Addr]int{}
+	}
+	l.places[hostOf(remote)]++
+}
+
+// enter reports whether there was a place.
+func (l *lobby) enter(socket transport.Socket) bool {
+	host := hostOf(socket.RemoteAddr())
+	if l.places[host] == 0 {
+		return false
+	}
+	l.places[host]--
+	l.waiting = append(l.waiting, guest{socket, time.Now()})
+	return true
+}
+
+// admit returns those whose turn has come, now that the shedding is over.
+func (l *lobby) admit() (admitted []transport.Socket) {
+	const mostTurns = 5 // that a late caller makes up for
+	now := time.Now()
+	turns := int(min(now.Sub(l.admittedAt)/moveEvery, mostTurns))
+	if l.places = nil; turns > 0 {
+		l.admittedAt = now
+	}
+	for len(l.waiting) > 0 && len(admitted) < turns*movesAtOnce {
+		admitted = append(admitted, l.next())
+	}
+	return admitted
+}
+
+// dismiss closes the connections that have waited for so long.
+func (l *lobby) dismiss(after time.Duration) {
+	for len(l.waiting) > 0 && time.Since(l.waiting[0].since) >= after {
+		socket := l.next()
+		if socket.Discard(); l.places != nil {
+			l.places[hostOf(socket.RemoteAddr())]++
+		}
+	}
+}
+
+func (l *lobby) next() transport.Socket {
+	first := l.waiting[0].Socket
+	l.waiting[0], l.waiting = guest{}, l.waiting[1:]
+	return first
+}

@@ -1,0 +1,172 @@
+package etcdapi
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// everydayCommands come from the network without a goroutine, and past the usher. Local callers
+// use their handlers, as for any other call.
+var everydayCommands = map[string]api.Op{
+	pb.KV_Range_FullMethodName:              api.Op_OP_RANGE,
+	pb.KV_Put_FullMethodName:                api.Op_OP_PUT,
+	pb.KV_DeleteRange_FullMethodName:        api.Op_OP_DELETE_RANGE,
+	pb.KV_Txn_FullMethodName:                api.Op_OP_TXN,
+	pb.Lease_LeaseGrant_FullMethodName:      api.Op_OP_LEASE_GRANT,
+	pb.Lease_LeaseRevoke_FullMethodName:     api.Op_OP_LEASE_REVOKE,
+	pb.Lease_LeaseTimeToLive_FullMethodName: api.Op_OP_LEASE_TIME_TO_LIVE,
+	pb.Lease_LeaseLeases_FullMethodName:     api.Op_OP_LEASE_LIST,
+}
+
+// offer makes a handler available to the transport.
+func (g *generation) offer(name string, m method) transport.Method {
+	if op, ok := everydayCommands[name]; ok {
+		return transport.Method{Start: func(s *transport.Stream) { g.startCommand(op, s) }}
+	}
+	serve := func(s remoteStream) error {
+		if m.stream != nil {
+			return m.stream(m.service, s)
+		}
+		response, err := m.unary(m.service, s.ctx, s.RecvMsg, nil)
+		if err != nil {
+			return err
+		}
+		return s.SendMsg(response)
+	}
+	return transport.Method{Streaming: m.stream != nil, Start: func(s *transport.Stream) {
+		go func() {
+			ctx := s.NewContext()
+			if s.EtcdClient() {
+				ctx = context.WithValue(ctx, movableKey{}, true)
+			}
+			s.Finish(serve(remoteStream{s, ctx}))
+		}()
+	}}
+}
+
+type movableKey struct{}
+
+// movable reports whether a call's client is known to go on elsewhere after errTryElsewhere.
+func movable(ctx context.Context) bool { return ctx.Value(movableKey{}) != nil }
+
+// A remoteStream is a call as gRPC's handlers expect it.
+type remoteStream struct {
+	stream *transport.Stream
+	ctx    context.Context
+}
+
+var _ grpc.ServerStream = remoteStream{}
+
+func (s remoteStream) Context() context.Context   { return s.ctx }
+func (remoteStream) SetHeader(metadata.MD) error  { return nil }
+func (remoteStream) SendHeader(metadata.MD) error { return nil }
+func (remoteStream) SetTrailer(metadata.MD)       {}
+
+func (s remoteStream) SendMsg(m any) error {
+	parts, err := marshal(m)
+	if err != nil {
+		return err
+	}
+	return s.stream.Send(parts...)
+}
+
+func (s remoteStream) RecvMsg(m any) error {
+	data, err := s.stream.Recv()
+	if err != nil {
+		return err
+	}
+	return unmarshal(data, m)
+}
+
+// A remoteCommand gathers what one everyday command needs into a single allocation.
+type remoteCommand struct {
+	service.Call
+	command    api.Command
+	generation *generation
+	stream     *transport.Stream
+	write      bool
+}
+
+// startCommand does not block.
+func (g *generation) startCommand(op api.Op, s *transport.Stream) {
+	ctx := s.Values()
+	body, err := s.Recv()
+	c := &remoteCommand{command: api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}, generation: g, stream: s, write: !isRead(op)}
+	c.Call = service.Call{Command: &c.command, Client: clientOf(ctx), Done: c.done}
+	if err == nil && c.write {
+		err = identify(ctx, &c.command)
+	}
+	if err == nil {
+		err = g.admit(ctx)
+	}
+	switch {
+	case err != nil:
+		s.Finish(err)
+	case !s.EtcdClient() || g.usher.stance() == CutOff && needsNoQuorum(op, body):
+		c.enter()
+	default:
+		g.usher.receive(ticket{applicant: c, client: c.Client, body: body, write: c.write})
+	}
+}
+
+func (c *remoteCommand) bounce() { c.stream.Finish(errTryElsewhere) }
+
+func (c *remoteCommand) enter() {
+	if repeatable(&c.command) {
+		c.stream.MarkRepeatable()
+	}
+	// After the mark, so that either this or the recall sees the other.
+	if c.generation.isRetired() {
+		c.bounce()
+		return
+	}
+	if deadline := c.stream.Deadline(); !deadline.IsZero() {
+		if c.Timeout = time.Until(deadline); c.Timeout <= 0 {
+			c.stream.Finish(context.DeadlineExceeded)
+			return
+		}
+	}
+	if c.write {
+		c.generation.usher.writeBegan()
+	}
+	c.generation.backend.Submit(&c.Call)
+}
+
+// done runs on the replica's loop.
+func (c *remoteCommand) done(a service.Answer) {
+	if c.write {
+		c.generation.usher.writeEnded(a.Err == nil)
+	}
+	if a.Err != nil {
+		c.stream.Finish(clientError(a))
+		return
+	}
+	c.stream.Reply(a.Body, c.generation.encodedHeader())
+}
+
+// needsNoQuorum reports whether a command is made only of serializable reads.
+func needsNoQuorum(op api.Op, body []byte) bool {
+	var read pb.RangeRequest
+	if op == api.Op_OP_RANGE {
+		return proto.Unmarshal(body, &read) == nil && read.Serializable
+	}
+	var txn pb.TxnRequest
+	if op != api.Op_OP_TXN || proto.Unmarshal(body, &txn) != nil {
+		return false
+	}
+	for _, request := range append(txn.Success, txn.Failure...) {
+		if !request.GetRequestRange().GetSerializable() {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/peer"
+
+	"github.com/quarrystone/steadyhand/api/tlsconn"
+)
+
+const (
+	// connWindow is granted again as fast as it is used. Memory is bounded by Limits.
+	connWindow = 4 << 20
+	// maxControlBytes is far more than a client that reads can be owed in acknowledgements and
+	// refusals. Beyond it the connection is closed.
+	maxControlBytes = 512 << 10
+	// smallMessageBytes may pass the limits on bytes, since the number of calls is limited too.
+	smallMessageBytes = 1 << 10
+)
+
+// A conn is one client's connection.
+type conn struct {
+	server *Server
+	socket Socket
+	secure *tlsconn.Conn // the same as socket, or nil without TLS
+	plain  net.Conn      // what is beneath TLS
+	raw    *rawSocket    // nil if only blocking calls will do
+	ctx    context.Context
+
+	etcdClient, seenOff atomic.Bool // see Farewell
+
+	reader
+
+	// The mutex is taken on the replica's loop. It is never held across I/O or a Method.
+	mu                       sync.Mutex
+	streams                  map[uint32]*Stream
+	lastStream               uint32
+	final                    bool // the client has been told that nothing after lastStream will be read
+	closing                  bool // as soon as control has been sent
+	closed                   bool
+	unreadBytes, unsentBytes int
+
+	control      []byte    // frames that go ahead of the streams'
+	ready        []*Stream // those that may have something to send, in turn
+	window       int       // what the client lets us send in all
+	streamWindow int       // and on a new stream
+	flushing     bool      // a writer will look at control and ready
+	sentHeaders  bool
+	probeOwed    bool // see bandwidthProbe
+	sinceProbe   int  // bytes sent
+}
+
+func newConn(s *Server, socket Socket) *conn {
+	c := &conn{server: s, socket: socket, plain: socket.Conn, streams: map[uint32]*Stream{}, window: defaultWindow, streamWindow: defaultWindow}
+	if c.secure, _ = socket.Conn.(*tlsconn.Conn); c.secure != nil {
+		c.plain = c.secure.Socket()
+	}
+	c.raw = newRawSocket(c.plain)
+	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
+	c.preface = http2.ClientPreface
+	c.decoder = hpack.NewDecoder(4096, c.request.add) // until the client has heard otherwise
+	c.decoder.SetMaxStringLength(maxHeaderBytes)
+	c.control = appendSettings(nil,
+		// Every call has another timeout, so tables would only churn, and fill both heaps with pointers.
+		http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.Streams)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(s.limits.streamWindow())},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
+	c.control = appendWords(c.control, http2.FrameWindowUpdate, 0, connWindow-defaultWindow)
+	return c
+}
+
+// streamWindow has room for a whole message, so only reading one need ever extend it.
+func (l Limits) streamWindow() int { return messageHeadBytes + l.MessageBytes + creditBytes }
+
+// hold charges bytes, perhaps fewer than none, to one of the connection's accounts. It needs c.mu.
+func (c *conn) hold(account *int, bytes int) {
+	*account += bytes
+	c.server.heldBytes.Add(int64(bytes))
+}
+
+// hasRoom says whether an account may take a message. It needs c.mu.
+func (c *conn) hasRoom(account, bytes int) bool {
+	l := &c.server.limits
+	return bytes <= smallMessageBytes || account < l.ConnBytes && c.server.heldBytes.Load() < int64(l.TotalBytes)
+}
+
+func (c *conn) farewell(f Farewell) {
+	if !c.seenOff.Swap(true) {
+		f(c.socket.RemoteAddr(), c.etcdClient.Load())
+	}
+}
+
+func (c *conn) goAway() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.final {
+		c.control = appendWords(c.control, http2.FrameGoAway, 0, maxStreamID, uint32(http2.ErrCodeNo))
+		c.wakeLocked()
+	}
+}
+
+func (c *conn) abandon() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sayLastStream(http2.ErrCodeNo)
+	for _, s := range c.streams {
+		if !s.started && s.trailers == nil {
+			s.reset(http2.ErrCodeRefusedStream)
+		}
+	}
+}
+
+// sayLastStream needs c.mu.
+func (c *conn) sayLastStream(why http2.ErrCode) {
+	c.final, c.control = true, appendWords(c.control, http2.FrameGoAway, 0, c.lastStream, uint32(why))
+	c.wakeLocked()
+}
+
+// fail ends a connection whose client has broken the protocol.
+func (c *conn) fail(why http2.ErrCode) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closing {
+		c.closing = true
+		c.sayLastStream(why)
+	}
+}
+
+func (c *conn) recall(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.streams {
+		if s.repeatable {
+			s.end(trailersOf(err))
+		}
+	}
+}
+
+// close may be called many times, from anywhere.
+func (c *conn) close() {
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return
+	}
+	c.closed, c.final, c.control, c.ready = true, true, nil, nil
+	for _, s := range c.streams {
+		s.shut()
+	}
+	c.mu.Unlock()
+	c.server.poller.remove(c)
+	c.socket.Discard()
+	c.server.remove(c)
+}

@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// bandwidthProbe is the PING that grpc-go sends whenever it receives data and has none unanswered,
+// to learn whether its window is too small. Answered at once, it doubles the packets of every call.
+// So it is answered once probeBytes have followed it: before that the window cannot be too small.
+// The PINGs that test whether a connection is alive differ, and are answered at once.
+const (
+	bandwidthProbe = "\x02\x04\x10\x10\x09\x0e\x07\x07"
+	probeBytes     = defaultWindow * 3 / 4
+)
+
+// A reader is the part of a connection that belongs to whoever reads it.
+type reader struct {
+	preface   string // what is still expected of it
+	partial   []byte // the start of a frame
+	broken    bool
+	visits    int64 // see visitsPerCall
+	ungranted int   // of the connection's window
+
+	decoder *hpack.Decoder
+	request request // whose headers are arriving, if its stream is not 0
+}
+
+// readBlocking serves a connection that the poller cannot.
+func (c *conn) readBlocking() {
+	defer c.close()
+	for buffer, opened := make([]byte, 4<<10), new([]byte); ; {
+		n, err := c.plain.Read(buffer)
+		if !c.receiveSealed(buffer[:n], opened) || err != nil {
+			return
+		}
+	}
+}
+
+// receiveSealed handles bytes as they came from the socket. Opened is scratch space.
+func (c *conn) receiveSealed(data []byte, opened *[]byte) (open bool) {
+	if c.secure == nil {
+		return c.receive(data)
+	}
+	var err error
+	if *opened, err = c.secure.Open((*opened)[:0], data); err != nil {
+		c.close()
+		return false
+	}
+	return c.receive(*opened)
+}
+
+// receive handles some more of the client's bytes, of which it keeps no reference. It never blocks.
+func (c *conn) receive(data []byte) (open bool) {
+	if n := min(len(c.preface), len(data)); n > 0 {
+		if !strings.HasPrefix(c.preface, string(data[:n])) {
+			c.close()
+			return false
+		}
+		c.preface, data = c.preface[n:], data[n:]
+	}
+	if len(c.partial) > 0 {
+		data = append(c.partial, data...)
+	}
+	for !c.broken && len(data) >= frameHeadBytes {
+		n, violation := frameBytes(data), http2.ErrCodeFrameSize
+		if n <= frameHeadBytes+maxFrameBytes {
+			if n > len(data) {
+				break
+			}
+			violation, data = c.handle(parseFrame(data[:n])), data[n:]
+		}
+		if c.broken = violation != http2.ErrCodeNo; c.broken {
+			c.fail(violation)
+		}
+	}
+	switch {
+	case c.broken || len(data) == 0:
+		c.partial = nil
+	case len(c.partial) > 0 && len(data) > len(c.partial) && &data[0] == &c.partial[0]:
+		c.partial = data // It has only grown, which must not cost a copy for each byte.
+	default:
+		c.partial = append([]byte(nil), data...)
+	}
+	return true
+}
+
+// handle returns ErrCodeNo unless the frame breaks the protocol.
+func (c *conn) handle(f frame) http2.ErrCode {
+	continues := f.kind == http2.FrameContinuation
+	if continues != (c.request.stream != 0) || continues && f.stream != c.request.stream {
+		return http2.ErrCodeProtocol
+	}
+	if continues || f.kind == http2.FrameHeaders {
+		if violation := c.decodeHeaders(f); violation != http2.ErrCodeNo || !f.flags.Has(http2.FlagHeadersEndHeaders) {
+			return violation
+		}
+	}
+	c.mu.Lock()
+	started, violation := c.apply(f)
+	if len(c.control) > maxControlBytes {
+		violation = http2.ErrCodeEnhanceYourCalm
+	}
+	c.mu.Unlock()
+	if started != nil {
+		started.method.Start(started)
+	}
+	return violation
+}
+
+// apply needs c.mu. It returns the call that the frame has made ready to start, if any.
+func (c *conn) apply(f frame) (started *Stream, violation http2.ErrCode) {
+	switch f.kind {
+	case http2.FrameHeaders, http2.FrameContinuation:
+		started = c.open(&c.request)
+		c.request = request{}
+	case http2.FrameData:
+		return c.applyData(f)
+	case http2.FrameRSTStream:
+		if len(f.payload) != 4 || f.stream == 0 {
+			return nil, http2.ErrCodeProtocol
+		}
+		if s := c.streams[f.stream]; s != nil {
+			s.shut()
+		}
+	case http2.FrameWindowUpdate:
+		violation = c.applyWindowUpdate(f)
+	case http2.FrameSettings:
+		violation = c.applySettings(f)
+	case http2.FramePing:
+		violation = c.applyPing(f)
+	case http2.FramePushPromise:
+		violation = http2.ErrCodeProtocol
+	default: // Priorities and extensions may be ignored, and a client that says GOAWAY hangs up.
+	}
+	return started, violation
+}
+
+func (c *conn) applyData(f frame) (*Stream, http2.ErrCode) {
+	data, ok := f.unpadded()
+	if !ok || f.stream == 0 || f.stream > c.lastStream && !c.final {
+		return nil, http2.ErrCodeProtocol
+	}
+	if c.ungranted += len(f.payload); c.ungranted >= connWindow/4 {
+		c.control, c.ungranted = appendWords(c.control, http2.FrameWindowUpdate, 0, uint32(c.ungranted)), 0
+		c.wakeLocked()
+	}
+	s := c.streams[f.stream]
+	if s == nil {
+		return nil, http2.ErrCodeNo
+	}
+	return s.received(data, len(f.payload)-len(data), f.flags.Has(http2.FlagDataEndStream)), http2.ErrCodeNo
+}
+
+func (c *conn) applyWindowUpdate(f frame) http2.ErrCode {
+	if len(f.payload) != 4 {
+		return http2.ErrCodeFrameSize
+	}
+	increment := int(binary.BigEndian.Uint32(f.payload) & maxWindow)
+	window := &c.window
+	if f.stream != 0 {
+		s := c.streams[f.stream]
+		if s == nil {
+			return http2.ErrCodeNo
+		}
+		window = &s.window
+		defer s.schedule()
+	}
+	if increment == 0 || *window > maxWindow-increment {
+		return http2.ErrCodeFlowControl
+	}
+	if *window += increment; len(c.ready) > 0 {
+		c.wakeLocked()
+	}
+	return http2.ErrCodeNo
+}
+
+// Changing the streams' windows visits them all. A client earns this many visits with each call.
+const visitsPerCall = 256
+
+func (c *conn) applySettings(f frame) http2.ErrCode {
+	if f.stream != 0 || len(f.payload)%6 != 0 {
+		return http2.ErrCodeProtocol
+	}
+	if f.flags.Has(http2.FlagSettingsAck) {
+		return http2.ErrCodeNo
+	}
+	window := c.streamWindow
+	for p := f.payload; len(p) > 0; p = p[6:] {
+		setting := http2.Setting{ID: http2.SettingID(binary.BigEndian.Uint16(p)), Val: binary.BigEndian.Uint32(p[2:])}
+		if setting.Valid() != nil {
+			return http2.ErrCodeProtocol
+		}
+		if setting.ID == http2.SettingInitialWindowSize {
+			window = int(setting.Val)
+		}
+	}
+	if change := window - c.streamWindow; change != 0 {
+		if c.streamWindow, c.visits = window, c.visits-int64(len(c.streams)); c.visits < 0 {
+			return http2.ErrCodeEnhanceYourCalm
+		}
+		for _, s := range c.streams {
+			s.window += change
+			s.schedule()
+		}
+	}
+	c.control = appendFrameHead(c.control, http2.FrameSettings, http2.FlagSettingsAck, 0, 0)
+	c.wakeLocked()
+	return http2.ErrCodeNo
+}
+
+func (c *conn) applyPing(f frame) http2.ErrCode {
+	switch {
+	case f.stream != 0 || len(f.payload) != 8:
+		return http2.ErrCodeProtocol
+	case f.flags.Has(http2.FlagPingAck):
+	case string(f.payload) == bandwidthProbe && !c.probeOwed && c.sinceProbe < probeBytes:
+		c.probeOwed = true
+	default:
+		c.control, c.sinceProbe = appendFrame(c.control, http2.FramePing, http2.FlagPingAck, 0, f.payload), 0
+		c.wakeLocked()
+	}
+	return http2.ErrCodeNo
+}

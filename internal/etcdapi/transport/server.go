@@ -1,0 +1,182 @@
+// Package transport is the server's side of gRPC over HTTP/2, without compression.
+//
+// It takes the place of grpc-go's server for two reasons. A connection at rest has no goroutine:
+// one poller reads them all and one flusher writes to them all, so thousands of clients neither
+// lengthen garbage collections nor queue ahead of the replica's loop. And its owner decides when
+// and how each client is told to go away, which is the only means of steering one.
+package transport
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/queue"
+)
+
+// A Method serves one kind of call.
+type Method struct {
+	// Start runs on the goroutine that reads every connection, so it must not block. It must see
+	// to it that Finish is called.
+	Start func(*Stream)
+	// Streaming methods start with the call. Others start once their one request is complete.
+	Streaming bool
+}
+
+// Limits bound what clients can cost.
+type Limits struct {
+	// MessageBytes is the largest request. A call with a larger one fails.
+	MessageBytes int
+	// Streams is how many calls a connection may have. Further ones are refused. A call counts
+	// until it is finished and sent, even if its client has given it up.
+	Streams int
+	// ConnBytes bounds a connection's unread requests, and also its unsent responses. TotalBytes
+	// bounds both together over all connections. A call that would pass either fails, unless
+	// its message is small.
+	ConnBytes, TotalBytes int
+	// WriteStall is how long a socket may accept nothing before it is closed.
+	WriteStall time.Duration
+}
+
+// A Socket is a connection from which some bytes may have been read already.
+type Socket struct {
+	net.Conn
+	Received []byte
+	// Closed, unless nil, is called once the connection has been.
+	Closed func()
+}
+
+// Discard closes a socket that nobody will serve.
+func (s Socket) Discard() {
+	_ = s.Close()
+	if s.Closed != nil {
+		s.Closed()
+	}
+}
+
+// A Server serves the connections that it is given. Its methods are safe for concurrent use.
+type Server struct {
+	methods map[string]Method
+	limits  Limits
+
+	stop      context.CancelFunc
+	running   sync.WaitGroup // the goroutines that read and write
+	poller    *poller
+	unflushed *queue.Queue[*conn] // each connection at most once
+	heldBytes atomic.Int64
+	abandoned atomic.Bool
+
+	mu      sync.Mutex
+	conns   map[*conn]struct{}
+	leaving bool
+	drained chan struct{}
+}
+
+// NewServer returns a server for methods, which are keyed by path. It must be closed.
+func NewServer(methods map[string]Method, limits Limits) *Server {
+	s := &Server{
+		methods: methods, limits: limits, poller: newPoller(), unflushed: queue.New[*conn](0),
+		conns: map[*conn]struct{}{}, drained: make(chan struct{}),
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.running.Go(s.poller.run)
+	s.running.Go(func() { s.flush(ctx) })
+	return s
+}
+
+// Serve takes over a socket, unless clients are being sent away. It does not block.
+func (s *Server) Serve(socket Socket) (taken bool) {
+	c := newConn(s, socket)
+	s.mu.Lock()
+	if s.leaving {
+		s.mu.Unlock()
+		return false
+	}
+	s.conns[c] = struct{}{}
+	s.running.Add(1)
+	s.mu.Unlock()
+	defer s.running.Done()
+
+	c.wake() // for our settings
+	if c.receive(socket.Received) && c.receiveSealed(nil, new([]byte)) && !s.poller.add(c) {
+		s.running.Go(c.readBlocking)
+	}
+	return true
+}
+
+// Conns returns the number of open connections.
+func (s *Server) Conns() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.conns)
+}
+
+func (s *Server) remove(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.conns, c); s.leaving && len(s.conns) == 0 {
+		close(s.drained)
+	}
+}
+
+// list returns the open connections. With leave, there will be no others.
+func (s *Server) list(leave bool) []*conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if leave && !s.leaving {
+		if s.leaving = true; len(s.conns) == 0 {
+			close(s.drained)
+		}
+	}
+	return slices.Collect(maps.Keys(s.conns))
+}
+
+// A Farewell is called once for each client, before it is first told to go. EtcdClient is as
+// for its latest call.
+type Farewell func(remote net.Addr, etcdClient bool)
+
+// GoAway asks every client to make its next calls elsewhere, and to hang up when it has none left
+// here. Calls that still arrive are served.
+func (s *Server) GoAway(before Farewell) {
+	for _, c := range s.list(true) {
+		c.farewell(before)
+		c.goAway()
+	}
+}
+
+// Abandon is GoAway for a process that has no CPU to spare. It reads nothing more, and tells each
+// client exactly which calls it has read, with one cheap system call. gRPC repeats the others by itself.
+// The calls that have started can still be answered.
+func (s *Server) Abandon(before Farewell) {
+	s.abandoned.Store(true)
+	s.poller.close()
+	for _, c := range s.list(true) {
+		c.farewell(before)
+		c.abandon()
+	}
+}
+
+// Recall ends with err every unfinished call that was marked as repeatable.
+func (s *Server) Recall(err error) {
+	for _, c := range s.list(false) {
+		c.recall(err)
+	}
+}
+
+// Drained is closed once clients are being sent away, and none is left.
+func (s *Server) Drained() <-chan struct{} { return s.drained }
+
+// Close ends every connection, and cancels its calls.
+func (s *Server) Close() {
+	s.poller.close()
+	for _, c := range s.list(true) {
+		c.close()
+	}
+	s.stop()
+	s.running.Wait()
+}

@@ -1,0 +1,371 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var testLimits = Limits{MessageBytes: 1 << 20, Streams: 8, ConnBytes: 16 << 20, TotalBytes: 32 << 20, WriteStall: time.Minute}
+
+type fixture struct {
+	*Server
+	address string
+	held    chan *Stream // the calls to /t/Hold
+	echoes  sync.WaitGroup
+}
+
+func newFixture(limits Limits) *fixture {
+	f := &fixture{held: make(chan *Stream, 1<<16)}
+	f.Server = NewServer(map[string]Method{
+		"/t/Hold": {Start: func(s *Stream) { f.held <- s }},
+		"/t/Echo": {Start: func(s *Stream) {
+			request, _ := s.Recv()
+			s.Reply(request[:len(request)/2], nil, request[len(request)/2:])
+		}},
+		"/t/Chat": {Streaming: true, Start: func(s *Stream) {
+			f.echoes.Go(func() {
+				request, err := s.Recv()
+				for ; err == nil && s.Send(request) == nil; request, err = s.Recv() {
+				}
+				s.Finish(nil)
+			})
+		}},
+	}, limits)
+	return f
+}
+
+// close checks that the accounts balance.
+func (f *fixture) close(t *testing.T) {
+	f.Close()
+	f.echoes.Wait()
+	if n := f.heldBytes.Load(); n != 0 || f.Conns() != 0 {
+		t.Errorf("%d bytes and %d connections are left", n, f.Conns())
+	}
+}
+
+// opaque hides a connection from the poller.
+type opaque struct{ net.Conn }
+
+func start(t *testing.T, limits Limits, polled bool) *fixture {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	f := newFixture(limits)
+	f.address = l.Addr().String()
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			if !polled {
+				conn = opaque{conn}
+			}
+			if !f.Serve(Socket{Conn: conn}) {
+				conn.Close()
+			}
+		}
+	}()
+	t.Cleanup(func() { l.Close(); f.close(t) })
+	return f
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+type bytesCodec struct{}
+
+func (bytesCodec) Name() string                  { return "proto" }
+func (bytesCodec) Marshal(v any) ([]byte, error) { return v.([]byte), nil }
+func (bytesCodec) Unmarshal(b []byte, v any) error {
+	*v.(*[]byte) = bytes.Clone(b)
+	return nil
+}
+
+func (f *fixture) dial(t *testing.T) *grpc.ClientConn {
+	conn, err := grpc.NewClient("passthrough:///"+f.address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.ForceCodec(bytesCodec{})))
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func pattern(n int) []byte {
+	b := make([]byte, n)
+	for i := range b {
+		b[i] = byte(i*7 + i>>8 + n)
+	}
+	return b
+}
+
+func TestMessagesOfEverySizePassBothWaysAtOnce(t *testing.T) {
+	sizes := []int{0, 1, maxFrameBytes - messageHeadBytes, maxFrameBytes, defaultWindow + 1, 1 << 20, 3, 1 << 20, 1 << 20, 200}
+	for _, polled := range []bool{true, false} {
+		conn := start(t, testLimits, polled).dial(t)
+		var callers sync.WaitGroup
+		for range 3 {
+			chat, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/t/Chat")
+			must(t, err)
+			callers.Go(func() {
+				for _, n := range sizes {
+					_ = chat.SendMsg(pattern(n))
+				}
+				_ = chat.CloseSend()
+			})
+			callers.Go(func() {
+				var echoed, chatted []byte
+				for _, n := range sizes {
+					err := errors.Join(conn.Invoke(t.Context(), "/t/Echo", pattern(n), &echoed), chat.RecvMsg(&chatted))
+					if err != nil || !bytes.Equal(echoed, pattern(n)) || !bytes.Equal(chatted, echoed) {
+						t.Errorf("%d bytes came back as %d and %d: %v", n, len(echoed), len(chatted), err)
+					}
+				}
+				if err := chat.RecvMsg(&chatted); err != io.EOF {
+					t.Errorf("the stream ended with %v", err)
+				}
+			})
+		}
+		callers.Wait()
+	}
+}
+
+func TestACallCarriesItsContextAndItsError(t *testing.T) {
+	f := start(t, testLimits, true)
+	conn, done := f.dial(t), make(chan error)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "token", "t"), time.Hour)
+	defer cancel()
+	call := func() { done <- conn.Invoke(ctx, "/t/Hold", []byte{}, new([]byte)) }
+
+	go call()
+	text := "100% naïve\n" + strings.Repeat("long ", 100) + "."
+	(<-f.held).Finish(status.Error(codes.NotFound, text))
+	if st := status.Convert(<-done); st.Code() != codes.NotFound || st.Message() != text {
+		t.Errorf("the error came as %v", st)
+	}
+
+	go call()
+	served := (<-f.held).NewContext()
+	if deadline, _ := served.Deadline(); time.Until(deadline).Round(time.Hour) != time.Hour || metadata.ValueFromIncomingContext(served, "token")[0] != "t" {
+		t.Errorf("the context is %v", served)
+	}
+	cancel()
+	<-served.Done()
+	<-done
+
+	if err := conn.Invoke(t.Context(), "/t/Echo", pattern(1<<20+1), new([]byte)); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("too large a request got %v", err)
+	}
+}
+
+// A script is what a client sends, frame by frame.
+type script []byte
+
+func opening() script { return appendSettings([]byte(http2.ClientPreface)) }
+
+func (s script) frame(kind http2.FrameType, flags http2.Flags, stream uint32, payload []byte) script {
+	return appendFrame(s, kind, flags, stream, payload)
+}
+
+func headersFor(path string) []byte {
+	return appendField(appendField(appendField(nil, ":method", "POST"), ":path", path), "content-type", "application/grpc")
+}
+
+func (s script) open(stream uint32, path string) script {
+	return s.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, stream, headersFor(path))
+}
+
+func (s script) call(stream uint32, path string, request []byte) script {
+	message := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...)
+	return s.open(stream, path).frame(http2.FrameData, http2.FlagDataEndStream, stream, message)
+}
+
+func (s script) cancel(stream uint32) script {
+	return appendWords(s, http2.FrameRSTStream, stream, uint32(http2.ErrCodeCancel))
+}
+
+func (s script) ping(payload string) script { return s.frame(http2.FramePing, 0, 0, []byte(payload)) }
+
+type rawClient struct {
+	net.Conn
+	*http2.Framer
+}
+
+func (f *fixture) play(t *testing.T, s script) rawClient {
+	conn, err := net.Dial("tcp", f.address)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	_, _ = conn.Write(s) // The server may hang up part of the way through.
+	return rawClient{conn, http2.NewFramer(nil, conn)}
+}
+
+// next skips to a frame of the given type.
+func next[F http2.Frame](t *testing.T, c rawClient) F {
+	t.Helper()
+	for {
+		frame, err := c.ReadFrame()
+		must(t, err)
+		if wanted, ok := frame.(F); ok {
+			return wanted
+		}
+	}
+}
+
+func TestAbandonNamesTheCallsThatWereRead(t *testing.T) {
+	f := start(t, testLimits, true)
+	c := f.play(t, opening().call(1, "/t/Hold", nil).open(3, "/t/Hold").ping("are you?"))
+	next[*http2.PingFrame](t, c)
+	f.Abandon(func(net.Addr, bool) {})
+	_, _ = c.Write(script{}.call(5, "/t/Hold", nil))
+	if last := next[*http2.GoAwayFrame](t, c).LastStreamID; last != 3 {
+		t.Errorf("the last stream is %d", last)
+	}
+	if reset := next[*http2.RSTStreamFrame](t, c); reset.StreamID != 3 || reset.ErrCode != http2.ErrCodeRefusedStream {
+		t.Errorf("for the call whose request never came: %v", reset)
+	}
+	(<-f.held).Reply([]byte("late"))
+	if data := next[*http2.DataFrame](t, c); data.StreamID != 1 || len(f.held) > 0 {
+		t.Errorf("got %v, and %d more calls began", data, len(f.held))
+	}
+}
+
+func TestCancelledCallsCountUntilTheyFinish(t *testing.T) {
+	f, s := start(t, testLimits, true), opening()
+	for i := range uint32(testLimits.Streams + 1) {
+		s = s.call(2*i+1, "/t/Hold", nil).cancel(2*i + 1)
+	}
+	c := f.play(t, s)
+	if reset := next[*http2.RSTStreamFrame](t, c); reset.ErrCode != http2.ErrCodeRefusedStream || len(f.held) != testLimits.Streams {
+		t.Fatalf("%v after %d calls", reset, len(f.held))
+	}
+	(<-f.held).Finish(nil)
+	_, _ = c.Write(script{}.call(101, "/t/Echo", nil))
+	next[*http2.DataFrame](t, c)
+}
+
+func TestABandwidthProbeIsAnsweredOnlyAfterMuchData(t *testing.T) {
+	c := start(t, testLimits, true).play(t, opening().ping(bandwidthProbe).call(1, "/t/Echo", nil).ping("are you?"))
+	if ack := next[*http2.PingFrame](t, c); string(ack.Data[:]) != "are you?" {
+		t.Fatalf("the first answer is to %q", ack.Data)
+	}
+	for i := range uint32(4) {
+		_, _ = c.Write(script{}.call(2*i+3, "/t/Echo", pattern(probeBytes/4+1)))
+	}
+	if ack := next[*http2.PingFrame](t, c); string(ack.Data[:]) != bandwidthProbe {
+		t.Errorf("the second answer is to %q", ack.Data)
+	}
+}
+
+func TestAClientThatTakesNothingCostsLittle(t *testing.T) {
+	limits := testLimits
+	limits.ConnBytes = 1 << 20
+	f, s := start(t, limits, true), script(appendSettings(opening(), http2.Setting{ID: http2.SettingInitialWindowSize}))
+	for i := range uint32(limits.Streams) {
+		s = s.call(2*i+1, "/t/Hold", nil)
+	}
+	f.play(t, s)
+	for range limits.Streams {
+		(<-f.held).Reply(pattern(1 << 20))
+	}
+	if held := f.heldBytes.Load(); held > 2<<20 {
+		t.Errorf("%d bytes are held", held)
+	}
+}
+
+func TestAClientThatStopsReadingIsDropped(t *testing.T) {
+	limits := testLimits
+	limits.WriteStall = 50 * time.Millisecond
+	f, s := start(t, limits, true), appendSettings(opening(), http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxWindow})
+	f.play(t, script(appendWords(s, http2.FrameWindowUpdate, 0, maxWindow-defaultWindow)).call(1, "/t/Hold", nil))
+	for stream, message := <-f.held, pattern(1<<20); stream.Send(message) == nil; {
+	}
+}
+
+func violations() map[string]script {
+	flood := opening().frame(http2.FrameHeaders, 0, 1, nil)
+	for range maxHeaderBytes/frameHeadBytes + 1 {
+		flood = flood.frame(http2.FrameContinuation, 0, 1, nil)
+	}
+	indexed := append(appendLiteral(appendLiteral([]byte{0x40}, "x"), strings.Repeat("y", 3000)), bytes.Repeat([]byte{0x80 | 62}, 100)...)
+	return map[string]script{
+		"a frame too large":     appendFrameHead(opening(), http2.FrameData, 0, 1, maxFrameBytes+1),
+		"an even stream":        opening().open(2, "/t/Echo"),
+		"data before headers":   opening().frame(http2.FrameData, 0, 1, nil),
+		"padding past the end":  opening().open(1, "/t/Echo").frame(http2.FrameData, http2.FlagDataPadded, 1, []byte{1}),
+		"a short priority":      opening().frame(http2.FrameHeaders, http2.FlagHeadersPriority, 1, []byte{1}),
+		"interrupted headers":   opening().frame(http2.FrameHeaders, 0, 1, nil).ping("are you?"),
+		"endless headers":       flood,
+		"headers that expand":   opening().frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, indexed),
+		"an unknown index":      opening().frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, []byte{0xfe}),
+		"a window past its end": appendWords(opening(), http2.FrameWindowUpdate, 0, maxWindow),
+		"a short ping":          opening().ping("?"),
+	}
+}
+
+func TestAViolationEndsItsConnectionWithAReason(t *testing.T) {
+	f := start(t, testLimits, true)
+	for name, s := range violations() {
+		t.Run(name, func(t *testing.T) {
+			c := f.play(t, s)
+			if goAway := next[*http2.GoAwayFrame](t, c); goAway.ErrCode == http2.ErrCodeNo {
+				t.Error(goAway)
+			}
+			if frame, err := c.ReadFrame(); err == nil {
+				t.Errorf("then came %v", frame)
+			}
+		})
+	}
+}
+
+// FuzzClient checks that no input makes the server panic, leak, or send what a client cannot parse.
+func FuzzClient(f *testing.F) {
+	for _, s := range violations() {
+		f.Add([]byte(s[len(opening()):]), uint8(0))
+	}
+	narrow := script(appendSettings(nil, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3}))
+	f.Add(appendWords(narrow.call(1, "/t/Echo", pattern(9)).call(3, "/t/Hold", nil).cancel(3), http2.FrameWindowUpdate, 1, 99), uint8(7))
+	f.Add([]byte(script{}.call(1, "/t/Chat", pattern(9)).ping(bandwidthProbe).open(3, "/t/Chat").call(5, "/t/None", nil)), uint8(1))
+	f.Fuzz(func(t *testing.T, input []byte, step uint8) {
+		server := newFixture(Limits{MessageBytes: 100, Streams: 3, ConnBytes: 200, TotalBytes: 200, WriteStall: time.Minute})
+		near, far := net.Pipe()
+		parsed := make(chan error)
+		go func() {
+			frames := http2.NewFramer(nil, near)
+			_, err := frames.ReadFrame()
+			for ; err == nil; _, err = frames.ReadFrame() {
+			}
+			near.Close()
+			parsed <- err
+		}()
+		server.Serve(Socket{Conn: far, Received: opening()})
+		for len(input) > 0 {
+			n := min(len(input), 256-int(step))
+			_, _ = near.Write(input[:n])
+			input = input[n:]
+		}
+		for len(server.held) > 0 {
+			(<-server.held).Reply(pattern(50))
+		}
+		server.close(t)
+		if err := <-parsed; err != io.EOF && err != io.ErrUnexpectedEOF {
+			t.Error(err)
+		}
+	})
+}

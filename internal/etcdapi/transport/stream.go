@@ -1,0 +1,287 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// creditBytes is how much of a stream is read before its window is extended.
+	creditBytes = 64 << 10
+	// sendAheadBytes is how much of a stream may be unsent before Send waits.
+	sendAheadBytes = 64 << 10
+)
+
+var errEnded = status.Error(codes.Canceled, context.Canceled.Error())
+
+// A Stream is one call. Its methods are safe for concurrent use.
+type Stream struct {
+	conn       *conn
+	id         uint32
+	method     Method
+	metadata   metadata.MD
+	deadline   time.Time
+	etcdClient bool
+
+	// The connection's mutex guards the rest.
+	changed           sync.Cond
+	started, finished bool // by the method
+	repeatable        bool
+	cancel            context.CancelFunc
+
+	unread     []byte
+	ungranted  int // of its window
+	halfClosed bool
+
+	unsent      [][]byte // shared with their senders
+	unsentBytes int
+	window      int
+	trailers    []byte // not nil once the call has an outcome
+	headersSent bool
+	scheduled   bool // it is in conn.ready
+	closed      bool // nothing more is sent or received
+
+	firstHead  [messageHeadBytes]byte // these spare a call with one response two allocations
+	firstParts [4][]byte
+}
+
+// EtcdClient reports whether the caller says that it is etcd's Go client.
+func (s *Stream) EtcdClient() bool { return s.etcdClient }
+
+// Deadline is zero if the call has none.
+func (s *Stream) Deadline() time.Time { return s.deadline }
+
+// Values returns a context that has the call's peer and metadata, but never ends.
+func (s *Stream) Values() context.Context {
+	if s.metadata == nil {
+		return s.conn.ctx
+	}
+	return metadata.NewIncomingContext(s.conn.ctx, s.metadata)
+}
+
+// NewContext is like Values, but ends with the call. It may be called only once.
+func (s *Stream) NewContext() (ctx context.Context) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.deadline.IsZero() {
+		ctx, s.cancel = context.WithCancel(s.Values())
+	} else {
+		ctx, s.cancel = context.WithDeadline(s.Values(), s.deadline)
+	}
+	if s.over() {
+		s.cancel()
+	}
+	return ctx
+}
+
+// MarkRepeatable exposes the call to Server.Recall.
+func (s *Stream) MarkRepeatable() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.repeatable = true
+}
+
+// Recv returns the next request, which the caller may keep, or io.EOF after the last. It waits
+// only in a streaming method.
+func (s *Stream) Recv() ([]byte, error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	for {
+		n, whole := s.nextMessage()
+		switch {
+		case s.over():
+			return nil, errEnded
+		case whole:
+			message := s.unread[messageHeadBytes:n:n]
+			if s.unread = s.unread[n:]; len(s.unread) == 0 {
+				s.unread = nil
+			}
+			s.conn.hold(&s.conn.unreadBytes, -n)
+			s.grant(n)
+			return message, nil
+		case s.halfClosed && len(s.unread) > 0:
+			s.fail(codes.Internal, "the last request is cut short")
+		case s.halfClosed:
+			return nil, io.EOF
+		default:
+			s.changed.Wait()
+		}
+	}
+}
+
+// Send queues a response made of parts, which must never change. It waits while the client is behind.
+func (s *Stream) Send(parts ...[]byte) error {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	for s.unsentBytes >= sendAheadBytes && !s.over() {
+		s.changed.Wait()
+	}
+	if !s.queue(parts) {
+		return errEnded
+	}
+	return nil
+}
+
+// Reply is Send and then Finish(nil), but never waits.
+func (s *Stream) Reply(parts ...[]byte) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.queue(parts)
+	s.finish(successTrailers)
+}
+
+// Finish ends the call, unless it has ended already. It does not block.
+func (s *Stream) Finish(err error) {
+	trailers := trailersOf(err)
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.finish(trailers)
+}
+
+// The remaining methods need the connection's mutex.
+
+// over reports whether nothing that the method does can matter any more.
+func (s *Stream) over() bool { return s.closed || s.trailers != nil }
+
+func (s *Stream) finish(trailers []byte) {
+	s.finished = true
+	s.end(trailers)
+	s.forgetIfDone()
+}
+
+// end has trailers follow what is queued.
+func (s *Stream) end(trailers []byte) {
+	if !s.over() {
+		s.trailers = trailers
+		s.interrupt()
+		s.schedule()
+	}
+}
+
+// reset tells the client that the stream is closed, and closes it.
+func (s *Stream) reset(why http2.ErrCode) {
+	if c := s.conn; !s.closed {
+		c.control = appendWords(c.control, http2.FrameRSTStream, s.id, uint32(why))
+		c.wakeLocked()
+		s.shut()
+	}
+}
+
+// shut closes the stream without a word.
+func (s *Stream) shut() {
+	s.conn.hold(&s.conn.unsentBytes, -s.unsentBytes)
+	s.closed, s.unsent, s.unsentBytes, s.firstParts = true, nil, 0, [4][]byte{}
+	s.interrupt()
+	s.forgetIfDone()
+}
+
+func (s *Stream) interrupt() {
+	s.conn.hold(&s.conn.unreadBytes, -len(s.unread))
+	if s.unread = nil; s.cancel != nil {
+		s.cancel()
+	}
+	s.changed.Broadcast()
+}
+
+// forgetIfDone keeps a call in the count while anything refers to it, so that a client gains
+// nothing by starting calls and cancelling them.
+func (s *Stream) forgetIfDone() {
+	if s.closed && s.started == s.finished && !s.scheduled {
+		delete(s.conn.streams, s.id)
+	}
+}
+
+// nextMessage returns the length, with its head, of the next request, and whether all of it is here.
+// It fails the call if that request is unacceptable.
+func (s *Stream) nextMessage() (n int, whole bool) {
+	if len(s.unread) < messageHeadBytes {
+		return 0, false
+	}
+	switch length, limit := binary.BigEndian.Uint32(s.unread[1:]), s.conn.server.limits.MessageBytes; {
+	case s.unread[0] != 0:
+		s.fail(codes.Unimplemented, "compression is not implemented")
+	case length > uint32(limit):
+		// Clients know this text from grpc-go.
+		s.end(trailersOf(status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, limit)))
+	default:
+		n = messageHeadBytes + int(length)
+		return n, n <= len(s.unread)
+	}
+	return 0, false
+}
+
+// received takes the client's data, and returns the stream if that makes it ready to start.
+func (s *Stream) received(data []byte, padding int, last bool) (started *Stream) {
+	c, late := s.conn, s.halfClosed
+	s.halfClosed = s.halfClosed || last
+	switch {
+	case s.over():
+	case late:
+		s.reset(http2.ErrCodeStreamClosed)
+	case len(s.unread)+len(data) > c.server.limits.streamWindow():
+		s.reset(http2.ErrCodeFlowControl)
+	case !c.hasRoom(c.unreadBytes, len(s.unread)+len(data)):
+		s.fail(codes.ResourceExhausted, "too many requests are waiting to be read")
+	default:
+		s.unread = append(s.unread, data...)
+		c.hold(&c.unreadBytes, len(data))
+		s.grant(padding)
+		s.changed.Broadcast()
+	}
+	if n, whole := s.nextMessage(); !s.method.Streaming && last && (!whole || n < len(s.unread)) && !s.over() {
+		s.fail(codes.Internal, "this call takes exactly one request")
+	}
+	if s.started || s.over() || !s.method.Streaming && !last {
+		return nil
+	}
+	s.started = true
+	return s
+}
+
+func (s *Stream) grant(bytes int) {
+	if s.ungranted += bytes; s.ungranted >= creditBytes && !s.halfClosed {
+		s.conn.control, s.ungranted = appendWords(s.conn.control, http2.FrameWindowUpdate, s.id, uint32(s.ungranted)), 0
+		s.conn.wakeLocked()
+	}
+}
+
+func (s *Stream) queue(parts [][]byte) (ok bool) {
+	c, length := s.conn, 0
+	for _, p := range parts {
+		length += len(p)
+	}
+	if !s.over() && !c.hasRoom(c.unsentBytes, length) {
+		// Reads and watches are repeated after this code. The outcome of a write is unknown.
+		s.fail(codes.Unavailable, fmt.Sprintf("no room for a response of %d bytes while so much is unsent", length))
+	}
+	if s.over() {
+		return false
+	}
+	var head []byte
+	if !s.headersSent && s.unsent == nil {
+		head, s.unsent = s.firstHead[:0], s.firstParts[:0]
+	}
+	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))
+	s.unsent = append(s.unsent, parts...)
+	s.unsentBytes += messageHeadBytes + length
+	c.hold(&c.unsentBytes, messageHeadBytes+length)
+	s.schedule()
+	return true
+}
+
+// schedule gives the stream a turn with the writer, if it can use one.
+func (s *Stream) schedule() {
+	if !s.scheduled && !s.closed && (s.unsentBytes > 0 && s.window > 0 || s.unsentBytes == 0 && s.trailers != nil) {
+		s.scheduled, s.conn.ready = true, append(s.conn.ready, s)
+		s.conn.wakeLocked()
+	}
+}

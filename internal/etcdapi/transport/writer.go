@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// writeBytes is about the most that one system call is given, and so also the progress that a
+// client must make to count as reading.
+const writeBytes = 64 << 10
+
+// A batch is a writer's scratch space, so that connections hold none.
+type batch struct{ frames, sealed []byte }
+
+func (c *conn) wake() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wakeLocked()
+}
+
+func (c *conn) wakeLocked() {
+	if !c.flushing && !c.closed {
+		c.flushing = true
+		c.server.unflushed.Force(c)
+	}
+}
+
+// flush writes, on one goroutine, to every connection that takes its bytes at once. Any other
+// gets a goroutine until it has caught up.
+func (s *Server) flush(ctx context.Context) {
+	var conns []*conn
+	for b := new(batch); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.unflushed.Ready():
+		}
+		conns = s.unflushed.Take(conns)
+		for _, c := range conns {
+			data := c.fill(b)
+			if rest := data[c.raw.tryWrite(data, s.abandoned.Load()):]; len(rest) > 0 || len(data) >= writeBytes {
+				rest = append([]byte(nil), rest...)
+				s.running.Go(func() { c.drain(rest) })
+			} else if c.wrote() {
+				s.unflushed.Force(c)
+			}
+		}
+	}
+}
+
+// drain sends data and then all that is queued, waiting for the client to read.
+func (c *conn) drain(data []byte) {
+	for b := new(batch); ; data = c.fill(b) {
+		_ = c.plain.SetWriteDeadline(time.Now().Add(c.server.limits.WriteStall)) // It fails only if the write will too.
+		if _, err := c.plain.Write(data); err != nil {
+			c.close()
+			return
+		}
+		if !c.wrote() {
+			return
+		}
+	}
+}
+
+// wrote follows each write, and reports whether the writer has more to do.
+func (c *conn) wrote() (more bool) {
+	c.mu.Lock()
+	more = !c.closed && (len(c.control) > 0 || len(c.ready) > 0 && c.window > 0)
+	closing := c.closing && len(c.control) == 0
+	c.flushing = more
+	c.mu.Unlock()
+	if closing {
+		c.close()
+	}
+	return more && !closing
+}
+
+// fill returns the next bytes for the socket.
+func (c *conn) fill(b *batch) []byte {
+	c.mu.Lock()
+	frames := append(b.frames[:0], c.control...)
+	if c.control = c.control[:0]; cap(c.control) > smallMessageBytes {
+		c.control = nil
+	}
+	turns := 0
+	for ; turns < len(c.ready) && len(frames) < writeBytes && c.window > 0; turns++ {
+		s := c.ready[turns]
+		frames = s.takeTurn(frames)
+		s.scheduled = false
+		s.schedule()
+		s.forgetIfDone()
+	}
+	if clear(c.ready[:turns]); turns == len(c.ready) {
+		c.ready = c.ready[:0]
+	} else {
+		c.ready = c.ready[turns:]
+	}
+	if c.probeOwed && c.sinceProbe >= probeBytes {
+		frames = appendFrame(frames, http2.FramePing, http2.FlagPingAck, 0, []byte(bandwidthProbe))
+		c.probeOwed, c.sinceProbe = false, 0
+	}
+	c.mu.Unlock()
+	if b.frames = frames; c.secure == nil || len(frames) == 0 {
+		return frames
+	}
+	b.sealed = c.secure.Seal(b.sealed[:0], frames)
+	return b.sealed
+}
+
+// takeTurn appends one DATA frame at most, with the headers and trailers if they are due. It needs
+// the connection's mutex.
+func (s *Stream) takeTurn(b []byte) []byte {
+	c := s.conn
+	if n := min(s.unsentBytes, s.window, c.window, maxFrameBytes); n > 0 {
+		if !s.headersSent {
+			b, s.headersSent = c.appendHeaders(b, s.id, 0, responseHeaders, nil), true
+		}
+		b = s.appendData(appendFrameHead(b, http2.FrameData, 0, s.id, n), n)
+	}
+	if s.closed || s.trailers == nil || s.unsentBytes > 0 {
+		return b
+	}
+	if s.headersSent {
+		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, nil, s.trailers)
+	} else {
+		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, responseHeaders, s.trailers)
+	}
+	if !s.halfClosed {
+		b = appendWords(b, http2.FrameRSTStream, s.id, uint32(http2.ErrCodeNo))
+	}
+	s.shut()
+	return b
+}
+
+func (s *Stream) appendData(b []byte, n int) []byte {
+	c := s.conn
+	s.window, c.window, s.unsentBytes, c.sinceProbe = s.window-n, c.window-n, s.unsentBytes-n, min(c.sinceProbe+n, probeBytes)
+	c.hold(&c.unsentBytes, -n)
+	for n > 0 {
+		part := s.unsent[0]
+		taken := min(n, len(part))
+		b, n, s.unsent[0] = append(b, part[:taken]...), n-taken, part[taken:]
+		if taken == len(part) {
+			s.unsent[0], s.unsent = nil, s.unsent[1:]
+		}
+	}
+	s.changed.Broadcast()
+	return b
+}
+
+func (c *conn) appendHeaders(b []byte, stream uint32, flags http2.Flags, headers, trailers []byte) []byte {
+	prefix := ""
+	if !c.sentHeaders {
+		prefix, c.sentHeaders = noTable, true
+	}
+	b = appendFrameHead(b, http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, stream, len(prefix)+len(headers)+len(trailers))
+	return append(append(append(b, prefix...), headers...), trailers...)
+}

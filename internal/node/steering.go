@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+const (
+	// electionTime is how long a replica with no leader goes on keeping clients out. After that they
+	// might do no better elsewhere, and should be able to ask why.
+	electionTime = 2 * time.Second
+	// deflectFor is how long calls are bounced after the latest accusation. The rest of a probation
+	// is not worth the second attempts.
+	deflectFor = 100 * time.Millisecond
+)
+
+// steerStockClients keeps etcd's own clients, which go on using any replica that accepts their
+// connections, away from this one while it is slow, cut off or catching up.
+func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
+	const lookEvery = 20 * time.Millisecond
+	if n.cfg.KeepStockClients {
+		<-ctx.Done()
+		return
+	}
+	var ledAt time.Time
+	var stance etcdapi.Stance
+	for ctx.Err() == nil {
+		slept := time.Now()
+		time.Sleep(lookEvery)
+		now := time.Now()
+		status, _ := n.Status()
+		if status.Leader != 0 {
+			ledAt = now
+		}
+		next := stanceFor(status, n.starvation.woke(now.Sub(slept)-lookEvery, now), now.Sub(ledAt) < electionTime)
+		if server.Adopt(next); next != stance && max(next, stance) > etcdapi.Deflecting {
+			n.log.Info("changed how etcd's own clients are treated", "stance", next)
+		}
+		stance = next
+	}
+}
+
+// stanceFor chooses the cheapest remedy that will do. Bringing thousands of connections back is
+// dear, so a hiccup is no reason to shed them.
+func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance {
+	var self service.Member
+	for _, m := range s.Members {
+		if m.ID == s.MemberID {
+			self = m
+		}
+	}
+	// A slow disk delays nobody, until its backlog is full and the replica drops out.
+	harmless := self.Slow == health.Disk.String() && s.Serving && !s.CutOff
+	switch {
+	case hunger == starved:
+		return etcdapi.Starved
+	case latelyLed && self.Lasting && harmless:
+		return etcdapi.Easing
+	case latelyLed && (self.Lasting || !s.Serving):
+		return etcdapi.Shedding
+	case s.CutOff && s.Serving:
+		return etcdapi.CutOff
+	case hunger == paused || self.Slow != "" && !harmless && self.QuietFor < deflectFor:
+		return etcdapi.Deflecting
+	}
+	return etcdapi.Welcoming
+}
