@@ -66,7 +66,7 @@ These choices were reasoned from grpc-go's source, and not measured against thei
 
 - **Bytes pass through.** The store parses requests and encodes responses anyway, so the server does neither.
   It completes a header by appending a second one, which protobuf merges.
-- **One gRPC server between two sheddings,** since stopping a server is grpc-go's only way to send GOAWAY.
+- **One gRPC server between two sheddings,** since stopping a server is grpc-go's only way to send GOAWAY. [Our own transport](stock-clients.md) has since replaced it.
   It waits for unfinished handshakes first, so those are cut off after 20 ms. Reads, renewals and watches end
   at once, because clients repeat them. Writes get 3 s, because a client cannot.
 - **Fixed windows, 2 KiB read buffers and 256 stream workers.** Long-lived streams occupy workers; beyond 256

@@ -25,6 +25,11 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 	if err := api.CheckRangeStream(req); err != nil {
 		return err
 	}
+	if ctx := stream.Context(); movable(ctx) && !req.Serializable {
+		if err := g.usher.await(ctx, req.Key); err != nil {
+			return err
+		}
+	}
 	var first *pb.RangeResponse
 	limit, sent := req.Limit, int64(0)
 	for chunkKeys := int64(firstChunkKeys); ; {

@@ -25,6 +25,7 @@ var everydayCommands = map[string]api.Op{
 	pb.Lease_LeaseRevoke_FullMethodName:     api.Op_OP_LEASE_REVOKE,
 	pb.Lease_LeaseTimeToLive_FullMethodName: api.Op_OP_LEASE_TIME_TO_LIVE,
 	pb.Lease_LeaseLeases_FullMethodName:     api.Op_OP_LEASE_LIST,
+	pb.Auth_Authenticate_FullMethodName:     api.Op_OP_AUTHENTICATE, // which comes before every stream
 }
 
 // offer makes a handler available to the transport.
@@ -32,6 +33,8 @@ func (g *generation) offer(name string, m method) transport.Method {
 	if op, ok := everydayCommands[name]; ok {
 		return transport.Method{Start: func(s *transport.Stream) { g.startCommand(op, s) }}
 	}
+	// Not the streams that a lock's contender opens, since it would give up its place with them.
+	resumed := name == pb.Watch_Watch_FullMethodName || name == pb.Lease_LeaseKeepAlive_FullMethodName || name == pb.KV_RangeStream_FullMethodName
 	serve := func(s remoteStream) error {
 		if m.stream != nil {
 			return m.stream(m.service, s)
@@ -45,7 +48,7 @@ func (g *generation) offer(name string, m method) transport.Method {
 	return transport.Method{Streaming: m.stream != nil, Start: func(s *transport.Stream) {
 		go func() {
 			ctx := s.NewContext()
-			if s.EtcdClient() {
+			if resumed && s.EtcdClient() {
 				ctx = context.WithValue(ctx, movableKey{}, true)
 			}
 			s.Finish(serve(remoteStream{s, ctx}))
@@ -100,7 +103,8 @@ type remoteCommand struct {
 func (g *generation) startCommand(op api.Op, s *transport.Stream) {
 	ctx := s.Values()
 	body, err := s.Recv()
-	c := &remoteCommand{command: api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}, generation: g, stream: s, write: !isRead(op)}
+	c := &remoteCommand{command: api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}, generation: g, stream: s}
+	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
 	c.Call = service.Call{Command: &c.command, Client: clientOf(ctx), Done: c.done}
 	if err == nil && c.write {
 		err = identify(ctx, &c.command)

@@ -26,7 +26,7 @@ const (
 	// the backend's error, which clients recognise, and not gRPC's.
 	maxMessageBytes   = service.MaxRequestBytes + 512<<10
 	maxStreamsPerConn = 16384
-	maxConnBytes      = 64 << 20
+	maxConnBytes      = 256 << 20
 	maxTotalBytes     = 512 << 20
 	writeStall        = 30 * time.Second
 )

@@ -158,10 +158,12 @@ func (w waiter) enter()  { w <- nil }
 func (w waiter) bounce() { w <- errTryElsewhere }
 
 func (t *ticket) carryOut(r ruling) {
-	if r == letIn {
+	switch r {
+	case letIn:
 		t.enter()
-	} else if r == bounce {
+	case bounce:
 		t.bounce()
+	case hold:
 	}
 }
 

@@ -86,8 +86,11 @@ func (c *conn) hold(account *int, bytes int) {
 
 // hasRoom says whether an account may take a message. It needs c.mu.
 func (c *conn) hasRoom(account, bytes int) bool {
-	l := &c.server.limits
-	return bytes <= smallMessageBytes || account < l.ConnBytes && c.server.heldBytes.Load() < int64(l.TotalBytes)
+	l, total := &c.server.limits, c.server.heldBytes.Load()
+	if account < writeBytes { // so that the greedy fail first
+		total /= 2
+	}
+	return bytes <= smallMessageBytes || account < l.ConnBytes && total < int64(l.TotalBytes)
 }
 
 func (c *conn) farewell(f Farewell) {

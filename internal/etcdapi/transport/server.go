@@ -35,8 +35,8 @@ type Limits struct {
 	// until it is finished and sent, even if its client has given it up.
 	Streams int
 	// ConnBytes bounds a connection's unread requests, and also its unsent responses. TotalBytes
-	// bounds both together over all connections. A call that would pass either fails, unless
-	// its message is small.
+	// bounds both together over all connections, or twice that for one that holds next to nothing.
+	// A call that would pass either fails, unless its message is small.
 	ConnBytes, TotalBytes int
 	// WriteStall is how long a socket may accept nothing before it is closed.
 	WriteStall time.Duration
