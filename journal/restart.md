@@ -24,3 +24,14 @@ clients still keep away for the probation, which costs them nothing.
 
 **The copy** takes about 3 s for 0.5 GB, at the donor's pace of 100 MB/s and one and a half times the writes. The same pace, not
 the import, limits a rebuild from nothing. It was left alone, since a faster donor would take bandwidth from its clients.
+
+**Under load,** with the faster loading but still with the wait, at 60,000 writes a second on 2 GB; no answer was wrong:
+
+| | Caught up after, s | Served etcd's own client after, s | Failed commands |
+|---|---|---|---|
+| Two followers of three, their chains near the longest | 7.1, 9.1 | 9.1, 10.9 | none |
+| All five in turn | | 14.8, 9.3, 9.5, 10.8, 13.6 | 184,812 |
+
+The second run is a failure. Its clients shared cores with other work, and their process stalled for seconds at a time, beginning before the first
+restart and while the replicas logged nothing amiss. That is the likely cause, but the run has not been repeated. Without the wait, only small rolling
+restarts have been run (`TestARollingRestartFailsNoCommand`), so its saving at full size, about 1.5 s, is an expectation.
