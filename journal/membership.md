@@ -62,5 +62,9 @@ replaced, and then the leader. Each took 18 to 20 s, nearly all of it the copy. 
 |---|---|--:|--:|---|
 | `a854332` | 4, 8 | 9.1 ms | **278, 274 ms** | Everything stalled every 15 s, also before the first change. We take that for the clients' collector, short of cores. |
 | `d5fe4e3` | 3, 14 | 8.2 ms | 10.1, **17.5 ms** | Clients did not yet follow the members, so three replicas ended up with all of them. The leader was deposed before its removal. |
+| `e88a6ec` | 3, 14 | 6.1 ms | 7.4, 10.8 ms | Within twice. The worst single second had a p99 of 63 ms, against 33 ms before the first change. The leader was again deposed first. |
 
-In both, most verdicts came at the very end of a checkpoint, when that replica's loop stalled for 30 to 155 ms. That has nothing to do with the change of members.
+So the last run keeps the target, once. Only the first removed a member while it led, and that one is too noisy to judge by.
+
+Most verdicts came at the very end of a checkpoint, when that replica's loop stalled for 30 to 155 ms, whether or not a change was under way.
+That is what deposed the leaders. The stall ends just before the file is committed, which points to the export of the last chunk; that is not established.
