@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -148,6 +149,21 @@ func TestOnlyRootAdministers(t *testing.T) {
 	added, err := stock.MemberAddAsLearner(ctx, []string{"https://127.0.0.1:1"})
 	must(t, err)
 	s.do(s.root.MemberRemove(ctx, added.Member.ID))
+}
+
+func TestCommandsTakeEtcdctlsCredentials(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 1)
+	guest, backup := issue(t, s.ca, "guest"), filepath.Join(t.TempDir(), "backup")
+	flags := []string{"--endpoints", s.Endpoints()[0], "--timeout", patience.String(), "--cacert", s.ca.File, "--cert", guest.CertFile, "--key", guest.KeyFile}
+	for _, command := range [][]string{{"status"}, {"member", "list"}, {"snapshot", "save", backup}} {
+		if command[0] != "status" {
+			mustRefuse(t, denied, slices.Concat(command, flags)...)
+		}
+		if out, stderr, code := steadyhand(t, slices.Concat(command, flags, []string{"--user", "root", "--password", "root's password"})...); code != 0 {
+			t.Errorf("%s: exit code %d\n%s%s", command, code, out, stderr)
+		}
+	}
 }
 
 func TestOnlyRootAcceptsRisk(t *testing.T) {

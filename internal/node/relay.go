@@ -31,6 +31,11 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	if err != nil {
 		return err
 	}
+	for _, l := range listeners {
+		if _, secured := l.(secureListener); !secured && !isLoopback(l) {
+			cfg.Log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
+		}
+	}
 	nativeServer, etcdServer, mux := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log), http.NewServeMux()
 	gateway.AddProbes(mux, r)
 	gateway.AddAPI(mux, etcdServer.Local(), cfg.Gateway)
