@@ -35,7 +35,8 @@ answers only about once a second. Nobody else was accused in 6,388 looks, the fi
 run, in which the script lost what `status` said, gave 0.22 to 1.21 s for the consoles.
 
 That holds only on a machine that has its cores. With the demo squeezed onto a few busy ones, replicas really did stall
-in turn, and verdicts came and went every second. The browser test failed there once, waiting for "All is well".
+in turn, and verdicts came and went every second. The browser test failed there once, waiting for "All is well". With two cores to
+itself, the whole suite passed unchanged, in 76 s.
 
 ## Does watching move p99?
 
