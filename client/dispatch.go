@@ -239,7 +239,7 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 	if l.owedSince.IsZero() {
 		l.owedSince = now
 	}
-	if l.hold(api.Kind_KIND_REQUEST, &r.request); !r.worthGathering(c, l, now) {
+	if l.hold(api.Kind_KIND_REQUEST, &r.request); !r.worthGathering(l, now) {
 		l.release()
 	}
 	r.laneOf(c).leave(c)
@@ -254,9 +254,9 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 // follow, until l's next answer or until the command is late. It should when an answer is
 // overdue. If the replica is the cause, the command would only wait there instead. If this
 // process is, then most of its CPU goes on system calls, and fewer are what lets it catch up.
-func (r *router) worthGathering(c *call, l *link, now time.Time) bool {
+func (r *router) worthGathering(l *link, now time.Time) bool {
 	overdue := max(minOverdue, overdueFactor*max(r.readPace.best, r.writePace.best))
-	return c.class != renewal && !r.request.Repeat && l.unsentBytes < maxGatheredBytes && now.Sub(l.owedSince) > overdue
+	return !r.request.Repeat && l.unsentBytes < maxGatheredBytes && now.Sub(l.owedSince) > overdue
 }
 
 // answered handles an answer, which is valid only until it returns.
