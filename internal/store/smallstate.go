@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -14,7 +15,11 @@ import (
 // The small state is everything but the records. It ends an export, and replaces the
 // importer's own.
 
+// exportSmallState takes one step of the loop, and can reach tens of megabytes. Growing b as it
+// went would take ten times as long as the encoding does.
 func (s *Store) exportSmallState(b []byte) []byte {
+	const perLease, perSession, perStub, rest = 24, 80, 24, 4 << 10 // ample, but not bounds
+	b = slices.Grow(b, perLease*s.Leases()+perSession*s.sessions.table.len+s.sessions.keptBytes+perStub*s.sessions.stubs.len+rest)
 	b = appendNumbers(b, int64(s.Hash()), int64(s.index), int64(s.term),
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants))
 
