@@ -26,6 +26,8 @@ var (
 	// A small delay matters only if it is always there, when every request pays it twice. It may
 	// come in spells, but within one no reply is prompt, as some are from a merely busy machine.
 	dragRule = rule{margin: 2 * ms, tolerated: 0.75, patience: 200 * ms, mostAWindow: window, unbroken: 350 * ms}
+	// A floor is already the least of many replies. Slow disks leave more room for it.
+	riseRule = rule{acute: riseMargin}
 	// Lag follows every pause of the replica or its link, and takes a while to clear.
 	lagRule = rule{acute: 60 * ms, margin: 6 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
 	// A slow disk delays nobody while a quorum has good ones, and real disks are erratic.

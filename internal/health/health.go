@@ -108,12 +108,13 @@ type member struct {
 	testimony Testimony
 	lag       time.Duration
 
-	pauses, drag, disk, behind gauge
-	loss                       lossGauge
-	replyTail, lagTail         tail
-	charge                     Accusation // this observer's own
-	sentence                   sentence
-	announced                  Resource
+	floor                            floor
+	pauses, drag, rise, disk, behind gauge
+	loss                             lossGauge
+	replyTail, lagTail               tail
+	charge                           Accusation // this observer's own
+	sentence                         sentence
+	announced                        Resource
 }
 
 // NewDetector returns the detector of replica self, which need not be among the voters.
@@ -153,7 +154,9 @@ func (d *Detector) Probed(id uint64, now time.Duration) { d.member(id).probes.se
 
 // Echoed records id's answer to the probe sent at sentAt.
 func (d *Detector) Echoed(id uint64, sentAt, now time.Duration) {
-	d.member(id).probes.answered(sentAt, now)
+	m := d.member(id)
+	m.probes.answered(sentAt, now)
+	m.floor.observe(now - sentAt)
 }
 
 // Heard records id's testimony, and how long ago this replica applied what id has not.
@@ -210,6 +213,7 @@ func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verd
 		d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
 		max(usualReply.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
 	}
+	usualRise := norm{d.usual(func(m *member) time.Duration { return m.floor.suspectedRise() }), max(allowance, usualDisk.now/8)}
 	elapsed := now - d.updated
 	d.updated = now
 
@@ -218,6 +222,7 @@ func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verd
 		reply := m.probes.delay(now)
 		m.pauses.observe(pauseRule, reply, usualReply, elapsed, now)
 		m.drag.observe(dragRule, reply, norm{usualReply.now, allowance}, elapsed, now)
+		m.rise.observe(riseRule, m.floor.rise(), usualRise, elapsed, now)
 		m.replyTail.observe(reply, elapsed)
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
@@ -297,6 +302,8 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return Accusation{Member: m.id, Resource: Network, Loss: uint32(1e6 * m.loss.share), UsualLoss: uint32(1e6 * m.loss.usual)}
 	case reply.tripped(now):
 		return charge(Network, reply)
+	case m.rise.tripped(now):
+		return Accusation{Member: m.id, Resource: Network, Delay: m.floor.base + m.rise.delay, Usual: m.floor.base + m.rise.usual}
 	case m.disk.tripped(now):
 		return charge(Disk, &m.disk)
 	case m.behind.tripped(now):

@@ -174,7 +174,9 @@ func (r *Replica) excuseBacklog(from *peer, entries []*wire.LogEntry) {
 
 // countPackets tells the detector what has been added to one of p's counts.
 func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
-	if latest.Sent >= known.Sent && latest.Lost >= known.Lost {
+	// A link that is filled by a backlog or a surge drops packets, and so would the next leader's.
+	flooded := r.now-r.gossip.newLeaderAt < settleTime && (p.ID == r.leader || r.role == raft.StateLeader) || r.health.Surging(r.now)
+	if !flooded && latest.Sent >= known.Sent && latest.Lost >= known.Lost {
 		r.health.Carried(p.ID, latest.Sent-known.Sent, latest.Lost-known.Lost, r.now)
 	}
 	*known = latest
