@@ -135,7 +135,9 @@ func (r *Replica) ChunkWritten(err error, now time.Duration) {
 	c := &r.checkpoints
 	done := c.queued[0]
 	c.queued[0], c.queued = Chunk{}, c.queued[1:]
-	if c.exporting && cap(done.Data) >= r.limits.BatchBytes && len(c.spare) < chunksInFlight {
+	if done.Commit != nil && !r.puller.importing() {
+		r.store.Recycle(done.Data)
+	} else if c.exporting && cap(done.Data) >= r.limits.BatchBytes && len(c.spare) < chunksInFlight {
 		c.spare = append(c.spare, done.Data[:0:r.limits.BatchBytes])
 	}
 	switch {

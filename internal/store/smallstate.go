@@ -15,11 +15,26 @@ import (
 // The small state is everything but the records. It ends an export, and replaces the
 // importer's own.
 
-// exportSmallState takes one step of the loop, and can reach tens of megabytes. Growing b as it
-// went would take ten times as long as the encoding does.
-func (s *Store) exportSmallState(b []byte) []byte {
+// Recycle takes back the Data of a final chunk, for the next one.
+func (s *Store) Recycle(data []byte) { s.spareFinal = data[:0] }
+
+// makeRoomForSmallState matters because that state goes in one step of the loop, and can reach
+// tens of megabytes. Fresh memory for it takes several times as long as the encoding does.
+func (s *Store) makeRoomForSmallState(b []byte) []byte {
 	const perLease, perSession, perStub, rest = 24, 80, 24, 4 << 10 // ample, but not bounds
-	b = slices.Grow(b, perLease*s.Leases()+perSession*s.sessions.table.len+s.sessions.keptBytes+perStub*s.sessions.stubs.len+rest)
+	size := perLease*s.Leases() + perSession*s.sessions.table.len + s.sessions.keptBytes + perStub*s.sessions.stubs.len + rest
+	spare := s.spareFinal
+	switch s.spareFinal = nil; {
+	case len(b)+size <= cap(b):
+		return b
+	case len(b)+size <= cap(spare):
+		return append(spare, b...)
+	}
+	return slices.Grow(b, size+size/2)
+}
+
+func (s *Store) exportSmallState(b []byte) []byte {
+	b = s.makeRoomForSmallState(b)
 	b = appendNumbers(b, int64(s.Hash()), int64(s.index), int64(s.term),
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants))
 

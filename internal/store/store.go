@@ -65,6 +65,8 @@ type Store struct {
 	response []byte
 	batch    []ref
 	parsed   Parsed
+
+	spareFinal []byte // see Recycle
 }
 
 // counters is the replicated state that is neither key, lease nor session.
