@@ -87,3 +87,17 @@ The lab's sweep showed that 5 ms of delay, on for 500 ms and off for 1 s, never 
 Lowering the tolerated share would also convict a leader that is merely busy (reasoned about, not tried). Instead, since `ff24f15`, 350 ms without
 one prompt reply is enough. In the simulator at that commit there was no false verdict on any of the three hosts, and the median for a steady 4 ms fell to 0.36, 0.48 and 0.58 s.
 In 14 real runs of 40 s near or beyond saturation, one replica logged 4 verdicts with the rule and 1 without; all 4 cited delays over 30 ms, so were not this rule's.
+
+## Delays too small for any margin
+
+A millisecond added to the leader and a follower doubled the median, and stayed under the 2 ms margin. A smaller margin would convict replicas
+in another zone for ever, and busy leaders often (reasoned about). So `health.floor` looks for a *change* in the *quickest* of 50 replies in a row:
+load leaves some replies prompt, and distance does not change. It accuses at a rise of 0.5 ms beyond four times the quorum's (107b395). A small delay
+that is there from boot is left alone, and is part of that cluster's healthy p99.
+
+## A new leader's backlog
+
+Between virtual machines, a new leader was often convicted within 0.7 s, and so was its successor: its answers to probes queued behind the backlog that it was
+sending to four followers. For its first half second, only its silences now count (4cbb9d3). A successor that is frozen is still caught as quickly as before.
+
+Packet loss has [its own gauge](retransmission.md), and overload [its own allowance](overload.md).

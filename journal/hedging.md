@@ -45,8 +45,5 @@ What stopped it, in `client/dispatch.go` and `client/routes.go`:
 
 The same fault then cost a p99 of 60 to 100 ms for that second.
 
-**Still open.** With 3,000 clients in one process whose memory is being touched for the first time, a stall of
-100 ms can still tip that process over: each waiting command needs a new goroutine with an 8 KB stack, and the
-virtual machine supplies fresh pages too slowly. We saw it in 2 of 3 runs with three double faults in 22 s, before
-the last of the changes above, and as a second at 790 ms after it. It is not cured: at 1f0225d, one `slow-leader -keys 300000` on the development machine failed
-65,164 commands during the loss fault, and took 7.4 s to recover. That looks the same, but was not diagnosed. Clients on separate machines should not share that fate.
+That was not the end of it. At 1f0225d one `slow-leader -keys 300000` still failed 65,164 commands, with the replicas idle.
+[client-backlog.md](client-backlog.md) has the diagnosis, and what it changed.

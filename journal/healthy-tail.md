@@ -1,0 +1,30 @@
+# Where the healthy p99 goes
+
+**Problem.** At 60,000 writes a second with a 1 ms sync, p50 is 4 ms and p99 is 7 to 8. A bare prototype had 3.5 and 5.4. We took
+away one suspect at a time, in throwaway builds, on a quiet machine: 16 s runs on 400,000 keys, each beside the unchanged build.
+
+| Change | p50, ms | p99, ms | Unchanged, in the same rounds |
+|---|---|---|---|
+| No collections | 4.0 | 7.4 (and 34, see below) | 4.0-4.1; 6.9, 8.0 |
+| No checkpoints | 3.9-4.0 | 7.0, 7.4 | the same |
+| Neither | 4.0 | 7.5 | the same |
+| Batches 200 µs apart, or 800, not 400 | 3.9; 4.6 | 7.8; 7.9 | the same |
+| Three syncs in flight at once | 3.4-3.6 | 7.7, 7.7 | the same |
+| A 100 µs kernel time slice | 4.3-4.4 | 8.4, 9.2 | 4.4-5.3; 8.7, 10.4 |
+| Six Go processors on four cores | 4.1-4.6 | 8.0, 8.1, 9.0 | 4.1-4.6; 7.7, 9.1, 9.5 |
+| Both of those | 4.3-4.8 | 8.1, 8.8, 10.2 | the same |
+
+**None moved the tail by more than the runs differ, so none was kept.** Overlapping syncs buy half a millisecond of median for more
+disk operations and harder error handling, and nothing at p99.
+
+We then sorted the commands over 6.5 ms by when they were *sent*. In the quietest runs, about three quarters fell in some eight
+episodes a second in which the load generator itself started commands over 2 ms late. The kernel's trace showed about as many waits of its threads for a core.
+So about a millisecond and a half of our p99 is the measuring process's, which is also why p99 is only 9.8 ms at twice the rate.
+
+**What did matter** was memory touched for the first time.
+
+- The run with no collections that grew into fresh memory had a p99 of 34 ms. Steady size is worth more than rare collections.
+- With many abandoned sessions, a replica stalled for 30 to 150 ms as each checkpoint ended, and healthy leaders were deposed for it. The
+  final chunk holds every lease, session and kept result, and is encoded in one step. We guessed at cache misses. For 40,000 leases and 45,000
+  sessions with a 600-byte result each, 30 MB in all, it took 100 ms in a growing buffer, 33 ms in a fresh one of the right size, and 7 ms in a used one.
+  The buffer is now kept from one checkpoint to the next (66c244c). It is still one step: slicing it needs a copy-on-write session table, which we have not built.
