@@ -53,7 +53,8 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 			self = m
 		}
 	}
-	// A slow disk delays nobody, until its backlog is full and the replica drops out.
+	// A slow disk delays nobody, until its backlog is full and the replica drops out. The exception
+	// is a leader just replaced, which is sent no entries until it has synced its successor's first.
 	harmless := self.Slow == health.Disk.String() && s.Serving && !s.CutOff
 	switch {
 	case hunger == starved:
@@ -64,7 +65,7 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 		return etcdapi.Shedding
 	case s.CutOff && s.Serving:
 		return etcdapi.CutOff
-	case hunger == paused || self.Slow != "" && !harmless && self.QuietFor < deflectFor:
+	case hunger == paused || self.Slow != "" && (!harmless || self.Deposed) && self.QuietFor < deflectFor:
 		return etcdapi.Deflecting
 	}
 	return etcdapi.Welcoming

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+func TestTheRemedyFitsTheTrouble(t *testing.T) {
+	for name, c := range map[string]struct {
+		self                      service.Member
+		hunger                    hunger
+		catchingUp, cutOff, unled bool
+		want                      etcdapi.Stance
+	}{
+		"well":                    {want: etcdapi.Welcoming},
+		"accused":                 {self: service.Member{Slow: "network"}, want: etcdapi.Deflecting},
+		"on probation":            {self: service.Member{Slow: "cpu", QuietFor: time.Second}, want: etcdapi.Welcoming},
+		"lastingly slow":          {self: service.Member{Slow: "network", Lasting: true}, want: etcdapi.Shedding},
+		"a disk's hiccup":         {self: service.Member{Slow: "disk"}, want: etcdapi.Welcoming},
+		"deposed for its disk":    {self: service.Member{Slow: "disk", Deposed: true}, want: etcdapi.Deflecting},
+		"a slow disk":             {self: service.Member{Slow: "disk", Lasting: true}, want: etcdapi.Easing},
+		"dropped out":             {self: service.Member{Slow: "disk", Lasting: true}, catchingUp: true, want: etcdapi.Shedding},
+		"paused":                  {hunger: paused, want: etcdapi.Deflecting},
+		"starved":                 {hunger: starved, cutOff: true, want: etcdapi.Starved},
+		"cut off":                 {cutOff: true, unled: true, want: etcdapi.CutOff},
+		"waiting for an election": {catchingUp: true, unled: true, want: etcdapi.Welcoming},
+	} {
+		status := &service.Status{Serving: !c.catchingUp, CutOff: c.cutOff, Members: []service.Member{c.self, {ID: 1, Slow: "cpu", Lasting: true}}}
+		if got := stanceFor(status, c.hunger, !c.unled); got != c.want {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}
