@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"net"
 	"time"
 
@@ -72,10 +73,23 @@ func (s *Server) Adopt(stance Stance) {
 	}
 }
 
-// Preoccupied reports whether the server is Starved and still owes answers to writes, which cannot
-// be repeated. The little CPU there is should then go to those, and not to the clients that were
-// sent away and are dialling again.
-func (s *Server) Preoccupied() bool { return s.usher.stance() == Starved && s.usher.writes.Load() > 0 }
+// Goodbyes returns nil unless a Starved server has yet to tell its clients to go. Otherwise it
+// returns a channel that is closed once it has, which waits for no client.
+func (s *Server) Goodbyes() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if g := s.leaving; g != nil && isClosed(g.starved) && g.seenOff.Err() == nil {
+		return g.seenOff.Done()
+	}
+	return nil
+}
+
+// Preoccupied reports whether the server is Starved and still owes goodbyes, or answers to writes,
+// which cannot be repeated. The little CPU there is should then go to those, and not to the clients
+// that were sent away and are dialling again.
+func (s *Server) Preoccupied() bool {
+	return s.usher.stance() == Starved && (s.usher.writes.Load() > 0 || s.Goodbyes() != nil)
+}
 
 // A generation is the connections taken between two sheddings, and their calls.
 type generation struct {
@@ -84,8 +98,10 @@ type generation struct {
 	methods   map[string]method           // by full name, for local callers
 	remote    map[string]transport.Method // likewise, for the transport
 
-	retired chan struct{} // closed once its clients have been told to go
-	starved chan struct{} // closed, under Server.mu, if the stance then becomes Starved
+	retired chan struct{}   // closed once its clients have been told to go
+	starved chan struct{}   // closed, under Server.mu, if the stance then becomes Starved
+	seenOff context.Context // ends when that has been acted on, or there is nobody left
+	seeOff  context.CancelFunc
 }
 
 func (s *Server) newGeneration() *generation {
@@ -93,6 +109,7 @@ func (s *Server) newGeneration() *generation {
 		Server: s, methods: map[string]method{}, remote: map[string]transport.Method{},
 		retired: make(chan struct{}), starved: make(chan struct{}),
 	}
+	g.seenOff, g.seeOff = context.WithCancel(context.Background())
 	g.register()
 	return g
 }
@@ -122,6 +139,7 @@ func (s *Server) retireCurrent(stance Stance) {
 // sendAway runs until the generation's clients have gone.
 func (g *generation) sendAway() {
 	g.log.Debug("sending etcd clients away")
+	defer g.seeOff()
 	defer g.transport.Close()
 	if !isClosed(g.starved) {
 		g.sayGoodbye()
@@ -131,6 +149,7 @@ func (g *generation) sendAway() {
 		if isClosed(starved) {
 			starved = nil
 			g.transport.Abandon(g.expectBack)
+			g.seeOff()
 		}
 		if !g.isRetired() {
 			// Only now, so that a client whose stream ends has been told to open the next elsewhere.

@@ -45,7 +45,8 @@ type node struct {
 	received   atomic.Uint64
 	transport  *peer.Transport
 	starvation *starvation
-	loading    atomic.Bool // the data folder is being read
+	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
+	loading    atomic.Bool                     // the data folder is being read
 	writer     *writer
 	monitor    *monitor
 

@@ -67,6 +67,7 @@ type Server struct {
 	running   sync.WaitGroup // the goroutines that read and write
 	poller    *poller
 	unflushed *queue.Queue[*conn] // each connection at most once
+	flushed   chan struct{}       // closed when the flusher comes to a nil
 	heldBytes atomic.Int64
 	abandoned atomic.Bool
 
@@ -80,7 +81,7 @@ type Server struct {
 func NewServer(methods map[string]Method, limits Limits) *Server {
 	s := &Server{
 		methods: methods, limits: limits, poller: newPoller(), unflushed: queue.New[*conn](0),
-		conns: map[*conn]struct{}{}, drained: make(chan struct{}),
+		conns: map[*conn]struct{}{}, flushed: make(chan struct{}), drained: make(chan struct{}),
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
@@ -151,7 +152,8 @@ func (s *Server) GoAway(before Farewell) {
 
 // Abandon is GoAway for a process that has no CPU to spare. It reads nothing more, and tells each
 // client exactly which calls it has read, with one cheap system call. gRPC repeats the others by itself.
-// The calls that have started can still be answered.
+// The calls that have started can still be answered. It may be called once, and returns when every
+// socket has been offered its goodbye.
 func (s *Server) Abandon(before Farewell) {
 	s.abandoned.Store(true)
 	s.poller.close()
@@ -159,6 +161,8 @@ func (s *Server) Abandon(before Farewell) {
 		c.farewell(before)
 		c.abandon()
 	}
+	s.unflushed.Force(nil)
+	<-s.flushed
 }
 
 // Recall ends with err every unfinished call that was marked as repeatable.

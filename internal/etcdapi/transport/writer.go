@@ -39,6 +39,10 @@ func (s *Server) flush(ctx context.Context) {
 		}
 		conns = s.unflushed.Take(conns)
 		for _, c := range conns {
+			if c == nil {
+				close(s.flushed)
+				continue
+			}
 			data := c.fill(b)
 			if rest := data[c.raw.tryWrite(data, s.abandoned.Load()):]; len(rest) > 0 || len(data) >= writeBytes {
 				rest = append([]byte(nil), rest...)
