@@ -89,7 +89,11 @@ func (p *progress) line(format string, args ...any) {
 // them is touched now, because fresh pages are slow in a virtual machine.
 func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
 	const bytesPerCommandASecond, most, page = 64 << 10, 4 << 30, 4096
-	size := int(min(g.Scenario.Rate*bytesPerCommandASecond, most))
+	rate := g.Scenario.Rate
+	for _, b := range g.Scenario.Bursts {
+		rate = max(rate, g.Scenario.Rate*b.Factor)
+	}
+	size := int(min(rate*bytesPerCommandASecond, most))
 	p.ballast = make([]byte, size)
 	warm := make([]byte, size)
 	for i := 0; i < size; i += page {
