@@ -20,6 +20,9 @@ const (
 	orphanedAfter = 2 * time.Second
 	// fetchRest is the pause after a donor had nothing, or nothing more, to give.
 	fetchRest = 10 * time.Millisecond
+	// A copy that has brought in hopelessFactor times the state is not gaining on the writes,
+	// and its file would grow for as long as that lasts.
+	hopelessFactor = 4
 	// fetchTakes, and a few round trips, is how long one window should take to arrive.
 	fetchTakes = 40 * time.Millisecond
 )
@@ -71,6 +74,10 @@ func (p *puller) importing() bool { return p.phase != pullingEntries }
 func (r *Replica) stepPuller() {
 	p := &r.puller
 	if (p.phase == copyingState || p.phase == savingState) && r.checkpoints.failed {
+		r.restartImport(true)
+	}
+	if p.phase == copyingState && r.checkpoints.file.bytes > hopelessFactor*(r.store.Footprint()+r.store.HistoryLimit())+r.limits.MaxLogBytes {
+		r.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", r.checkpoints.file.bytes)
 		r.restartImport(true)
 	}
 	switch p.phase {

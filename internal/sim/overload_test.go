@@ -207,3 +207,22 @@ func TestACopyOverANarrowLinkWastesLittle(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestACopyThatNeverGainsCostsBoundedDisk(t *testing.T) {
+	c := founded(t, tight())
+	m := followers(c)[0]
+	m.Kill()
+	c.Run(3 * time.Second)
+	m.BytesASecond = 60 << 10
+	m.Start()
+	for range 60 {
+		if c.Run(time.Second); m.Status().Serving || m.Disk.Used() > 2<<20 {
+			t.Fatalf("at %v it uses %d bytes of disk, and is waiting for: %q", c.Now(), m.Disk.Used(), m.Status().Waiting)
+		}
+	}
+	if m.bulkBytes < 3<<20 {
+		t.Errorf("it was sent only %d bytes", m.bulkBytes)
+	}
+	m.BytesASecond = 0
+	c.Finish()
+}

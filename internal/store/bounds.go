@@ -26,6 +26,9 @@ func (s *Store) Footprint() int64 {
 	return s.liveBytes + s.liveBytes/32 + s.liveKeys*keyOverhead + int64(s.Leases())*leaseOverhead
 }
 
+// HistoryLimit is how much history is kept.
+func (s *Store) HistoryLimit() int64 { return s.historyLimit }
+
 // LimitResponses bounds the responses that readings are building. One that would not fit beside
 // the others waits for them, and one that never would fails.
 func (s *Store) LimitResponses(bytes int) { s.responseBytes = min(bytes, math.MaxInt32) }
