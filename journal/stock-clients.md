@@ -13,7 +13,7 @@ is its p99. The only lever is the connection. Figures are from the referee at 15
    socket (`node.starvation`). Each connection's reader then hangs up with one system call, and parks (`etcdapi.Cut`). Recovery took
    3.2 s. The calls that were in flight fail, 6,689 of them, as they would have by timing out.
 
-We keep 2 for the ordinary case and 4 for starvation.
+We kept 2 for the ordinary case and 4 for starvation, until [what follows](#a-transport-of-our-own).
 
 At first 4 never let go of a client that only watched, since it sends nothing; a test caught that. Those now get 2, a few seconds later.
 
@@ -22,3 +22,68 @@ left for the log's next segment, and stopped. Any crowd of clients could have do
 
 **The price.** A replica that has sent stock clients away refuses gRPC altogether, `Status` included, because any connection
 that it accepts gets a fifth of the calls. `steadyhand status` and `/health` still answer.
+
+## A transport of our own
+
+**Problem.** With 4, `slow-leader` on 2 GB still failed 8,003 writes and took 5.5 s to recover from the CPU fault. A replica that was cut
+off kept its clients. And 3,000 connections were 9,000 goroutines, which every collection scans.
+
+**Options.** Tuning grpc-go was only reasoned about. It has no way to send one connection a GOAWAY, or to choose its last stream, or
+to have fewer than three goroutines for a connection. `http2.Framer` keeps state and a buffer for each connection and wants to
+block in a read, so the frames are parsed by hand; HPACK is the library's. The price is about 1,300 lines that face hostile input.
+They have a limit on everything, and `FuzzClient` ran 108,000 inputs without a finding, which is not many.
+
+All figures below are from single runs on a busy machine, with 300,000 keys. The first table is 20 s of `mixed` at 30,000 a second, without locks.
+
+| | p99 ms | Stalled ms | Cores a follower | Cores of the clients |
+|---|---|---|---|---|
+| grpc-go (a854332) | 18.9 | 900 | 1.72-1.83 | 5.49 |
+| ours, before 7eb8cbb was finished | 6.9 | 0 | 1.30-1.38 | 4.60 |
+| ours, later, while the machine was noisier | 17.1 | 1,100 | 1.31-1.36 | 4.49 |
+
+Only the cores are steady enough to trust. Two things were done for the clients' sake, and were not measured apart. grpc-go follows
+each response with a PING to estimate the bandwidth, and we answer that only after 48 KiB. And we ask for no header table, which
+every call's different timeout would churn.
+
+### Moving calls, not only connections
+
+A write can be moved only until it is submitted. So a replica that has answered no write for 50 ms holds new ones, and bounces them
+if its peers then accuse it, or if it turns out to be cut off. A bounce costs one more call, and not a reconnection, so it needs no
+lasting verdict. The danger is a client with nowhere else to go, which gives up after 100 attempts. So the replica remembers what it
+has bounced: one that is merely accused takes a call on its third visit, and one that is cut off holds it for longer each time.
+
+In the lab, at 1,000 commands a second with a follower cut off for 14 s, 2,052 commands failed before, and none after. That was
+partly luck: writes submitted in the first 50 ms of a partition still wait for its end.
+
+### The CPU fault
+
+At 15,000 writes a second, with 5% of a core on the leader:
+
+| | Recovery ms | Failed |
+|---|---|---|
+| GOAWAY with the exact last stream, after four pauses | 6,100 | 630 |
+| after two pauses in a row | 3,950 and 2,200 | 0 |
+| and written with `MSG_MORE` | 1,500 and 1,450 | 0 |
+| and the loop waits until they are written (a rough version of 169a52a) | 700 and 1,100 | 0 |
+
+We had guessed that one write for each connection would take a second. It took five, because the writer got only a share of the
+quota. `MSG_MORE` leaves the sending to the kernel, which does it when the client next speaks or after 200 ms. That work is then
+not charged to the process, so the gain is real under a quota and may be smaller on a machine whose processors are all busy.
+
+### The whole of `slow-leader`
+
+| | Disk | CPU | Loss | Failed |
+|---|---|---|---|---|
+| before, on 2 GB | 2,550 | 5,450 | 2,450 | 8,003 |
+| the first row above, with shorter faults | 600 | 6,100 | 1,350 | 630 |
+| the last row above, but still accepting connections during the goodbyes | 0 | 4,450 | 3,700 | 0 |
+
+The last run was noisy, with seconds of p99 up to 29 ms between faults. Its CPU and loss faults stalled for 1,700 and 1,600 ms;
+the rest of those recoveries is later seconds with a p99 of 15 to 44 ms.
+
+The 600 ms came from a leader that had just been replaced for its disk, so we were wrong that a slow disk delays nobody. We think that it gets no
+entries until it has synced its successor's first. It now bounces calls meanwhile. The slow second that shedding used to cause went
+when the goodbyes were paced.
+
+**Still open.** Clients that are not etcd's Go client get none of the bouncing, since most would report it as an error. The poller is
+a second one, beside `native`'s, and they could be one. The JSON gateway now answers `Status` during shedding; gRPC still cannot.
