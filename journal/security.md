@@ -43,6 +43,12 @@ far worse, from two stalls of about 300 ms. In both runs the log shows a replica
 fell on the leader, and deposed it. The last chunk holds every session and is written in one step. The owners add a pass to it: for 80,000 sessions, 2.8 MB
 against 2.0, and times between 3 and 47 ms either way, too noisy to tell apart. It has not been sliced.
 
+A second secure run collapsed in the load generator, on a crowded machine, before any fault. Whether TLS brought that on is open: sealing runs on
+the caller's stack, which the client otherwise keeps shallow, and each new connection costs a handshake. Neither was measured.
+
+Two small runs checked only answers, with `--secure` at 1,000 and 2,000 commands a second: `replace-member` failed no command, and two minutes of `random`
+(seed 11, `f8ae6d7`) had no violation, crash or lost lease. The simulator does not turn authentication on.
+
 ## The comparison with etcd
 
 Random calls by five kinds of caller (`conformance/differential/auth_test.go`) found one difference: etcd can list a permission twice. The first
