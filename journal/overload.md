@@ -31,6 +31,10 @@ Larger batches under overload came with the first step, and were not measured ap
 **Still failing: load that creeps.** The same `surge` run ends with steps of 18,000, 24,000 and 30,000 a second. The last two are too small to count as a surge, and cost **five changes of
 leader**, with 19,512 of 24,000 answered. A lower threshold would also dull the detector after every hiccup of the clients; that was only reasoned about.
 
+**Still failing: a steady load at a CPU quota.** `overload`, the capped scenario that collapsed at first, now answers 65,271 of 90,000 a second (best second 75,614) and is back in 0.15 s, at `08dd601`.
+But its *base* load already makes the leader use up its quota, for a healthy p99 of 55 ms, and the leader changed **nine times** outside the burst, the last before it within a second of its start.
+Each new leader is accused only after more than the one-second honeymoon of `health.Patience`, so it does not back off (inferred from the times, not traced).
+
 ## Ten seconds without a quorum
 
 | `quorum-loss` | Healthy p99 | Backlog cleared after | p99 within twice healthy after | Leases lost |
@@ -50,6 +54,11 @@ It is not the reading itself, whose longest slice took 1.1 ms in a test. This is
 **Wide writes are bounded, not sliced.** Deleting 100,000 keys of 1 KB took 179 ms on a very busy machine. Slicing would keep heartbeats going, but every later write and
 linearizable read waits for it all the same (reasoned about, not built). The leader puts the limit in each entry, so replicas with different flags agree, and old logs replay as they ran.
 The same goes for "no space" from the memory budget, which lets the leader use an estimate that need not be deterministic.
+
+## The memory budget
+
+One replica with `--memory-budget 512MiB` refused the 1,520th value of 100 KB, took 6,000 overwrites, a delete and then a new key, and peaked at 361 MiB. With the default budget,
+the full-size `worst-case` peaked at 3,975 MiB. No run has filled every queue at once.
 
 ## Duplicates
 
