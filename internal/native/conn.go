@@ -23,6 +23,8 @@ const (
 	goodbyeWait = time.Second
 	// acceptRiskWait limits an operator's call, during which its connection is not read.
 	acceptRiskWait = 30 * time.Second
+	// envelopeBytes is more than an ordinary request has beside its command's body.
+	envelopeBytes = 192
 )
 
 // A conn is one client connection.
@@ -222,6 +224,11 @@ func (c *conn) submit(message []byte) error {
 		return err
 	}
 	call.id, call.command.Credential = c.request.Id, c.caller.Credential(call.command.Credential)
+	if command := &call.command; len(message)-len(command.Body) > envelopeBytes {
+		// Every limit from here on counts only the body, so nothing else may be kept or passed on.
+		command.Body, command.Credential = bytes.Clone(command.Body), bytes.Clone(command.Credential)
+		command.ProtoReflect().SetUnknown(nil)
+	}
 	call.Call = service.Call{
 		Command: &call.command,
 		Client:  c.number + uint64(c.request.Origin)<<32,

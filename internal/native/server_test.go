@@ -16,6 +16,7 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -325,5 +326,18 @@ func FuzzServeConn(f *testing.F) {
 		api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credit: 5, Close: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		simulate(t, func(r rig) { r.connect().write(stream) })
+	})
+}
+
+// The door, the log and a relay's link all reckon with a command's body alone.
+func TestACommandCarriesNothingBesideItsBody(t *testing.T) {
+	simulate(t, func(r rig) {
+		command := &api.Command{Op: api.Op_OP_PUT, Body: []byte("body"), Session: 7}
+		want := command.SizeVT()
+		command.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1<<20)))
+		r.connect().write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command}))
+		if got := r.calls[0].Command; got.SizeVT() != want || string(got.Body) != "body" || cap(got.Body) > 1<<10 {
+			t.Errorf("the command has %d bytes, and its body holds on to %d", got.SizeVT(), cap(got.Body))
+		}
 	})
 }
