@@ -21,6 +21,11 @@ const (
 	maxControlBytes = 512 << 10
 	// smallMessageBytes may pass the limits on bytes, since the number of calls is limited too.
 	smallMessageBytes = 1 << 10
+
+	// A call costs about callBytes and twice its headers, and a streaming one its goroutines' stacks
+	// too. A connection's calls may always cost freeCallBytes.
+	callBytes, stackBytes = 1 << 10, 16 << 10
+	freeCallBytes         = 128 << 10
 )
 
 // A conn is one client's connection.
@@ -44,6 +49,7 @@ type conn struct {
 	closing                  bool // as soon as control has been sent
 	closed                   bool
 	unreadBytes, unsentBytes int
+	callBytes                int // what streams cost
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn
@@ -91,6 +97,20 @@ func (c *conn) hasRoom(account, bytes int) bool {
 		total /= 2
 	}
 	return bytes <= smallMessageBytes || account < l.ConnBytes && total < int64(l.TotalBytes)
+}
+
+// chargeCalls adds bytes, perhaps fewer than none, to what the calls cost. It needs c.mu.
+func (c *conn) chargeCalls(bytes int) {
+	if excess := max(c.callBytes+bytes, freeCallBytes) - max(c.callBytes, freeCallBytes); excess != 0 {
+		c.server.excessCallBytes.Add(int64(excess))
+	}
+	c.callBytes += bytes
+}
+
+// hasRoomForCall needs c.mu.
+func (c *conn) hasRoomForCall() bool {
+	l := &c.server.limits
+	return len(c.streams) < l.Streams && (c.callBytes < freeCallBytes || c.server.excessCallBytes.Load() < int64(l.TotalBytes))
 }
 
 func (c *conn) farewell(f Farewell) {
@@ -154,6 +174,7 @@ func (c *conn) close() {
 	}
 	c.closed, c.final, c.control, c.ready = true, true, nil, nil
 	for _, s := range c.streams {
+		s.scheduled = false
 		s.shut()
 	}
 	c.mu.Unlock()

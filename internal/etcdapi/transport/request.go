@@ -101,11 +101,15 @@ func (c *conn) open(r *request) (started *Stream) {
 	if s.changed.L = &c.mu; timeout > 0 {
 		s.deadline = time.Now().Add(timeout)
 	}
-	if len(c.streams) >= c.server.limits.Streams {
+	if !c.hasRoomForCall() {
 		s.reset(http2.ErrCodeRefusedStream)
 		return nil
 	}
+	if s.cost = callBytes + 2*r.decoded; method.Streaming {
+		s.cost += stackBytes
+	}
 	c.streams[s.id] = s
+	c.chargeCalls(s.cost)
 	switch {
 	case !r.post || !r.grpc:
 		s.headersSent = true

@@ -36,7 +36,8 @@ type Limits struct {
 	Streams int
 	// ConnBytes bounds a connection's unread requests, and also its unsent responses. TotalBytes
 	// bounds both together over all connections, or twice that for one that holds next to nothing.
-	// A call that would pass either fails, unless its message is small.
+	// A call that would pass either fails, unless its message is small. TotalBytes also bounds what
+	// open calls cost in themselves, beyond a few on each connection. Further ones are refused.
 	ConnBytes, TotalBytes int
 	// WriteStall is how long a socket may accept nothing before it is closed.
 	WriteStall time.Duration
@@ -70,6 +71,8 @@ type Server struct {
 	flushed   chan struct{}       // closed when the flusher comes to a nil
 	heldBytes atomic.Int64
 	abandoned atomic.Bool
+
+	excessCallBytes atomic.Int64 // over the connections' freeCallBytes
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}

@@ -56,7 +56,7 @@ func newFixture(limits Limits) *fixture {
 func (f *fixture) close(t *testing.T) {
 	f.Close()
 	f.echoes.Wait()
-	if n := f.heldBytes.Load(); n != 0 || f.Conns() != 0 {
+	if n := f.heldBytes.Load() | f.excessCallBytes.Load(); n != 0 || f.Conns() != 0 {
 		t.Errorf("%d bytes and %d connections are left", n, f.Conns())
 	}
 }
@@ -258,6 +258,27 @@ func TestCancelledCallsCountUntilTheyFinish(t *testing.T) {
 	(<-f.held).Finish(nil)
 	_, _ = c.Write(script{}.call(101, "/t/Echo", nil))
 	next[*http2.DataFrame](t, c)
+}
+
+func TestCallsThatOnlyOpenShareALimit(t *testing.T) {
+	limits := testLimits
+	limits.Streams, limits.TotalBytes = 1000, 1<<20
+	f, s := start(t, limits, true), opening()
+	headers := appendField(headersFor("/t/Hold"), "padding", strings.Repeat("x", 10<<10))
+	for i := range uint32(200) {
+		s = s.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 2*i+1, headers)
+	}
+	greedy := f.play(t, s.ping("are you?"))
+	for refused := false; !refused; {
+		frame, err := greedy.ReadFrame()
+		must(t, err)
+		if _, all := frame.(*http2.PingFrame); all {
+			t.Fatal("2 MiB of headers are held")
+		}
+		reset, _ := frame.(*http2.RSTStreamFrame)
+		refused = reset != nil && reset.ErrCode == http2.ErrCodeRefusedStream
+	}
+	next[*http2.DataFrame](t, f.play(t, opening().call(1, "/t/Echo", nil)))
 }
 
 func TestABandwidthProbeIsAnsweredOnlyAfterMuchData(t *testing.T) {

@@ -37,6 +37,7 @@ type Stream struct {
 	started, finished bool // by the method
 	repeatable        bool
 	cancel            context.CancelFunc
+	cost              int // as charged to the connection
 
 	unread     []byte
 	ungranted  int // of its window
@@ -197,6 +198,8 @@ func (s *Stream) interrupt() {
 func (s *Stream) forgetIfDone() {
 	if s.closed && s.started == s.finished && !s.scheduled {
 		delete(s.conn.streams, s.id)
+		s.conn.chargeCalls(-s.cost)
+		s.cost = 0
 	}
 }
 
