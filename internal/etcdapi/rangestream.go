@@ -1,7 +1,10 @@
 package etcdapi
 
 import (
+	"errors"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -38,6 +41,10 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 			req.Limit = min(chunkKeys, limit-sent)
 		}
 		page, size, err := g.readPage(stream, req)
+		if first != nil && errors.Is(err, rpctypes.ErrGRPCFutureRev) { // a relay has asked another replica
+			req.Serializable = false
+			page, size, err = g.readPage(stream, req)
+		}
 		if err != nil {
 			// Once a chunk is out, the client must not repeat the call as if none were.
 			if first != nil && err == errTryElsewhere {

@@ -148,7 +148,7 @@ func (c *remoteCommand) enter() {
 // done runs on the replica's loop.
 func (c *remoteCommand) done(a service.Answer) {
 	if c.write {
-		c.generation.usher.writeEnded(a.Err == nil)
+		c.generation.usher.writeEnded(a.Outcome == service.Final)
 	}
 	if a.Err != nil {
 		c.stream.Finish(clientError(a))

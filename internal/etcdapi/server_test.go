@@ -13,6 +13,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -338,5 +339,52 @@ func TestStatusIsAnsweredLocallyWhileShedding(t *testing.T) {
 	f.server.Adopt(Shedding)
 	if _, err := pb.NewMaintenanceClient(f.server.Local()).Status(t.Context(), &pb.StatusRequest{}); err != nil {
 		t.Error(err)
+	}
+}
+
+// Behind a relay, the next page may be read by a replica that is a little behind the last one.
+func TestARangeStreamOutlastsAReplicaThatIsBehind(t *testing.T) {
+	f := start(t)
+	stream, err := pb.NewKVClient(f.dial(t)).RangeStream(t.Context(), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("z")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page := func(key string, more bool) service.Answer {
+		return service.Answer{Body: encode(&pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 5}, Kvs: []*mvccpb.KeyValue{{Key: []byte(key)}}, More: more})}
+	}
+	(<-f.calls).Done(page("a", true))
+	go func() {
+		for request := new(pb.RangeRequest); ; {
+			select {
+			case c := <-f.calls:
+				if _ = proto.Unmarshal(c.Command.Body, request); request.Serializable || request.Revision != 5 {
+					c.Done(service.Answer{Err: rpctypes.ErrGRPCFutureRev})
+				} else {
+					c.Done(page("b", false))
+				}
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	for _, want := range []string{"a", "b"} {
+		if chunk, err := stream.Recv(); err != nil || string(chunk.RangeResponse.Kvs[0].Key) != want {
+			t.Fatalf("for %s came %v, %v", want, chunk, err)
+		}
+	}
+}
+
+// Otherwise one client that keeps writing to a full store has everyone else's deletions held.
+func TestAWriteThatTheStoreRefusesIsProgress(t *testing.T) {
+	f := start(t)
+	kv := pb.NewKVClient(f.dial(t))
+	for _, a := range []service.Answer{{Err: rpctypes.ErrGRPCNoSpace}, {Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}} {
+		put := async(func() (any, error) { return kv.Put(t.Context(), &pb.PutRequest{}) })
+		call := <-f.calls
+		f.server.usher.progressAt.Store(0)
+		call.Done(a)
+		if <-put; (f.server.usher.progressAt.Load() != 0) != (a.Outcome == service.Final) {
+			t.Errorf("%v is misjudged", a.Err)
+		}
 	}
 }

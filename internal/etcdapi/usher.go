@@ -43,7 +43,7 @@ type usher struct {
 	seed    maphash.Seed
 
 	writes     atomic.Int64 // let in, and not yet answered
-	progressAt atomic.Int64 // when one last succeeded, or the first began
+	progressAt atomic.Int64 // when one last got its result, or the first began
 
 	mu        sync.Mutex
 	held      []ticket
@@ -108,8 +108,8 @@ func (u *usher) writeBegan() {
 	u.writes.Add(1)
 }
 
-func (u *usher) writeEnded(succeeded bool) {
-	if succeeded {
+func (u *usher) writeEnded(decided bool) {
+	if decided {
 		u.progressAt.Store(int64(u.now()))
 	}
 	u.writes.Add(-1)
