@@ -30,7 +30,7 @@ off kept its clients. And 3,000 connections were 9,000 goroutines, which every c
 
 **Options.** Tuning grpc-go was only reasoned about. It has no way to send one connection a GOAWAY, or to choose its last stream, or
 to have fewer than three goroutines for a connection. `http2.Framer` keeps state and a buffer for each connection and wants to
-block in a read, so the frames are parsed by hand; HPACK is the library's. The price is about 1,300 lines that face hostile input.
+block in a read, so the frames are parsed by hand; HPACK is the library's. The price is about 1,500 lines that face hostile input.
 They have a limit on everything, and `FuzzClient` ran 108,000 inputs without a finding, which is not many.
 
 All figures below are from single runs on a busy machine, with 300,000 keys. The first table is 20 s of `mixed` at 30,000 a second, without locks.
@@ -41,7 +41,8 @@ All figures below are from single runs on a busy machine, with 300,000 keys. The
 | ours, before 7eb8cbb was finished | 6.9 | 0 | 1.30-1.38 | 4.60 |
 | ours, later, while the machine was noisier | 17.1 | 1,100 | 1.31-1.36 | 4.49 |
 
-Only the cores are steady enough to trust. Two things were done for the clients' sake, and were not measured apart. grpc-go follows
+At full size, 2 GB and 43 s, one run of dd11201 had a p99 of 6.6 ms and no stall.
+Of the table, only the cores are steady enough to trust. Two things were done for the clients' sake, and were not measured apart. grpc-go follows
 each response with a PING to estimate the bandwidth, and we answer that only after 48 KiB. And we ask for no header table, which
 every call's different timeout would churn.
 
@@ -77,8 +78,9 @@ not charged to the process, so the gain is real under a quota and may be smaller
 | before, on 2 GB | 2,550 | 5,450 | 2,450 | 8,003 |
 | the first row above, with shorter faults | 600 | 6,100 | 1,350 | 630 |
 | the last row above, but still accepting connections during the goodbyes | 0 | 4,450 | 3,700 | 0 |
+| 169a52a | 0 | 1,500 | 1,400 | 0 |
 
-The last run was noisy, with seconds of p99 up to 29 ms between faults. Its CPU and loss faults stalled for 1,700 and 1,600 ms;
+The third run was noisy, with seconds of p99 up to 29 ms between faults. Its CPU and loss faults stalled for 1,700 and 1,600 ms;
 the rest of those recoveries is later seconds with a p99 of 15 to 44 ms.
 
 The 600 ms came from a leader that had just been replaced for its disk, so we were wrong that a slow disk delays nobody. We think that it gets no
