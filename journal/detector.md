@@ -101,3 +101,12 @@ Between virtual machines, a new leader was often convicted within 0.7 s, and so 
 sending to four followers. For its first half second, only its silences now count (4cbb9d3). A successor that is frozen is still caught as quickly as before.
 
 Packet loss has [its own gauge](retransmission.md), and overload [its own allowance](overload.md).
+
+## When a change of leader does not help
+
+With every replica capped at one core's time, and a load that takes the leader just past it, the leader changed nine times in half a minute. Each was accused only after
+its one-second honeymoon, so `Patience` took every change for a success. A longer honeymoon would also slow the answer to a fault that really moves. What tells the two apart is the
+*deposed* leader: a sick one stays accused, and a merely busy one is well at once. After such a rally the honeymoon is ten seconds, and the back-off builds up.
+
+Backing off has its own danger: a real fault could find the cluster unwilling to act. So an accusation of a new kind, or four times worse than any that deposed
+the earlier leaders, is acted on at once. In a unit test, trouble that follows the office now costs at most 8 changes in a minute, against 29. It is not zero, since only trying shows whether another replica has more room.

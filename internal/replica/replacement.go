@@ -53,7 +53,7 @@ func (r *Replica) stepReplacement() {
 	}
 	var wantsIn uint64
 	if r.leader != raft.None {
-		exhausted := x.patience.Exhausted(r.term, r.health.Accused(r.leader), r.now)
+		exhausted := r.outOfPatience()
 		rested := x.fencedIn != r.term || r.now >= x.fencedAt+fenceRest
 		if leader := r.peer(r.leader); leader != nil && r.standing.confirmed() && r.votes() && rested &&
 			(exhausted || leader.report.Unfit && leader.report.Term == r.term) {
@@ -68,6 +68,16 @@ func (r *Replica) stepReplacement() {
 		x.fenceUntil = r.now + fenceLasts + 4*min(r.health.UsualReply(r.now), heartbeatEvery)
 		r.forgetLeader()
 	}
+}
+
+// outOfPatience reports whether the leader is accused, and a change is worth trying.
+func (r *Replica) outOfPatience() bool {
+	x, accused := &r.replacement, r.health.Accused(r.leader)
+	exhausted := x.patience.Exhausted(r.term, accused, r.now)
+	if x.fencedIn != 0 && x.leader != r.leader && r.now-x.fencedAt < health.RallyTime && !r.health.Accused(x.leader) {
+		x.patience.Rallied()
+	}
+	return accused && x.patience.Worse(r.health.Verdict(r.leader)) || exhausted
 }
 
 // changeAgreed reports whether a quorum wants another leader, and has a healthy one to offer.
