@@ -69,7 +69,8 @@ At 15,000 writes a second, with 5% of a core on the leader:
 
 We had guessed that one write for each connection would take a second. It took five, because the writer got only a share of the
 quota. `MSG_MORE` leaves the sending to the kernel, which does it when the client next speaks or after 200 ms. That work is then
-not charged to the process, so the gain is real under a quota and may be smaller on a machine whose processors are all busy.
+not charged to the process, so the gain comes from how the fault is injected, and a processor that is really slow would not show it.
+**We took `MSG_MORE` out again.** The rows of this file that had it flatter the CPU fault; [baseline.md](baseline.md) has runs without it.
 
 ### The whole of `slow-leader`
 

@@ -143,15 +143,9 @@ func (s *rawSocket) transfer(call uintptr, p []byte, flags uintptr) (n int, errn
 }
 
 // tryWrite returns how much of p the socket took at once. Errors are left for an ordinary write to find.
-// A lazy write only queues p, which is several times cheaper. The kernel sends it when the client
-// next sends anything, or after about 200 ms.
-func (s *rawSocket) tryWrite(p []byte, lazy bool) (n int) {
-	flags := uintptr(unix.MSG_NOSIGNAL)
-	if lazy {
-		flags |= unix.MSG_MORE
-	}
+func (s *rawSocket) tryWrite(p []byte) (n int) {
 	if s != nil && len(p) > 0 {
-		n, _ = s.transfer(unix.SYS_SENDTO, p, flags)
+		n, _ = s.transfer(unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL)
 	}
 	return n
 }

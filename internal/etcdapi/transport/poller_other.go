@@ -15,5 +15,5 @@ func (*poller) close()         {}
 
 type rawSocket struct{}
 
-func newRawSocket(net.Conn) *rawSocket       { return nil }
-func (*rawSocket) tryWrite([]byte, bool) int { return 0 }
+func newRawSocket(net.Conn) *rawSocket { return nil }
+func (*rawSocket) tryWrite([]byte) int { return 0 }
