@@ -25,6 +25,7 @@ type voter struct {
 	link         *link       // nil between attempts
 	redialAt     time.Time
 	failing      bool
+	cluster      uint64 // the one that it last said it was in
 }
 
 func newVoter(url string, config *tls.Config) (*voter, error) {

@@ -255,3 +255,22 @@ func watchesAt(t *testing.T, endpoint string) (n int) {
 	must(t, err)
 	return n
 }
+
+func TestARelayFollowsItsEndpointsToANewCluster(t *testing.T) {
+	c := localtest.Start(t, 3)
+	url, _ := startRelay(t, c)
+	ctx, cli := patient(t), connect(t, client.New, url, "")
+	before, err := cli.Put(ctx, "k", "old")
+	must(t, err)
+	for i := range 3 {
+		must(t, c.Wipe(i))
+	}
+	for i := range 3 {
+		must(t, c.RestartWith(i, "--initial-cluster-token", "another"))
+	}
+	after, err := cli.Get(ctx, "k")
+	must(t, err)
+	if len(after.Kvs) != 0 || after.Header.ClusterId == before.Header.ClusterId {
+		t.Errorf("the answer is from the old cluster: %v", after)
+	}
+}

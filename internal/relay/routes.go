@@ -90,8 +90,9 @@ func (r *Relay) drop(v *voter, why error) {
 func (r *Relay) noticed(l *link, n *api.Notice) error {
 	// A command sent again to another cluster would be applied in both.
 	if r.cluster = cmp.Or(r.cluster, n.ClusterId); n.ClusterId != 0 && n.ClusterId != r.cluster {
-		return fmt.Errorf("it is in cluster %x, and this relay serves %x", n.ClusterId, r.cluster)
+		return r.meetStranger(l.voter, n.ClusterId)
 	}
+	l.voter.cluster = n.ClusterId
 	if l.notice == nil {
 		r.cfg.Log.Info("connected to a replica", "endpoint", l.voter.url)
 	}
@@ -102,6 +103,31 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 	if r.directory.Hear(r.cfg.Endpoints, n) {
 		r.followDirectory()
 	}
+	r.reroute()
+	return nil
+}
+
+// meetStranger returns the reason to leave a voter of another cluster. Once most of the configured
+// endpoints are in that one, and this relay's own has no leader, it has been restored or founded
+// again. Then the relay begins afresh, as if restarted: no call or watch is carried over.
+func (r *Relay) meetStranger(v *voter, cluster uint64) error {
+	if v.cluster != cluster {
+		v.cluster, v.failing = cluster, false // so that this reason is logged too
+	}
+	strangers := 0
+	for _, configured := range r.voters[:len(r.cfg.Endpoints)] {
+		if configured.cluster == cluster {
+			strangers++
+		}
+	}
+	if 2*strangers <= len(r.cfg.Endpoints) || r.best == fit || r.best == slow {
+		return fmt.Errorf("it is in cluster %x, and this relay serves %x", cluster, r.cluster)
+	}
+	r.cfg.Log.Warn("the endpoints are now another cluster; serving that", "was", fmt.Sprintf("%x", r.cluster), "now", fmt.Sprintf("%x", cluster))
+	for _, each := range r.voters {
+		r.drop(each, nil)
+	}
+	r.voters, r.directory, r.cluster = r.voters[:len(r.cfg.Endpoints)], api.Directory{}, cluster
 	r.reroute()
 	return nil
 }
