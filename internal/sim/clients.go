@@ -30,7 +30,7 @@ type Load struct {
 	Stock float64
 	// HedgeAfter is how long a native client waits before it asks a second replica as well.
 	HedgeAfter time.Duration
-	// FollowsMembers makes a native client move only to members, as a real one does, and not to any machine.
+	// FollowsMembers makes a native client move only to the founders and the voters that it has been told of, as a real one does.
 	FollowsMembers bool
 
 	Watchers, LeaseHolders int
@@ -165,10 +165,16 @@ func (m *Machine) blames(other *Machine) string {
 	return ""
 }
 
+func (m *Machine) countsAsVoter(other *Machine) bool {
+	return slices.ContainsFunc(m.Status().Members, func(member service.Member) bool { return member.ID == other.id && !member.Learner })
+}
+
 func (cs *clients) move(s *session) {
 	known := cs.c.Machines
 	if cs.load.FollowsMembers {
-		known = slices.DeleteFunc(slices.Clone(cs.c.Members()), func(m *Machine) bool { return m.Member().Learner })
+		known = slices.DeleteFunc(slices.Clone(known), func(m *Machine) bool {
+			return m.index >= cs.c.cfg.Replicas && !s.home.countsAsVoter(m) && !s.standby.countsAsVoter(m)
+		})
 	}
 	others := slices.DeleteFunc(slices.Clone(known), func(m *Machine) bool { return m == s.home || s.shuns(m) })
 	if len(others) == 0 {

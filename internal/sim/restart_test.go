@@ -25,6 +25,9 @@ func TestARestartedReplicaTakesStockClientsUnlessItIsSlow(t *testing.T) {
 			if self := m.Status().Members[m.index]; self.Slow == "" || self.Lasting != slow {
 				t.Errorf("its verdict is %q, and it turns them away: %v%s", self.Slow, self.Lasting, c.describe())
 			}
+			if c.RunUntil(3*time.Second, func() bool { return m.Status().Members[m.index].Lasting != slow }) {
+				t.Errorf("it changed its mind later%s", c.describe())
+			}
 			c.Finish()
 		})
 	}
