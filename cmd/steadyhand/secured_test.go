@@ -209,3 +209,18 @@ func says(t *testing.T, what string, err error, want string) {
 		t.Errorf("%s: got %v, want %q", what, err, want)
 	}
 }
+
+// A supervisor that restarted the survivors of an outage would leave none of them confirmed.
+func TestAReplicaWithUsersIsAliveWithoutAQuorum(t *testing.T) {
+	s := startSecured(t, 3)
+	s.Kill(1)
+	s.Kill(2)
+	web := http.Client{Transport: &http.Transport{TLSClientConfig: s.guest, DisableKeepAlives: true}}
+	for _, probe := range []string{"/livez", "/health?serializable=true"} {
+		resp, err := web.Get("https://" + s.Endpoints()[0] + probe)
+		must(t, err)
+		if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+			t.Errorf("%s: %s", probe, resp.Status)
+		}
+	}
+}
