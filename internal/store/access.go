@@ -31,6 +31,8 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 	case lent && s.auth.Enabled():
 		// Even a refusal is kept: the client could not tell a later copy's result from the first's.
 		owner = doorOwner
+	case refusal == rpctypes.ErrGRPCPermissionDenied && c.Session != 0 && s.ranForFormerUser(c):
+		return Result{Err: api.ErrResultDropped}
 	case refusal != nil:
 		return Result{Err: refusal} // The client may log in again, and retry under the same identity.
 	}
@@ -57,6 +59,17 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 		s.sessions.keep(session, c.Sequence, result)
 	}
 	return result
+}
+
+// ranForFormerUser reports whether a copy of a write succeeded before its user was deleted, or
+// before authentication was turned on. To refuse this one would say that none had.
+func (s *Store) ranForFormerUser(c *api.Command) bool {
+	session := s.sessions.table.find(c.Session)
+	if session == nil || session.owner.number() == doorOwner || s.auth.HasID(session.owner.number()) {
+		return false
+	}
+	result, ran := session.result(c.Sequence)
+	return ran && (result.Err == nil || result.Err == api.ErrResultDropped)
 }
 
 // As says who reads. It must come before the first Step; without it, nobody does.

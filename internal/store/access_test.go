@@ -76,6 +76,20 @@ func TestADeletedUsersSessionIsEmptiedForItsHeir(t *testing.T) {
 	transferred(t, s)
 }
 
+func TestADeletedUserIsNotToldThatItsWriteWasRefused(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	putAs(s, "other", 1, 0)
+	if r := putAs(s, "stranger", 1, 0); r.Err != rpctypes.ErrGRPCPermissionDenied {
+		t.Errorf("a stranger got %v", r)
+	}
+	body, _ := proto.Marshal(&pb.AuthUserDeleteRequest{Name: "other"})
+	apply(s, entryOf(&api.Command{Op: api.Op_OP_AUTH_USER_DELETE, Body: body, Credential: api.Vouch("root")}))
+	if again, next := putAs(s, "other", 1, 0), putAs(s, "other", 2, 0); again.Err != api.ErrResultDropped || next.Err != rpctypes.ErrGRPCPermissionDenied {
+		t.Errorf("a copy of the write that was applied got %v, and a new one %v", again, next)
+	}
+}
+
 func TestADoorLendsItsSessionToAll(t *testing.T) {
 	s := newStore(t)
 	s.SetAuth(twoRoots())
