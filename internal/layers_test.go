@@ -31,7 +31,7 @@ var layers = []string{
 	"watch storage health snapshot etcdimport",
 	"store wal checkpoint",
 	"members auth",
-	"service wire disk queue",
+	"service wire disk queue poll",
 	"api latency chart version",
 }
 
@@ -40,8 +40,8 @@ var onlyImports = map[string]string{
 	"client":  "api",
 	"history": "",
 	"lab":     "api client history secure chart",
-	"etcdapi": "api service queue",
-	"native":  "api service queue",
+	"etcdapi": "api service queue poll",
+	"native":  "api service queue poll",
 }
 
 // pure are the packages that the simulator must be able to replay.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -31,9 +32,9 @@ const (
 type conn struct {
 	server *Server
 	socket net.Conn
-	secure *tlsconn.Conn // the same as socket, or nil without TLS
-	raw    *rawSocket    // nil if only blocking calls will do
-	poller *poller       // likewise
+	secure *tlsconn.Conn       // the same as socket, or nil without TLS
+	raw    *poll.Socket        // nil if only blocking calls will do
+	poller *poll.Poller[*conn] // likewise
 	caller *service.Caller
 	number uint64
 	turn   int // for its periodic notice
@@ -56,9 +57,9 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, caller: service.CallerOf(socket), raw: newRawSocket(socket)}
+	c := &conn{server: s, socket: socket, caller: service.CallerOf(socket), raw: poll.NewSocket(socket)}
 	if c.secure, _ = socket.(*tlsconn.Conn); c.secure != nil {
-		c.raw = newRawSocket(c.secure.Socket())
+		c.raw = poll.NewSocket(c.secure.Socket())
 	}
 	c.readable.L = &c.mu
 	return c
@@ -66,7 +67,28 @@ func newConn(s *Server, socket net.Conn) *conn {
 
 // park leaves the reading to the poller, if it can. That hears only of what is still in the socket.
 func (c *conn) park() bool {
-	return c.poller != nil && (c.secure == nil || c.secure.Drained()) && c.poller.park(c)
+	return c.poller != nil && (c.secure == nil || c.secure.Drained()) && c.poller.Add(c.raw, c)
+}
+
+// polled runs on the poller, which keeps a connection while it is between frames and within its
+// limits. Any other gets a goroutine, which later parks it again. What a client sent before it
+// hung up is dropped: after a stall, that can be seconds of commands for which nobody waits.
+func (c *conn) polled(in poll.Input) {
+	data := in.Data
+	if in.HungUp {
+		data = nil
+		c.close()
+	}
+	open := len(data) > 0
+	if c.secure != nil {
+		var err error
+		*in.Scratch, err = c.secure.Open((*in.Scratch)[:0], data)
+		data, open = *in.Scratch, open && err == nil
+	}
+	if rest, violation := c.handleWhole(data); !open || len(rest) > 0 || violation != nil {
+		c.poller.Remove(c.raw)
+		go c.read(bytes.Clone(rest), violation)
+	}
 }
 
 // read is the connection's reader, starting with bytes already taken from the socket, until it

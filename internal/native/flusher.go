@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/queue"
 )
 
@@ -61,7 +62,7 @@ func (f *flusher) run(ctx context.Context) {
 
 // An eagerWriter writes what its socket takes at once, and keeps the rest.
 type eagerWriter struct {
-	socket *rawSocket
+	socket *poll.Socket
 	secure *tlsconn.Conn // nil without TLS
 	sealed []byte        // scratch space
 	rest   []byte        // for the socket itself, beneath TLS
@@ -74,7 +75,7 @@ func (w *eagerWriter) Write(p []byte) (int, error) {
 		p = w.sealed
 	}
 	if len(w.rest) == 0 {
-		n = w.socket.tryWrite(p)
+		n = w.socket.TryWrite(p)
 	}
 	w.rest = append(w.rest, p[n:]...)
 	return taken, nil

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -64,7 +65,7 @@ type Server struct {
 
 	mu        sync.Mutex
 	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
-	poller    *poller                         // started with the first connection that can use it
+	poller    *poll.Poller[*conn]             // started with the first connection that can use it
 	accepted  int
 	ledAt     time.Time       // when a leader was last known
 	announced *service.Status // the last that went to every connection
@@ -107,8 +108,8 @@ func (s *Server) add(c *conn) bool {
 		return false
 	}
 	if c.raw != nil && s.poller == nil {
-		s.poller = newPoller()
-		s.polling.Go(s.poller.run)
+		s.poller = poll.New((*conn).polled)
+		s.polling.Go(s.poller.Run)
 	}
 	if c.raw != nil {
 		c.poller = s.poller
@@ -143,7 +144,7 @@ func (s *Server) Close() {
 	}
 	s.mu.Unlock()
 	s.running.Wait()
-	s.poller.close()
+	s.poller.Close()
 	s.polling.Wait()
 }
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/poll"
 )
 
 const (
@@ -34,7 +35,7 @@ type conn struct {
 	socket Socket
 	secure *tlsconn.Conn // the same as socket, or nil without TLS
 	plain  net.Conn      // what is beneath TLS
-	raw    *rawSocket    // nil if only blocking calls will do
+	raw    *poll.Socket  // nil if only blocking calls will do
 	ctx    context.Context
 
 	etcdClient, seenOff atomic.Bool // see Farewell
@@ -66,7 +67,7 @@ func newConn(s *Server, socket Socket) *conn {
 	if c.secure, _ = socket.Conn.(*tlsconn.Conn); c.secure != nil {
 		c.plain = c.secure.Socket()
 	}
-	c.raw = newRawSocket(c.plain)
+	c.raw = poll.NewSocket(c.plain)
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
 	c.preface = http2.ClientPreface
 	c.decoder = hpack.NewDecoder(4096, c.request.add) // until the client has heard otherwise
@@ -178,7 +179,7 @@ func (c *conn) close() {
 		s.shut()
 	}
 	c.mu.Unlock()
-	c.server.poller.remove(c)
+	c.server.poller.Remove(c.raw)
 	c.socket.Discard()
 	c.server.remove(c)
 }

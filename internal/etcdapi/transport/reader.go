@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/quarrystone/steadyhand/internal/poll"
 )
 
 // bandwidthProbe is the PING that grpc-go sends whenever it receives data and has none unanswered,
@@ -27,6 +29,22 @@ type reader struct {
 
 	decoder *hpack.Decoder
 	request request // whose headers are arriving, if its stream is not 0
+}
+
+// park leaves the reading to the poller, if it can.
+func (c *conn) park() bool {
+	c.mu.Lock() // so that the socket is open, and its removal is still to come
+	defer c.mu.Unlock()
+	return !c.closed && c.server.poller.Add(c.raw, c)
+}
+
+// polled runs on the poller.
+func (c *conn) polled(in poll.Input) {
+	if len(in.Data) == 0 {
+		c.close()
+		return
+	}
+	c.receiveSealed(in.Data, in.Scratch)
 }
 
 // readBlocking serves a connection that the poller cannot.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/queue"
 )
 
@@ -66,7 +67,7 @@ type Server struct {
 
 	stop      context.CancelFunc
 	running   sync.WaitGroup // the goroutines that read and write
-	poller    *poller
+	poller    *poll.Poller[*conn]
 	unflushed *queue.Queue[*conn] // each connection at most once
 	flushed   chan struct{}       // closed when the flusher comes to a nil
 	heldBytes atomic.Int64
@@ -83,12 +84,12 @@ type Server struct {
 // NewServer returns a server for methods, which are keyed by path. It must be closed.
 func NewServer(methods map[string]Method, limits Limits) *Server {
 	s := &Server{
-		methods: methods, limits: limits, poller: newPoller(), unflushed: queue.New[*conn](0),
+		methods: methods, limits: limits, poller: poll.New((*conn).polled), unflushed: queue.New[*conn](0),
 		conns: map[*conn]struct{}{}, flushed: make(chan struct{}), drained: make(chan struct{}),
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.running.Go(s.poller.run)
+	s.running.Go(s.poller.Run)
 	s.running.Go(func() { s.flush(ctx) })
 	return s
 }
@@ -107,7 +108,7 @@ func (s *Server) Serve(socket Socket) (taken bool) {
 	defer s.running.Done()
 
 	c.wake() // for our settings
-	if c.receive(socket.Received) && c.receiveSealed(nil, new([]byte)) && !s.poller.add(c) {
+	if c.receive(socket.Received) && c.receiveSealed(nil, new([]byte)) && !c.park() {
 		s.running.Go(c.readBlocking)
 	}
 	return true
@@ -159,7 +160,7 @@ func (s *Server) GoAway(before Farewell) {
 // socket has been offered its goodbye.
 func (s *Server) Abandon(before Farewell) {
 	s.abandoned.Store(true)
-	s.poller.close()
+	s.poller.Close()
 	for _, c := range s.list(true) {
 		c.farewell(before)
 		c.abandon()
@@ -180,7 +181,7 @@ func (s *Server) Drained() <-chan struct{} { return s.drained }
 
 // Close ends every connection, and cancels its calls.
 func (s *Server) Close() {
-	s.poller.close()
+	s.poller.Close()
 	for _, c := range s.list(true) {
 		c.close()
 	}

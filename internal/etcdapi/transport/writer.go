@@ -44,7 +44,7 @@ func (s *Server) flush(ctx context.Context) {
 				continue
 			}
 			data := c.fill(b)
-			if rest := data[c.raw.tryWrite(data):]; len(rest) > 0 || len(data) >= writeBytes {
+			if rest := data[c.raw.TryWrite(data):]; len(rest) > 0 || len(data) >= writeBytes {
 				rest = append([]byte(nil), rest...)
 				s.running.Go(func() { c.drain(rest) })
 			} else if c.wrote() {

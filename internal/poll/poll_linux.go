@@ -1,0 +1,178 @@
+package poll
+
+import (
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// readBytes is how much is taken from one socket before turning to the next.
+	readBytes = 64 << 10
+	// maxReady is how many sockets one system call can report.
+	maxReady = 128
+)
+
+// A Poller reads many sockets on one goroutine. C is its user's type for a connection.
+// Its methods are safe for concurrent use.
+type Poller[C any] struct {
+	receive func(C, Input)
+	file    *os.File // the epoll instance, on which the runtime's own poller waits
+	control syscall.RawConn
+	closed  atomic.Bool
+
+	mu      sync.Mutex
+	entries map[int32]entry[C] // by descriptor
+}
+
+type entry[C any] struct {
+	socket *Socket
+	conn   C
+}
+
+// New returns a poller that passes what it reads to receive, which must not block. It returns nil
+// if the system has no room for one.
+func New[C any](receive func(C, Input)) *Poller[C] {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	_ = unix.SetNonblock(fd, true)
+	p := &Poller[C]{receive: receive, file: os.NewFile(uintptr(fd), "epoll"), entries: map[int32]entry[C]{}}
+	p.control, _ = p.file.SyscallConn() // It fails only for a nil file.
+	return p
+}
+
+// Add makes the poller the reader of s, if it can be. The socket must stay open until Remove.
+func (p *Poller[C]) Add(s *Socket, conn C) (ok bool) {
+	if p == nil || s == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ok = p.change(unix.EPOLL_CTL_ADD, s); ok {
+		p.entries[s.fd] = entry[C]{s, conn}
+	}
+	return ok
+}
+
+// Remove undoes Add, if there was one. Unless the caller is receive, with this socket's input,
+// one more input may follow.
+func (p *Poller[C]) Remove(s *Socket) {
+	if p == nil || s == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.change(unix.EPOLL_CTL_DEL, s)
+	delete(p.entries, s.fd)
+}
+
+func (p *Poller[C]) change(op int, s *Socket) (ok bool) {
+	_ = p.control.Control(func(epoll uintptr) {
+		ok = unix.EpollCtl(int(epoll), op, int(s.fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP, Fd: s.fd}) == nil
+	})
+	return ok
+}
+
+// Run reads until Close.
+func (p *Poller[C]) Run() {
+	if p == nil {
+		return
+	}
+	events, r := make([]unix.EpollEvent, maxReady), newReader()
+	_ = p.control.Read(func(epoll uintptr) (done bool) {
+		for !p.closed.Load() {
+			n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+			if errno == unix.EINTR {
+				continue
+			} else if errno != 0 || n == 0 {
+				return false
+			}
+			p.serve(events[:n], r)
+		}
+		return true
+	})
+}
+
+func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
+	var ready [maxReady]entry[C]
+	p.mu.Lock()
+	for i, event := range events {
+		ready[i] = p.entries[event.Fd]
+	}
+	p.mu.Unlock()
+	for i, e := range ready[:len(events)] {
+		if e.socket == nil || p.closed.Load() {
+			continue
+		}
+		if data, ok := r.read(e.socket); ok {
+			p.receive(e.conn, Input{Data: data, HungUp: events[i].Events&unix.EPOLLRDHUP != 0, Scratch: &r.scratch})
+		}
+	}
+}
+
+// Close waits until the poller has stopped reading. It may be called many times.
+func (p *Poller[C]) Close() {
+	if p != nil && !p.closed.Swap(true) {
+		_ = p.file.Close()
+	}
+}
+
+// A reader holds what all of a poller's reads share.
+type reader struct {
+	buffer, scratch []byte
+	attempt         func(fd uintptr) // made once, since a closure for each read would be allocated
+	n               int
+	errno           syscall.Errno
+}
+
+func newReader() *reader {
+	r := &reader{buffer: make([]byte, readBytes)}
+	r.attempt = func(fd uintptr) { r.n, r.errno = transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
+	return r
+}
+
+// read reports false if there was nothing to read after all.
+func (r *reader) read(s *Socket) (data []byte, ok bool) {
+	r.n, r.errno = 0, 0
+	_ = s.control.Control(r.attempt) // A closed socket reads as ended.
+	return r.buffer[:r.n], r.errno != unix.EAGAIN && r.errno != unix.EINTR
+}
+
+// NewSocket returns nil unless conn is plain TCP.
+func NewSocket(conn net.Conn) *Socket {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	control, err := tcp.SyscallConn()
+	s := &Socket{TCPConn: tcp, control: control}
+	if err != nil || control.Control(func(fd uintptr) { s.fd = int32(fd) }) != nil {
+		return nil
+	}
+	return s
+}
+
+// TryWrite returns how much of p the socket took at once. Errors are left for an ordinary write to find.
+func (s *Socket) TryWrite(p []byte) (n int) {
+	if s != nil && len(p) > 0 {
+		_ = s.control.Control(func(fd uintptr) { n, _ = transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) })
+	}
+	return n
+}
+
+// transfer reads or writes a non-blocking socket. The runtime is not told, or it would pass
+// this thread's processor to another thread in the middle of many such calls.
+func transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}

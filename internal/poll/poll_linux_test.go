@@ -1,0 +1,82 @@
+package poll
+
+import (
+	"io"
+	"net"
+	"sync"
+	"testing"
+)
+
+// connect returns the two ends of a TCP connection.
+func connect(t *testing.T) (near net.Conn, far *Socket) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if near, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = near.Close(), accepted.Close() })
+	return near, NewSocket(accepted)
+}
+
+func TestASocketIsReadOnlyBetweenAddAndRemove(t *testing.T) {
+	type input struct {
+		data   string
+		hungUp bool
+	}
+	var p *Poller[*Socket]
+	inputs := make(chan input, 8)
+	p = New(func(s *Socket, in Input) {
+		p.Remove(s)
+		inputs <- input{string(in.Data), in.HungUp}
+	})
+	var running sync.WaitGroup
+	running.Go(p.Run)
+	defer running.Wait()
+	defer p.Close()
+
+	near, far := connect(t)
+	expect := func(want input) {
+		t.Helper()
+		if !p.Add(far, far) {
+			t.Fatal("the socket was not taken")
+		}
+		if got := <-inputs; got != want {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+	}
+	near.Write([]byte("a"))
+	expect(input{data: "a"})
+	near.Write([]byte("b"))
+	if got, err := io.ReadAll(io.LimitReader(far, 1)); string(got) != "b" {
+		t.Fatalf("an ordinary read got %q, %v", got, err)
+	}
+	near.Close()
+	expect(input{hungUp: true})
+}
+
+func TestReadingAllocatesNothing(t *testing.T) {
+	_, far := connect(t)
+	r := newReader()
+	if n := testing.AllocsPerRun(100, func() { r.read(far) }); n != 0 {
+		t.Errorf("%v allocations a read", n)
+	}
+}
+
+func TestTryWriteStopsAtAFullSocket(t *testing.T) {
+	near, far := connect(t)
+	data, sent := make([]byte, 1<<20), 0
+	for n := len(data); n == len(data); sent += n {
+		n = far.TryWrite(data)
+	}
+	far.Close()
+	if got, err := io.Copy(io.Discard, near); got != int64(sent) || sent == 0 {
+		t.Errorf("%d bytes were taken, and %d arrived: %v", sent, got, err)
+	}
+}
