@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -23,21 +22,6 @@ var (
 	errNoDowngrade = status.Error(codes.Unimplemented,
 		"steadyhand: there is no downgrade; to go back to an older version, restore a backup that it made")
 )
-
-// operation describes a unary call that is decoded, and may wait.
-func operation[Request any, Response proto.Message](g *generation, name string, answer func(context.Context, *Request) (Response, error)) grpc.MethodDesc {
-	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		req := new(Request)
-		if err := decode(req); err != nil {
-			return nil, err
-		}
-		if err := g.admit(ctx); err != nil {
-			return nil, err
-		}
-		return answer(ctx, req)
-	}
-	return grpc.MethodDesc{MethodName: name, Handler: handler}
-}
 
 func describeAlarms(st *service.Status) (lines []string) {
 	for _, a := range st.Alarms {

@@ -103,8 +103,8 @@ func (g *generation) command(name string, op api.Op) grpc.MethodDesc {
 	return grpc.MethodDesc{MethodName: name, Handler: handler}
 }
 
-// query describes a unary call that is answered from local knowledge.
-func query[Request any, Response proto.Message](g *generation, name string, answer func(*Request) (Response, error)) grpc.MethodDesc {
+// operation describes a unary call that is decoded, and may wait.
+func operation[Request any, Response proto.Message](g *generation, name string, answer func(context.Context, *Request) (Response, error)) grpc.MethodDesc {
 	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		req := new(Request)
 		if err := decode(req); err != nil {
@@ -113,9 +113,14 @@ func query[Request any, Response proto.Message](g *generation, name string, answ
 		if err := g.admit(ctx); err != nil {
 			return nil, err
 		}
-		return answer(req)
+		return answer(ctx, req)
 	}
 	return grpc.MethodDesc{MethodName: name, Handler: handler}
+}
+
+// query is an operation that is answered from local knowledge.
+func query[Request any, Response proto.Message](g *generation, name string, answer func(*Request) (Response, error)) grpc.MethodDesc {
+	return operation(g, name, func(_ context.Context, req *Request) (Response, error) { return answer(req) })
 }
 
 func (g *generation) stream(name string, bidirectional bool, serve func(grpc.ServerStream) error) grpc.StreamDesc {
