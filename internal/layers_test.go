@@ -24,7 +24,7 @@ var layers = []string{
 	"etcdflags demo",
 	"lab sim local",
 	"node",
-	"console metrics",
+	"console metrics ports heap logqueue",
 	"survey",
 	"relay client history budget",
 	"replica etcdapi native peer login secure",

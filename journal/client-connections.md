@@ -19,7 +19,7 @@ of leader for 3 faults. Keeping goroutines and pacing the broadcast would have c
 | Pacing, with 3,000 stock clients at 20,000 a second | Cycle | Every | Time that others spent assisting |
 |---|--:|--:|--:|
 | the runtime's, with a 384 MB ballast | 58-68 ms | 12 s | 93-143 ms |
-| asked for after 640 MB of garbage, with no goal (`node.ManageHeap`) | 51-69 ms | 14 s | 46-116 ms |
+| asked for after 640 MB of garbage, with no goal (`heap.Manage`) | 51-69 ms | 14 s | 46-116 ms |
 
 Wrong guess: that a collection with no goal in sight would make nobody assist. A goroutine with no credit assists for
 a fixed minimum, however small its debt, and there are thousands. We kept the second for its steady size and because

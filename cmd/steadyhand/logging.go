@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/quarrystone/steadyhand/internal/logqueue"
 	"github.com/quarrystone/steadyhand/internal/node"
 )
 
@@ -27,7 +28,7 @@ func (l *logFlags) open(cfg *node.Config) error {
 	if l.format != "console" && l.format != "json" {
 		return fmt.Errorf("--log-format must be console or json, not %q", l.format)
 	}
-	cfg.LogOutput = node.NewLogOutput(os.Stderr)
+	cfg.LogOutput = logqueue.New(os.Stderr)
 	options := &slog.HandlerOptions{Level: level}
 	if cfg.Log = slog.New(slog.NewTextHandler(cfg.LogOutput, options)); l.format == "json" {
 		cfg.Log = slog.New(slog.NewJSONHandler(cfg.LogOutput, options))

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/quarrystone/steadyhand/internal/heap"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/relay"
 )
@@ -34,7 +35,7 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 				return err
 			}
 			defer cfg.LogOutput.Close()
-			go node.ManageHeap(cmd.Context(), relayGarbageBytes)
+			go heap.Manage(cmd.Context(), relayGarbageBytes)
 			return node.RunRelay(cmd.Context(), cfg, upstream)
 		},
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/budget"
 	"github.com/quarrystone/steadyhand/internal/etcdflags"
+	"github.com/quarrystone/steadyhand/internal/heap"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/replica"
 )
@@ -62,7 +63,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				cfg.Log.Warn(note)
 			}
 
-			go node.ManageHeap(cmd.Context(), cfg.Budget.GarbageBytes)
+			go heap.Manage(cmd.Context(), cfg.Budget.GarbageBytes)
 			return run(cmd.Context(), cfg)
 		},
 	}

@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +15,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/login"
+	"github.com/quarrystone/steadyhand/internal/logqueue"
 	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -45,7 +45,7 @@ type Config struct {
 	ListenMetricsURLs []string // for the console and Prometheus; may be empty
 
 	Log       *slog.Logger
-	LogOutput *LogOutput // if Log writes to one, so that it can be measured
+	LogOutput *logqueue.Writer // if Log writes to one, so that it can be measured
 	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
 	WrapFolder func(disk.FS) disk.FS
 }
@@ -74,7 +74,7 @@ func (c *Config) parseCluster() (*cluster, error) {
 		if !ok || name == "" {
 			return nil, fmt.Errorf("--initial-cluster: %q is not name=URL", item)
 		}
-		address, err := hostPort(peerURL)
+		address, err := ports.HostPort(peerURL)
 		if err != nil {
 			return nil, fmt.Errorf("--initial-cluster: %w", err)
 		}
@@ -122,15 +122,4 @@ func (c *Config) aloneCluster() string {
 func hashID(parts []string) uint64 {
 	sum := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
 	return binary.BigEndian.Uint64(sum[:])>>1 | 1
-}
-
-func hostPort(rawURL string) (string, error) {
-	u, err := url.Parse(rawURL)
-	switch {
-	case err != nil:
-		return "", err
-	case u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || strings.Trim(u.Path, "/") != "":
-		return "", fmt.Errorf("%q is not of the form http://host:port or https://host:port", rawURL)
-	}
-	return net.JoinHostPort(u.Hostname(), u.Port()), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/latency"
 	"github.com/quarrystone/steadyhand/internal/metrics"
 	"github.com/quarrystone/steadyhand/internal/native"
+	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/survey"
 )
 
@@ -39,25 +40,24 @@ func (n *node) serveConsole() (stop func(), err error) {
 	if len(n.cfg.ListenMetricsURLs) == 0 {
 		return func() {}, nil
 	}
-	listeners, err := listen("--listen-metrics-urls", n.cfg.ListenMetricsURLs, n.keys.clients)
+	listeners, err := ports.Listen("--listen-metrics-urls", n.cfg.ListenMetricsURLs, n.keys.clients)
 	if err != nil {
-		closeAll(listeners)
+		ports.CloseAll(listeners)
 		return nil, err
 	}
 	board, mux := new(console.Board), http.NewServeMux()
 	board.Register(mux, "")
 	gateway.AddProbes(mux, n)
 	n.addDiagnostics(mux)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: ports.GreetingTimeout, IdleTimeout: time.Minute}
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { board.Follow(ctx, func() console.Look { return console.Look{Report: n.report()} }) })
 	running.Go(func() {
-		// Past the clients' limit, so that a crowd of them does not blind the operator.
-		accept(ctx, listeners, descriptorLimit()+reservedDescriptors/8, nil, func(l net.Listener, socket net.Conn) {
-			if conn := handshake(ctx, l, socket); conn != nil {
-				_ = server.Serve(&oneConn{conn: conn, address: conn.LocalAddr()})
+		ports.Accept(ctx, listeners, ports.ConsoleDescriptors(), nil, func(l net.Listener, socket net.Conn) {
+			if conn := ports.Handshake(ctx, l, socket); conn != nil {
+				ports.ServeHTTP(server, conn)
 			}
 		})
 		server.Close()

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
+	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -67,7 +68,7 @@ func (n *node) overhear(ctx context.Context, listener net.Listener) *wire.Hello 
 	if err != nil {
 		return nil
 	}
-	if conn = handshake(ctx, listener, conn); conn == nil || !n.admitsPeer(conn, peerURLsOf(n.cluster.roster)) {
+	if conn = ports.Handshake(ctx, listener, conn); conn == nil || !n.admitsPeer(conn, peerURLsOf(n.cluster.roster)) {
 		return nil
 	}
 	hello, err := peer.Overhear(conn)
@@ -80,8 +81,8 @@ func (n *node) overhear(ctx context.Context, listener net.Listener) *wire.Hello 
 // invites reports whether a greeting is for the member at one of the given peer URLs.
 func invites(h *wire.Hello, peerURLs []string) bool {
 	return members.WellFormed(h.GetRoster()) && slices.ContainsFunc(members.Find(h.Roster, h.To).GetPeerUrls(), func(listed string) bool {
-		address, err := hostPort(listed)
-		return err == nil && slices.ContainsFunc(peerURLs, func(u string) bool { own, _ := hostPort(u); return own == address })
+		address, err := ports.HostPort(listed)
+		return err == nil && slices.ContainsFunc(peerURLs, func(u string) bool { own, _ := ports.HostPort(u); return own == address })
 	})
 }
 
@@ -94,7 +95,7 @@ func (e effects) SetRoster(roster *wire.Roster) {
 			continue
 		}
 		var err error
-		if addresses[m.Id], err = hostPort(m.PeerUrls[0]); err != nil {
+		if addresses[m.Id], err = ports.HostPort(m.PeerUrls[0]); err != nil {
 			n.log.Warn("a member cannot be called", "error", err)
 		}
 	}

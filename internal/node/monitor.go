@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/latency"
+	"github.com/quarrystone/steadyhand/internal/logqueue"
 	"github.com/quarrystone/steadyhand/internal/native"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -162,7 +163,7 @@ func (n *node) Figures() *service.Figures {
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
 	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes))
 	if o := n.cfg.LogOutput; o != nil {
-		f.Queues = append(f.Queues, service.Bytes("log_lines", o.lines.Bytes(), logBytes))
+		f.Queues = append(f.Queues, service.Bytes("log_lines", o.Bytes(), logqueue.MaxBytes))
 	}
 	if s := n.monitor.servers.Load(); s != nil {
 		f.Queues = slices.Concat(f.Queues, s.native.Queues(), s.native.FullestQueues(), s.etcd.FullestQueues())

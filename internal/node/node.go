@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/login"
 	"github.com/quarrystone/steadyhand/internal/peer"
+	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/storage"
@@ -65,7 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	for _, advertised := range cfg.AdvertiseClientURLs {
 		// One that is also listened on may be only the default, and is checked under that flag.
-		if _, err := hostPort(advertised); err != nil && !slices.Contains(cfg.ListenClientURLs, advertised) {
+		if _, err := ports.HostPort(advertised); err != nil && !slices.Contains(cfg.ListenClientURLs, advertised) {
 			return fmt.Errorf("--advertise-client-urls: %w", err)
 		}
 	}
@@ -82,13 +83,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer folder.Close()
-	clientListeners, err := listen("--listen-client-urls", cfg.ListenClientURLs, n.keys.clients)
-	defer closeAll(clientListeners)
+	clientListeners, err := ports.Listen("--listen-client-urls", cfg.ListenClientURLs, n.keys.clients)
+	defer ports.CloseAll(clientListeners)
 	if err != nil {
 		return err
 	}
-	peerListeners, err := listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
-	defer closeAll(peerListeners)
+	peerListeners, err := ports.Listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
+	defer ports.CloseAll(peerListeners)
 	if err != nil {
 		return err
 	}
@@ -168,8 +169,8 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.transport.Run(running) })
 	others.Go(func() { n.backUpOnSchedule(running) })
 	others.Go(func() {
-		accept(running, peerListeners, descriptorLimit()+reservedDescriptors/4, nil, func(l net.Listener, socket net.Conn) {
-			if conn := handshake(running, l, socket); conn != nil {
+		ports.Accept(running, peerListeners, ports.PeerDescriptors(), nil, func(l net.Listener, socket net.Conn) {
+			if conn := ports.Handshake(running, l, socket); conn != nil {
 				n.servePeer(running, conn)
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/native"
+	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/relay"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -26,13 +27,13 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		return err
 	}
 	defer keys.watch()()
-	listeners, err := listen("--listen-client-urls", cfg.ListenClientURLs, keys.clients)
-	defer closeAll(listeners)
+	listeners, err := ports.Listen("--listen-client-urls", cfg.ListenClientURLs, keys.clients)
+	defer ports.CloseAll(listeners)
 	if err != nil {
 		return err
 	}
 	for _, l := range listeners {
-		if _, secured := l.(secureListener); !secured && !isLoopback(l) {
+		if !ports.IsSecure(l) && !ports.IsLoopback(l) {
 			cfg.Log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
 		}
 	}
@@ -42,7 +43,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	if cfg.EnablePprof {
 		addProfiles(mux)
 	}
-	httpServer := &http.Server{Handler: mux, ConnContext: gateway.ConnContext, ReadHeaderTimeout: greetingTimeout, IdleTimeout: time.Minute}
+	httpServer := &http.Server{Handler: mux, ConnContext: gateway.ConnContext, ReadHeaderTimeout: ports.GreetingTimeout, IdleTimeout: time.Minute}
 
 	// The relay outlives its servers, so that the calls which they hold are answered.
 	relaying, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -57,6 +58,6 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		httpServer.Close()
 	})
 	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
-	acceptClients(ctx, listeners, cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
+	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
 	return nil
 }

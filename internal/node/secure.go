@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 
+	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/secure"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -30,8 +30,6 @@ type ClientLimits struct {
 // keys are nil for a side that has no https URL.
 type keys struct{ clients, peers *secure.Keys }
 
-func isHTTPS(url string) bool { return strings.HasPrefix(strings.ToLower(url), "https:") }
-
 func peerURLsOf(roster *wire.Roster) (urls []string) {
 	for _, m := range roster.Members {
 		urls = append(urls, m.PeerUrls...)
@@ -42,14 +40,14 @@ func peerURLsOf(roster *wire.Roster) (urls []string) {
 func (c *Config) loadKeys(cluster *cluster) (k keys, err error) {
 	clients, peers := &c.Security.Clients, &c.Security.Peers
 	peerURLs := append(peerURLsOf(cluster.roster), c.ListenPeerURLs...)
-	clientTLS := slices.ContainsFunc(slices.Concat(c.ListenClientURLs, c.ListenMetricsURLs), isHTTPS)
-	peerTLS := slices.ContainsFunc(peerURLs, isHTTPS)
+	clientTLS := slices.ContainsFunc(slices.Concat(c.ListenClientURLs, c.ListenMetricsURLs), ports.IsHTTPS)
+	peerTLS := slices.ContainsFunc(peerURLs, ports.IsHTTPS)
 	switch {
 	case clientTLS && (clients.CertFile == "" || clients.KeyFile == ""):
 		return k, errors.New("an https URL for clients needs --cert-file and --key-file")
 	case clients.TrustedCAFile == "" && (clients.CertAuth || clients.CRLFile != "" || len(clients.Proxies)+len(clients.AllowedHostnames) > 0):
 		return k, errors.New("checking clients' certificates needs --trusted-ca-file")
-	case peerTLS && slices.ContainsFunc(peerURLs, func(u string) bool { return !isHTTPS(u) }):
+	case peerTLS && slices.ContainsFunc(peerURLs, func(u string) bool { return !ports.IsHTTPS(u) }):
 		return k, errors.New("--listen-peer-urls and --initial-cluster must be all https or all http")
 	case peerTLS && (peers.CertFile == "" || peers.KeyFile == "" || peers.TrustedCAFile == ""):
 		return k, errors.New("https between peers needs --peer-cert-file, --peer-key-file and --peer-trusted-ca-file")
@@ -90,28 +88,6 @@ func (k keys) dialPeer(ctx context.Context, socket net.Conn, address string) (ne
 	return k.peers.Dial(ctx, socket, address)
 }
 
-// A secureListener's connections must go through handshake.
-type secureListener struct {
-	*net.TCPListener
-	keys *secure.Keys
-}
-
-// handshake returns a connection that l accepted, ready for use, or closes it and returns nil.
-func handshake(ctx context.Context, l net.Listener, socket net.Conn) net.Conn {
-	secured, ok := l.(secureListener)
-	if !ok {
-		return socket
-	}
-	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
-	defer cancel()
-	conn, err := secured.keys.Accept(ctx, socket)
-	if err != nil {
-		socket.Close()
-		return nil
-	}
-	return conn
-}
-
 // admitsPeer reports whether a connection to a peer URL is from one of the members that this
 // replica knows of, and closes it if not. That keeps out a client whose certificate has the same CA.
 // A member added meanwhile gets in once this replica, which calls the others itself, has heard of it.
@@ -121,7 +97,7 @@ func (n *node) admitsPeer(conn net.Conn, peerURLs []string) bool {
 	}
 	var addresses []string
 	for _, u := range peerURLs {
-		address, _ := hostPort(u)
+		address, _ := ports.HostPort(u)
 		addresses = append(addresses, address)
 	}
 	return n.keys.peers.Admits(conn, addresses)
@@ -145,7 +121,7 @@ func (n *node) servePeer(ctx context.Context, conn net.Conn) {
 // once the replica serves.
 func (n *node) warnIfExposed(ctx context.Context, clients, peers []net.Listener) {
 	for _, l := range peers {
-		if _, secured := l.(secureListener); !secured && !isLoopback(l) {
+		if !ports.IsSecure(l) && !ports.IsLoopback(l) {
 			n.log.Warn("listening for peers beyond loopback without TLS: whoever can reach this address can read and change everything", "address", l.Addr())
 		}
 	}
@@ -157,8 +133,8 @@ func (n *node) warnIfExposed(ctx context.Context, clients, peers []net.Listener)
 		}
 	}
 	for _, l := range clients {
-		switch _, secured := l.(secureListener); {
-		case isLoopback(l):
+		switch secured := ports.IsSecure(l); {
+		case ports.IsLoopback(l):
 		case !n.RecentAuth().Enabled() && (!secured || n.cfg.Security.Clients.TrustedCAFile == ""):
 			n.log.Warn("listening for clients beyond loopback with neither client certificates nor authentication: whoever can reach this address can read and change everything", "address", l.Addr())
 		case !secured:
@@ -166,5 +142,3 @@ func (n *node) warnIfExposed(ctx context.Context, clients, peers []net.Listener)
 		}
 	}
 }
-
-func isLoopback(l net.Listener) bool { return l.Addr().(*net.TCPAddr).IP.IsLoopback() }

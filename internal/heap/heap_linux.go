@@ -1,4 +1,4 @@
-package node
+package heap
 
 import "golang.org/x/sys/unix"
 

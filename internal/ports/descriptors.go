@@ -1,4 +1,4 @@
-package node
+package ports
 
 import (
 	"net"
@@ -8,8 +8,14 @@ import (
 // reservedDescriptors are kept from clients, for the log, checkpoints and peers.
 const reservedDescriptors = 256
 
-// descriptorLimit returns the first descriptor number that a client may not hold.
-func descriptorLimit() uint64 {
+// ConsoleDescriptors is past the clients' limit, so that a crowd of them does not blind the operator.
+func ConsoleDescriptors() uint64 { return clientDescriptors() + reservedDescriptors/8 }
+
+// PeerDescriptors is past both, so that neither cuts the replica off.
+func PeerDescriptors() uint64 { return clientDescriptors() + reservedDescriptors/4 }
+
+// clientDescriptors returns the first descriptor number that a client may not hold.
+func clientDescriptors() uint64 {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return 1024 - reservedDescriptors

@@ -1,4 +1,5 @@
-package node
+// Package heap decides when a server's process collects garbage.
+package heap
 
 import (
 	"context"
@@ -10,20 +11,20 @@ import (
 )
 
 const (
-	heapCheckEvery = 50 * time.Millisecond
+	checkEvery = 50 * time.Millisecond
 	// An idle replica collects after this long, once it has so much garbage.
 	idleCollectEvery = time.Minute
 	idleGarbageBytes = 16 << 20
 )
 
-// ManageHeap takes over the pacing of garbage collection in a process that runs one replica,
+// Manage takes over the pacing of garbage collection in a process that runs one replica or relay,
 // until ctx ends, unless GOGC is set. The heap may grow by garbageBytes between two collections.
 //
 // The heap holds only what is in passing, and its scanning is mostly goroutines' stacks. The
 // runtime would collect it many times a second, and each time so late that whoever allocates,
 // the loop included, is made to help. A collection that is asked for, with no limit in sight,
 // runs on spare processors alone.
-func ManageHeap(ctx context.Context, garbageBytes int) {
+func Manage(ctx context.Context, garbageBytes int) {
 	// With one processor, the loop would wait out each sync and each collection.
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
@@ -38,7 +39,7 @@ func ManageHeap(ctx context.Context, garbageBytes int) {
 	runtime.GC()
 
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	ticker := time.NewTicker(heapCheckEvery)
+	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
 	for collectedAt := time.Now(); ; {
 		select {

@@ -1,14 +1,13 @@
-package node
+package ports
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
 
 	"github.com/quarrystone/steadyhand/internal/native"
 )
 
-// A headcount enforces ClientLimits.Connections.
+// A headcount limits the clients' connections, over all protocols.
 type headcount struct {
 	limit  int
 	native *native.Server // counts its own
@@ -25,29 +24,4 @@ func (h *headcount) enter() (leave func(), ok bool) {
 		return nil, false
 	}
 	return sync.OnceFunc(func() { h.others.Add(-1) }), true
-}
-
-// A rewoundConn gives back the bytes that were read to tell its protocol.
-type rewoundConn struct {
-	net.Conn
-	unread []byte
-	leave  func()
-}
-
-func (c *rewoundConn) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
-
-func (c *rewoundConn) CloseWrite() error {
-	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
-}
-
-func (c *rewoundConn) Close() error {
-	c.leave()
-	return c.Conn.Close()
 }

@@ -1,0 +1,62 @@
+package ports
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/native"
+)
+
+const http2Preface = "PRI * HT"
+
+// AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
+func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
+	clients := &headcount{limit: limit, native: nativeServer}
+	Accept(ctx, listeners, clientDescriptors(), etcdServer.Preoccupied, func(l net.Listener, socket net.Conn) {
+		leave, room := clients.enter()
+		if !room {
+			socket.Close()
+			return
+		}
+		conn := Handshake(ctx, l, socket)
+		if conn == nil {
+			leave()
+			return
+		}
+		switch greeting, err := readGreeting(ctx, conn); {
+		case err != nil:
+			leave()
+			conn.Close()
+		case string(greeting) == api.Preface:
+			leave()
+			nativeServer.ServeConn(conn)
+		case api.IsOtherPreface(greeting):
+			refuseVersion(conn, greeting)
+			leave()
+		case string(greeting) == http2Preface:
+			etcdServer.ServeConn(conn, greeting, leave)
+		default:
+			ServeHTTP(httpServer, &rewoundConn{conn, greeting, leave})
+		}
+	})
+}
+
+// readGreeting reads the bytes that tell a connection's protocol. Once ctx has ended it fails even
+// if they came, because conn is then being closed, and the native server's poller would wait for
+// ever on a descriptor that was closed behind its back.
+func readGreeting(ctx context.Context, conn net.Conn) ([]byte, error) {
+	greeting := make([]byte, len(api.Preface))
+	_ = conn.SetReadDeadline(time.Now().Add(GreetingTimeout))
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	_, err := io.ReadFull(conn, greeting)
+	if !stop() {
+		return nil, ctx.Err()
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+	return greeting, err
+}

@@ -1,0 +1,122 @@
+// Package ports opens a server's ports, accepts connections within the process's descriptors,
+// secures them, and hands each client's to the server of the protocol that it speaks.
+package ports
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/secure"
+)
+
+// GreetingTimeout is how long a new connection has for its handshake, and again to show which protocol it speaks.
+const GreetingTimeout = 10 * time.Second
+
+// HostPort returns the address in a URL.
+func HostPort(rawURL string) (string, error) {
+	u, err := url.Parse(rawURL)
+	switch {
+	case err != nil:
+		return "", err
+	case u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || strings.Trim(u.Path, "/") != "":
+		return "", fmt.Errorf("%q is not of the form http://host:port or https://host:port", rawURL)
+	}
+	return net.JoinHostPort(u.Hostname(), u.Port()), nil
+}
+
+// IsHTTPS reports whether a URL asks for TLS.
+func IsHTTPS(url string) bool { return strings.HasPrefix(strings.ToLower(url), "https:") }
+
+// Listen opens the URLs that were given with flag. Even after an error, what it returns must be closed.
+func Listen(flag string, urls []string, keys *secure.Keys) (listeners []net.Listener, err error) {
+	for _, u := range urls {
+		address, err := HostPort(u)
+		if err != nil {
+			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		l, err := net.Listen("tcp", address)
+		if err != nil {
+			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		if IsHTTPS(u) {
+			l = secureListener{l.(*net.TCPListener), keys}
+		}
+		listeners = append(listeners, l)
+	}
+	if len(listeners) == 0 {
+		return nil, fmt.Errorf("%s is empty", flag)
+	}
+	return listeners, nil
+}
+
+// CloseAll closes listeners.
+func CloseAll(listeners []net.Listener) {
+	for _, l := range listeners {
+		l.Close()
+	}
+}
+
+// Accept serves each connection on its own goroutine, until ctx and all of them have ended.
+// It closes at once those whose descriptors are not below limit. Serve must begin with Handshake.
+// While busy, unless that is nil, connections are left waiting in the kernel.
+func Accept(ctx context.Context, listeners []net.Listener, limit uint64, busy func() bool, serve func(net.Listener, net.Conn)) {
+	defer context.AfterFunc(ctx, func() { CloseAll(listeners) })()
+	var wg sync.WaitGroup
+	for _, l := range listeners {
+		wg.Go(func() {
+			for {
+				for busy != nil && busy() && ctx.Err() == nil {
+					time.Sleep(50 * time.Millisecond)
+				}
+				switch conn, err := l.Accept(); {
+				case err == nil && beyond(conn, limit):
+					conn.Close()
+				case err == nil:
+					wg.Go(func() { serve(l, conn) })
+				case errors.Is(err, net.ErrClosed):
+					return
+				default: // out of descriptors, most likely
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// A secureListener's connections must go through Handshake.
+type secureListener struct {
+	*net.TCPListener
+	keys *secure.Keys
+}
+
+// Handshake returns a connection that l accepted, ready for use, or closes it and returns nil.
+func Handshake(ctx context.Context, l net.Listener, socket net.Conn) net.Conn {
+	secured, ok := l.(secureListener)
+	if !ok {
+		return socket
+	}
+	ctx, cancel := context.WithTimeout(ctx, GreetingTimeout)
+	defer cancel()
+	conn, err := secured.keys.Accept(ctx, socket)
+	if err != nil {
+		socket.Close()
+		return nil
+	}
+	return conn
+}
+
+// IsSecure reports whether l's connections use TLS.
+func IsSecure(l net.Listener) bool {
+	_, secured := l.(secureListener)
+	return secured
+}
+
+// IsLoopback reports whether only this host can reach l.
+func IsLoopback(l net.Listener) bool { return l.Addr().(*net.TCPAddr).IP.IsLoopback() }
