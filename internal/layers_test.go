@@ -39,7 +39,7 @@ var layers = []string{
 var onlyImports = map[string]string{
 	"client":  "api",
 	"history": "",
-	"lab":     "api client history secure chart",
+	"lab":     "api client history secure chart heap",
 	"etcdapi": "api service queue poll",
 	"native":  "api service queue poll",
 }

@@ -69,7 +69,7 @@ func run(ctx context.Context, args []string) error {
 		rows, err := savedRows()
 		return errors.Join(err, writeRows(os.Stdout, rows))
 	}
-	return errors.New(usage)
+	return errors.New(usage) //nolint:staticcheck // It is a page of help, not a phrase.
 }
 
 func measureCommand(ctx context.Context, args []string) error {

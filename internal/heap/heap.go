@@ -1,4 +1,4 @@
-// Package heap decides when a server's process collects garbage.
+// Package heap decides when a process collects garbage.
 package heap
 
 import (
@@ -17,7 +17,7 @@ const (
 	idleGarbageBytes = 16 << 20
 )
 
-// Manage takes over the pacing of garbage collection in a process that runs one replica or relay,
+// Manage takes over the pacing of garbage collection in a process that runs one replica, relay or load,
 // until ctx ends, unless GOGC is set. The heap may grow by garbageBytes between two collections.
 //
 // The heap holds only what is in passing, and its scanning is mostly goroutines' stacks. The

@@ -53,7 +53,6 @@ func Conduct(ctx context.Context) error {
 	if err := errors.Join(c.experiment(ctx, writer), writer.Close(), ctx.Err()); err != nil {
 		return err
 	}
-	c.ballast = nil
 	c.line("checking the record")
 	verdict, err := record.Check([]string{path}, 0, true)
 	if err != nil {
@@ -64,6 +63,8 @@ func Conduct(ctx context.Context) error {
 }
 
 func (c *conductor) experiment(ctx context.Context, writer *record.Writer) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	config := cluster.Config{Scenario: c.Scenario, Name: c.Name, Server: c.Server, Helper: []string{c.Self, "lab", SuperviseCommand},
 		Data: c.Data, Logs: c.Logs, Cores: c.ReplicaCores, BaseSync: c.BaseSync, Secure: c.Secure, Note: c.note}
 	if c.NotIsolated != "" {

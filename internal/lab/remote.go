@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/heap"
 	"github.com/quarrystone/steadyhand/internal/lab/load"
 	"github.com/quarrystone/steadyhand/internal/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/lab/record"
@@ -38,6 +38,8 @@ func Load(ctx context.Context, config load.Config, path string, out io.Writer) (
 		return nil, err
 	}
 	defer g.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	p := &progress{out: out}
 	start, err := p.prepare(ctx, g)
 	if err != nil {
@@ -58,8 +60,7 @@ func Load(ctx context.Context, config load.Config, path string, out io.Writer) (
 
 // A progress shows a run second by second, with the events of each second.
 type progress struct {
-	out     io.Writer
-	ballast []byte
+	out io.Writer
 
 	mu     sync.Mutex
 	events []string
@@ -84,22 +85,21 @@ func (p *progress) line(format string, args ...any) {
 	fmt.Fprintln(p.out, time.Now().Format(time.TimeOnly), text)
 }
 
-// prepare also keeps the generator's own pauses out of the figures. A ballast that is never
-// touched makes collections rare at no cost in memory, and the heap that will be used between
-// them is touched now, because fresh pages are slow in a virtual machine.
+// prepare also keeps the generator's own pauses out of the figures, until ctx ends. Collections are
+// rare and make no caller help, and the heap that will be used between them is touched now,
+// because fresh pages are slow in a virtual machine.
 func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
-	const bytesPerCommandASecond, most, page = 64 << 10, 4 << 30, 4096
+	const bytesPerCommandASecond, least, most, page = 64 << 10, 64 << 20, 4 << 30, 4096
 	rate := g.Scenario.Rate
 	for _, b := range g.Scenario.Bursts {
 		rate = max(rate, g.Scenario.Rate*b.Factor)
 	}
 	size := int(min(rate*bytesPerCommandASecond, most))
-	p.ballast = make([]byte, size)
 	warm := make([]byte, size)
 	for i := 0; i < size; i += page {
 		warm[i] = 1
 	}
-	runtime.GC()
+	go heap.Manage(ctx, max(size, least)) // whose first collection frees warm
 	p.line("storing %d keys under %s", g.Scenario.Keys, g.Prefix)
 	return g.Prepare(ctx)
 }

@@ -11,7 +11,7 @@ import (
 func TestNoMoreThanAMinorityOfDisksIsDamaged(t *testing.T) {
 	c := &Cluster{Config: Config{Scenario: &scenario.Scenario{Replicas: 5}}}
 	for range 5 {
-		c.replicas = append(c.replicas, &replica{})
+		c.replicas = append(c.replicas, &replica{member: true})
 	}
 	c.leader = c.replicas[3]
 	wiped, err := c.claim(scenario.Fault{Kind: scenario.Wipe, Target: scenario.Leader, Count: 2})
