@@ -23,7 +23,7 @@ of leader for 3 faults. Keeping goroutines and pacing the broadcast would have c
 
 Wrong guess: that a collection with no goal in sight would make nobody assist. A goroutine with no credit assists for
 a fixed minimum, however small its debt, and there are thousands. We kept the second for its steady size and because
-it needs no ballast. The cure would be an HTTP/2 server on the same poller.
+it needs no ballast. The cure would be an HTTP/2 server on the same poller, which [came later](stock-clients.md#a-transport-of-our-own).
 
 **Huge pages** for the heap, with batches 500 µs apart instead of 300, took the leader's loop from 76% to 64% of a core
 (the two were not measured apart). Sessions were the larger part: see [sessions.md](sessions.md).

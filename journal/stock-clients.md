@@ -88,5 +88,5 @@ The 600 ms came from a leader that had just been replaced for its disk, so we we
 entries until it has synced its successor's first. It now bounces calls meanwhile. The slow second that shedding used to cause went
 when the goodbyes were paced.
 
-**Still open.** Clients that are not etcd's Go client get none of the bouncing, since most would report it as an error. The poller is
-a second one, beside `native`'s, and they could be one. The JSON gateway now answers `Status` during shedding; gRPC still cannot.
+**Still open.** Clients that are not etcd's Go client get none of the bouncing, since most would report it as an error.
+The JSON gateway now answers `Status` during shedding; gRPC still cannot.

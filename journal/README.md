@@ -1,0 +1,55 @@
+# Journal
+
+The decisions behind Steadyhand: the problem, the options, what was measured, and what went wrong. An entry's figures are of the
+commit that it names, and [docs/](../docs/architecture.md) describes the code as it is now. *The referee* is an independent load generator
+and checker, which is not part of this repository. [The lab](../docs/lab.md) does the same job here.
+
+## Consensus
+
+- [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
+- [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
+- [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
+- [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
+
+## Slowness and load
+
+- [detector](detector.md): accuse by time spent late against a quorum's own delays, and not by a fixed timeout.
+- [retransmission](retransmission.md): count lost packets as evidence, since hiding the loss only blinds the detector.
+- [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest.
+- [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
+- [overload](overload.md): doors forward a window and refuse the excess, and a surge in demand excuses delay.
+- [healthy-tail](healthy-tail.md): no tuning moved the healthy p99, but fresh memory did, so buffers are reused.
+
+## Clients
+
+- [native-client](native-client.md): frames on TCP or TLS, and not a gRPC stream, with a budget for retries.
+- [client-backlog](client-backlog.md): shallow stacks, one timer and gathered commands make a client cheaper when it falls behind.
+- [client-connections](client-connections.md): one poller and one flusher serve every connection, and the program paces its own collections.
+- [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
+
+## State and disks
+
+- [store-layout](store-layout.md): keys and values live in pages off the Go heap, and not in Pebble.
+- [lease-clock](lease-clock.md): leases expire by capped ticks in the log.
+- [quiet-watches](quiet-watches.md): a watch resumes from before the trimmed history by proving that it missed nothing.
+- [log-format](log-format.md): recycled segments, one sync for a group commit, and a torn end told from damage.
+- [export-by-revision](export-by-revision.md): state is copied in the order in which it was written, with nothing pinned.
+- [checkpoint-chain](checkpoint-chain.md): checkpoints are a chain of increments, with no manifest.
+- [restart](restart.md): loading is spread over several goroutines, and a replica that has caught up takes etcd's clients back at once.
+- [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
+
+## etcd's API, and operators
+
+- [etcd-compatibility](etcd-compatibility.md): compare with a real etcd, and run Kubernetes' storage tests.
+- [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
+- [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
+- [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.
+
+## Evidence
+
+- [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
+- [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
+- [baseline](baseline.md): the runs against which later versions are measured.
+- [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
+- [audit](audit.md): each promise, its check and the result, by people who wrote none of the code.
+- [test-changes](test-changes.md): every changed test, reviewed by somebody else.
