@@ -193,9 +193,6 @@ func (s *Store) Clock() int64 { return s.clock }
 // Bytes is the size of the keys that exist and their present values.
 func (s *Store) Bytes() int64 { return s.liveBytes }
 
-// Quota is the limit on Bytes.
-func (s *Store) Quota() int64 { return s.quotaLimit }
-
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
