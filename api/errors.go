@@ -20,7 +20,14 @@ var (
 	// ErrTooManyKeys answers a delete or a transaction whose ranges cover so many keys that it
 	// would hold up every other client. It changed nothing.
 	ErrTooManyKeys = status.Error(codes.InvalidArgument,
-		"steadyhand: the delete or transaction covers more keys than --max-write-keys allows; work through the range in parts")
+		"steadyhand: the delete or transaction covers more keys than --max-write-keys allows (100,000 by default), and changed nothing; "+
+			"delete narrower prefixes or ranges one after another, or restart the replicas with a higher --max-write-keys (0 for no limit)")
+
+	// ErrLeaseFull answers a write that would attach a key to a lease whose end would already
+	// delete as many as one write may. It changed nothing.
+	ErrLeaseFull = status.Error(codes.InvalidArgument,
+		"steadyhand: the lease already has as many keys as --max-write-keys allows (100,000 by default); "+
+			"grant another lease for further keys, or restart the replicas with a higher --max-write-keys (0 for no limit)")
 
 	// ErrNotServing is a refusal by a replica that is starting, catching up, stopping or
 	// damaged. It has not passed the command on, and another replica should be tried.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -145,10 +146,27 @@ func (r *FrameReader) readLarge(size int) ([]byte, error) {
 		if filled = len(message); filled == size {
 			return message, nil
 		}
-		grown := make([]byte, min(int64(size), 8*int64(filled)))
-		copy(grown, message)
-		message = grown
+		message = Join(int(min(int64(size), 8*int64(filled)))-filled, message)
 	}
+}
+
+// Join returns the parts one after another, followed by so many zeros. It copies a little at a time:
+// a copy cannot be interrupted, so a collection that meets one stops the whole process until it ends.
+func Join(zeros int, parts ...[]byte) []byte {
+	const pieceBytes = 256 << 10
+	size := zeros
+	for _, part := range parts {
+		size += len(part)
+	}
+	joined := make([]byte, 0, size)
+	for _, part := range parts {
+		for piece := range slices.Chunk(part, pieceBytes) {
+			if joined = append(joined, piece...); len(piece) == pieceBytes {
+				runtime.Gosched()
+			}
+		}
+	}
+	return joined[:size]
 }
 
 // Keep returns part of the latest message in memory that the caller owns, copying only if needed.

@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"sync"
@@ -11,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 // Local returns a way to call the services from within the process. A call runs the very
@@ -102,7 +103,7 @@ func transcode(from, into any) error {
 	if err != nil {
 		return err
 	}
-	return unmarshal(bytes.Join(parts, nil), into)
+	return unmarshal(api.Join(0, parts...), into)
 }
 
 // A localStream queues nothing: each side waits for the other to take its message.

@@ -144,6 +144,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	st := store.New()
 	defer st.Close()
 	defer populateAhead(st, &n.loading)()
+	n.supplyResponses(st, &others)
 	files, recovered, err := n.recoverState(ctx, folder, st)
 	if err != nil {
 		return err

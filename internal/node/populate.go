@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -52,4 +53,28 @@ func populateTogether(region []byte) {
 		})
 	}
 	workers.Wait()
+}
+
+// supplyResponses does the same for the large responses of long reads. The store limits the bytes
+// on order, and so the goroutines.
+func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
+	st.OrderBuffers(func(order *store.Order) {
+		running.Go(func() {
+			buffer := touchedBuffer(order.Bytes)
+			n.inbox.Force(event{do: func(time.Duration) { order.Deliver(buffer) }})
+		})
+	})
+}
+
+// touchedBuffer returns memory whose page faults have been taken, giving way to other goroutines meanwhile.
+func touchedBuffer(bytes int) []byte {
+	const pageBytes, pieceBytes = 4 << 10, 256 << 10
+	buffer := make([]byte, bytes)
+	for piece := range slices.Chunk(buffer, pieceBytes) {
+		for i := 0; i < len(piece); i += pageBytes {
+			piece[i] = 0
+		}
+		runtime.Gosched()
+	}
+	return buffer
 }

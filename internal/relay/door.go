@@ -109,7 +109,11 @@ func (r *Relay) forward(c *call) {
 		Id: r.lastID, Command: c.Command, Origin: uint32(c.Client), Repeat: c.Repeat || c.mayRun,
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 	}
-	c.link.enqueue(api.Kind_KIND_REQUEST, &r.request)
+	if store.ReadsMany(c.Command.Op, c.Command.Body) {
+		r.sideOf(c.link).enqueue(api.Kind_KIND_REQUEST, &r.request)
+	} else {
+		c.link.enqueue(api.Kind_KIND_REQUEST, &r.request)
+	}
 }
 
 func (r *Relay) withdraw(id uint64, c *call) {

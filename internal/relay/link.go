@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -52,10 +54,14 @@ func newVoter(url string, config *tls.Config) (*voter, error) {
 // A link is one connection to a voter, from the start of dialling.
 type link struct {
 	voter  *voter
+	ctx    context.Context // ends with the link
 	cancel context.CancelFunc
 	outbox *queue.Queue[[]byte]
+	heard  atomic.Bool // since the loop last looked
+	main   *link       // nil unless this is its side link
 
 	// The loop's.
+	side         *link // see sideOf
 	closed       bool
 	notice       *api.Notice // nil until the first
 	applied      uint64
@@ -71,14 +77,25 @@ func (l *link) enqueue(kind api.Kind, m api.Message) {
 	}
 }
 
-func (r *Relay) connect(ctx context.Context, v *voter) {
+// sideOf returns a second connection to l's voter, for reads that may have a huge response. All
+// that follows one on its connection waits for it. The two links end together.
+func (r *Relay) sideOf(l *link) *link {
+	if l.side == nil {
+		l.side = r.connect(l.ctx, l.voter)
+		l.side.main = l
+	}
+	return l.side
+}
+
+func (r *Relay) connect(ctx context.Context, v *voter) *link {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &link{voter: v, cancel: cancel, outbox: queue.New[[]byte](unsentBytes), heardAt: r.now, grade: unusable}
-	v.link = l
+	l := &link{voter: v, ctx: ctx, cancel: cancel, outbox: queue.New[[]byte](unsentBytes), grade: unusable}
+	l.heardAt = r.now
 	r.running.Go(func() {
 		err := r.converse(ctx, l)
 		r.inbox.Force(event{do: func() { r.fail(l, err) }})
 	})
+	return l
 }
 
 // converse connects, and reads until the connection ends.
@@ -99,7 +116,7 @@ func (r *Relay) converse(ctx context.Context, l *link) error {
 		defer l.cancel()
 		l.write(ctx, conn)
 	})
-	for frames := api.NewFrameReader(conn, api.MaxServerFrameBytes); ; {
+	for frames := api.NewFrameReader(listener{conn, &l.heard}, api.MaxServerFrameBytes); ; {
 		kind, message, err := frames.Next()
 		if err != nil {
 			return err
@@ -108,6 +125,32 @@ func (r *Relay) converse(ctx context.Context, l *link) error {
 			return nil
 		}
 	}
+}
+
+// A listener notes signs of life by bytes, so that one long frame does not pass for silence.
+type listener struct {
+	io.Reader
+	heard *atomic.Bool
+}
+
+func (l listener) Read(p []byte) (int, error) {
+	defer l.heard.Store(true)
+	return l.Reader.Read(p)
+}
+
+// silent reports whether l or its side link has been quiet for too long.
+func (l *link) silent(now time.Time) bool {
+	if l.heard.Swap(false) {
+		l.heardAt = now
+	}
+	return now.Sub(l.heardAt) > silentAfter || l.side != nil && l.side.silent(now)
+}
+
+// flush hands what is queued to the writers, and reports whether they had room.
+func (l *link) flush() bool {
+	out := l.out
+	l.out = nil
+	return (len(out) == 0 || l.outbox.Offer(out, len(out))) && (l.side == nil || l.side.flush())
 }
 
 func (l *link) write(ctx context.Context, conn net.Conn) {
@@ -130,13 +173,12 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 	if l.closed {
 		return
 	}
-	l.heardAt = r.now
 	var err error
 	switch kind {
 	case api.Kind_KIND_ANSWER:
 		var a api.Answer
 		if err = a.UnmarshalVTUnsafe(message); err == nil {
-			r.answered(l, &a)
+			r.answered(cmp.Or(l.main, l), &a)
 		}
 	case api.Kind_KIND_WATCH_DATA:
 		var data api.WatchData
@@ -145,8 +187,10 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 		}
 	case api.Kind_KIND_NOTICE:
 		n := new(api.Notice)
-		if err = n.UnmarshalVTUnsafe(message); err == nil {
+		if err = n.UnmarshalVTUnsafe(message); err == nil && l.main == nil {
 			err = r.noticed(l, n)
+		} else if err == nil && n.ClusterId != r.cluster { // it comes before any answer
+			err = errOtherCluster
 		}
 	case api.Kind_KIND_GOODBYE:
 		var why api.Failure

@@ -1,5 +1,6 @@
 // Package relay holds clients' connections on the voters' behalf. It is a service.Backend that has
-// no state worth keeping, and passes everything on over one connection to each voter.
+// no state worth keeping, and passes everything on over one connection to each voter,
+// and a second for reads of many keys.
 //
 // A command keeps its client's identity and credential, so it is checked and run once by the voters,
 // just as if it had come directly. Nothing is cached. Each command goes to the healthy voter with

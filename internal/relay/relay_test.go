@@ -45,6 +45,10 @@ func patient(t *testing.T) context.Context {
 
 // startRelay runs a relay in this process, until stop or the end of the test.
 func startRelay(t *testing.T, c *local.Cluster) (url string, stop func()) {
+	return startRelayTo(t, c.Endpoints())
+}
+
+func startRelayTo(t *testing.T, endpoints []string) (url string, stop func()) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	url = "http://" + l.Addr().String()
@@ -53,7 +57,7 @@ func startRelay(t *testing.T, c *local.Cluster) (url string, stop func()) {
 	done := make(chan error, 1)
 	go func() {
 		cfg := node.Config{ListenClientURLs: []string{url}, Log: slog.New(slog.DiscardHandler)}
-		done <- node.RunRelay(ctx, cfg, relay.Config{Endpoints: c.Endpoints()})
+		done <- node.RunRelay(ctx, cfg, relay.Config{Endpoints: endpoints})
 	}()
 	stop = sync.OnceFunc(func() {
 		if cancel(); <-done != nil {
@@ -273,4 +277,61 @@ func TestARelayFollowsItsEndpointsToANewCluster(t *testing.T) {
 	if len(after.Kvs) != 0 || after.Header.ClusterId == before.Header.ClusterId {
 		t.Errorf("the answer is from the old cluster: %v", after)
 	}
+}
+
+// A stingy connection passes on its first megabyte, and no more until it is released.
+type stingy struct {
+	net.Conn
+	read     int
+	stuck    func()
+	released <-chan struct{}
+}
+
+func (s *stingy) Read(p []byte) (int, error) {
+	if s.read > 1<<20 {
+		s.stuck()
+		<-s.released
+	}
+	n, err := s.Conn.Read(p)
+	s.read += n
+	return n, err
+}
+
+func TestAHugeResponseOnItsWayHoldsUpNoWrite(t *testing.T) {
+	c, ctx := localtest.Start(t, 1), patient(t)
+	direct := connect(t, client.New, c.Endpoints()[0], "")
+	for i := range 8 {
+		_, err := direct.Put(ctx, fmt.Sprint("big/", i), strings.Repeat("x", 1<<20))
+		must(t, err)
+	}
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer proxy.Close()
+	underWay, stuck := context.WithCancel(ctx)
+	released, release := context.WithCancel(ctx)
+	defer stuck()
+	defer release()
+	go func() {
+		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
+			if out, err := net.Dial("tcp", strings.TrimPrefix(c.Endpoints()[0], "http://")); err == nil {
+				go func() { _, _ = io.Copy(out, in); out.Close() }()
+				go func() { _, _ = io.Copy(in, &stingy{Conn: out, stuck: stuck, released: released.Done()}); in.Close() }()
+			}
+		}
+	}()
+	url, _ := startRelayTo(t, []string{proxy.Addr().String()})
+	greedy, modest := connect(t, clientv3.New, url, ""), connect(t, clientv3.New, url, "")
+	read := make(chan error, 1)
+	go func() {
+		resp, err := greedy.Get(ctx, "big/", clientv3.WithPrefix())
+		if err == nil && len(resp.Kvs) != 8 {
+			err = fmt.Errorf("read %d keys", len(resp.Kvs))
+		}
+		read <- err
+	}()
+	<-underWay.Done()
+	_, err = modest.Put(ctx, "small", "x")
+	must(t, err)
+	release()
+	must(t, <-read)
 }

@@ -18,8 +18,9 @@ const (
 )
 
 var (
-	errSilent     = errors.New("nothing came from the replica")
-	errNotReading = errors.New("the replica has stopped reading")
+	errSilent       = errors.New("nothing came from the replica")
+	errOtherCluster = errors.New("the address now leads to another cluster")
+	errNotReading   = errors.New("the replica has stopped reading")
 )
 
 // A grade is how good a link looks. Lower is better.
@@ -47,8 +48,8 @@ type routes struct {
 func (r *Relay) tendLinks(ctx context.Context) {
 	for _, v := range r.voters {
 		if v.link == nil && !r.now.Before(v.redialAt) {
-			r.connect(ctx, v)
-		} else if v.link != nil && r.now.Sub(v.link.heardAt) > silentAfter {
+			v.link = r.connect(ctx, v)
+		} else if v.link != nil && v.link.silent(r.now) {
 			r.fail(v.link, errSilent)
 		}
 	}
@@ -57,12 +58,9 @@ func (r *Relay) tendLinks(ctx context.Context) {
 // flush hands what this pass of the loop has queued to the writers.
 func (r *Relay) flush() {
 	for i := 0; i < len(r.voters); i++ {
-		if l := r.voters[i].link; l != nil && len(l.out) > 0 {
-			out := l.out
-			if l.out = nil; !l.outbox.Offer(out, len(out)) {
-				r.fail(l, errNotReading)
-				i = -1 // its calls have moved to the others
-			}
+		if l := r.voters[i].link; l != nil && !l.flush() {
+			r.fail(l, errNotReading)
+			i = -1 // its calls have moved to the others
 		}
 	}
 }
@@ -77,7 +75,9 @@ func (r *Relay) fail(l *link, err error) {
 // drop closes v's link. The next reroute moves what was using it.
 func (r *Relay) drop(v *voter, why error) {
 	if l := v.link; l != nil {
-		l.cancel()
+		if l.cancel(); l.side != nil {
+			l.side.closed = true
+		}
 		l.closed, l.grade, l.out, v.link, v.redialAt = true, unusable, nil, nil, r.now.Add(redialDelay)
 		r.moved = true
 	}

@@ -25,6 +25,11 @@ const (
 	// of them. Further long reads wait their turn.
 	maxLongReads     = 8
 	longReadsAClient = 2
+	// A read that has had hugeReadSlices is huge. Until busyForReads after any other work, huge
+	// reads get their slices for a hugeReadTurn and then rest as long, all together.
+	hugeReadSlices = 32
+	hugeReadTurn   = time.Millisecond
+	busyForReads   = 5 * time.Millisecond
 )
 
 // reads takes each linearizable read through three queues: it waits for a round to start,
@@ -39,8 +44,9 @@ type reads struct {
 	askNow  bool
 
 	ready  []*call
-	long   []longRead // under way
-	queued []*call    // long ones, waiting for a place
+	long   []longRead    // under way
+	queued []*call       // long ones, waiting for a place
+	turnAt time.Duration // when the huge ones' latest turn began
 }
 
 type readRound struct {
@@ -53,6 +59,7 @@ type readRound struct {
 type longRead struct {
 	*call
 	reading *store.Reading
+	slices  int
 }
 
 func (r *Replica) takeRead(c *call, kind store.Kind) {
@@ -121,7 +128,7 @@ func (r *Replica) stepReads() {
 	}
 	n := min(len(q.ready), readsAStep)
 	for _, c := range q.ready[:n] {
-		switch long := (longRead{c, r.beginRead(c)}); {
+		switch long := (longRead{call: c, reading: r.beginRead(c)}); {
 		case r.continueRead(long, shortReadBudget):
 		case q.hasPlaceFor(c):
 			q.long = append(q.long, long)
@@ -131,16 +138,45 @@ func (r *Replica) stepReads() {
 		}
 	}
 	q.ready = slices.Delete(q.ready, 0, n)
-
+	if len(q.ready) > 0 {
+		r.again()
+	}
 	if len(q.long) > 0 {
-		if i := r.cfg.Rand.IntN(len(q.long)); r.continueRead(q.long[i], longReadBudget) {
+		r.stepLongReads()
+	}
+}
+
+// stepLongReads gives a slice to one of those that can use it. One that waits for memory needs no
+// timer, since a step follows the event that brings it.
+func (r *Replica) stepLongReads() {
+	q := &r.reads
+	start := r.cfg.Rand.IntN(len(q.long))
+	for n := range q.long {
+		i := (start + n) % len(q.long)
+		long := &q.long[i]
+		if long.reading.Waiting() || long.slices >= hugeReadSlices && r.hugeReadsRest() {
+			continue
+		}
+		if long.slices++; r.continueRead(*long, longReadBudget) {
 			q.long = slices.Delete(q.long, i, i+1)
 			r.startQueuedReads()
 		}
-	}
-	if len(q.ready)+len(q.long) > 0 {
 		r.again()
+		return
 	}
+}
+
+// hugeReadsRest keeps them from taking a whole core from a replica that has other uses for it.
+func (r *Replica) hugeReadsRest() bool {
+	q := &r.reads
+	if r.now-r.gossip.busyAt >= busyForReads || r.now < q.turnAt+hugeReadTurn {
+		return false
+	}
+	if !r.due(q.turnAt + 2*hugeReadTurn) {
+		return true
+	}
+	q.turnAt = r.now
+	return false
 }
 
 func (r *Replica) beginRead(c *call) *store.Reading {
@@ -163,7 +199,7 @@ func (r *Replica) startQueuedReads() {
 	q := &r.reads
 	for i := 0; i < len(q.queued) && len(q.long) < maxLongReads; {
 		if c := q.queued[i]; q.hasPlaceFor(c) {
-			q.long = append(q.long, longRead{c, r.beginRead(c)})
+			q.long = append(q.long, longRead{call: c, reading: r.beginRead(c)})
 			q.queued = slices.Delete(q.queued, i, i+1)
 		} else {
 			i++

@@ -155,7 +155,7 @@ func (s *Store) permitsTxn(u *auth.User, t *txn) bool {
 }
 
 func (s *Store) permitsLease(u *auth.User, id int64, may func(*auth.State, *auth.User, []byte, []byte) bool) bool {
-	for e := s.attached[id]; e != 0; e = s.entry(e).leaseNext {
+	for e := s.attached[id].first; e != 0; e = s.entry(e).leaseNext {
 		if !may(s.auth, u, s.entry(e).key(), nil) {
 			return false
 		}

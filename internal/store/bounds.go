@@ -1,12 +1,6 @@
 package store
 
-import (
-	"math"
-	"strings"
-	"unsafe"
-
-	"github.com/quarrystone/steadyhand/api"
-)
+import "github.com/quarrystone/steadyhand/api"
 
 // This file bounds what the keys, and one command, may cost.
 
@@ -16,8 +10,6 @@ const (
 	keyOverhead = recordBytes + entryBytes + 64
 	// leaseOverhead is the same for a lease, which lives on the Go heap.
 	leaseOverhead = 160
-	// A response smaller than this never waits for room.
-	largeResponseBytes = 1 << 20
 )
 
 // Footprint estimates the memory that the present keys and leases take, history aside. Unlike
@@ -28,34 +20,6 @@ func (s *Store) Footprint() int64 {
 
 // HistoryLimit is how much history is kept.
 func (s *Store) HistoryLimit() int64 { return s.historyLimit }
-
-// LimitResponses bounds the responses that readings are building. One that would not fit beside
-// the others waits for them, and one that never would fails.
-func (s *Store) LimitResponses(bytes int) { s.responseBytes = min(bytes, math.MaxInt32) }
-
-func (s *Store) hasRoomForResponse(size int) bool {
-	if size < largeResponseBytes {
-		return true
-	}
-	for _, r := range s.readings {
-		if r.long.begun > 0 {
-			size += cap(r.long.out)
-		}
-	}
-	return size <= s.responseBytes
-}
-
-// responseBuffer returns an empty slice with room for size bytes. Clearing a large one would
-// stop the loop for as long as many slices of work, and only a Builder allocates without that.
-func responseBuffer(size int) []byte {
-	if size < largeResponseBytes {
-		return make([]byte, 0, size)
-	}
-	var b strings.Builder
-	b.Grow(size)
-	b.WriteByte(0)
-	return unsafe.Slice(unsafe.StringData(b.String()), size)[:0]
-}
 
 // checkReach refuses an operation whose ranges, in all its branches, cover too many keys. A
 // write is atomic and every later one waits for it, so slicing it would spare nobody.
@@ -98,6 +62,13 @@ func (s *Store) spend(key, end []byte, left *int64) bool {
 		})
 	}
 	return *left >= 0
+}
+
+// leaseIsFull reports whether a put would add a key to a lease that has as many as one write may
+// cover: they all go in one revision when it ends. Old is the key's present version, or nil. A
+// transaction is checked before any of it runs, so its other puts can take the lease a little further.
+func (s *Store) leaseIsFull(lease int64, old *record) bool {
+	return s.maxKeys > 0 && (old == nil || old.lease != lease) && s.attached[lease].keys >= s.maxKeys
 }
 
 // ResultOf returns the kept result of the command's identity, if it has run. It changes nothing.

@@ -76,6 +76,55 @@ func TestLargeResponsesTakeTurns(t *testing.T) {
 	}
 }
 
+func TestALeaseHoldsOnlySoManyKeys(t *testing.T) {
+	s := newStore(t)
+	must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{ID: 1, TTL: 60})
+	must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{ID: 2, TTL: 60})
+	put := func(key int, lease int64) *pb.PutRequest { return &pb.PutRequest{Key: keyName(key), Lease: lease} }
+	expect := func(request proto.Message, want error) {
+		t.Helper()
+		e := entryOf(command(request))
+		e.MaxWriteKeys = 3
+		if before, err := s.Revision(), apply(s, e).Err; !errors.Is(err, want) || (err == nil) == (s.Revision() == before) {
+			t.Errorf("%v: got %v, want %v", request, err, want)
+		}
+	}
+	for key := range 3 {
+		expect(put(key, 1), nil)
+	}
+	expect(put(3, 1), api.ErrLeaseFull)
+	expect(put(3, 2), nil)
+
+	copied := newStore(t)
+	transfer(t, s, copied, Cursor{}, 1<<10)
+	s = copied
+	expect(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put(3, 1)}}}}, api.ErrLeaseFull)
+	expect(put(0, 1), nil) // it is one of the three
+	expect(put(1, 2), nil)
+	expect(put(3, 1), nil)
+	expect(&pb.DeleteRangeRequest{Key: keyName(0)}, nil)
+	expect(put(4, 1), nil)
+	expect(put(5, 1), api.ErrLeaseFull)
+}
+
+// BenchmarkFullestLease is the longest that the default limit lets the end of a lease stop the loop.
+func BenchmarkFullestLease(b *testing.B) {
+	const keys = 100_000
+	s := newStore(b)
+	for b.Loop() {
+		b.StopTimer()
+		must[*pb.LeaseGrantResponse](b, s, &pb.LeaseGrantRequest{ID: 1, TTL: 60})
+		for i := range keys {
+			put := putOf(keyName(i*7919%keys), 1024)
+			put.Lease = 1
+			apply(s, entryOf(command(put)))
+		}
+		tidy(s)
+		b.StartTimer()
+		must[*pb.LeaseRevokeResponse](b, s, &pb.LeaseRevokeRequest{ID: 1})
+	}
+}
+
 // BenchmarkWidestDelete is the longest that the default limit lets one write stop the loop.
 func BenchmarkWidestDelete(b *testing.B) {
 	const keys = 100_000

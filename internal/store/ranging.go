@@ -31,7 +31,7 @@ type ranging struct {
 
 	stage   stage
 	from    []byte // where scanning resumes
-	found   []ref
+	found   refList
 	next    int // in found, within the stage
 	sorted  *btree.BTreeG[ref]
 	count   int64
@@ -94,9 +94,9 @@ func (r *ranging) scan(budget *int) (done bool) {
 			return true
 		}
 		r.count++
-		enough := firstKeysSuffice && int64(len(r.found)) > o.limit
+		enough := firstKeysSuffice && int64(r.found.len) > o.limit
 		if !o.countOnly && !enough && o.admits(r.s.record(version)) {
-			r.found = append(r.found, version)
+			r.found.add(version)
 		}
 		return true
 	})
@@ -140,16 +140,16 @@ func (t *table) compareBy(target pb.RangeRequest_SortTarget, x, y ref) int {
 }
 
 func (r *ranging) sort(budget *int) (done bool) {
-	if r.o.inKeyOrder() || len(r.found) < 2 {
+	if r.o.inKeyOrder() || r.found.len < 2 {
 		return true
 	}
 	s, target, sign := r.s, r.o.target, 1
 	if r.o.order == pb.RangeRequest_DESCEND {
 		sign = -1
 	}
-	if len(r.found) <= maxSortAtOnce {
-		slices.SortFunc(r.found, func(a, b ref) int { return sign * s.compareBy(target, a, b) })
-		*budget -= len(r.found)
+	if r.found.len <= maxSortAtOnce {
+		slices.SortFunc(r.found.first, func(a, b ref) int { return sign * s.compareBy(target, a, b) })
+		*budget -= r.found.len
 		return true
 	}
 	if r.sorted == nil {
@@ -157,36 +157,36 @@ func (r *ranging) sort(budget *int) (done bool) {
 			return cmp.Or(sign*s.compareBy(target, a, b), s.compareBy(pb.RangeRequest_KEY, a, b)) < 0
 		}, btree.Options{NoLocks: true})
 	}
-	for ; r.next < len(r.found) && *budget > 0; r.next++ {
-		r.sorted.Set(r.found[r.next])
+	for ; r.next < r.found.len && *budget > 0; r.next++ {
+		r.sorted.Set(*r.found.at(r.next))
 		if r.o.limit > 0 && int64(r.sorted.Len()) > r.o.limit {
 			r.sorted.PopMax()
 		}
 		*budget -= visitsPerSort
 	}
-	return r.next == len(r.found)
+	return r.next == r.found.len
 }
 
 func (r *ranging) unsort(budget *int) (done bool) {
-	if r.o.limit > 0 && int64(len(r.found)) > r.o.limit {
-		r.found, r.more = r.found[:r.o.limit], true
+	if r.o.limit > 0 && int64(r.found.len) > r.o.limit {
+		r.found.len, r.more = int(r.o.limit), true
 	}
 	if r.sorted == nil {
 		return true
 	}
-	for ; r.next < len(r.found) && *budget > 0; r.next++ {
-		r.found[r.next], _ = r.sorted.PopMin()
+	for ; r.next < r.found.len && *budget > 0; r.next++ {
+		*r.found.at(r.next), _ = r.sorted.PopMin()
 		*budget--
 	}
-	return r.next == len(r.found)
+	return r.next == r.found.len
 }
 
 func (r *ranging) measure(budget *int) (done bool) {
-	for ; r.next < len(r.found) && *budget > 0; r.next++ {
-		r.kvBytes += nestedSize(r.s.kvSize(r.s.record(r.found[r.next]), r.o.detail()))
+	for ; r.next < r.found.len && *budget > 0; r.next++ {
+		r.kvBytes += nestedSize(r.s.kvSize(r.s.record(*r.found.at(r.next)), r.o.detail()))
 		*budget--
 	}
-	return r.next == len(r.found)
+	return r.next == r.found.len
 }
 
 // size is the length of the RangeResponse, which is appendHead followed by encode.
@@ -197,12 +197,12 @@ func (r *ranging) size() int {
 func (r *ranging) appendHead(b []byte) []byte { return appendHeader(b, r.headerRev) }
 
 func (r *ranging) encode(b []byte, budget *int) (_ []byte, done bool) {
-	for ; r.next < len(r.found); r.next++ {
+	for ; r.next < r.found.len; r.next++ {
 		if *budget <= 0 {
 			return b, false
 		}
 		before := len(b)
-		b = r.s.appendKV(b, 2, r.s.record(r.found[r.next]), r.o.detail())
+		b = r.s.appendKV(b, 2, r.s.record(*r.found.at(r.next)), r.o.detail())
 		*budget -= 1 + (len(b)-before)/bytesPerVisit
 	}
 	return appendInt(appendInt(b, 3, boolInt(r.more)), 4, r.count), true

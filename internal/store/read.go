@@ -40,6 +40,8 @@ type longRead struct {
 	prepared int   // ranges
 	begun    int   // ranges whose head is in out
 	encoded  int   // ranges
+	size     int   // of the response, once they are prepared
+	buffer   bufferState
 	out      []byte
 	undoing  *undoing // in place of the ranges, for a hash
 	pinned   bool     // listed in Store.readings
@@ -175,19 +177,8 @@ func (r *Reading) advance(budget int) {
 			return
 		}
 	}
-	if l.begun == 0 {
-		size := len(l.out)
-		for i := range l.ranges {
-			size += nestedSize(nestedSize(l.ranges[i].size()))
-		}
-		if size > r.s.responseBytes {
-			r.finish(Result{Err: errResponseTooLarge})
-			return
-		}
-		if !r.s.hasRoomForResponse(size) {
-			return
-		}
-		l.out = append(responseBuffer(size), l.out...)
+	if !r.findBuffer() {
+		return
 	}
 	for ; l.encoded < len(l.ranges); l.encoded++ {
 		current := &l.ranges[l.encoded]

@@ -55,7 +55,7 @@ type Store struct {
 	partial     bool
 	imported    cursor // what the store holds while it is partial
 
-	responseBytes int // see LimitResponses
+	responses responses
 
 	noSpace  bool  // as the latest entry says
 	maxKeys  int64 // likewise
@@ -92,7 +92,7 @@ type position struct {
 
 // New returns an empty store, at revision 1. It maps no memory until the first write.
 func New() *Store {
-	s := &Store{responseBytes: math.MaxInt32}
+	s := &Store{responses: responses{limitBytes: math.MaxInt32}}
 	s.Reset()
 	return s
 }
@@ -110,7 +110,7 @@ func (s *Store) Reset() {
 			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
-		tidiedSeq: 1, responseBytes: s.responseBytes,
+		tidiedSeq: 1, responses: s.responses,
 		epoch: s.epoch + 1,
 	}
 	s.resetTable()

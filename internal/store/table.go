@@ -61,14 +61,20 @@ const (
 // A table holds the records and their indexes, none of which contains a pointer per key.
 type table struct {
 	arena    arena
-	byHash   hashIndex     // entries, for finding one key
-	byKey    keyIndex      // entries, for ranges; overwrites leave it alone
-	bySeq    seqIndex      // records, in the order written
-	attached map[int64]ref // by lease: the first entry attached to it
+	byHash   hashIndex            // entries, for finding one key
+	byKey    keyIndex             // entries, for ranges; overwrites leave it alone
+	bySeq    seqIndex             // records, in the order written
+	attached map[int64]attachment // by lease
 
 	liveKeys  int64
 	liveBytes int64
 	liveHash  uint64 // sum over the keys that exist
+}
+
+// An attachment is the list of a lease's entries, which is never empty.
+type attachment struct {
+	first ref
+	keys  int64
 }
 
 func (t *table) resetTable() {
@@ -78,7 +84,7 @@ func (t *table) resetTable() {
 		byHash:   hashIndex{arena: &t.arena, seed: maphash.MakeSeed()},
 		byKey:    keyIndex{arena: &t.arena},
 		bySeq:    seqIndex{arena: &t.arena},
-		attached: map[int64]ref{},
+		attached: map[int64]attachment{},
 	}
 }
 
@@ -195,12 +201,12 @@ func (t *table) attach(e ref, lease int64) {
 	if lease == 0 {
 		return
 	}
-	first := t.attached[lease]
-	t.entry(e).leasePrev, t.entry(e).leaseNext = 0, first
-	if first != 0 {
-		t.entry(first).leasePrev = e
+	a := t.attached[lease]
+	t.entry(e).leasePrev, t.entry(e).leaseNext = 0, a.first
+	if a.first != 0 {
+		t.entry(a.first).leasePrev = e
 	}
-	t.attached[lease] = e
+	t.attached[lease] = attachment{e, a.keys + 1}
 }
 
 func (t *table) detach(e ref, lease int64) {
@@ -211,12 +217,15 @@ func (t *table) detach(e ref, lease int64) {
 	if next != 0 {
 		t.entry(next).leasePrev = prev
 	}
-	switch {
-	case prev != 0:
+	a := t.attached[lease]
+	if prev != 0 {
 		t.entry(prev).leaseNext = next
-	case next != 0:
-		t.attached[lease] = next
-	default:
+	} else {
+		a.first = next
+	}
+	if a.keys--; a.first != 0 {
+		t.attached[lease] = a
+	} else {
 		delete(t.attached, lease)
 	}
 }
@@ -224,7 +233,7 @@ func (t *table) detach(e ref, lease int64) {
 // attachedTo returns a lease's entries in key order.
 func (t *table) attachedTo(lease int64) []ref {
 	var entries []ref
-	for e := t.attached[lease]; e != 0; e = t.entry(e).leaseNext {
+	for e := t.attached[lease].first; e != 0; e = t.entry(e).leaseNext {
 		entries = append(entries, e)
 	}
 	slices.SortFunc(entries, func(a, b ref) int { return bytes.Compare(t.entry(a).key(), t.entry(b).key()) })

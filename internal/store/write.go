@@ -107,6 +107,9 @@ func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
 		if _, ok := s.leases.byID[o.lease]; !ok {
 			return 0, rpctypes.ErrGRPCLeaseNotFound
 		}
+		if s.leaseIsFull(o.lease, s.live(e)) {
+			return 0, api.ErrLeaseFull
+		}
 	}
 	switch old := s.live(e); {
 	case old == nil && (o.ignoreValue || o.ignoreLease):

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
@@ -129,6 +131,36 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 
 // boundedJSON limits each message of a body. A limit on the whole would end long streams.
 type boundedJSON struct{ runtime.JSONPb }
+
+// Marshal encodes a long range a key at a time, into a buffer that need not grow, for the reason
+// given at api.Join.
+func (m *boundedJSON) Marshal(v any) ([]byte, error) {
+	const manyKeys, namesAndNumbersBytes = 16, 200
+	r, _ := v.(*pb.RangeResponse)
+	if len(r.GetKvs()) < manyKeys {
+		return m.JSONPb.Marshal(v)
+	}
+	// One empty key marks the place of them all.
+	rest, err := m.JSONPb.Marshal(&pb.RangeResponse{Header: r.Header, Kvs: []*mvccpb.KeyValue{{}}, More: r.More, Count: r.Count})
+	if err != nil {
+		return nil, err
+	}
+	before, after, _ := bytes.Cut(rest, []byte("[{}]"))
+	size := len(rest)
+	for _, kv := range r.Kvs {
+		size += namesAndNumbersBytes + (len(kv.Key)+len(kv.Value))/3*4
+	}
+	out := append(append(make([]byte, 0, size), before...), '[')
+	for _, kv := range r.Kvs {
+		piece, err := m.JSONPb.Marshal(kv)
+		if err != nil {
+			return nil, err
+		}
+		out = append(append(out, piece...), ',')
+	}
+	out[len(out)-1] = ']'
+	return append(out, after...), nil
+}
 
 func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
 	limited := &io.LimitedReader{R: body}

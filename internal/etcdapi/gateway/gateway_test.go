@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"bufio"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -11,8 +14,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.uber.org/goleak"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
@@ -166,4 +174,21 @@ func TestProbes(t *testing.T) {
 
 	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Learner: true}}})
 	f.expect(failed, "[-]non_learner", "/readyz", "")
+}
+
+func TestALongRangeIsEncodedWithoutRegrowing(t *testing.T) {
+	const most = math.MaxInt64
+	want := &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 7}, More: true, Count: 5000}
+	for i := range 1000 {
+		want.Kvs = append(want.Kvs, &mvccpb.KeyValue{Key: fmt.Append(nil, i), Value: make([]byte, 10<<10),
+			CreateRevision: most, ModRevision: most, Version: most, Lease: -most})
+	}
+	text, err := (&boundedJSON{runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}).Marshal(want)
+	got := new(pb.RangeResponse)
+	if err := errors.Join(err, protojson.Unmarshal(text, got)); err != nil || !proto.Equal(got, want) {
+		t.Fatalf("%v: %.200s", err, text)
+	}
+	if cap(text) > len(text)+len(text)/200 {
+		t.Errorf("%d bytes lie in a buffer of %d, which must have grown", len(text), cap(text))
+	}
 }
