@@ -3,9 +3,11 @@ package node
 import (
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -56,25 +58,28 @@ func populateTogether(region []byte) {
 }
 
 // supplyResponses does the same for the large responses of long reads. The store limits the bytes
-// on order, and so the goroutines.
+// on order, and so the goroutines. They take turns, so that together they use one core.
 func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
+	const pieceBytes = 2 << 20
+	turn := make(chan struct{}, 1)
 	st.OrderBuffers(func(order *store.Order) {
 		running.Go(func() {
-			buffer := touchedBuffer(order.Bytes)
+			buffer := unclearedBuffer(order.Bytes)
+			for piece := range slices.Chunk(buffer, pieceBytes) {
+				turn <- struct{}{}
+				store.Populate(piece) // a system call, during which other goroutines get the processor
+				<-turn
+			}
 			n.inbox.Force(event{do: func(time.Duration) { order.Deliver(buffer) }})
 		})
 	})
 }
 
-// touchedBuffer returns memory whose page faults have been taken, giving way to other goroutines meanwhile.
-func touchedBuffer(bytes int) []byte {
-	const pageBytes, pieceBytes = 4 << 10, 256 << 10
-	buffer := make([]byte, bytes)
-	for piece := range slices.Chunk(buffer, pieceBytes) {
-		for i := 0; i < len(piece); i += pageBytes {
-			piece[i] = 0
-		}
-		runtime.Gosched()
-	}
-	return buffer
+// unclearedBuffer uses a Builder, since nothing else allocates without clearing, which for a large
+// buffer would occupy a processor for tens of milliseconds.
+func unclearedBuffer(bytes int) []byte {
+	var b strings.Builder
+	b.Grow(bytes)
+	b.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(b.String()), bytes)
 }
