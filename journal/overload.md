@@ -48,10 +48,11 @@ two replicas later paused for 60 ms each, and one second had a p99 of 516 ms. Th
 ## One greedy client
 
 In `greedy`, others send 20,000 a second at a p99 of 6.3 ms. With one client keeping 5,000 puts in flight, and getting about 70,000 a second, theirs was 7.1 ms.
-With one reading all 200 MB sixteen times at once it was **284 ms**. That client shares the generator's process, which stalled; but three replicas also paused once each, for 40 to 60 ms.
-It is not the reading itself, whose longest slice took 1.1 ms in a test. This is not solved.
+With one reading all 200 MB sixteen times at once it was **284 ms**. [huge-reads.md](huge-reads.md) has the causes and the cure. Later runs, on three cores a replica
+of a very busy machine, were much worse for the puts: 10 to 34 ms against a healthy 7 to 11, and once a change of leader.
 
-**Wide writes are bounded, not sliced.** Deleting 100,000 keys of 1 KB took 179 ms on a very busy machine. Slicing would keep heartbeats going, but every later write and
+**Wide writes are bounded, not sliced.** Deleting 100,000 keys of 1 KB stops the loop for 46 to 59 ms (`BenchmarkWidestDelete`, three runs; 179 ms once, on a very busy machine),
+and ending a lease that has as many, which sorts them first, for 91 to 124 ms (`BenchmarkFullestLease`). A lease's end cannot be refused, so the put that would overfill it is. Slicing would keep heartbeats going, but every later write and
 linearizable read waits for it all the same (reasoned about, not built). The leader puts the limit in each entry, so replicas with different flags agree, and old logs replay as they ran.
 The same goes for "no space" from the memory budget, which lets the leader use an estimate that need not be deterministic.
 
