@@ -50,7 +50,26 @@ The tests and the fix in the first table were written by the reviewer, in `fd30c
 The auditor also read `dccca94`, in which the lab syncs a volume after it removes the filler. Accepted: no check changes, and the filler's return was the lab's own doing.
 The sync also saves what the replica has not yet synced at that instant, but nothing after it.
 
-`sim.TestEveryMemberIsReplacedUnderLoadUnnoticed` failed soon after it was written, on a request sent during the founding that took 623 ms.
-That is the simulated client's five pauses after refusals (20 to 320 ms): it moved to any machine, spares that had never started included.
-In that test it now moves only among voters, as the real client does. The limit of 500 ms, the load and the seed are the same.
-Nobody but its author has reviewed this change yet.
+## Third reading
+
+Another reviewer read every edit since `aa6703a`, up to `1bff5e7`, to a test, checker, script or planted bug that existed then, and the
+edits to limits and workloads in the tests added since. The three replacements below are the reviewer's own, and pass; nobody else has read them.
+
+| Change | Was the old test wrong? | Was the new one as strict? | Now |
+|---|---|---|---|
+| `e88a6ec`: in `TestEveryMemberIsReplacedUnderLoadUnnoticed` clients move only among voters | Yes: a request took 623 ms because its client kept trying spares that had never started. | **No**: clients knew the committed roster at once, and so never tried a removed member. | They know the founders for good, and other voters only from their own two replicas. The 500 ms, the load and the seed are the same. |
+| `a854332`: the old-disk test gives each former member 1 s to hear of its removal | Yes: it looked 13 ms after the healing, and the news comes with the next probe (49 ms). | **No**: that allowed 2 s for one probe. | Both must know within one probe's interval and 10 ms of the healing. |
+| `f2618cd`: a restarted replica's stance is looked at after 1 s, not 1.2 | No reason was given. The catch-up became slower, which is harder. | **No**: a healthy replica could have begun to shed just afterwards. | The stance must then hold for 3 s. |
+
+| Accepted | Why |
+|---|---|
+| The ledger's majority, outages and lost disks go by the roster | The same while the members do not change. After a change, a majority of either of the last two rosters passes, for longer than it need. |
+| The simulator keeps changes of members out of the history | They name no key, and the ledger checks them. |
+| `no-deduplication.patch` moved | The same bug. All 13 planted bugs were caught at `c7ecd82`. |
+| The lab takes a native client's "too many requests" for a refusal | Stricter: the checker then requires that the write never happens. |
+| The lab does not send a command that is 10 s late; each part reads back its own share; its heap has no ballast | The command counts as failed; the shares cover every key; no check changed. |
+| `surge` has larger values at a lower rate | It measures speed, and [overload.md](overload.md) has both runs. |
+| The differential `TestAuth` has 2,000 steps, not 3,000 | It now keeps turning authentication back on, and requires as many refusals. |
+| The secured tests keep stock clients, and repeat a call that a relay sent twice | They test permissions, and still require the refusal. |
+| A missing browser no longer fails the operator's tests in CI | `scripts/test` fails there instead. |
+| Calls once unimplemented, format numbers, signatures, `status`'s columns, the layers, the lab's fixture | They follow the code. No check was dropped. |

@@ -94,13 +94,14 @@ func TestAnOldDiskAndTwoFormerMembersElectNobody(t *testing.T) {
 	}
 
 	setCut(c, false, stays, first, second)
+	healed := c.now
 	within(t, c, 5*time.Second, "the return of the old disk", c.Whole)
 	if got, _ := c.Get(stays, 1); got != written {
 		t.Errorf("read %d, want %d", got, written)
 	}
-	for _, m := range []*Machine{first, second} {
-		within(t, c, time.Second, "the news of the removal", func() bool { return strings.Contains(m.Status().Waiting, "has been removed") })
-	}
+	// A former member is told in answer to its own next probe.
+	told := func(m *Machine) bool { return strings.Contains(m.Status().Waiting, "has been removed") }
+	within(t, c, healed+c.cfg.Limits.IdleProbeEvery+10*ms-c.now, "the news of the removal", func() bool { return told(first) && told(second) })
 	c.Finish()
 }
 
