@@ -70,6 +70,7 @@ edits to limits and workloads in the tests added since. The three replacements b
 | The lab does not send a command that is 10 s late; each part reads back its own share; its heap has no ballast | The command counts as failed; the shares cover every key; no check changed. |
 | `surge` has larger values at a lower rate | It measures speed, and [overload.md](overload.md) has both runs. |
 | The differential `TestAuth` has 2,000 steps, not 3,000 | It now keeps turning authentication back on, and requires as many refusals. |
+| The differential test skips `HashKV` at the very revision compacted | Its author found that etcd repeats an older answer there; not checked again. |
 | The secured tests keep stock clients, and repeat a call that a relay sent twice | They test permissions, and still require the refusal. |
 | A missing browser no longer fails the operator's tests in CI | `scripts/test` fails there instead. |
 | Calls once unimplemented, format numbers, signatures, `status`'s columns, the layers, the lab's fixture | They follow the code. No check was dropped. |
