@@ -10,10 +10,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pbnjay/memory"
+
 	"github.com/quarrystone/steadyhand/internal/heap"
 	"github.com/quarrystone/steadyhand/internal/lab/load"
 	"github.com/quarrystone/steadyhand/internal/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/lab/record"
+	"github.com/quarrystone/steadyhand/internal/lab/scenario"
 )
 
 // Load runs one part's share of a scenario's load, without its faults, against a cluster that is already running,
@@ -89,19 +92,37 @@ func (p *progress) line(format string, args ...any) {
 // rare and make no caller help, and the heap that will be used between them is touched now,
 // because fresh pages are slow in a virtual machine.
 func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
-	const bytesPerCommandASecond, least, most, page = 64 << 10, 64 << 20, 4 << 30, 4096
-	rate := g.Scenario.Rate
-	for _, b := range g.Scenario.Bursts {
-		rate = max(rate, g.Scenario.Rate*b.Factor)
+	const least, piece, page = 64 << 20, 256 << 20, 4096
+	size := generatorHeapBytes(g.Scenario)
+	var warming sync.WaitGroup
+	for warm := range slices.Chunk(make([]byte, size), piece) {
+		warming.Go(func() {
+			for i := 0; i < len(warm); i += page {
+				warm[i] = 1
+			}
+		})
 	}
-	size := int(min(rate*bytesPerCommandASecond, most))
-	warm := make([]byte, size)
-	for i := 0; i < size; i += page {
-		warm[i] = 1
-	}
-	go heap.Manage(ctx, max(size, least)) // whose first collection frees warm
+	warming.Wait()
+	go heap.Manage(ctx, max(size, least)) // whose first collection frees what was touched
 	p.line("storing %d keys under %s", g.Scenario.Keys, g.Prefix)
 	return g.Prepare(ctx)
+}
+
+// generatorHeapBytes is how much garbage the generator makes between two collections. At full
+// load each still stalls it for 60 ms or more, so a large machine is given enough for a whole run.
+func generatorHeapBytes(s *scenario.Scenario) int {
+	const perCommandASecond, most, fullLoad = 64 << 10, 4 << 30, 50_000
+	const perCommand, shareOfMachine = 5 << 10, 4
+	rate := s.Rate
+	for _, b := range s.Bursts {
+		rate = max(rate, s.Rate*b.Factor)
+	}
+	size := min(rate*perCommandASecond, most)
+	if s.Rate >= fullLoad {
+		wholeRun := (s.Rate*s.Seconds.Duration().Seconds() + float64(s.Keys)) * perCommand
+		size = max(size, min(wholeRun, float64(memory.TotalMemory()/shareOfMachine)))
+	}
+	return int(size)
 }
 
 // run sends the load. Each second it prints the commands that ended, and what extra returns.
