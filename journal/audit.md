@@ -89,3 +89,54 @@ The detector changed meanwhile, so they were run again. **There was no violation
   A random schedule under etcd's clients lost 4 leases, none after an acknowledged renewal.
 
 Not run: the checks made by hand, and all under "Not checked". The lab again skipped the power scenario's cut of three followers.
+
+## Second round: members, users, backups, locks, relays
+
+A third person, who had written none of the code, listed the promises afresh from the brief, the README and `docs/`, and wrote new scenarios and a new
+recorder before reading the server. **No wrong answer or crash was found, and no replica needed a hand. A relay did** ([finding 5](#findings-of-the-second-round)).
+The auditor wrote that fix, so it has had no second reader here.
+
+| Commits | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
+|---|---|--:|---|--:|
+| `f8ae6d7` to `d3ea277` | 18 (from 51001) | 5.4 million | 21 (5301 to 5704) | 1.28 million |
+| `b58b77a`, all again | 16 (from 6001) | 5.3 million | 9 (6003 to 6011) | 0.23 million |
+
+**The lab** ran 2,500 commands a second with both clients, some runs under TLS: a wipe, partition, pause or power cut during a replacement; a disk rolled back across
+two replacements; faults in a fourfold burst and beside a greedy client; faults on the donors of a catch-up; old disks beside a lossy peer; pauses longer than a lease;
+a slow majority that heals; rolling restarts; random schedules. It skipped some faults for want of free replicas, in the last two kinds. Porcupine gave up on up to 10 keys a run.
+
+**The recorder**, which is not kept here, ran 3, 5 or 7 replicas and two relays with authentication on. Each call took a random way in: native, gRPC or JSON, to one replica,
+all, or a relay. It killed, paused, cut off, wiped and rolled back replicas, and replaced, removed and added members with a second fault in the middle.
+A run that misbehaves on purpose (no identities, serializable reads, no revocation, no waiting for the lock, overstated TTLs) is caught on each count.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1, 2, 4, 5, and the same while the members change | lab; recorder: every answer against the watched history and real time; the replicas' final copies | Held |
+| A named request is applied once, by any way in, and each copy gets the first result | retries after 1 to 400 ms, across replicas and relays | Held, also with tokens of 3 s |
+| An unnamed write is not repeated by a bounce or a relay; one that our client disowns never shows | no value twice in the history | Held |
+| Overload refuses, and applies nothing that it refused | lab, under bursts and a greedy client | Held |
+| 6. Leases | lab; recorder: never gone within a TTL of an acknowledged renewal, none left at the end | Held |
+| 7. Watches, also through relays | whole-history, hopping and "from now" watches, and their progress reports, against the history | Held |
+| A quiet watch outlives trimming, and a compacted one says so | 96 watches on 64 KiB of history; then under `Compact` | Held |
+| Lock and Campaign exclude each other and `concurrency`; Observe shows only leaders, in order | each guarded write is by the oldest key | Held |
+| A call that timed out cannot release the lock that its retry won | the first call held at a paused or cut-off replica, 240 a run | Held |
+| After a revocation, no write or linearizable read, and no later data by any read or watch | four ways of revoking, during faults, then a secret is written | Held |
+| A backup, asked for or scheduled, is the state at one revision, with its users; one asked for has all earlier acknowledged writes | each, taken during faults, restored and compared with the history | Held |
+| A restore keeps out a forgotten member; with a bump, revisions rise and old watches end | on the same addresses, under running clients | Held; **not through relays**, until fixed |
+| `member replace` can be run again; the list is linearizable; a removed member gives no stale answer | recorder | Held |
+| Bad input crashes nothing; large values arrive whole | 10,000 garbled HTTP/2 and native connections a run; one run under the race detector | Held |
+
+**Not checked:** promise 3, and every figure, since the machine was overloaded throughout (a load of 50 to 130 on 32 cores); the full size; users known by certificate, relays under TLS,
+reloading and revocation lists; import, versions and `--allow-stale`; `accept-risk`, `--trust-disk` and `member update`; the memory budget and the queues' limits; clocks.
+
+### Findings of the second round
+
+5. **After a restore, a running relay served nothing until it was restarted, and did not say why.** It kept to the first cluster that it had seen, and its log showed only the earlier
+   loss of the connection. `d3ea277` has it begin afresh once most of its endpoints are in another cluster and its own has no leader.
+   `relay.TestARelayFollowsItsEndpointsToANewCluster` fails without that, and the run that found it passes unchanged.
+6. With two disks rolled back and 25% loss on a third replica, nothing was served for 13 s, until the loss ended. That is within promise 4, and like finding 2.
+7. Finding 3 seems to stand: after a run of pauses and cuts, 22 s passed before every replica answered a direct read. The cause was not looked into.
+8. Two recorder runs hung in etcd's own Go client, which did not close a cancelled watch: once deadlocked inside itself, and once with its only endpoint switched off.
+   The recorder now waits 10 s for that, and still requires it of our client. Both seeds were then clean.
+
+Six earlier recorder runs are not counted. The recorder had stopped replicas while it was still comparing them, so they never finished; until then the five that were meant to behave had shown nothing.
