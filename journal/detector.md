@@ -95,6 +95,9 @@ in another zone for ever, and busy leaders often (reasoned about). So `health.fl
 load leaves some replies prompt, and distance does not change. It accuses at a rise of 0.5 ms beyond four times the quorum's (107b395). A small delay
 that is there from boot is left alone, and is part of that cluster's healthy p99.
 
+"Load leaves some replies prompt" was wrong between virtual machines. There a leader's own traffic took its quickest reply from about 1 ms to 1.5-2 ms, and four healthy
+leaders were replaced in 18 s. The rise must now also exceed one and a quarter times the link's own base, which covers those four; that has not been run on separate machines since.
+
 ## A new leader's backlog
 
 Between virtual machines, a new leader was often convicted within 0.7 s, and so was its successor: its answers to probes queued behind the backlog that it was

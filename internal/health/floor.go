@@ -40,3 +40,7 @@ func (f *floor) observe(roundTrip time.Duration) {
 func (f *floor) rise() time.Duration { return f.level - f.base }
 
 func (f *floor) suspectedRise() time.Duration { return max(0, f.least-f.base) }
+
+// slack is the tail to allow for. A link that is slow to begin with also slows more under a
+// leader's own traffic, so it must more than double.
+func (f *floor) slack() time.Duration { return f.base * 5 / 8 }

@@ -32,3 +32,12 @@ func TestALinkThatGetsALittleSlowerIsCaughtButAFarOneIsNot(t *testing.T) {
 		})
 	}
 }
+
+// A leader's own traffic can do that to a virtual machine's link.
+func TestASlowLinkMayDouble(t *testing.T) {
+	w := newWorld(fast)
+	w.machines[0].reply = 2 * fast.reply
+	if w.run(5 * time.Second); len(w.convicted) > 0 {
+		t.Errorf("convicted %v", w.everConvicted())
+	}
+}

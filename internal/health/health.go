@@ -222,7 +222,7 @@ func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verd
 		reply := m.probes.delay(now)
 		m.pauses.observe(pauseRule, reply, usualReply, elapsed, now)
 		m.drag.observe(dragRule, reply, norm{usualReply.now, allowance}, elapsed, now)
-		m.rise.observe(riseRule, m.floor.rise(), usualRise, elapsed, now)
+		m.rise.observe(riseRule, m.floor.rise(), norm{usualRise.now, max(usualRise.tail, m.floor.slack())}, elapsed, now)
 		m.replyTail.observe(reply, elapsed)
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
