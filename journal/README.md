@@ -26,6 +26,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [native-client](native-client.md): frames on TCP or TLS, and not a gRPC stream, with a budget for retries.
 - [client-backlog](client-backlog.md): shallow stacks, one timer and gathered commands make a client cheaper when it falls behind.
 - [client-connections](client-connections.md): one poller and one flusher serve every connection, and the program paces its own collections.
+- [relays](relays.md): stateless relays hold a large fleet's connections, and not replicas without a vote.
 - [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
 
 ## State and disks
@@ -52,5 +53,6 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
 - [baseline](baseline.md): the runs against which later versions are measured.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
+- [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
 - [audit](audit.md): each promise, its check and the result, by people who wrote none of the code.
 - [test-changes](test-changes.md): every changed test, reviewed by somebody else.
