@@ -40,3 +40,43 @@ func TestTheDocumentsNameRealTests(t *testing.T) {
 		}
 	}
 }
+
+// eachDocument visits the repository's Markdown files, without their fenced code.
+func eachDocument(t *testing.T, visit func(name, text string)) {
+	root, fenced := os.DirFS(".."), regexp.MustCompile("(?s)```.*?```")
+	for _, pattern := range []string{"README.md", "conformance/*.md", "docs/*.md", "journal/*.md"} {
+		names, _ := fs.Glob(root, pattern)
+		if len(names) == 0 {
+			t.Errorf("nothing matches %s", pattern)
+		}
+		for _, name := range names {
+			text, err := fs.ReadFile(root, name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			visit(name, fenced.ReplaceAllString(string(text), ""))
+		}
+	}
+}
+
+func TestRelativeLinksResolve(t *testing.T) {
+	heading, punctuation := regexp.MustCompile(`(?m)^#+ (.*)`), regexp.MustCompile(`[^\w -]`)
+	anchors := map[string]bool{}
+	eachDocument(t, func(name, text string) {
+		for _, m := range heading.FindAllStringSubmatch(text, -1) {
+			anchors[name+"#"+strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(m[1]), ""), " ", "-")] = true
+		}
+	})
+	link := regexp.MustCompile(`\]\(([^):#]*)(#[^)]*)?\)`)
+	eachDocument(t, func(name, text string) {
+		for _, m := range link.FindAllStringSubmatch(text, -1) {
+			target := name
+			if m[1] != "" {
+				target = path.Join(path.Dir(name), m[1])
+			}
+			if _, err := os.Stat(path.Join("..", target)); err != nil || m[2] != "" && !anchors[target+m[2]] {
+				t.Errorf("%s links to %s, which does not exist", name, target+m[2])
+			}
+		}
+	})
+}
