@@ -100,6 +100,7 @@ The auditor wrote that fix, so it has had no second reader here.
 |---|---|--:|---|--:|
 | `f8ae6d7` to `d3ea277` | 18 (from 51001) | 5.4 million | 21 (5301 to 5704) | 1.28 million |
 | `b58b77a`, all again | 16 (from 6001) | 5.3 million | 9 (6003 to 6011) | 0.23 million |
+| `416f0bc`, a spot check | none | | 3 (6101 to 6103) | 0.09 million |
 
 **The lab** ran 2,500 commands a second with both clients, some runs under TLS: a wipe, partition, pause or power cut during a replacement; a disk rolled back across
 two replacements; faults in a fourfold burst and beside a greedy client; faults on the donors of a catch-up; old disks beside a lossy peer; pauses longer than a lease;
