@@ -104,6 +104,7 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 func (r *Replica) noteStateReplaced() {
 	r.applier.tickAt = r.now
 	r.adoptRoster(r.store.Roster())
+	r.door.doubtCalls()
 	r.resendCalls()
 }
 

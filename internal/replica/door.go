@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -63,6 +64,7 @@ type call struct {
 	deadline      time.Duration
 	write         bool
 	forwarded     bool
+	skipped       bool  // the state has jumped ahead since, perhaps past a copy
 	twin          *call // a later copy of the same write, which waits for the same result
 }
 
@@ -202,7 +204,23 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	if c := r.door.calls[id]; c != nil && sameSender(c.Command, b.Commands[i]) {
 		delete(r.door.calls, id)
 		r.door.admission.served(callBytes(c.Call), r.now-c.takenAt, r.now)
-		r.answer(c, service.Answer{Body: result.Body, Err: result.Err})
+		r.answer(c, c.answerFor(result))
+	}
+}
+
+// answerFor turns the result of one copy of a write into an answer for them all. A bad token is
+// refused before any look for an earlier result, and etcd's clients take that as leave to write again.
+func (c *call) answerFor(result store.Result) service.Answer {
+	if c.skipped && (errors.Is(result.Err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty)) {
+		return service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
+	}
+	return service.Answer{Body: result.Body, Err: result.Err}
+}
+
+// doubtCalls is told that the state has jumped ahead.
+func (d *door) doubtCalls() {
+	for _, c := range d.calls {
+		c.skipped = true
 	}
 }
 
