@@ -54,7 +54,10 @@ frozen for every other 10 s, in opposite phase in alternate runs. The first two 
 **This does not settle it.** Watched seconds were about 0.5 ms worse on average, and better in one run of four. The machine
 was shared with other work, and every run had stalls of 100 ms or more, with 3 to 6 leader changes, in both kinds of window. Many came
 about 16 s apart, at the same seconds in every run, whichever were watched. Their cause was not found. Nor was the browser's
-own load on the machine told apart from the cost of answering it. It should be repeated on a quiet machine, with the browser on another.
+own load on the machine told apart from the cost of answering it. 
+They turned out to be [the ends of checkpoints, and the generator's collections](healthy-tail.md). With most of that removed and the machine
+otherwise idle, two runs of 60 s just after `80109b2` gave medians of **4.15 and 4.2 ms watched, 4.3 and 4.25 unwatched**. Two of 57 watched seconds were over 25 ms, and three of 57
+unwatched. Two runs just before those, with the collections still in and two cores fewer for the generator, gave 9.75 against 7.0, and 6.2 against 5.75.
 
 ## The demo's faults
 

@@ -27,4 +27,5 @@ So about a millisecond and a half of our p99 is the measuring process's, which i
 - With many abandoned sessions, a replica stalled for 30 to 150 ms as each checkpoint ended, and healthy leaders were deposed for it. The
   final chunk holds every lease, session and kept result, and is encoded in one step. We guessed at cache misses. For 40,000 leases and 45,000
   sessions with a 600-byte result each, 30 MB in all, it took 100 ms in a growing buffer, 33 ms in a fresh one of the right size, and 7 ms in a used one.
-  The buffer is now kept from one checkpoint to the next (66c244c). It is still one step: slicing it needs a copy-on-write session table, which we have not built.
+  The buffer is now kept from one checkpoint to the next (66c244c). While that state was still growing, two runs of a minute had five seconds over 25 ms, and three changes of leader,
+  so a larger buffer is now prepared off the loop as an export goes. It is still one step: slicing it needs a copy-on-write session table, which we have not built.

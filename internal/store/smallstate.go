@@ -16,14 +16,30 @@ import (
 // importer's own.
 
 // Recycle takes back the Data of a final chunk, for the next one.
-func (s *Store) Recycle(data []byte) { s.spareFinal = data[:0] }
+func (s *Store) Recycle(data []byte) {
+	if cap(data) > cap(s.spareFinal) {
+		s.spareFinal = data[:0]
+	}
+}
+
+func (s *Store) smallStateBytes() int {
+	const perLease, perSession, perStub, rest = 24, 80, 24, 4 << 10 // ample, but not bounds
+	return perLease*s.Leases() + perSession*s.sessions.table.len + s.sessions.keptBytes + perStub*s.sessions.stubs.len + rest
+}
+
+// orderFinalChunk is called during an export, so that the memory is ready by its end.
+func (s *Store) orderFinalChunk(chunkBytes int) {
+	all, size := &s.responses, s.smallStateBytes()
+	if all.order != nil && !all.finalOrdered && size >= largeResponseBytes && cap(s.spareFinal) < chunkBytes+size+size/8 {
+		all.finalOrdered = true
+		all.order(&Order{Bytes: chunkBytes + size + size/2, final: s})
+	}
+}
 
 // makeRoomForSmallState matters because that state goes in one step of the loop, and can reach
 // tens of megabytes. Fresh memory for it takes several times as long as the encoding does.
 func (s *Store) makeRoomForSmallState(b []byte) []byte {
-	const perLease, perSession, perStub, rest = 24, 80, 24, 4 << 10 // ample, but not bounds
-	size := perLease*s.Leases() + perSession*s.sessions.table.len + s.sessions.keptBytes + perStub*s.sessions.stubs.len + rest
-	spare := s.spareFinal
+	size, spare := s.smallStateBytes(), s.spareFinal
 	switch s.spareFinal = nil; {
 	case len(b)+size <= cap(b):
 		return b

@@ -123,6 +123,8 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	}
 	if h.Final {
 		b = s.exportSmallState(b)
+	} else {
+		s.orderFinalChunk(room)
 	}
 	_, _ = binary.Encode(b, binary.LittleEndian, h) // cannot fail: the room is reserved
 	b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
