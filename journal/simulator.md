@@ -34,7 +34,9 @@ These were reasoned, not compared.
 Seeds 1 to 1,008,000 at `c833a1b`: no violation, in 11 CPU-hours. The detector and the store then changed, and seeds
 1 to 100,800 were run again at `3b44783`: no violation. The scripts passed there with 12 different seeds.
 Seeds 2,000,001 to 2,100,800 then found six stalls at `63713a9` ([rejoin.md](rejoin.md)), and none, nor any violation, at `222ab12`, which fixes them.
-One more change to the back-off between leaders had only 5,000. From the first run:
+One more change to the back-off between leaders had only 5,000.
+At `0710328`, seeds 5,000,001 to 5,128,000 had no violation, nor had seeds 6,000,001 to 6,040,000 of `TestSeedsWithChangingMembers`.
+From the first run:
 
 | Path | Times | Seeds |
 |---|--:|--:|
