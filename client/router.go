@@ -174,6 +174,11 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	}
 	now := time.Now()
 	defer r.reroute(now)
+	// A relay keeps its connections when it moves to a restored cluster. What was learnt on them must go.
+	if was := l.notice.GetClusterId(); was != 0 && n.ClusterId != 0 && was != n.ClusterId {
+		r.fail(l, now, fmt.Errorf("it has moved from cluster %x to %x", was, n.ClusterId))
+		return
+	}
 	for _, other := range r.links {
 		// Hedging across two clusters would apply a write in both.
 		if id := other.notice.GetClusterId(); other != l && id != 0 && n.ClusterId != 0 && id != n.ClusterId {

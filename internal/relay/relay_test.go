@@ -266,6 +266,10 @@ func TestARelayFollowsItsEndpointsToANewCluster(t *testing.T) {
 	ctx, cli := patient(t), connect(t, client.New, url, "")
 	before, err := cli.Put(ctx, "k", "old")
 	must(t, err)
+	for range 200 { // so that the old log is the longer
+		_, err = cli.Put(ctx, "k", "old")
+		must(t, err)
+	}
 	for i := range 3 {
 		must(t, c.Wipe(i))
 	}
@@ -277,6 +281,8 @@ func TestARelayFollowsItsEndpointsToANewCluster(t *testing.T) {
 	if len(after.Kvs) != 0 || after.Header.ClusterId == before.Header.ClusterId {
 		t.Errorf("the answer is from the old cluster: %v", after)
 	}
+	_, err = cli.Put(ctx, "k", "new")
+	must(t, err)
 }
 
 // A stingy connection passes on its first megabyte, and no more until it is released.

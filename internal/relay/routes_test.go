@@ -1,0 +1,33 @@
+package relay
+
+import (
+	"log/slog"
+	"testing"
+)
+
+func TestARelayLeavesItsClusterOnlyForAMajorityAndWithoutALeader(t *testing.T) {
+	const own, other = 1, 2
+	for name, c := range map[string]struct {
+		strangers int
+		best      grade
+		want      uint64
+	}{
+		"half of the endpoints": {2, unusable, own},
+		"its own has a leader":  {3, fit, own},
+		"its own is slow":       {3, slow, own},
+		"its own has no leader": {3, cutOff, other},
+		"its own is gone":       {3, unusable, other},
+	} {
+		r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1", "d:1"}, Log: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.cluster, r.best = own, c.best
+		for _, v := range r.voters[:c.strangers] {
+			err = r.meetStranger(v, other)
+		}
+		if r.cluster != c.want || (err == nil) != (c.want == other) {
+			t.Errorf("%s: it serves cluster %d, want %d; the error is %v", name, r.cluster, c.want, err)
+		}
+	}
+}
