@@ -47,6 +47,19 @@ One machine, four cores a replica, 3,000 clients, 60,000 writes of 1 KB a second
 
 ## A laggard for ten minutes
 
+`lab run laggard --cores-per-replica 4` at `1bff5e7`, once: 60,000 writes a second on 2 GB, with a follower at 2% of a core for 600 s. Nothing failed, the leader
+did not change, and p99 was 5.8 ms against a healthy 5.2. It was over 25 ms for 4.3 s in all; the generator still collects its garbage in so long a run, and was not told apart.
+
+| | Memory, MiB | Disk, MiB |
+|---|---|---|
+| The leader | 3,639 to 3,640 throughout | a level saw, with peaks of 9,146 to 9,227 |
+| The other three | 3,606 to 3,614; 3,696 once the catch-up ran | the same, with peaks of 8,300 to 8,900 |
+| The laggard | 3,486 to 3,671; 3,841 while catching up | **creeping**, from 3,986 to 5,630, then 9,264 while catching up |
+
+The laggard's own disk takes the trickle of a copy that cannot finish. That stayed below the others' peaks, and starts again at four times the state.
+
+### An earlier, smaller run
+
 The machine could not spare the full rate for that long. A follower ran for 10 ms in every 500, and 1,500 writes of 4 KB a second were offered on 200 MB. All
 processes were short of CPU, and 1,191 a second were answered, so latency means nothing here. There was no violation.
 
