@@ -94,7 +94,7 @@ Not run: the checks made by hand, and all under "Not checked". The lab again ski
 
 A third person, who had written none of the code, listed the promises afresh from the brief, the README and `docs/`, and wrote new scenarios and a new
 recorder before reading the server. **No wrong answer or crash was found, and no replica needed a hand. A relay did** ([finding 5](#findings-of-the-second-round)).
-The auditor wrote that fix, so it has had no second reader here.
+The auditor wrote that fix, and a second reader [found it incomplete](#the-second-round-repeated).
 
 | Commits | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
 |---|---|--:|---|--:|
@@ -141,3 +141,21 @@ reloading and revocation lists; import, versions and `--allow-stale`; `accept-ri
    The recorder now waits 10 s for that, and still requires it of our client. Both seeds were then clean.
 
 Six earlier recorder runs are not counted. The recorder had stopped replicas while it was still comparing them, so they never finished; until then the five that were meant to behave had shown nothing.
+
+### The second round, repeated
+
+A fourth person, who had written none of the code, read the list against the brief and the README, and ran it all once more at `6149d0f`, after the last fixes.
+**There was no violation, crash or stuck replica.** Nothing was run twice.
+
+| Commit | Lab runs | Lab records | Recorder runs | Recorder operations | Seeds |
+|---|--:|--:|--:|--:|---|
+| `6149d0f` | 16 | 5.1 million | 9 | 0.31 million | from 9696001 |
+
+- **The list** has all of the brief's promises but the third, which these runs cannot judge: they overloaded the machine (a load of about 85 on 32 cores). The README's claims that it leaves out are under "Not checked",
+  or were checked by hand in the first round. The first round's own scenarios, such as those for `--trust-disk`, were not run again.
+- **The checks can fail.** A tenth recorder run misbehaved on purpose, and was caught for stale reads, repeats, misplaced writes, leases, locks and revoked users. It does not exercise the checks of watches' order,
+  backups, members or convergence, which were at most read. The lab's checks have `history.TestEachCheckPassesAndFails`. Porcupine gave up on 2 to 10 keys a run.
+- **etcd's own clients lost 13 leases** of 3 s under pauses of up to 6 s, none within its TTL of an acknowledged renewal. That scenario had lost 7 and 8 in the second round. Our client lost none.
+
+9. **Finding 5's fix was incomplete**, which reading found and these runs do not show. After a restore, our client behind a single relay could read, but its writes failed. `5916d22` fixes that, and is in the
+   commit above. This reader wrote it, and it has had no other. [test-changes.md](test-changes.md#fourth-reading) has the cause.
