@@ -54,6 +54,42 @@ the first two rounds' runs, and 381 to 1,020 s in each run after. Nothing was ru
 
 That `two-slow` run was failing before its first fault. The host is the likely cause, but we did not show that it is the only one.
 
+## At 1bff5e7
+
+After [loss counting](retransmission.md), the [client's changes](client-backlog.md) and most of etcd's remaining API. Three rounds on a quiet machine, at 60,000 a second on 2 GB.
+**Every run was clean**, and none is left out. Times are in ms; recovery and stalled are for the disk, CPU and loss faults in turn.
+
+| Workload | Healthy p99 | Recovery | Stalled in each fault | In all | Leader changes | Watch p99 |
+|---|--:|---|---|--:|--:|--:|
+| `slow-leader` | 9.45 | 0, 100, 100 | 0, 100, 100 | 300 | 3 | |
+| | 7.28 | 0, 100, 50 | 0, 100, 100 | 300 | 3 | |
+| | 7.27 | 0, 100, 50 | 0, 100, 100 | 300 | 3 | |
+| `slow-follower` | 7.86 | 0, 0, 50 | 0, 0, 0 | 0 | 0 | |
+| | 7.64 | 0, 0, 100 | 0, 0, 100 | 100 | 0 | |
+| | 7.52 | 0, 50, 50 | 0, 0, 0 | **1,000** | 0 | |
+| `two-slow` | 6.54 | 200, 200, 150 | 100, 200, 200 | 500 | 3 | 105 |
+| | 7.30 | 200, 200, 100 | 300, 200, 100 | 700 | 3 | 104 |
+| | 5.68 | 200, 150, 100 | 100, 200, 100 | 400 | 3 | 69 |
+| `slow-leader -stock-client -rate 15000` | 5.17 | 0, 1,300, 1,350 | 100, 1,500, 1,400 | 3,100 | 3 | |
+| | 5.28 | 0, **4,000**, 1,400 | 0, 4,100, 1,400 | 5,500 | 3 | |
+| | 5.55 | 0, 2,100, 1,350 | 100, 2,200, 1,400 | 3,700 | 3 | |
+
+The third `slow-follower` stalled in its last two seconds, just after the loss ended and while that replica caught up; we do not know why. In the second `two-slow`, one bad second
+left the disk fault's settled p99 at 15.9, over twice its healthy 7.3, although the referee gave a recovery of 200.
+
+Other shapes of fault and load, once each at about `ec78e10` on 400,000 keys, all clean. Recovery in ms:
+
+| On the leader | | With another | |
+|---|--:|---|--:|
+| paused; killed | 50; 100 | 30% loss, and a follower paused | 100 |
+| 100 Mbit/s; 1 Gbit/s | 100; 100 | 20 ms fsync, and a follower at 30% of a core | 100 |
+| 50% of a core; one core | 100; 150 | 5% of a core, and a follower losing 10% | 300 |
+| 5% of a core for 300 ms in each second | 100 | a follower alone, at 50 Mbit/s | 50 |
+| paused for 200 ms in every 2 s | 50 | | |
+
+At `6fecf63`, on a host that was short of CPU, values of up to 512 KB, only reads, and 1,000 commands a second were clean too. With 100 clients, 398 commands failed for the referee's
+limit of 64 in flight. With 60,000 watch events a second, p99 went to 200-700 ms for several seconds and the double fault never recovered. Neither was repeated on a quiet host.
+
 ## Earlier commits, on the same kind of machine
 
 | Commit | Workload | Result |
@@ -69,5 +105,5 @@ That `two-slow` run was failing before its first fault. The host is the likely c
 
 - It touches its clients' heap in advance, but Go's scavenger gives that memory back within seconds of the load starting (we saw
   15.6 GB fall to 2.2). The clients then run on pages touched for the first time, which is the very stall that it means to avoid:
-  see the end of [hedging.md](hedging.md).
+  see [client-backlog.md](client-backlog.md).
 - `peak_mib` and `cores` read 0 where `/proc` belongs to another PID namespace. Run it under `unshare --mount-proc` there.
