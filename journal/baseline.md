@@ -88,7 +88,9 @@ Other shapes of fault and load, once each at about `ec78e10` on 400,000 keys, al
 | paused for 200 ms in every 2 s | 50 | | |
 
 At `6fecf63`, on a host that was short of CPU, values of up to 512 KB, only reads, and 1,000 commands a second were clean too. With 100 clients, 398 commands failed for the referee's
-limit of 64 in flight. With 60,000 watch events a second, p99 went to 200-700 ms for several seconds and the double fault never recovered. Neither was repeated on a quiet host.
+limit of 64 in flight. With 60,000 watch events a second, p99 went to 200-700 ms for several seconds and the double fault never recovered. On an idle machine at `7ea4d49`
+both had a healthy p99 of 5 to 6 ms and left a slow leader in 50 ms. But with two replicas slow for 5 s **both settled at 17 ms, three times their healthy p99**, and the 100 clients still failed 68
+commands. The three remaining replicas then carry every watch and are the whole quorum; we have not profiled it.
 
 ## Earlier commits, on the same kind of machine
 
