@@ -92,6 +92,32 @@ limit of 64 in flight. With 60,000 watch events a second, p99 went to 200-700 ms
 both had a healthy p99 of 5 to 6 ms and left a slow leader in 50 ms. But with two replicas slow for 5 s **both settled at 17 ms, three times their healthy p99**, and the 100 clients still failed 68
 commands. The three remaining replicas then carry every watch and are the whole quorum; we have not profiled it.
 
+### Once each, at 7ea4d49
+
+| Workload | Healthy p99 | Result |
+|---|--:|---|
+| `writes` | 7.66 | clean; p50 4.25, stalled 0, no leader change, peak 3,619 MiB |
+| `mixed` | 6.29 | clean; watch p99 25, stalled 0, no leader change |
+| `laggard` | 7.83 | clean; whole-run p99 7.81, whole again in 4 ms, no leader change, peak 3,871 MiB |
+| `rebuild` | 7.49 | clean; the wipe settled at 7.7; recoveries 0, 100, 100 |
+| `rebuild -disk` | **never** | **216,366 failed, none wrong**, in the seconds up to the wipe; that settled at 150, and the later faults at 13 and 16. Five replicas shared one disk; we suspect the loading of the keys had saturated it |
+| `slow-majority` (at `6fecf63`) | 7.05 | clean; p99 was 76 in the first second after the disks healed, then 6 |
+| three paused for 10 s, everyday traffic | 6.35 | p99 16 in the second second after their return, then 9; no lease lost |
+| ten faults of 2.5 s, half a second apart | 7.60 | clean; the slowest recovery 300 |
+
+And from the lab on the same machine, without a violation. Its generator was itself stalling in some of these ([healthy-tail.md](healthy-tail.md)).
+
+| Scenario | Commit | Healthy p99 | Result |
+|---|---|--:|---|
+| `two-rebuild` | `66c244c` | 6.8 | settled at 11.4; none failed |
+| `worst-case` | `66c244c` | 7.4 | recovery 150, settled at 8.9; 1.003 received for each offered |
+| `surge`, raised to 114,000 a second of 8 KB | `7ea4d49` | 10 | 29,619 answered a second, against 34,000 in the best; no leader change or lost lease; back 600 after. Its later steps, from 18,000 a second, then got only 16,000 to 23,000 |
+| `surge` with 1 KB values, 225,000 a second | `66c244c` | 9.5 | 47,506 answered a second, against 69,000 later; **back only after 4,300**. The generator could not send it |
+| `quorum-loss` | `66c244c`, `6fecf63` | 6.6, 7.0 | back within three or four seconds, then **7,700 and 8,800** for one later stall, which we take for the generator's collection |
+| `rolling-restart` | `66c244c`, `6fecf63` | 1,116; 7.3 | **369 failed**, in a run that was bad before any restart; then none, and each served again in 4.5 to 8.8 s |
+| `replace-member` | `66c244c`, `7ea4d49` | 5.6, 5.7 | none failed; follower and leader settled at **21 and 271**, then **146** and 9.6 |
+| `slow-leader --secure` at full load | `7ea4d49` | 7.3 | recoveries 200, 50, 2,100; none failed |
+
 ## Earlier commits, on the same kind of machine
 
 | Commit | Workload | Result |

@@ -93,4 +93,4 @@ its writes by the old cluster's log, and each failed as "too old to be retried" 
 The test now writes, and failed; the client now drops a connection whose cluster changes. Also, every relay test passed with the conditions for moving removed, so they now have a test (planted, three ways).
 One risk stays: if most of a relay's configured addresses are given to an unrelated cluster, an election in its own is enough to move it there.
 
-The reviewer wrote that change to the client and these additions to tests, which remove no check. Nobody else has read them.
+The reviewer wrote that change to the client and these additions to tests, which remove no check. The client's author has since read and accepted the former; nobody else has read the additions.
