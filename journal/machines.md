@@ -19,7 +19,7 @@
 **Two defects** showed only here. A catch-up over a link that was full kept abandoning its fetches, and ran for over 35 s (`066bd7d`). And a new leader was blamed for the backlog that it
 was sending, so changes came in chains (`4cbb9d3`). With both fixed, and other work besides, the same `machines` scenario failed no command at `f8ae6d7`.
 
-**Two things in the test changed** for `fleet`. Several generators now store the keys at 50 MB/s, so that a run begins with five healthy replicas. And the clients were spread over 80 machines.
+**Two things in the test changed** for `fleet`. Several generators stored the keys at 50 MB/s, so that a run began with five healthy replicas; [that has been undone](test-changes.md). And the clients were spread over 80 machines.
 Both make it easier, so the runs on 50 stand as misses. A client process that is short of CPU can still fall so far behind that it loses its leases.
 
 **Wrong guess.** Followers were judged 60 to 90 ms behind every few seconds, and we blamed BBR on our sockets, which cuts its window every ten seconds. With CUBIC it went on. The

@@ -20,7 +20,7 @@ some seconds had none, latency had not returned 7 s afterwards, and the leader c
 | The client throttles each link; refusals start at once in a surge | one core each | 105,000 | 59,136 | 2 | 0.1 s |
 | The leader's door takes next to nothing; a surge does not raise the tolerable wait | one core each | 180,000 | 67,013 | 0 | 0.2 s |
 | Never fewer than two threads | one core each | 225,000 | 33,554: the generator stopped for up to 10 s, with the replicas idle | 0 | 4.5 s |
-| The same with 8 KB values, which one generator can drive (`surge`) | one core each | 84,000 | 29,778 | 0 | 0.4 s |
+| The same with 8 KB values, which one generator can drive (an easier workload, [since withdrawn](test-changes.md)) | one core each | 84,000 | 29,778 | 0 | 0.4 s |
 
 In the last, the best second had 35,683 answers, so the mean is 83% of the peak. Healthy p99 was a noisy 19 ms.
 

@@ -94,3 +94,8 @@ The test now writes, and failed; the client now drops a connection whose cluster
 One risk stays: if most of a relay's configured addresses are given to an unrelated cluster, an election in its own is enough to move it there.
 
 The reviewer wrote that change to the client and these additions to tests, which remove no check. The client's author has since read and accepted the former; nobody else has read the additions.
+
+## Put back
+
+`surge` has its 1 KB values and rates again, and several generators store the keys unpaced. Both had been eased after a miss. **The system has not been fixed for either**, so both
+misses stand: 4.3 to 4.5 s to recover from the surge, and two followers left behind by a bulk load. Figures for 8 KB values, and for `fleet` and `machines` from `85d5593` on, are from the easier versions.

@@ -27,9 +27,6 @@ const (
 	tooLate         = 10 * time.Second // to send a command, which then counts as failed too
 	// patience is how long the steps before and after the load wait for one answer.
 	patience = 2 * time.Minute
-	// sharedFillRate, in bytes a second, is how fast several generators store the keys. Any faster, a
-	// leader's network leaves two followers behind, and the run would begin with them catching up.
-	sharedFillRate = 50_000_000
 )
 
 // Config says what to send, and where.
@@ -343,14 +340,11 @@ func (g *Generator) Prepare(ctx context.Context) (start time.Time, err error) {
 }
 
 func (g *Generator) setUp(ctx context.Context) error {
-	keys, began := g.Scenario.Keys, time.Now()
+	keys := g.Scenario.Keys
 	batch := max(1, min(64, 1<<19/g.Scenario.ValueBytes))
 	if err := g.each(ctx, (keys+batch-1)/batch, max(1, 16/g.Parts), func(c caller, i int) error {
 		if i%g.Parts != g.Part-1 {
 			return nil
-		}
-		if g.Parts > 1 {
-			sleep(ctx, time.Duration(i*batch*g.Scenario.ValueBytes)*(time.Second/sharedFillRate)-time.Since(began))
 		}
 		return c.fill(history.Key(i*batch), history.Key(min((i+1)*batch, keys)))
 	}); err != nil {
