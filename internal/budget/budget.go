@@ -43,6 +43,7 @@ type Plan struct {
 type Wishes struct {
 	Total, HistoryBytes, QuotaBytes int64  // zero leaves one to be derived
 	MaxWriteKeys                    uint32 // zero means any number
+	LinkMbit                        uint32 // what the network can send; zero if that is no limit
 }
 
 // Share makes a plan. Without a total it takes one from the machine.
@@ -63,6 +64,7 @@ func Share(w Wishes) (Plan, error) {
 	}
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
+	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
 	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(shrink(int(l.HistoryBytes))))
 
 	if l.StateBytes = p.Total - p.reserved(); l.HistoryBytes > p.Total || l.StateBytes < p.Total/10 {
@@ -78,6 +80,9 @@ func (p Plan) reserved() int64 {
 	// The log is in the tail, unapplied, or waiting for the disk; peers' queues refer to those same
 	// bytes. One inbox fills while the loop empties another.
 	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes
+	if l.LinkBytesASecond > 0 {
+		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
+	}
 	calls := l.DoorBytes + 2*p.InboxBytes + 2*p.UnsentBytes
 	// Deletion markers outlive the history, within a quarter of its limit.
 	return fixedBytes + int64(p.GarbageBytes+log+calls) + int64(l.ResponseBytes) + l.HistoryBytes + l.HistoryBytes/4

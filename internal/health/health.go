@@ -247,6 +247,11 @@ func (d *Detector) UsualReply(now time.Duration) time.Duration {
 	return d.usual(func(m *member) time.Duration { return m.probes.delay(now) })
 }
 
+// UsualQueueing is like UsualReply, less what each link takes at its best.
+func (d *Detector) UsualQueueing(now time.Duration) time.Duration {
+	return d.usual(func(m *member) time.Duration { return max(0, m.probes.delay(now)-m.floor.base) })
+}
+
 // worstReply is the longest that a replica in good standing takes to answer probes.
 func (d *Detector) worstReply(now time.Duration) (worst time.Duration) {
 	for _, m := range d.members {

@@ -66,7 +66,7 @@ func Run(ctx context.Context, o Options, out io.Writer) (result *Result, err err
 		return nil, err
 	}
 	if len(p.Server) == 0 {
-		p.Server = []string{p.Self, "serve"}
+		p.Server = append([]string{p.Self, "serve"}, p.Scenario.ServeFlags...)
 	}
 	argv, err := p.pin([]string{p.Self, "lab", ConductCommand})
 	if err != nil {

@@ -61,6 +61,7 @@ func (r *Replica) stepApply() {
 		commands += r.apply(e)
 		budget -= entryBytes(e)
 		r.noteWrites(entryBytes(e))
+		r.noteFanOut(len(e.Data))
 	}
 	if r.applied() > before {
 		r.tally.applied += commands

@@ -100,6 +100,9 @@ type Limits struct {
 	// CopyBytesASecond is the pace of a checkpoint or a catch-up in an idle cluster. It
 	// rises with the rate of writes, which it has to outrun.
 	CopyBytesASecond int
+	// LinkBytesASecond is what this replica's network can send, or zero if that is no limit. A leader
+	// whose fan-out would take half of it has the doors spread their batches.
+	LinkBytesASecond int64
 	// A checkpoint starts when the log since the last has grown to half the state's size,
 	// kept between these two.
 	MinLogBytes, MaxLogBytes int64
@@ -151,7 +154,7 @@ func (c *Config) check() error {
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")
-	case min(l.StateBytes, l.MaxWriteKeys, int64(l.ResponseBytes)) < 0:
+	case min(l.StateBytes, l.MaxWriteKeys, l.LinkBytesASecond, int64(l.ResponseBytes)) < 0:
 		return errors.New("no limit may be negative")
 	case l.WindowBytes < 2*l.BatchBytes:
 		return errors.New("the window must hold two batches")

@@ -39,6 +39,7 @@ type link struct {
 	term                 uint64
 	first, end, commit   uint64 // of the appends
 	entriesAt, appendsAt time.Duration
+	furthest             uint64 // of the entries sent while batches were being spread
 	acked                uint64
 	ackedAt              time.Duration
 }
@@ -245,7 +246,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	r.send(p, lane, &wire.Message{ToBoot: toBoot, Raft: &wire.Raft{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
 		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
-		Context: m.Context, Entries: entriesToWire(m.Entries), Unanimous: unanimous,
+		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous,
 	}})
 }
 

@@ -323,9 +323,9 @@ func (r *Replica) forward() {
 		d.sent, d.sentBytes = append(d.sent, sent), d.sentBytes+sent.bytes
 	}
 	if p := r.peer(r.leader); p != nil {
-		r.send(p, wire.Log, &wire.Message{Forward: batch})
+		r.send(p, wire.Log, &wire.Message{Forward: batch, Holders: r.spreadBatch(batch)})
 	} else {
-		r.takeBatch(batch)
+		r.takeBatch(batch, r.cfg.ID, nil)
 	}
 }
 

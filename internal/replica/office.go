@@ -33,6 +33,9 @@ type office struct {
 	proposedAt time.Duration
 	encoded    []byte
 
+	holders  recent[holders]
+	supplies map[supplyRoute]supply
+
 	heartbeatAt time.Duration
 	tickIndex   uint64 // of the latest tick proposed
 	tickedAt    time.Duration
@@ -52,18 +55,21 @@ type leaderRound struct {
 }
 
 func (r *Replica) resetOffice() {
-	r.office = office{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery}
+	r.office = office{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, supplies: map[supplyRoute]supply{}}
 }
 
 // takeBatch queues a front door's batch for the log. With no room it drops the batch, and
 // the door sends the commands again.
-func (r *Replica) takeBatch(b *wire.Batch) {
+func (r *Replica) takeBatch(b *wire.Batch, door uint64, holders []uint64) {
 	o := &r.office
 	if r.role != raft.StateLeader || r.puller.importing() || r.diskOverwhelmed() ||
 		o.batchBytes+r.tail.bytesAfter(r.applied()) >= r.limits.WindowBytes {
 		return
 	}
-	b = r.takeChanges(b)
+	if rest := r.takeChanges(b); rest != b {
+		b, holders = rest, nil // it is no longer what they hold
+	}
+	r.noteHolders(b, door, holders)
 	o.batches, o.batchBytes = append(o.batches, b), o.batchBytes+b.SizeVT()+entryOverhead
 }
 

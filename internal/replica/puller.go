@@ -49,6 +49,7 @@ type puller struct {
 	// stateTerm is the term that the donor of the latest chunk was in.
 	stateTerm  uint64
 	importedAt time.Duration
+	course     copyCourse
 
 	donor    *peer
 	number   uint64 // of the fetch
@@ -61,6 +62,12 @@ type puller struct {
 	askAt     time.Duration // also the deadline of a fetch in progress
 	timeout   time.Duration
 	waitingAt time.Duration // since when the next piece has been awaited
+}
+
+// A copyCourse tells an operator what held up a copy of state.
+type copyCourse struct {
+	began, steppedAt, diskWait time.Duration
+	fetches, abandoned         int
 }
 
 func (p *puller) await(timeout, now time.Duration) {
@@ -93,14 +100,17 @@ func (r *Replica) stepPuller() {
 			if p.cursor = r.beginFile(p.afresh); len(p.cursor) == 0 {
 				r.store.Reset()
 			}
-			p.phase = copyingState
+			p.phase, p.course = copyingState, copyCourse{began: r.now, steppedAt: r.now}
 			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", len(p.cursor) == 0)
 			r.again()
 		}
 	case copyingState:
 		if len(r.checkpoints.queued)*r.limits.BatchBytes <= r.limits.FetchBytes {
 			r.fetch()
+		} else if !p.fetching {
+			p.course.diskWait += r.now - p.course.steppedAt
 		}
+		p.course.steppedAt = r.now
 	case savingState:
 		if len(r.checkpoints.queued) == 0 {
 			r.installState()
@@ -119,6 +129,9 @@ func (r *Replica) fetch() {
 	}
 	if p.fetching && r.now >= p.waitingAt+p.timeout {
 		p.timeout *= 2
+	}
+	if p.course.fetches++; p.fetching {
+		p.course.abandoned++
 	}
 	if p.fetching || p.donor == nil || r.unsuitableDonor(p.donor) {
 		p.window = 0
@@ -307,6 +320,8 @@ func (r *Replica) installState() {
 	}
 	r.puller.phase, r.puller.askAt, r.gossip.urgent = pullingEntries, r.now, true
 	r.noteStateReplaced()
-	r.log.Info("state copied", "index", index, "bytes", r.checkpoints.file.bytes)
+	course := r.puller.course
+	r.log.Info("state copied", "index", index, "bytes", r.checkpoints.file.bytes, "took", (r.now - course.began).Round(time.Millisecond),
+		"waited_for_disk", course.diskWait.Round(time.Millisecond), "fetches", course.fetches, "abandoned", course.abandoned)
 	r.again()
 }

@@ -52,6 +52,7 @@ type Replica struct {
 	replacement replacement
 	office      office
 	door        door
+	spread      spread
 	reads       reads
 	applier     applier
 	gossip      gossip
@@ -111,11 +112,15 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.noteTerm(max(m.Raft.GetTerm(), m.Report.GetTerm()))
 	switch forMe := m.ToBoot == r.boot; {
 	case m.Raft != nil:
-		r.receiveRaft(p, m)
+		r.receiveInOrder(p, m)
 	case m.Report != nil:
 		r.receiveReport(p, m)
 	case m.Forward != nil:
-		r.takeBatch(m.Forward)
+		r.takeBatch(m.Forward, from, m.Holders)
+	case m.Copy != nil:
+		r.receiveCopy(m.Copy)
+	case m.Want != nil && r.role == raft.StateLeader:
+		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
 		r.takeReadRequest(readRequest{from: from, boot: m.Boot, number: m.ReadRequest.Number})
 	case m.Fetch != nil:
@@ -142,6 +147,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.assessHealth()
 	r.stepReplacement()
 	r.stepElection()
+	r.stepSpread()
 	r.stepDoor()
 	r.stepReadRounds()
 	r.stepOffice()

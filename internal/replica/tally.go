@@ -7,12 +7,14 @@ type tally struct {
 	since                                      time.Duration
 	received, refused, twins, resent, timedOut int
 	applied                                    int
+	filled, missed                             int // gaps in appends; those asked of the leader
 }
 
 func (r *Replica) stepTally() {
 	if t := &r.tally; r.now-t.since >= time.Second {
 		r.log.Debug("traffic", "received", t.received, "refused", t.refused, "twins", t.twins, "resent", t.resent,
-			"timed_out", t.timedOut, "applied", t.applied, "door_bytes", r.door.bytes, "backlog_bytes", r.journal.backlog,
+			"timed_out", t.timedOut, "applied", t.applied, "gaps_filled", t.filled, "gaps_missed", t.missed,
+			"door_bytes", r.door.bytes, "backlog_bytes", r.journal.backlog,
 			"unapplied_bytes", r.tail.bytesAfter(r.applied()), "loop_delay", r.loopDelay(),
 			"overloaded", r.door.admission.overloaded(r.now), "surging", r.health.Surging(r.now))
 		*t = tally{since: r.now}

@@ -71,7 +71,8 @@ type Cluster struct {
 	digest   uint64 // of every message and its time
 	// eventful is the machine that last did something delicate, such as voting or copying state.
 	eventful *Machine
-	tamper   func(*wire.Message) // if not nil, it alters each message that arrives, and clients believe no answer
+	tamper   func(*wire.Message)                      // if not nil, it alters each message that arrives, and clients believe no answer
+	overhear func(from, to *Machine, m *wire.Message) // the same, but every check still holds
 
 	up      bool // a majority runs
 	outages []history.Outage

@@ -42,7 +42,7 @@ func FuzzPeerMessages(f *testing.F) {
 			m := new(wire.Message)
 			fields := m.ProtoReflect().Descriptor().Fields()
 			body := fields.Get(2 + c.rand.IntN(fields.Len()-2))
-			if c.chance(0.4) {
+			if c.chance(0.4) || body.Message() == nil {
 				body = fields.ByName("raft")
 			}
 			s := pick(c.rand, c.Machines...).Status()

@@ -253,6 +253,10 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 			l.c.Reached["state copy goes on from another donor"]++
 		}
 		w.donor = to
+	case m.Copy != nil && m.Copy.Boot == m.Boot:
+		l.c.Reached["batch copied to a follower"]++
+	case m.Copy != nil:
+		l.c.Reached["missing batch sent by the leader"]++
 	case m.Forward != nil && len(m.Forward.Commands) == 0:
 		l.c.Reached["door nudges the leader"]++
 	}
@@ -269,6 +273,9 @@ func (l *ledger) sentRaft(p *process, to uint64, m *wire.Raft) {
 	case m.Reject:
 	case kind == raftpb.MsgApp, kind == raftpb.MsgHeartbeat:
 		l.leads(p, m.Term)
+		if slices.ContainsFunc(m.Entries, func(e *wire.LogEntry) bool { return len(e.Gaps) > 0 }) {
+			l.c.Reached["append with gaps"]++
+		}
 	case kind == raftpb.MsgVote:
 		if requireVote(p.id); m.Unanimous {
 			l.c.Reached["unanimous vote asked"]++

@@ -79,6 +79,9 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 			if err := received.UnmarshalVTUnsafe(data); err != nil {
 				panic(err)
 			}
+			if c.overhear != nil {
+				c.overhear(from, to, received)
+			}
 			if c.tamper != nil {
 				c.tamper(received)
 			}

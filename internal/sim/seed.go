@@ -61,7 +61,7 @@ func randomConfig(seed uint64) Config {
 	window, log := batch*pick(r, 2, 4, 16), int64(pick(r, 4*kb, 16*kb, 64*kb))
 	probes := pick(r, 30*ms, 70*ms, 70*ms, 100*ms)
 	noise := func() float64 { return pick(r, 0, 0, 0, 0.002, 0.03) }
-	return Config{
+	cfg := Config{
 		Seed: seed, Replicas: pick(r, 1, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7), TrustDisk: r.IntN(4) == 0,
 		SegmentBytes: int64(pick(r, 4*kb, 16*kb)),
 		Limits: replica.Limits{
@@ -80,4 +80,6 @@ func randomConfig(seed uint64) Config {
 			Stock: pick(r, 0, 0.3), HedgeAfter: pick(r, 0, 3*ms, 50*ms), Watchers: 2, LeaseHolders: pick(r, 0, 1, 3),
 		},
 	}
+	cfg.Limits.LinkBytesASecond = pick[int64](r, 0, 0, 0, 1, 1, 200*kb) // never spread, always, or in bursts
+	return cfg
 }

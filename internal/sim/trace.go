@@ -32,7 +32,7 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	}
 	c.trace(t.m.name, "%s", line)
 	// A copy that fails the store's own checks is made again, which would hide the bug.
-	if (r.Level >= slog.LevelError || strings.Contains(line, store.ErrCorrupt.Error())) && !t.m.tainted {
+	if (r.Level >= slog.LevelError || strings.Contains(line, store.ErrCorrupt.Error()) || strings.Contains(line, "differs from the leader's")) && !t.m.tainted {
 		c.fail("no divergence", "%s logged: %s", t.m.name, line)
 	}
 	return nil
@@ -46,6 +46,8 @@ func summary(m *wire.Message) string {
 			raftpb.MessageType(r.Type), r.Term, r.Index, r.LogTerm, len(r.Entries), r.Commit, r.Reject, r.Unanimous)
 	case p != nil:
 		return fmt.Sprintf("piece %d.%d %v term %d after %d/%d +%d, %d bytes of state", p.Fetch, p.Number, p.End, p.Term, p.After, p.AfterTerm, len(p.Entries), len(p.Chunk))
+	case m.Copy != nil:
+		return fmt.Sprintf("copy of batch %d from %x", m.Copy.Number, m.Copy.Boot)
 	case m.Forward != nil:
 		return fmt.Sprintf("batch %d of %d", m.Forward.Number, len(m.Forward.Commands))
 	}

@@ -126,7 +126,7 @@ func (x Piece_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_End.Descriptor instead.
 func (Piece_End) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Hello opens a peer connection, and is answered with a Hello.
@@ -221,7 +221,7 @@ type Message struct {
 	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
 	ToBoot        uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
 	Raft          *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
-	Forward       *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"`
+	Forward       *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // may come with holders
 	ReadRequest   *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
 	ReadReply     *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
 	Report        *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
@@ -230,7 +230,10 @@ type Message struct {
 	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
 	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
 	Invitation    *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"` // for a recipient whose own is older; alone, or with a report
+	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
+	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
+	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
+	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,9 +352,30 @@ func (x *Message) GetInvitation() *Invitation {
 	return nil
 }
 
+func (x *Message) GetCopy() *Copy {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *Message) GetWant() *Want {
+	if x != nil {
+		return x.Want
+	}
+	return nil
+}
+
 func (x *Message) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
+	}
+	return nil
+}
+
+func (x *Message) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -476,7 +500,9 @@ func (x *Raft) GetUnanimous() bool {
 type LogEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"` // an encoded Entry
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`           // an encoded Entry, less its gaps
+	Gaps          []*Gap                 `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`           // only in an append, and only for a holder of those batches
+	Checksum      uint32                 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"` // with gaps: the CRC-32C of the whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +551,195 @@ func (x *LogEntry) GetData() []byte {
 	return nil
 }
 
+func (x *LogEntry) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *LogEntry) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// A Gap stands for an encoded Batch.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            uint32                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"` // where in data it belongs
+	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Gap) GetAt() uint32 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Gap) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Gap) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// A Copy of a batch comes from its door, or from the leader in answer to a Want.
+type Copy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"` // the encoded Batch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Copy) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Copy) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Copy) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// A Want asks the leader for batches that it left out of an entry.
+type Want struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Gaps          []*Gap                 `protobuf:"bytes,2,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Want) Reset() {
+	*x = Want{}
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Want) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Want) ProtoMessage() {}
+
+func (x *Want) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Want.ProtoReflect.Descriptor instead.
+func (*Want) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Want) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Want) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 // A ReadRound asks the leader for an index at which reads are linearizable, or gives it.
 type ReadRound struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -536,7 +751,7 @@ type ReadRound struct {
 
 func (x *ReadRound) Reset() {
 	*x = ReadRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +763,7 @@ func (x *ReadRound) String() string {
 func (*ReadRound) ProtoMessage() {}
 
 func (x *ReadRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +776,7 @@ func (x *ReadRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
 func (*ReadRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRound) GetNumber() uint64 {
@@ -595,6 +810,8 @@ type Report struct {
 	Unfit        bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                                   // it should not lead: it is stopping, diverged or short of state
 	RiskAccepted bool                   `protobuf:"varint,13,opt,name=risk_accepted,json=riskAccepted,proto3" json:"risk_accepted,omitempty"` // an operator lets those present elect a leader
 	AuthEnabled  bool                   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	// From the leader: doors should send copies of their batches. From a follower: it wants them.
+	Spreading bool `protobuf:"varint,26,opt,name=spreading,proto3" json:"spreading,omitempty"`
 	// From the leader only.
 	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
@@ -622,7 +839,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +851,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +864,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetSentAt() int64 {
@@ -744,6 +961,13 @@ func (x *Report) GetRiskAccepted() bool {
 func (x *Report) GetAuthEnabled() bool {
 	if x != nil {
 		return x.AuthEnabled
+	}
+	return false
+}
+
+func (x *Report) GetSpreading() bool {
+	if x != nil {
+		return x.Spreading
 	}
 	return false
 }
@@ -888,7 +1112,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1124,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1137,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Accusation) GetMember() uint64 {
@@ -969,7 +1193,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1205,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1218,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Invitation) GetTerm() uint64 {
@@ -1020,7 +1244,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1256,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1269,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -1069,7 +1293,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1305,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1318,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1148,7 +1372,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1384,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1397,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Piece) GetFetch() uint64 {
@@ -1245,7 +1469,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
-	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xe3\x04\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xd3\x05\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1262,8 +1486,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12;\n" +
 	"\n" +
 	"invitation\x18\x1e \x01(\v2\x1b.steadyhand.wire.InvitationR\n" +
-	"invitation\x12/\n" +
-	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\x9d\x02\n" +
+	"invitation\x12)\n" +
+	"\x04copy\x18\v \x01(\v2\x15.steadyhand.wire.CopyR\x04copy\x12)\n" +
+	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
+	"\aholders\x18\r \x03(\x06R\aholders\"\x9d\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1276,13 +1503,26 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x123\n" +
 	"\aentries\x18\t \x03(\v2\x19.steadyhand.wire.LogEntryR\aentries\x12\x1c\n" +
 	"\tunanimous\x18\n" +
-	" \x01(\bR\tunanimous\"2\n" +
+	" \x01(\bR\tunanimous\"x\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"9\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"A\n" +
+	"\x03Gap\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\rR\x02at\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"F\n" +
+	"\x04Copy\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"F\n" +
+	"\x04Want\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
+	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x94\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1300,7 +1540,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
 	"\x05unfit\x18\f \x01(\bR\x05unfit\x12#\n" +
 	"\rrisk_accepted\x18\r \x01(\bR\friskAccepted\x12!\n" +
-	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1a\n" +
+	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1c\n" +
+	"\tspreading\x18\x1a \x01(\bR\tspreading\x12\x1a\n" +
 	"\belectors\x18\x0e \x03(\x06R\belectors\x12$\n" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +
 	"\fwants_change\x18\x10 \x01(\x04R\vwantsChange\x12\x16\n" +
@@ -1382,7 +1623,7 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(Standing)(0),      // 0: steadyhand.wire.Standing
 	(Piece_End)(0),     // 1: steadyhand.wire.Piece.End
@@ -1390,42 +1631,49 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Message)(nil),    // 3: steadyhand.wire.Message
 	(*Raft)(nil),       // 4: steadyhand.wire.Raft
 	(*LogEntry)(nil),   // 5: steadyhand.wire.LogEntry
-	(*ReadRound)(nil),  // 6: steadyhand.wire.ReadRound
-	(*Report)(nil),     // 7: steadyhand.wire.Report
-	(*Accusation)(nil), // 8: steadyhand.wire.Accusation
-	(*Invitation)(nil), // 9: steadyhand.wire.Invitation
-	(*Echo)(nil),       // 10: steadyhand.wire.Echo
-	(*Fetch)(nil),      // 11: steadyhand.wire.Fetch
-	(*Piece)(nil),      // 12: steadyhand.wire.Piece
-	(*Roster)(nil),     // 13: steadyhand.wire.Roster
-	(*Batch)(nil),      // 14: steadyhand.wire.Batch
-	(*api.Vitals)(nil), // 15: steadyhand.api.Vitals
-	(*Member)(nil),     // 16: steadyhand.wire.Member
+	(*Gap)(nil),        // 6: steadyhand.wire.Gap
+	(*Copy)(nil),       // 7: steadyhand.wire.Copy
+	(*Want)(nil),       // 8: steadyhand.wire.Want
+	(*ReadRound)(nil),  // 9: steadyhand.wire.ReadRound
+	(*Report)(nil),     // 10: steadyhand.wire.Report
+	(*Accusation)(nil), // 11: steadyhand.wire.Accusation
+	(*Invitation)(nil), // 12: steadyhand.wire.Invitation
+	(*Echo)(nil),       // 13: steadyhand.wire.Echo
+	(*Fetch)(nil),      // 14: steadyhand.wire.Fetch
+	(*Piece)(nil),      // 15: steadyhand.wire.Piece
+	(*Roster)(nil),     // 16: steadyhand.wire.Roster
+	(*Batch)(nil),      // 17: steadyhand.wire.Batch
+	(*api.Vitals)(nil), // 18: steadyhand.api.Vitals
+	(*Member)(nil),     // 19: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	13, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	16, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	4,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	14, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	6,  // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	6,  // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	7,  // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	10, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	11, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	12, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	15, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	9,  // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	13, // 11: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	5,  // 12: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	0,  // 13: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	8,  // 14: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	16, // 15: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 16: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	5,  // 17: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	9,  // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	9,  // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	10, // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	13, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	14, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	15, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	18, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	12, // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	7,  // 11: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	8,  // 12: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	16, // 13: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	5,  // 14: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	6,  // 15: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	6,  // 16: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 17: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	11, // 18: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	19, // 19: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 20: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	5,  // 21: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1440,7 +1688,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ type Scenario struct {
 	Replicas int     `json:"replicas"`
 	DiskMiB  int64   `json:"disk_mib"`
 	CPULimit float64 `json:"cpu_limit"` // percent of one core, for every replica, all the time
+	// ServeFlags are for this program's replicas. Another server's command has its own.
+	ServeFlags []string `json:"serve_flags"`
 
 	Clients    int                `json:"clients"`
 	Rate       float64            `json:"rate"`
