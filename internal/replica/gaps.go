@@ -109,7 +109,7 @@ func (r *Replica) cutGaps(p *peer, e *wire.LogEntry) {
 func (r *Replica) reliesOn(door uint64, p *peer) bool {
 	route := supplyRoute{door, p.ID}
 	s := r.office.supplies[route]
-	if r.now < s.restUntil || door != p.ID && r.slowToReach(door) {
+	if r.now < s.restUntil {
 		return false
 	}
 	if s.score > 0 {

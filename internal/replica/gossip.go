@@ -43,6 +43,7 @@ type peer struct {
 	packetsOut, packetsIn Packets
 
 	fetchBoot, fetchNumber uint64 // of its latest fetch
+	yield                  yield
 }
 
 // present reports whether p and this run have lately heard each other.

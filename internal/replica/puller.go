@@ -52,6 +52,7 @@ type puller struct {
 	course     copyCourse
 
 	donor    *peer
+	trial    trial
 	number   uint64 // of the fetch
 	fetching bool
 	// window is how much a fetch asks for: about what arrives in fetchTakes. A donor sends all of
@@ -100,7 +101,7 @@ func (r *Replica) stepPuller() {
 			if p.cursor = r.beginFile(p.afresh); len(p.cursor) == 0 {
 				r.store.Reset()
 			}
-			p.phase, p.course = copyingState, copyCourse{began: r.now, steppedAt: r.now}
+			p.phase, p.trial, p.course = copyingState, trial{}, copyCourse{began: r.now, steppedAt: r.now}
 			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", len(p.cursor) == 0)
 			r.again()
 		}
@@ -221,6 +222,7 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		r.updateServing()
 	case p.importing():
 		p.stateTerm, p.importedAt = piece.Term, r.now
+		r.timeDonor(len(piece.Chunk), piece.End == wire.Piece_END_WINDOW)
 		r.importChunk(piece.Chunk)
 	default:
 		r.appendFetched(piece)

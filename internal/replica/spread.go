@@ -20,7 +20,7 @@ const (
 	copiesKept = time.Second
 	// A follower that has applied all but the last copiesLag is sent copies. One that is further
 	// behind would have dropped them by the time that it needs them.
-	copiesLag = 200 * time.Millisecond
+	copiesLag = 500 * time.Millisecond
 )
 
 // spread takes the fan-out off a leader whose link is too narrow for it. Each door sends a copy

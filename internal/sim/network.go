@@ -28,6 +28,8 @@ type Link struct {
 	PacketLoss float64
 	// FrozenUntil holds the messages sent before it.
 	FrozenUntil time.Duration
+	// BulkBytesASecond, if not zero, is its bandwidth for catching up.
+	BulkBytesASecond int
 
 	lastArrival [wire.Lanes]time.Duration
 	packets     replica.Packets
@@ -68,6 +70,9 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	if l.packets.Sent++; c.chance(l.PacketLoss) {
 		arrival += retransmitAfter
 		l.packets.Lost++
+	}
+	if l.BulkBytesASecond > 0 && lane == wire.Bulk {
+		arrival = max(arrival, l.lastArrival[lane]) + time.Duration(len(data))*time.Second/time.Duration(l.BulkBytesASecond)
 	}
 	if to.BytesASecond > 0 && lane == wire.Bulk {
 		to.bulkUntil = max(arrival, to.bulkUntil) + time.Duration(len(data))*time.Second/time.Duration(to.BytesASecond)

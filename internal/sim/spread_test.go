@@ -124,3 +124,30 @@ func TestOnlyABusyDonorSlowsACopy(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Probes do not share the bulk lane, so nobody is accused of a link that is merely narrow.
+func TestACopyFindsTheWidestLink(t *testing.T) {
+	for wide := range 3 {
+		limits := replica.DefaultLimits()
+		limits.TailBytes, limits.CopyBytesASecond = 1<<20, 20<<20
+		c := founded(t, Config{Limits: limits})
+		m, donors := followers(c)[0], followers(c)[1:]
+		m.Kill()
+		for i := range 300 {
+			if err := settle(t, c, c.Leader(), putOf(i, 100<<10)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for i, donor := range donors {
+			if i != wide {
+				c.Link(donor, m).BulkBytesASecond = 4 << 20
+			}
+		}
+		m.Start()
+		began := c.Now()
+		c.RunUntil(time.Minute, func() bool { return m.Status().Serving })
+		if t.Logf("30 MB took %v", c.Now()-began); c.Now()-began > 3*time.Second {
+			t.Fail()
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package replica
+
+import "time"
+
+const (
+	// A donor is timed over trialLasts, and the result stands for trialStands.
+	trialLasts  = 250 * time.Millisecond
+	trialStands = 5 * time.Second
+)
+
+// A trial times a donor of state. One that is in good standing can still be a poor donor,
+// behind a link that carries the log but little more, and nothing but trying it shows that.
+type trial struct {
+	donor *peer
+	since time.Duration
+	bytes int
+}
+
+// A yield is the result of a peer's latest trial.
+type yield struct {
+	bytesASecond float64
+	until        time.Duration
+}
+
+// timeDonor is told of each piece of state. At the end of a window, when nothing is on its way,
+// it leaves a donor that has fallen short of the idle pace for one that is untried or was faster.
+func (r *Replica) timeDonor(bytes int, windowEnded bool) {
+	p, t := &r.puller, &r.puller.trial
+	if t.donor != p.donor {
+		*t = trial{donor: p.donor, since: p.askedAt}
+	}
+	if t.bytes += bytes; !windowEnded || r.now-t.since < trialLasts {
+		return
+	}
+	best := float64(t.bytes) / (r.now - t.since).Seconds()
+	p.donor.yield, *t = yield{best, r.now + trialStands}, trial{}
+	if best >= 0.9*float64(r.limits.CopyBytesASecond) {
+		return
+	}
+	best *= 1.25 // a change costs a few round trips
+	for _, other := range r.peers {
+		switch y := other.yield; {
+		case r.unsuitableDonor(other):
+		case r.now >= y.until:
+			p.donor, p.window = other, 0
+			return
+		case y.bytesASecond > best:
+			p.donor, p.window, best = other, 0, y.bytesASecond
+		}
+	}
+}
