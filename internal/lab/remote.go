@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -105,24 +106,25 @@ func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.T
 	warming.Wait()
 	go heap.Manage(ctx, max(size, least)) // whose first collection frees what was touched
 	p.line("storing %d keys under %s", g.Scenario.Keys, g.Prefix)
-	return g.Prepare(ctx)
+	return g.Prepare(ctx, runtime.GC)
 }
 
-// generatorHeapBytes is how much garbage the generator makes between two collections. At full
-// load each still stalls it for 60 ms or more, so a large machine is given enough for a whole run.
+// generatorHeapBytes is how much garbage the generator makes between two collections. Each stops
+// all of its clients together, as would never happen to separate machines: for 40 ms at full load,
+// and for seconds with an overload's goroutines or a huge heap to sweep. So a heavy run gets enough
+// to need none if the machine can spare it, and otherwise little enough to keep each one short.
 func generatorHeapBytes(s *scenario.Scenario) int {
 	const perCommandASecond, most, fullLoad = 64 << 10, 4 << 30, 50_000
-	const perCommand, shareOfMachine = 5 << 10, 4
-	rate := s.Rate
-	for _, b := range s.Bursts {
-		rate = max(rate, s.Rate*b.Factor)
+	const perCommand, shareOfMachine = 4500, 4
+	var peak, commands float64
+	for at := time.Duration(0); at < s.Seconds.Duration(); at += time.Second {
+		peak, commands = max(peak, s.RateAt(at)), commands+s.RateAt(at)
 	}
-	size := min(rate*perCommandASecond, most)
-	if s.Rate >= fullLoad {
-		wholeRun := (s.Rate*s.Seconds.Duration().Seconds() + float64(s.Keys)) * perCommand
-		size = max(size, min(wholeRun, float64(memory.TotalMemory()/shareOfMachine)))
+	size, spare := min(peak*perCommandASecond, most), float64(memory.TotalMemory()/shareOfMachine)
+	if wholeRun := commands * perCommand; peak >= fullLoad && wholeRun <= spare {
+		size = max(size, wholeRun)
 	}
-	return int(size)
+	return int(min(size, spare))
 }
 
 // run sends the load. Each second it prints the commands that ended, and what extra returns.

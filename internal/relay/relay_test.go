@@ -99,7 +99,7 @@ func TestEveryAnswerIsRightThroughFaults(t *testing.T) {
 			must(t, err)
 			closeLoad := sync.OnceFunc(g.Close)
 			defer closeLoad()
-			start, err := g.Prepare(ctx)
+			start, err := g.Prepare(ctx, func() {})
 			must(t, err)
 			var running sync.WaitGroup
 			running.Go(func() { g.Run(ctx, start) })

@@ -318,11 +318,12 @@ func (g *Generator) each(ctx context.Context, n, parallel int, request func(c ca
 
 // Prepare stores this generator's share of the keys, opens every connection, starts the
 // watchers and grants the leases. It returns when the load is due to start, which for several
-// generators is the same instant.
-func (g *Generator) Prepare(ctx context.Context) (start time.Time, err error) {
+// generators is the same instant. It calls stored once the keys are, before any lease is running.
+func (g *Generator) Prepare(ctx context.Context, stored func()) (start time.Time, err error) {
 	if err := g.setUp(ctx); err != nil {
 		return start, err
 	}
+	stored()
 	if start, err = g.meet(ctx, beforeLoad); err != nil {
 		return start, fmt.Errorf("waiting for the other parts: %w", err)
 	}
