@@ -77,7 +77,7 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool) error {
 	buffer, done := make([]byte, 0, n.cfg.Budget.Limits.BatchBytes), make(chan error, 1)
 	for !chunk.Final {
 		export := replica.Export{Cursor: chunk.Next, Buffer: buffer, Done: func(c store.Chunk, st *store.Store, err error) {
-			if chunk = c; c.Final {
+			if chunk = c; c.Current {
 				summary = snapshot.Summarize(st)
 			}
 			done <- err

@@ -17,7 +17,7 @@ const preface = "steadyp" + string(rune(version.Peer))
 
 const (
 	maxHelloBytes = 128 << 10 // it holds a roster
-	// maxFrameBytes allows for the last piece of a catch-up, which has every lease and kept result.
+	// maxFrameBytes is far more than the largest entry or piece of a catch-up.
 	maxFrameBytes = 256 << 20
 	// trustedFrameBytes is the most that is allocated on a header's word alone.
 	trustedFrameBytes = 4 << 20

@@ -40,7 +40,9 @@ type checkpoints struct {
 type checkpointFile struct {
 	base, begun bool
 	bytes       int64
-	covers      int64 // what logBytes was when it ended
+	// The state that it ends with, and what logBytes was then.
+	index, term uint64
+	covers      int64
 }
 
 func (r *Replica) startCheckpoints(from storage.Recovered) {
@@ -116,14 +118,17 @@ func (r *Replica) beginFile(base bool) store.Cursor {
 	return c.latest.Cursor
 }
 
-// writeChunk adds to the file. A final chunk must describe the store as it is now.
+// writeChunk adds to the file.
 func (r *Replica) writeChunk(chunk store.Chunk) {
 	c := &r.checkpoints
 	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data}
 	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
+	if chunk.Current {
+		c.file.index, c.file.term = r.store.Applied()
+		c.file.covers = c.logBytes
+	}
 	if chunk.Final {
-		index, term := r.store.Applied()
-		write.Commit, c.file.covers = &checkpoint.Meta{Index: index, Term: term, Cursor: chunk.Next}, c.logBytes
+		write.Commit = &checkpoint.Meta{Index: c.file.index, Term: c.file.term, Cursor: chunk.Next}
 	}
 	c.queued = append(c.queued, write)
 	r.cfg.Effects.WriteChunk(write)
@@ -135,9 +140,7 @@ func (r *Replica) ChunkWritten(err error, now time.Duration) {
 	c := &r.checkpoints
 	done := c.queued[0]
 	c.queued[0], c.queued = Chunk{}, c.queued[1:]
-	if done.Commit != nil && !r.puller.importing() {
-		r.store.Recycle(done.Data)
-	} else if c.exporting && cap(done.Data) >= r.limits.BatchBytes && len(c.spare) < chunksInFlight {
+	if c.exporting && cap(done.Data) >= r.limits.BatchBytes && len(c.spare) < chunksInFlight {
 		c.spare = append(c.spare, done.Data[:0:r.limits.BatchBytes])
 	}
 	switch {

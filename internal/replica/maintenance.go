@@ -37,7 +37,7 @@ type maintenance struct {
 type Export struct {
 	Cursor store.Cursor
 	Buffer []byte
-	// Done may read the store, which is then in the state that a final chunk describes. It must
+	// Done may read the store, which with a Current chunk is in the state that the backup will hold. It must
 	// not block, and is never called if the replica closes first.
 	Done func(store.Chunk, *store.Store, error)
 }

@@ -40,7 +40,7 @@ const (
 // extra work. It asks for committed entries; if the donor no longer has them, for the
 // records that changed since this replica's last checkpoint; failing that, for all. State
 // goes to the store and to a checkpoint file as it arrives, and the copy carries on from
-// any donor at the same cursor.
+// any donor at the same cursor. Only the small state, at its end, must come from one.
 type puller struct {
 	phase  pullPhase
 	leftAt uint64 // the applied index when copying began
@@ -57,12 +57,13 @@ type puller struct {
 	fetching bool
 	// window is how much a fetch asks for: about what arrives in fetchTakes. A donor sends all of
 	// one that is given up, ahead of the next donor's pieces, so it then starts again from one piece.
-	window    int
-	askedAt   time.Duration
-	nextPiece uint64
-	askAt     time.Duration // also the deadline of a fetch in progress
-	timeout   time.Duration
-	waitingAt time.Duration // since when the next piece has been awaited
+	window      int
+	askedAt     time.Duration
+	nextPiece   uint64
+	askAt       time.Duration // also the deadline of a fetch in progress
+	timeout     time.Duration
+	tiedTimeout time.Duration // the least, while tied
+	waitingAt   time.Duration // since when the next piece has been awaited
 }
 
 // A copyCourse tells an operator what held up a copy of state.
@@ -72,9 +73,15 @@ type copyCourse struct {
 }
 
 func (p *puller) await(timeout, now time.Duration) {
+	if p.tied() {
+		timeout = max(timeout, p.tiedTimeout)
+	}
 	p.timeout = min(max(timeout, minPieceTimeout), maxPieceTimeout)
 	p.waitingAt, p.askAt = now, now+p.timeout
 }
+
+// tied reports whether giving up a fetch would lose what has arrived of the small state.
+func (p *puller) tied() bool { return p.phase == copyingState && store.Tied(p.cursor) }
 
 // importing reports whether the store is being replaced, and so must be left alone.
 func (p *puller) importing() bool { return p.phase != pullingEntries }
@@ -122,19 +129,21 @@ func (r *Replica) stepPuller() {
 // fetch asks for the next window, unless one is on its way.
 func (r *Replica) fetch() {
 	p := &r.puller
-	if p.fetching && (!p.donor.present(r.now) || r.unsuitableDonor(p.donor) && !r.unsuitableDonor(r.nextDonor())) {
+	if p.fetching && r.worthLeaving(p.donor) {
 		p.askAt = r.now
 	}
 	if !r.due(p.askAt) {
 		return
 	}
 	if p.fetching && r.now >= p.waitingAt+p.timeout {
-		p.timeout *= 2
+		if p.timeout *= 2; p.tied() {
+			p.tiedTimeout = p.timeout // or the same silence could cut every attempt short
+		}
 	}
 	if p.course.fetches++; p.fetching {
 		p.course.abandoned++
 	}
-	if p.fetching || p.donor == nil || r.unsuitableDonor(p.donor) {
+	if p.fetching || p.donor == nil || r.unsuitableDonor(p.donor) && (!p.tied() || r.worthLeaving(p.donor)) {
 		p.window = 0
 		if p.donor = r.nextDonor(); p.donor == nil {
 			p.fetching, p.askAt = false, r.now+fetchRest
@@ -149,6 +158,11 @@ func (r *Replica) fetch() {
 		f.After, f.State, f.Cursor = p.leftAt, true, p.cursor
 	}
 	r.send(p.donor, wire.Control, &wire.Message{Fetch: f})
+}
+
+// worthLeaving reports whether to give up what a donor has under way.
+func (r *Replica) worthLeaving(donor *peer) bool {
+	return !donor.present(r.now) || r.unsuitableDonor(donor) && !r.unsuitableDonor(r.nextDonor())
 }
 
 // unsuitableDonor reports whether p should be asked only for want of anyone better.
@@ -296,9 +310,9 @@ func (r *Replica) importChunk(data []byte) {
 		r.restartImport(true)
 		return
 	}
-	r.writeChunk(store.Chunk{Data: data, Next: next, Final: final})
+	r.writeChunk(store.Chunk{Data: data, Next: next, Current: final, Final: final})
 	if r.puller.cursor = next; final {
-		r.puller.phase, r.puller.fetching = savingState, false
+		r.puller.phase, r.puller.fetching, r.puller.tiedTimeout = savingState, false, 0
 	}
 }
 

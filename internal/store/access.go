@@ -195,20 +195,7 @@ func (ss *sessions) vacate(s *session, users *auth.State) bool {
 	return true
 }
 
-// exportAccess ends the small state, with nothing if there has never been a user or a role.
-func (s *Store) exportAccess(b []byte) []byte {
-	if s.auth == nil {
-		return b
-	}
-	b = appendBlob(b, s.auth.Encode())
-	for session := range s.sessions.table.all() {
-		if owner := session.owner.number(); owner != 0 {
-			b = appendNumbers(b, int64(session.id), int64(owner))
-		}
-	}
-	return appendNumbers(b, 0)
-}
-
+// importAccess reads the end of the small state, which is empty if there has never been a user or a role.
 func (s *Store) importAccess(d *decoder) (ok bool) {
 	if s.auth = nil; len(d.rest) == 0 {
 		return true

@@ -259,11 +259,19 @@ func BenchmarkFirstTouch(b *testing.B) {
 	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
 }
 
-func BenchmarkFinalChunk(b *testing.B) {
-	s, buf := bigLoad().s, make([]byte, 0, 2<<20)
+// BenchmarkSmallState exports the leases, sessions and kept results of a large fleet.
+func BenchmarkSmallState(b *testing.B) {
+	s, buf := fleetStore(b, 40_000, 600), make([]byte, 0, 256<<10)
+	var steps []time.Duration
 	for b.Loop() {
-		s.Export(s.Cursor(), buf)
+		for chunk := (Chunk{Next: s.Cursor()}); !chunk.Final; {
+			began := time.Now()
+			chunk, _ = s.Export(chunk.Next, buf)
+			steps = append(steps, time.Since(began))
+		}
 	}
+	slices.Sort(steps)
+	b.ReportMetric(steps[len(steps)*99/100].Seconds()*1000, "p99-step-ms")
 }
 
 // BenchmarkCollect times a whole garbage collection beside the big store, and reports the

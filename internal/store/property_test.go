@@ -160,6 +160,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 		}
 		var at Cursor        // of the importer, replicas[2], which may well be ahead of it
 		var unsafeStart bool // the transfer began from nothing, but the importer was not empty
+		var current uint64   // the entry that the transfer is to end at
 		var truth []position
 		var keys []string
 		for range 500 {
@@ -194,6 +195,9 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				} else if err != nil {
 					t.Fatalf("Export: %v", err)
 				}
+				if chunk.Current {
+					current = donor.index
+				}
 				if at == nil {
 					unsafeStart = importer.nextSeq > 1
 				}
@@ -210,6 +214,11 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				if at = next; final {
 					finals++
 					unsafeStart = false
+					if importer.index != current || current > 0 && importer.Hash() != c.hashes[current-1] {
+						t.Fatalf("the importer is at entry %d, and should be just as after entry %d", importer.index, current)
+					}
+					sameSurveys(t, importer, truth, keys)
+					c.follow(importer, int(donor.index-importer.index)) // applied while the small state was sent
 					sameHistory(t, importer, donor)
 					sameSurveys(t, importer, truth, keys)
 					audit(t, importer)

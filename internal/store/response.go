@@ -34,8 +34,7 @@ func ReadsMany(op api.Op, body []byte) bool {
 type responses struct {
 	limitBytes   int
 	order        func(*Order)
-	orderedBytes int  // and not yet delivered
-	finalOrdered bool // so is a buffer for an export's final chunk
+	orderedBytes int // and not yet delivered
 }
 
 // LimitResponses bounds the responses that readings are building. One that would not fit beside
@@ -46,20 +45,14 @@ func (s *Store) LimitResponses(bytes int) { s.responses.limitBytes = min(bytes, 
 // it, and touching it for the first time, take far longer than a step may. Order must not block.
 func (s *Store) OrderBuffers(order func(*Order)) { s.responses.order = order }
 
-// An Order is a request for a buffer. A reading's counts against LimitResponses until it is delivered.
+// An Order is a request for a buffer. It counts against LimitResponses until it is delivered.
 type Order struct {
 	Bytes   int
 	reading *Reading
-	final   *Store // if it is for that store's final chunk instead
 }
 
 // Deliver must be called once, by the store's owner, with a buffer that has room for o.Bytes.
 func (o *Order) Deliver(buffer []byte) {
-	if s := o.final; s != nil {
-		s.responses.finalOrdered = false
-		s.Recycle(buffer)
-		return
-	}
 	r := o.reading
 	if r.s.responses.orderedBytes -= o.Bytes; !r.done {
 		r.long.out, r.long.buffer = append(buffer[:0], r.long.out...), held

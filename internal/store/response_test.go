@@ -94,30 +94,3 @@ func TestReadsMany(t *testing.T) {
 		}
 	}
 }
-
-func TestALargeFinalChunkUsesMemoryOrderedAhead(t *testing.T) {
-	s := newStore(t)
-	for id := range int64(50_000) {
-		s.leases.add(lease{id: id + 1, ttl: 10, deadline: id})
-	}
-	for i := range 20 {
-		must[*pb.PutResponse](t, s, putOf(keyName(i), 1000))
-	}
-	var delivered []byte
-	var orders []*Order
-	s.OrderBuffers(func(o *Order) { orders = append(orders, o) })
-	var chunk Chunk
-	for n := 0; !chunk.Final; n++ {
-		var err error
-		if chunk, err = s.Export(chunk.Next, make([]byte, 0, 4<<10)); err != nil {
-			t.Fatal(err)
-		}
-		if n == 2 {
-			delivered = make([]byte, orders[0].Bytes)
-			orders[0].Deliver(delivered)
-		}
-	}
-	if len(orders) != 1 || &chunk.Data[0] != &delivered[0] {
-		t.Errorf("there were %d orders, and the final chunk is in the one delivered: %v", len(orders), &chunk.Data[0] == &delivered[0])
-	}
-}

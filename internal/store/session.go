@@ -47,7 +47,10 @@ type sessions struct {
 	uses      uint64 // the highest use number given out
 	hash      uint64
 
-	usedSince int64 // no session has been idle for longer; may differ between replicas
+	// The rest may differ between replicas.
+	usedSince int64          // no session has been idle for longer
+	spills    uint64         // the highest serial number given out
+	exports   []*smallExport // unfinished, the least recently used first
 }
 
 // A session fills three cache lines, and an ordinary command touches nothing beyond them.
@@ -101,6 +104,7 @@ func (s *session) result(sequence uint64) (_ Result, ran bool) {
 type outcome struct {
 	session  *session
 	sequence uint64
+	serial   uint64 // rises along each queue
 	stub     bool
 	result   Result
 }
@@ -117,6 +121,7 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 	s := ss.table.find(c.Session)
 	minBorn := ss.minBorn
 	if s != nil {
+		ss.willChange(s)
 		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 && !ss.vacate(s, users) {
 			return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
 		}
@@ -189,6 +194,7 @@ func (ss *sessions) giveUp(s *session, sequence uint64) {
 		ss.forget(s)
 		return
 	}
+	ss.willChange(s)
 	ss.hash -= s.hash()
 	s.lowest = sequence + 1
 	ss.hash += s.hash()
@@ -223,6 +229,8 @@ func (ss *sessions) spill(o outcome) {
 	} else {
 		ss.spare.remove(n)
 	}
+	ss.spills++
+	o.serial = ss.spills
 	n.item = o
 	if o.session.spilled == nil {
 		o.session.spilled = new(btree.Map[uint64, *node[outcome]])
@@ -252,6 +260,7 @@ func (ss *sessions) releaseSpilled(s *session) {
 
 // unlist undoes spill, except in the session's own tree.
 func (ss *sessions) unlist(n *node[outcome]) {
+	ss.willUnlist(n)
 	ss.hash -= n.item.hash()
 	if n.item.stub {
 		ss.stubs.remove(n)
@@ -271,6 +280,7 @@ func (ss *sessions) open(s session) *session {
 }
 
 func (ss *sessions) forget(s *session) {
+	ss.willChange(s)
 	for i := range inlineResults {
 		if s.holds(i) {
 			ss.hash -= s.inlineHash(i)

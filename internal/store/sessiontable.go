@@ -74,6 +74,11 @@ func (t *sessionTable) find(id uint64) *session {
 	return s
 }
 
+func (t *sessionTable) placeOf(s *session) uint32 {
+	_, i := t.locate(s.id)
+	return t.slot(i).place
+}
+
 // add stores a session with a new ID. It stays at the address returned until it is removed.
 func (t *sessionTable) add(s session) *session {
 	if t.len++; 2*t.len > len(t.slots) {

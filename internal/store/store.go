@@ -54,6 +54,8 @@ type Store struct {
 	epoch       uint64     // changes when readings lose their ground
 	partial     bool
 	imported    cursor // what the store holds while it is partial
+	arriving    []byte // the parts of the small state, likewise
+	arrived     progress
 
 	responses responses
 
@@ -65,8 +67,6 @@ type Store struct {
 	response []byte
 	batch    []ref
 	parsed   Parsed
-
-	spareFinal []byte // see Recycle
 }
 
 // counters is the replicated state that is neither key, lease nor session.
@@ -179,6 +179,7 @@ func (s *Store) tick(t *wire.Tick) {
 	s.expireLeases()
 	s.noteRoom()
 	s.sessions.expire(s.clock)
+	s.sessions.expireExports(s.clock)
 }
 
 // Applied identifies the last entry applied.

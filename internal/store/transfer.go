@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,13 +29,23 @@ var (
 // every replica. The empty cursor stands for nothing.
 type Cursor = []byte
 
+// Tied reports whether a cursor lies within the small state, which any exporter but the one that
+// gave it would begin again.
+func Tied(c Cursor) bool {
+	_, small, _ := decodeCursor(c)
+	return small.Bytes > 0
+}
+
 // A Chunk is one piece of an export.
 type Chunk struct {
 	Data []byte
 	// Next is where to go on from; after a final chunk, where a later export of only the
 	// changes can start.
-	Next  Cursor
-	Final bool
+	Next Cursor
+	// Current says that the export will end with the state that the store has now, unless a
+	// later chunk says so again. It comes with the final chunk or before it.
+	Current bool
+	Final   bool
 }
 
 type cursor struct {
@@ -48,12 +59,26 @@ type cursor struct {
 // needs reports whether the importer may lack a deletion at or before a position.
 func (c cursor) needs(p position) bool { return p.seq >= c.Seq && p.rev >= c.Horizon }
 
-func (c cursor) encode() Cursor {
-	b, _ := binary.Append(nil, binary.LittleEndian, c) // cannot fail: the size is fixed
+// encode adds how much of the small state the importer holds, if any.
+func (c cursor) encode(small progress) Cursor {
+	b, _ := binary.Append(nil, binary.LittleEndian, c) // cannot fail: the sizes are fixed
+	if small.Bytes > 0 {
+		b, _ = binary.Append(b, binary.LittleEndian, small)
+	}
 	return b
 }
 
-// A chunk is a chunkHeader, records, the small state if it is final, and a CRC-32C.
+func decodeCursor(b Cursor) (c cursor, small progress, ok bool) {
+	n, err := binary.Decode(b, binary.LittleEndian, &c)
+	if err == nil && len(b) == n+progressBytes {
+		_, err = binary.Decode(b[n:], binary.LittleEndian, &small)
+		n += progressBytes
+	}
+	return c, small, err == nil && n == len(b)
+}
+
+// A chunk is a chunkHeader, records, perhaps a part of the small state, and a CRC-32C. A part
+// begins with the progress before it. In version.OldestState there is none, and only one part.
 type chunkHeader struct {
 	Format       uint8
 	Final        bool
@@ -67,12 +92,14 @@ type chunkHeader struct {
 }
 
 const (
-	defaultChunkBytes = 1 << 20
-	maxRecordPrefix   = 9 * binary.MaxVarintLen64
+	defaultChunkBytes  = 1 << 20
+	maxSmallStateBytes = 1 << 30 // far more than its limits allow, unless there are tens of millions of leases
+	maxRecordPrefix    = 9 * binary.MaxVarintLen64
 )
 
 var (
 	chunkHeaderBytes = binary.Size(chunkHeader{})
+	progressBytes    = binary.Size(progress{})
 	castagnoli       = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -86,22 +113,30 @@ func (s *Store) Cursor() Cursor {
 	if s.partial {
 		return nil
 	}
-	return cursor{Seq: s.nextSeq, Index: s.index}.encode()
+	return cursor{Seq: s.nextSeq, Index: s.index}.encode(progress{})
 }
 
 // Export writes the next chunk after a cursor into buf[:0]: about cap(buf) bytes (1 MiB if
-// that is 0), or more if one record or the final chunk's small state needs it.
+// that is 0), or more if one record or result needs it.
 //
-// It takes no snapshot. Records go in the order written, while entries may be applied between
-// calls; one that compaction takes first is skipped, since its successor is still to come.
-// The call that reaches the newest record adds the rest of the state, and so leaves the
-// importer with exactly this store's state at that moment.
+// It takes no snapshot of the records. They go in the order written, while entries may be applied
+// between calls; one that compaction takes first is skipped, since its successor is still to come.
+// The call that reaches the newest record begins the rest of the state, and the importer ends with
+// exactly this store's state at that moment. Any other store, given a cursor from within that rest,
+// goes on with its own newer records instead.
 func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
-	at := cursor{Seq: 1, Horizon: s.compacted}
+	at, held, ok := cursor{Seq: 1, Horizon: s.compacted}, progress{}, true
 	if len(from) != 0 {
-		if n, err := binary.Decode(from, binary.LittleEndian, &at); err != nil || n != len(from) {
+		if at, held, ok = decodeCursor(from); !ok {
 			return Chunk{}, fmt.Errorf("%w: malformed cursor", ErrCorrupt)
 		}
+	}
+	room := cmp.Or(cap(buf), defaultChunkBytes) - crc32.Size
+	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
+	if small := s.takeSmallExport(at, held); small != nil {
+		h := small.header
+		h.From, h.RecordBytes = at.Seq, 0
+		return s.endChunk(b, h, small, room), nil
 	}
 	switch {
 	case s.partial || at.Index > s.index || at.Seq > s.nextSeq:
@@ -109,26 +144,35 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	case at.needs(s.forgotten):
 		return Chunk{}, ErrCursorTooOld
 	}
-	room := cap(buf)
-	if room == 0 {
-		room = defaultChunkBytes
-	}
-	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
-	b, next := s.exportRecords(b, at.Seq, room-chunkHeaderBytes-crc32.Size)
+	b, next := s.exportRecords(b, at.Seq, room-chunkHeaderBytes)
 	h := chunkHeader{
-		Format: version.State, Final: next == s.nextSeq, From: at.Seq,
+		Format: version.State, From: at.Seq,
 		Next:      cursor{Seq: next, Horizon: at.Horizon, Index: s.index},
 		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
 		HistoryLimit: s.historyLimit, RecordBytes: uint64(len(b) - chunkHeaderBytes),
 	}
-	if h.Final {
-		b = s.exportSmallState(b)
-	} else {
-		s.orderFinalChunk(room)
+	if next < s.nextSeq {
+		return s.endChunk(b, h, nil, room), nil
 	}
-	_, _ = binary.Encode(b, binary.LittleEndian, h) // cannot fail: the room is reserved
-	b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
-	return Chunk{Data: b, Next: h.Next.encode(), Final: h.Final}, nil
+	return s.endChunk(b, h, s.beginSmallExport(h), room), nil
+}
+
+// endChunk adds the next part of small, unless that is nil, and fills in the header and checksum.
+func (s *Store) endChunk(b []byte, h chunkHeader, small *smallExport, room int) (c Chunk) {
+	var sent progress
+	if small != nil {
+		c.Current = small.sent.Bytes == 0
+		b, _ = binary.Append(b, binary.LittleEndian, small.sent) // cannot fail: the sizes are fixed
+		// The last item goes past the limit, and should still fit the buffer.
+		if b, h.Final = small.appendPart(b, room-room/16); !h.Final {
+			s.keepSmallExport(small)
+			sent = small.sent
+		}
+	}
+	_, _ = binary.Encode(b, binary.LittleEndian, h)
+	c.Data = binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	c.Next, c.Final = h.Next.encode(sent), h.Final
+	return c
 }
 
 func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next uint64) {
@@ -184,13 +228,16 @@ func (s *Store) ImportParsed(chunk *Parsed) (next Cursor, final bool, err error)
 	switch {
 	case h.From > s.nextSeq:
 		return nil, false, fmt.Errorf("%w: the chunk starts at record %d, but this store ends before %d", ErrCorrupt, h.From, s.nextSeq)
-	case h.Final && (h.Next.Index < held.Index || h.Next.Seq < s.nextSeq):
+	case chunk.before.Bytes > 0 && (chunk.before != s.arrived || h.Next.Index != s.imported.Index),
+		chunk.before.Bytes > maxSmallStateBytes:
+		return nil, false, fmt.Errorf("%w: a part of the small state is out of order", ErrCorrupt)
+	case len(chunk.smallState) > 0 && (h.Next.Index < held.Index || h.Next.Seq < s.nextSeq):
 		return nil, false, ErrCursorAhead
 	case held.needs(position{rev: h.ForgottenRev, seq: h.ForgottenSeq}):
 		// The exporter checked only its own cursor, but this store may hold older keys.
 		return nil, false, ErrCursorTooOld
 	}
-	s.partial, s.readings = true, nil
+	s.partial, s.readings, s.sessions.exports = true, nil, nil
 	s.epoch++
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
@@ -202,13 +249,16 @@ func (s *Store) ImportParsed(chunk *Parsed) (next Cursor, final bool, err error)
 	s.nextSeq = max(s.nextSeq, h.Next.Seq)
 	s.imported = cursor{Seq: s.nextSeq, Horizon: min(held.Horizon, h.Next.Horizon), Index: max(held.Index, h.Next.Index)}
 	s.Tidy(2*added + extraTrimPerApply)
+	s.arriving, s.arrived = append(s.arriving[:chunk.before.Bytes], chunk.smallState...), chunk.before.after(chunk.smallState)
 	if h.Final {
-		if err := s.importSmallState(chunk.smallState); err != nil {
+		small := s.arriving
+		s.arriving, s.arrived = nil, progress{}
+		if err := s.importSmallState(small); err != nil {
 			return nil, false, err
 		}
 		s.partial = false
 	}
-	return h.Next.encode(), h.Final, nil
+	return h.Next.encode(s.arrived), h.Final, nil
 }
 
 func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
@@ -216,7 +266,7 @@ func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
 	if end < 1 || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
 		return h, nil, fmt.Errorf("%w: bad checksum", ErrCorrupt)
 	}
-	if data[0] != version.State {
+	if data[0] < version.OldestState || data[0] > version.State {
 		return h, nil, &version.FormatError{What: "the state", Found: int(data[0]), Readable: version.State}
 	}
 	if end < chunkHeaderBytes {
@@ -239,7 +289,8 @@ type importedRecord struct {
 type Parsed struct {
 	header     chunkHeader
 	records    []importedRecord
-	smallState []byte
+	before     progress // of the small state
+	smallState []byte   // a part of it
 }
 
 // Parse replaces p's contents, which then refer to data. Any goroutine may call it.
@@ -250,6 +301,13 @@ func (p *Parsed) Parse(data []byte) error {
 		return err
 	}
 	p.header, p.smallState = h, body[h.RecordBytes:]
+	if h.Format > version.OldestState && len(p.smallState) > 0 {
+		n, err := binary.Decode(p.smallState, binary.LittleEndian, &p.before)
+		if err != nil {
+			return fmt.Errorf("%w: short chunk", ErrCorrupt)
+		}
+		p.smallState = p.smallState[n:]
+	}
 	for d := (decoder{rest: body[:h.RecordBytes]}); len(d.rest) > 0; {
 		var r importedRecord
 		if !r.decode(&d) || r.seq >= h.Next.Seq {

@@ -11,12 +11,14 @@ const (
 	Folder     = 2 // which files a data folder has, and what the log's entries may say
 	Log        = 1 // a segment of the log
 	Checkpoint = 1 // a checkpoint file
-	State      = 2 // the chunks in checkpoints, catch-ups and backups
+	State      = 3 // the chunks in checkpoints, catch-ups and backups
 	Backup     = 1 // a backup file
 	Peer       = 3 // the protocol between replicas, and what the log's entries may say
 
 	// OldestFolder is the oldest that can still be read. It is marked as Folder when it is opened.
 	OldestFolder = 1
+	// OldestState is the oldest that can still be read.
+	OldestState = 2
 )
 
 // release is set by scripts/release.
