@@ -62,7 +62,7 @@ type call struct {
 	held     bool      // waiting for room in a throttle
 	rush     bool      // home has changed: send there now, whatever the budget
 	delay    time.Duration
-	lookAt   time.Time // when the minder should look at it; zero if only when nudged
+	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
 	stopped error // why it ended without an answer
@@ -183,9 +183,8 @@ func (r *router) noteResult(c *call) {
 
 // await sends c, and sleeps until it is done or stopped, with r.mu released.
 func (r *router) await(c *call) {
-	if r.look(c, c.began); !r.minder.scanAt.IsZero() {
-		r.minder.set(r.minder.scanAt)
-	}
+	r.look(c, c.began)
+	r.minder.keepAgenda(c.began, time.Now())
 	for cancelled := c.ctx.Done(); !c.done && c.stopped == nil; {
 		r.unlock()
 		select {
@@ -222,6 +221,7 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 }
 
 func (r *router) recycle(c *call) {
+	r.minder.agenda.book(c, time.Time{})
 	if delete(r.calls, c.id); len(r.calls) == 0 {
 		r.minder.rest()
 	}

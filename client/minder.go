@@ -2,24 +2,64 @@ package client
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
-// scanSpacing is the least time between two looks through all the calls.
-const scanSpacing = time.Millisecond
+// lookSpacing is the least time between two rounds of looks, so that what they send shares packets.
+const lookSpacing = time.Millisecond
 
 // A minder sends every copy of a call but the first, from one timer, so that a caller sleeps
 // until its call has ended. With a timer for each call, a stall woke every caller again and
 // again, and a busy client had the least CPU to spare just when it had a backlog to clear.
 type minder struct {
-	timer  *time.Timer
+	alarm  alarm
 	setFor time.Time // zero if it is not running
-	scanAt time.Time // no call's lookAt is earlier; zero if none has one
-	nudged []*call   // to be looked at now; some may have ended
-	spare  []*call   // the other list, for reuse
+	agenda agenda
+	nudged []*call // to be looked at now; some may have ended
+	spare  []*call // the other list, for reuse
+}
+
+// An agenda is a heap of the calls that are to be looked at by some time.
+type agenda []appointment
+
+type appointment struct {
+	at   time.Time
+	call *call
+}
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].at.Before(a[j].at) }
+
+func (a agenda) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].call.place, a[j].call.place = i+1, j+1
+}
+
+// Push and Pop are not used, since they would allocate.
+func (agenda) Push(any) { panic("unused") }
+func (agenda) Pop() any { panic("unused") }
+
+// book replaces c's appointment. A zero time means none.
+func (a *agenda) book(c *call, at time.Time) {
+	switch i, last := c.place-1, len(*a)-1; {
+	case !at.IsZero() && i < 0:
+		*a = append(*a, appointment{at, c})
+		c.place = len(*a)
+		heap.Fix(a, last+1)
+	case !at.IsZero():
+		(*a)[i].at = at
+		heap.Fix(a, i)
+	case i >= 0:
+		a.Swap(i, last)
+		(*a)[last], *a, c.place = appointment{}, (*a)[:last], 0
+		if i < last {
+			heap.Fix(a, i)
+		}
+	}
 }
 
 // nudge has c looked at soon.
@@ -27,7 +67,8 @@ func (r *router) nudge(c *call) {
 	if !c.nudged {
 		c.nudged, r.minder.nudged = true, append(r.minder.nudged, c)
 		if len(r.minder.nudged) == 1 {
-			r.minder.set(time.Now())
+			now := time.Now()
+			r.minder.set(now, now)
 		}
 	}
 }
@@ -39,25 +80,29 @@ func (r *router) nudgeAll() {
 }
 
 // set makes the timer fire no later than at.
-func (m *minder) set(at time.Time) {
+func (m *minder) set(at, now time.Time) {
 	if m.setFor.IsZero() || at.Before(m.setFor) {
 		m.setFor = at
-		m.timer.Reset(time.Until(at))
+		m.alarm.set(at, now)
 	}
 }
 
-// expect notes that some call is to be looked at then.
-func (m *minder) expect(at time.Time) {
-	if !at.IsZero() && (m.scanAt.IsZero() || at.Before(m.scanAt)) {
-		m.scanAt = at
+// keepAgenda sets the timer for the first appointment, but not before soonest.
+func (m *minder) keepAgenda(soonest, now time.Time) {
+	if len(m.agenda) == 0 {
+		return
 	}
+	if first := m.agenda[0].at; first.After(soonest) {
+		soonest = first
+	}
+	m.set(soonest, now)
 }
 
 // rest stops the timer once there are no calls.
 func (m *minder) rest() {
-	m.timer.Stop()
+	m.alarm.stop()
 	clear(m.nudged)
-	m.setFor, m.scanAt, m.nudged = time.Time{}, time.Time{}, m.nudged[:0]
+	m.setFor, m.nudged = time.Time{}, m.nudged[:0]
 }
 
 // mind runs on the timer. It takes the calls oldest first, and what they send leaves together.
@@ -65,20 +110,14 @@ func (r *router) mind() {
 	r.mu.Lock()
 	defer r.unlock()
 	m, now := &r.minder, time.Now()
+	m.alarm.rang()
 	r.noteWake(m.setFor, now)
 	due := m.nudged
 	m.setFor, m.nudged = time.Time{}, m.spare
-	if !m.scanAt.IsZero() && !now.Before(m.scanAt) {
-		m.scanAt = time.Time{}
-		for _, c := range r.calls {
-			if c.lookAt.IsZero() || c.lookAt.After(now) {
-				m.expect(c.lookAt)
-			} else if !c.nudged {
-				due = append(due, c)
-			}
-		}
-		if soonest := now.Add(scanSpacing); !m.scanAt.IsZero() && m.scanAt.Before(soonest) {
-			m.scanAt = soonest
+	for len(m.agenda) > 0 && !m.agenda[0].at.After(now) {
+		c := m.agenda[0].call
+		if m.agenda.book(c, time.Time{}); !c.nudged {
+			due = append(due, c)
 		}
 	}
 	slices.SortFunc(due, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
@@ -88,14 +127,13 @@ func (r *router) mind() {
 		}
 	}
 	clear(due)
-	if m.spare = due[:0]; !m.scanAt.IsZero() {
-		m.set(m.scanAt)
-	}
+	m.spare = due[:0]
+	m.keepAgenda(now.Add(lookSpacing), now)
 }
 
 // look sends c's next copy if one is due, or stops c if it should not go on.
 func (r *router) look(c *call, now time.Time) {
-	if c.lookAt = (time.Time{}); c.done || c.stopped != nil {
+	if c.done || c.stopped != nil {
 		return
 	}
 	giveUpAt := r.giveUpAt(c, now)
@@ -106,9 +144,9 @@ func (r *router) look(c *call, now time.Time) {
 		signal(c.wake)
 		return
 	}
-	c.lookAt = r.advance(c, now)
-	if !giveUpAt.IsZero() && len(c.copies) == 0 && (c.lookAt.IsZero() || c.lookAt.After(giveUpAt)) {
-		c.lookAt = giveUpAt.Add(time.Millisecond)
+	next := r.advance(c, now)
+	if !giveUpAt.IsZero() && len(c.copies) == 0 && (next.IsZero() || next.After(giveUpAt)) {
+		next = giveUpAt.Add(time.Millisecond)
 	}
-	r.minder.expect(c.lookAt)
+	r.minder.agenda.book(c, next)
 }

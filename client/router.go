@@ -73,15 +73,15 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router 
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.minder.timer = time.AfterFunc(time.Hour, r.mind)
-	r.minder.rest()
-	r.timer = time.AfterFunc(time.Hour, func() {
+	r.minder.alarm.ring = r.mind
+	r.alarm.ring = func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		now := time.Now()
+		r.alarm.rang()
 		r.noteWake(r.timerAt, now)
 		r.reroute(now)
-	})
+	}
 	r.reroute(time.Now())
 	return r
 }
@@ -107,7 +107,7 @@ func (r *router) unlock() {
 func (r *router) close() {
 	r.mu.Lock()
 	r.closed = true
-	r.timer.Stop()
+	r.alarm.stop()
 	for len(r.links) > 0 {
 		r.drop(r.links[0])
 	}

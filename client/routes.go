@@ -91,7 +91,7 @@ type routes struct {
 	reconnection
 
 	changed bool // calls and watches should look again
-	timer   *time.Timer
+	alarm   alarm
 	timerAt time.Time
 }
 
@@ -128,7 +128,7 @@ func (r *router) reroute(now time.Time) {
 			signal(w.wake)
 		}
 	}
-	r.timer.Reset(r.timerAt.Sub(now))
+	r.alarm.set(r.timerAt, now)
 }
 
 // lookAgain makes the reroute in progress schedule another, no later than at.

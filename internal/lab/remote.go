@@ -115,14 +115,14 @@ func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.T
 // to need none if the machine can spare it, and otherwise little enough to keep each one short.
 func generatorHeapBytes(s *scenario.Scenario) int {
 	const perCommandASecond, most, fullLoad = 64 << 10, 4 << 30, 50_000
-	const perCommand, shareOfMachine = 4500, 4
+	const perCommand, shareOfMachine = 4500, 4 // and twice that for one that is retried
 	var peak, commands float64
 	for at := time.Duration(0); at < s.Seconds.Duration(); at += time.Second {
 		peak, commands = max(peak, s.RateAt(at)), commands+s.RateAt(at)
 	}
 	size, spare := min(peak*perCommandASecond, most), float64(memory.TotalMemory()/shareOfMachine)
 	if wholeRun := commands * perCommand; peak >= fullLoad && wholeRun <= spare {
-		size = max(size, wholeRun)
+		size = max(size, wholeRun*float64(1+min(s.Retries, 1)))
 	}
 	return int(min(size, spare))
 }
