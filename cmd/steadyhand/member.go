@@ -156,7 +156,7 @@ func (r *roster) explainStart(name string, added *pb.Member) {
 			}
 		}
 	}
-	fmt.Fprintf(r.out, "Start it on an empty data folder, with its addresses to listen on and:\n\n"+
+	fmt.Fprintf(r.out, "Start it on an empty data folder, with its own --listen-peer-urls and --listen-client-urls, and:\n\n"+
 		"    --name %s --initial-advertise-peer-urls %s --initial-cluster-state existing --initial-cluster %s\n\n",
 		name, strings.Join(added.PeerURLs, ","), strings.Join(initial, ","))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/login"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/queue"
@@ -94,6 +95,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	n.initialPeerURLs = peerURLsOf(cluster.roster)
+	if url := outOfReach(members.Find(cluster.roster, cluster.self).PeerUrls, peerListeners); url != "" {
+		n.log.Warn("other machines cannot call this replica, since --listen-peer-urls has only loopback addresses", "they_call", url)
+	}
 	if cfg.Existing {
 		if n.cluster, err = n.identify(ctx, folder, peerListeners); n.cluster == nil {
 			return err

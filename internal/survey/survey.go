@@ -142,6 +142,10 @@ func Summarize(answers []Answer) *Report {
 	}
 	unexplained := slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Err == nil })
 	witness := bestWitness(answers)
+	if witness != nil && !isMember(witness) {
+		r.Findings = explainOutsiders(answers)
+		return r
+	}
 	for _, seen := range witness.GetMembers() {
 		m := describe(seen, witness, answers)
 		unexplained = slices.DeleteFunc(unexplained, func(a Answer) bool {
@@ -168,25 +172,48 @@ func Summarize(answers []Answer) *Report {
 	}
 	r.explainMembers()
 	for _, a := range unexplained {
-		r.Findings = append(r.Findings, fmt.Sprintf("An endpoint did not answer (%v).", a.Err))
+		r.Findings = append(r.Findings, unanswered(a))
 	}
 	r.Healthy = len(r.Findings) == 0
 	return r
 }
 
-// bestWitness prefers a replica that knows a leader, since one that is cut off has old news; and
-// then the leader itself, so that one look after another has the same witness.
+// isMember is false for a relay, and for a replica that has been removed or has yet to join.
+// None of those can speak for the cluster.
+func isMember(s *api.Status) bool {
+	return slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Id == s.MemberId })
+}
+
+// explainOutsiders gives the findings when no member answered, but something did.
+func explainOutsiders(answers []Answer) (findings []string) {
+	for _, a := range answers {
+		switch {
+		case a.Err != nil:
+			findings = append(findings, unanswered(a))
+		case a.Status.Waiting != "":
+			findings = append(findings, fmt.Sprintf("%s says: %s.", bare(a.Endpoint), a.Status.Waiting))
+		default:
+			findings = append(findings, bare(a.Endpoint)+" is a relay, and is serving. Ask the replicas about the cluster.")
+		}
+	}
+	return findings
+}
+
+func unanswered(a Answer) string { return fmt.Sprintf("An endpoint did not answer (%v).", a.Err) }
+
+// bestWitness prefers a member; then one that knows a leader, since one that is cut off has old
+// news; and then the leader itself, so that one look after another has the same witness.
 func bestWitness(answers []Answer) (best *api.Status) {
-	rank := func(s *api.Status) int {
-		if s.Leader == s.MemberId {
+	rank := func(preferred bool) int {
+		if preferred {
 			return 1
 		}
 		return 0
 	}
 	for _, a := range answers {
 		if s := a.Status; a.Err == nil && (best == nil || cmp.Or(
-			cmp.Compare(min(s.Leader, 1), min(best.Leader, 1)), cmp.Compare(s.Term, best.Term),
-			rank(s)-rank(best), cmp.Compare(s.Applied, best.Applied)) > 0) {
+			rank(isMember(s))-rank(isMember(best)), rank(s.Leader != 0)-rank(best.Leader != 0), cmp.Compare(s.Term, best.Term),
+			rank(s.Leader == s.MemberId)-rank(best.Leader == best.MemberId), cmp.Compare(s.Applied, best.Applied)) > 0) {
 			best = s
 		}
 	}
@@ -336,7 +363,7 @@ func (r *Report) verdict(m Member) string {
 		return "slow: " + m.Slow
 	case m.Error != "":
 		return "no answer"
-	case m.Unheard != 0 && !m.Answered:
+	case !m.Answered && (m.Unheard != 0 || m.Role == "learner" && m.Figures == nil):
 		return "no news"
 	case m.Waiting != "" || r.Leader == "":
 		return "-"

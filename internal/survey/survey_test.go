@@ -27,6 +27,9 @@ func answerOf(id uint64, change func(*api.Status)) Answer {
 func TestReports(t *testing.T) {
 	accuseC := func(s *api.Status) { s.Members[2].Slow, s.Members[2].Evidence = "disk", "fsync takes 1s" }
 	wait := func(s *api.Status) { s.Leader, s.Serving, s.Waiting = 0, false, "waiting for c" }
+	relay := Answer{Endpoint: "relay:1", Status: &api.Status{ClusterId: 9, MemberId: 77, Leader: 1, Term: 2, Applied: 101, Serving: true}}
+	removed := answerOf(3, func(s *api.Status) { s.Leader, s.Serving, s.Waiting = 0, false, "this replica has been removed" })
+	removed.Status.Members = removed.Status.Members[:2]
 	for name, c := range map[string]struct {
 		answers []Answer
 		healthy bool
@@ -57,6 +60,11 @@ func TestReports(t *testing.T) {
 			"a a:1 waiting 2 100 0 - - - - -", "c c:1 unknown - - - - - - - -", "a, b say: waiting for c."}},
 		"a stranger's endpoint": {[]Answer{answerOf(1, nil), {Endpoint: "x:1", Err: errors.New("refused")}}, false, []string{
 			"An endpoint did not answer (refused)."}},
+		"a removed replica":                   {[]Answer{removed}, false, []string{"c:1 says: this replica has been removed."}},
+		"a relay":                             {[]Answer{relay}, false, []string{"relay:1 is a relay, and is serving. Ask the replicas about the cluster."}},
+		"a member is believed before a relay": {[]Answer{relay, answerOf(2, nil)}, true, []string{"The cluster is healthy, and a leads it."}},
+		"a learner that never started": {[]Answer{answerOf(1, func(s *api.Status) { s.Members[2].Learner = true })}, true, []string{
+			"c c:1 learner - - - - - - - no news"}},
 		"nobody": {[]Answer{{Endpoint: "x:1", Err: errors.New("refused")}}, false, []string{"No replica answered."}},
 		"two clusters": {[]Answer{answerOf(1, nil), answerOf(2, func(s *api.Status) { s.ClusterId++ })}, false, []string{
 			"The endpoints belong to different clusters."}},
