@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -59,6 +60,9 @@ func TestBadFlags(t *testing.T) {
 	}
 	mustRefuse(t, "--endpoints is empty", "status", "--endpoints", "")
 	mustRefuse(t, "--timeout must be positive", "accept-risk", "--timeout", "0")
+	if runtime.GOOS == "linux" {
+		mustRefuse(t, "add --stock-client", "lab", "run", "--server", "/usr/bin/etcd")
+	}
 
 	t.Setenv("ETCD_HISTORY_BYTES", "lots")
 	mustRefuse(t, "ETCD_HISTORY_BYTES", serveAnywhere()...)

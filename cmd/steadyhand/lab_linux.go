@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"io"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -34,6 +35,9 @@ func labFlags(cmd *cobra.Command, fallback string) func(args []string) (lab.Opti
 		}
 		override(flags.Changed("replicas"), &o.Scenario.Replicas, *replicas)
 		o.Server = strings.Fields(*server)
+		if len(o.Server) > 0 && filepath.Base(o.Server[0]) == "etcd" && !o.Stock {
+			return o, errors.New("etcd does not speak the protocol of Steadyhand's client: add --stock-client")
+		}
 		return o, nil
 	}
 }

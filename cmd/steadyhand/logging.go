@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 
 	"github.com/spf13/pflag"
@@ -29,9 +30,17 @@ func (l *logFlags) open(cfg *node.Config) error {
 		return fmt.Errorf("--log-format must be console or json, not %q", l.format)
 	}
 	cfg.LogOutput = logqueue.New(os.Stderr)
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: addressAsText}
 	if cfg.Log = slog.New(slog.NewTextHandler(cfg.LogOutput, options)); l.format == "json" {
 		cfg.Log = slog.New(slog.NewJSONHandler(cfg.LogOutput, options))
 	}
 	return nil
+}
+
+// addressAsText keeps JSON from spelling out the fields of an address.
+func addressAsText(_ []string, a slog.Attr) slog.Attr {
+	if address, ok := a.Value.Any().(net.Addr); ok {
+		return slog.String(a.Key, address.String())
+	}
+	return a
 }
