@@ -17,7 +17,7 @@ const (
 	// damagedName is the last file found corrupt, kept for the operator.
 	damagedName = "damaged-checkpoint"
 
-	// syncBytes bounds the dirty pages that a log sync may find in its way.
+	// syncBytes bounds the dirty pages that a log sync may find in its way, however seldom Flush is called.
 	syncBytes = 32 << 20
 	// shrinkBytes is how much of an old file is freed at once. Freeing gigabytes
 	// in one call would hold up the file system's journal, and so the log.
@@ -101,8 +101,32 @@ func (d *draft) append(chunk []byte) error {
 	if err := d.write(chunk); err != nil || d.length-d.synced < syncBytes {
 		return err
 	}
+	return d.sync()
+}
+
+func (d *draft) sync() error {
 	d.synced = d.length
 	return d.file.Sync()
+}
+
+// Unflushed is how many bytes of the unfinished file the disk has yet to be given.
+func (c *Chain) Unflushed() int64 {
+	if c.unfinished == nil {
+		return 0
+	}
+	return c.unfinished.length - c.unfinished.synced
+}
+
+// Flush gives them to it. It promises nothing: its use is to keep the disk's work in small steps.
+func (c *Chain) Flush() error {
+	if c.unfinished == nil {
+		return ErrNotBegun
+	}
+	if err := c.unfinished.sync(); err != nil {
+		c.Abort()
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	return nil
 }
 
 func (d *draft) write(b []byte) error {

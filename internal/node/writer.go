@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	fullDiskRetry = 250 * time.Millisecond
-	prepareEvery  = 20 * time.Millisecond
+	fullDiskRetry   = 250 * time.Millisecond
+	prepareEvery    = 20 * time.Millisecond
+	leastFlushBytes = 1 << 20
 )
 
 // A writer does the replica's disk work: the log, the log's spare segments, and checkpoints,
@@ -133,8 +134,11 @@ func (w *writer) prepareSegments(ctx context.Context) {
 	}
 }
 
+// writeCheckpoints flushes in small steps, since the log's next sync may have to wait for a whole
+// one. Where a sync takes long whatever its size, the steps grow, or the checkpoint would never end.
 func (w *writer) writeCheckpoints(ctx context.Context) {
 	var chunks []replica.Chunk
+	var flushAt time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -144,6 +148,10 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 		chunks = w.chunks.Take(chunks)
 		for _, chunk := range chunks {
 			err := chunk.WriteTo(w.files.Checkpoints)
+			if began := time.Now(); err == nil && w.files.Checkpoints.Unflushed() >= leastFlushBytes && began.After(flushAt) {
+				err = w.files.Checkpoints.Flush()
+				flushAt = time.Now().Add(time.Since(began) / 2)
+			}
 			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, now) }})
 		}
 		clear(chunks)

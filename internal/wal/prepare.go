@@ -15,7 +15,7 @@ const (
 	// maxPoolSegments caps the pool, in full-sized segments, however much was in use.
 	maxPoolSegments = 32
 	// zeroSyncBytes bounds the dirty pages that a log sync may find in its way.
-	zeroSyncBytes = 8 << 20
+	zeroSyncBytes = 2 << 20
 )
 
 func segmentName(number uint64) string { return disk.NumberedName(segmentPrefix, number) }
