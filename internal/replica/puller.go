@@ -236,8 +236,8 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		r.updateServing()
 	case p.importing():
 		p.stateTerm, p.importedAt = piece.Term, r.now
-		r.timeDonor(len(piece.Chunk), piece.End == wire.Piece_END_WINDOW)
 		r.importChunk(piece.Chunk)
+		r.timeDonor(len(piece.Chunk), piece.End == wire.Piece_END_WINDOW)
 	default:
 		r.appendFetched(piece)
 	}

@@ -29,7 +29,7 @@ func (r *Replica) timeDonor(bytes int, windowEnded bool) {
 	if t.donor != p.donor {
 		*t = trial{donor: p.donor, since: p.askedAt}
 	}
-	if t.bytes += bytes; !windowEnded || r.now-t.since < trialLasts {
+	if t.bytes += bytes; !windowEnded || p.tied() || r.now-t.since < trialLasts {
 		return
 	}
 	best := float64(t.bytes) / (r.now - t.since).Seconds()
