@@ -24,7 +24,19 @@ const (
 // runtime would collect it many times a second, and each time so late that whoever allocates,
 // the loop included, is made to help. A collection that is asked for, with no limit in sight,
 // runs on spare processors alone.
-func Manage(ctx context.Context, garbageBytes int) {
+func Manage(ctx context.Context, garbageBytes int) { manage(ctx, garbageBytes, func(*ground) {}) }
+
+// ManageWarm starts Manage, and returns once all the memory for that garbage has been touched.
+func ManageWarm(ctx context.Context, garbageBytes int) {
+	warm, signal := context.WithCancel(ctx)
+	go func() {
+		defer signal()
+		manage(ctx, garbageBytes, func(g *ground) { g.touchAll(garbageBytes); signal() })
+	}()
+	<-warm.Done()
+}
+
+func manage(ctx context.Context, garbageBytes int, begin func(*ground)) {
 	// With one processor, the loop would wait out each sync and each collection.
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
@@ -33,10 +45,8 @@ func Manage(ctx context.Context, garbageBytes int) {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	// Where huge pages are given only on request, ask for the addresses that the heap will
-	// grow into: in a virtual machine a missed translation is very dear.
-	preferHugePages(make([]byte, garbageBytes/5*12)) // about what a busy replica's heap reaches
-	runtime.GC()
+	ground := newGround(garbageBytes / 5 * 12) // about what a busy replica's heap reaches
+	begin(ground)
 
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	ticker := time.NewTicker(checkEvery)
@@ -47,6 +57,7 @@ func Manage(ctx context.Context, garbageBytes int) {
 			return
 		case <-ticker.C:
 		}
+		ground.prepare()
 		metrics.Read(heap)
 		garbage := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
 		if garbage > int64(garbageBytes) || garbage > idleGarbageBytes && time.Since(collectedAt) > idleCollectEvery {

@@ -3,3 +3,4 @@
 package heap
 
 func preferHugePages([]byte) {}
+func populate(uintptr, int)  {}

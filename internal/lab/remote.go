@@ -93,18 +93,8 @@ func (p *progress) line(format string, args ...any) {
 // rare and make no caller help, and the heap that will be used between them is touched now,
 // because fresh pages are slow in a virtual machine.
 func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
-	const least, piece, page = 64 << 20, 256 << 20, 4096
-	size := generatorHeapBytes(g.Scenario)
-	var warming sync.WaitGroup
-	for warm := range slices.Chunk(make([]byte, size), piece) {
-		warming.Go(func() {
-			for i := 0; i < len(warm); i += page {
-				warm[i] = 1
-			}
-		})
-	}
-	warming.Wait()
-	go heap.Manage(ctx, max(size, least)) // whose first collection frees what was touched
+	const least = 64 << 20
+	heap.ManageWarm(ctx, max(generatorHeapBytes(g.Scenario), least))
 	p.line("storing %d keys under %s", g.Scenario.Keys, g.Prefix)
 	return g.Prepare(ctx, runtime.GC)
 }

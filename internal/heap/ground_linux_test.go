@@ -1,0 +1,37 @@
+package heap
+
+import (
+	"bytes"
+	"runtime/debug"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func resident(t *testing.T, address uintptr) bool {
+	var state byte
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, address, 1, uintptr(unsafe.Pointer(&state))); errno != 0 {
+		t.Fatal(errno)
+	}
+	return state&1 != 0
+}
+
+func TestMemoryIsTouchedOnlyAheadOfGrowth(t *testing.T) {
+	const size, grown = 512 << 20, 16 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	g := newGround(size)
+	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, g.base, hugePage, unix.MADV_POPULATE_WRITE); errno != 0 {
+		t.Skip("this kernel cannot touch memory on request:", errno)
+	}
+	if g.prepare(); resident(t, g.base+3*grown) {
+		t.Error("an idle process touched memory far ahead")
+	}
+	inUse := bytes.Repeat([]byte{7}, grown)
+	if g.prepare(); !resident(t, g.base+3*grown) || resident(t, g.base+size/2) {
+		t.Errorf("after growing by %d bytes it touched %d", grown, g.touched)
+	}
+	if bytes.Count(inUse, []byte{7}) != grown {
+		t.Error("memory in use was changed")
+	}
+}
