@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/store"
 )
+
+// A store whose last region lasted this long can wait half as long for the next.
+const leisurelyGrowth = 500 * time.Millisecond
 
 // populateAhead takes a growing store's page faults off the loop: in a virtual machine, one can
 // last milliseconds. It uses several goroutines while loading is set, since the faults of a
@@ -26,10 +30,15 @@ func populateAhead(st *store.Store, loading *atomic.Bool) (stop func()) {
 	})
 	go func() {
 		defer close(done)
+		var last time.Time
 		for region := range regions {
-			if loading.Load() {
+			slowly := time.Since(last) > leisurelyGrowth
+			switch last = time.Now(); {
+			case loading.Load():
 				populateTogether(region)
-			} else {
+			case slowly:
+				populateGently(region, func() bool { return len(regions) > 0 })
+			default:
 				store.Populate(region)
 			}
 		}
@@ -38,6 +47,17 @@ func populateAhead(st *store.Store, loading *atomic.Bool) (stop func()) {
 		st.MapAhead(nil)
 		close(regions)
 		<-done
+	}
+}
+
+// populateGently pauses at random between pieces. Every replica's store grows at the same entry,
+// and a burst of faults on all of them at once shows in p99.
+func populateGently(region []byte, overtaken func() bool) {
+	const pieceBytes, mostPieces = 2 << 20, 32
+	for piece := range slices.Chunk(region, pieceBytes) {
+		if store.Populate(piece); !overtaken() {
+			time.Sleep(rand.N(leisurelyGrowth / mostPieces))
+		}
 	}
 }
 
