@@ -47,6 +47,7 @@ func (f *flusher) run(ctx context.Context) {
 		}
 		for end := min(next+backgroundTurn, len(others)); next < end; next++ {
 			others[next].flush(background, socket)
+			poll.GiveWay(next)
 		}
 		if len(answers)+len(others) > 0 {
 			continue

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/poll"
+
 	"golang.org/x/net/http2"
 )
 
@@ -38,8 +40,8 @@ func (s *Server) flush(ctx context.Context) {
 		case <-s.unflushed.Ready():
 		}
 		conns = s.unflushed.Take(conns)
-		for _, c := range conns {
-			if c == nil {
+		for i, c := range conns {
+			if poll.GiveWay(i); c == nil {
 				close(s.flushed)
 				continue
 			}
