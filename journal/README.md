@@ -55,4 +55,5 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
 - [audit](audit.md): each promise, its check and the result, by people who wrote none of the code.
+- [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
 - [test-changes](test-changes.md): every changed test, reviewed by somebody else.
