@@ -19,7 +19,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
 - [overload](overload.md): doors forward a window and refuse the excess, and a surge in demand excuses delay.
 - [huge reads](huge-reads.md): the memory for a large response is prepared off the loop, and a relay gives such reads their own link.
-- [healthy-tail](healthy-tail.md): no tuning moved the healthy p99, but fresh memory did, so buffers are reused.
+- [healthy-tail](healthy-tail.md): no tuning moved the healthy p99, but fresh memory did, so buffers are reused and the heap is touched ahead.
 
 ## Clients
 
@@ -36,7 +36,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [quiet-watches](quiet-watches.md): a watch resumes from before the trimmed history by proving that it missed nothing.
 - [log-format](log-format.md): recycled segments, one sync for a group commit, and a torn end told from damage.
 - [export-by-revision](export-by-revision.md): state is copied in the order in which it was written, with nothing pinned.
-- [checkpoint-chain](checkpoint-chain.md): checkpoints are a chain of increments, with no manifest.
+- [small-state](small-state.md): leases, sessions and results are exported in parts, by setting aside what is about to change.
+- [checkpoint-chain](checkpoint-chain.md): checkpoints are a chain of increments, with no manifest, flushed a megabyte at a time.
 - [restart](restart.md): loading is spread over several goroutines, and a replica that has caught up takes etcd's clients back at once.
 - [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
 

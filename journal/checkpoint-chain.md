@@ -2,7 +2,7 @@
 
 **Problem.** Checkpoints share a disk with the log, are written while apply runs ahead of that log,
 and must survive a crash at any step. The choices below were reasoned about and crash-tested on the
-simulated disk. Only the use of increments [was timed](#whole-or-incremental), and the two 32 MB steps are guesses.
+simulated disk. Only the use of increments [was timed](#whole-or-incremental), and later [the size of a flush](#a-megabyte-at-a-time).
 
 - **No manifest.** Each file's trailer names the base of its chain, so one rename commits a file,
   and there is no second file to fall out of step with it.
@@ -48,3 +48,18 @@ This is one round, not three.
 **Choice: incremental.** It writes half as much, and has the lower p99, because a whole checkpoint keeps each replica exporting for about 40% of the time.
 Whole ones restart up to 3 s sooner, but restarts are rare and the other replicas serve meanwhile. Making them rare enough to write as little would leave
 gigabytes of log to replay, and lose that advantage; this was only reasoned about.
+
+## A megabyte at a time
+
+On a real disk, `writes` had a p99 under 3 ms between checkpoints, and 48 to 120 ms during them. We had put that down to five replicas saturating one disk. But the disk's counters showed
+550 MB/s in many of the bad seconds, and the commonest figure was 48 ms, which is about what 32 MB takes it. The guess above was thirty times too large: every log sync waited behind one flush.
+
+A fixed small step fails elsewhere. Where a sync takes 300 ms whatever its size, a checkpoint would crawl at 3 MB/s, become overdue, and stop the replica. So the writer flushes after
+1 MiB, but not before half as long as the last flush took has passed. Steps then grow by themselves where syncs are dear, up to the old 32. New log segments are zeroed in steps of 2 MiB, not 8.
+
+| `writes -disk`, five replicas on one disk, one run each | p50 | p99 | Over 25 ms |
+|---|--:|--:|--:|
+| 32 MiB | 2.0 ms | 85 ms | 14.5 s |
+| 1 MiB and growing (`80ec9ce`) | 2.2 ms | 12.7 ms | 0.4 s |
+
+Starting the writes early with `sync_file_range`, and direct I/O, were only thought of. Neither is portable, and both would leave the size of the queue at the disk unbounded.

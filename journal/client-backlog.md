@@ -33,5 +33,10 @@ So it raises the ceiling and does not remove it. A first trial on a faster host,
 to none failed and a worst second of 62 ms; that did not repeat. The price: the first command to follow one that is slow for its own reasons, such as a long
 range, waits up to a hedge delay.
 
+**4. Scans.** Through a 10 s loss of quorum the same process held 300,000 waiting calls, used all of its twelve cores, and took 3.3 s to clear them afterwards. We had blamed its collector.
+A profile showed two scans, each about a ninth of the time. The minder looked through all of a client's calls every millisecond. And Go's runtime looks through all of a processor's timers whenever one
+that it still holds has been moved, which the minder did at every nudge, while each waiting call's context had a timer. Now the calls are in a heap, and a pending timer is replaced, not moved (`7eeaa91`).
+One run each: 12 cores fell to 6 during the outage, and the backlog was gone 1.4 s after it. An earlier run of the old code had taken 1.8 s by the lab's measure, against 1.25 now, so it was not always as bad.
+
 **Wrong guess.** We spent three runs on collapses that were the test's own: compilers on the same cores were meant to yield, and did
 not, because the kernel shares time between terminal sessions before it looks at niceness. The clients had five cores, not twelve.

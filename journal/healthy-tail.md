@@ -28,4 +28,31 @@ So about a millisecond and a half of our p99 is the measuring process's, which i
   final chunk holds every lease, session and kept result, and is encoded in one step. We guessed at cache misses. For 40,000 leases and 45,000
   sessions with a 600-byte result each, 30 MB in all, it took 100 ms in a growing buffer, 33 ms in a fresh one of the right size, and 7 ms in a used one.
   The buffer is now kept from one checkpoint to the next (66c244c). While that state was still growing, two runs of a minute had five seconds over 25 ms, and three changes of leader,
-  so a larger buffer is now prepared off the loop as an export goes. It is still one step: slicing it needs a copy-on-write session table, which we have not built.
+  so a larger buffer is now prepared off the loop as an export goes. That was not enough, and it has since been [sliced](small-state.md).
+
+## A young replica's heap
+
+A run on a small state had a p99 of 8 ms for ten seconds, and then 4 for good. The heap was growing into its 640 MiB of garbage for the first time, and each huge page stopped whoever
+allocated there for milliseconds. Runs on 2 GB had hidden it, since storing the keys warms the heap. Every replica that is new or restarted pays it.
+
+Touching it all at the start would make an idle replica, or the demo, take 640 MiB. So the goroutine that paces collections touches as far ahead as the heap grew in the last 200 ms (`0c4ab00`).
+The store's regions were already touched ahead, but in a burst of 64 MiB, and on every replica at the same entry. A slowly growing store now spreads that over a quarter of a second (`6aa3b78`).
+Both were timed in turn with the build before, in the lab, on a machine with other work at idle priority:
+
+| p99, ms | Before | After |
+|---|---|---|
+| The heap: 20,000 a second on 20 MB, for 14 s | 8.9, 8.8 | 4.6, 4.4 |
+| The store: 60,000 a second on 500 MB, for 12 s | 7.0, 4.1, 6.3 | 5.4, 5.9, 4.5 |
+| The same, worst second | 14, 5, 14 | 8, 9, 8 |
+
+The second gain is small, and one run before it was better than any after.
+
+## Watch events with two replicas slow
+
+With 60,000 watch events a second and two replicas slow, p99 settled at two to three times its healthy value. There were two causes, and the larger was not ours.
+
+- The kernel's trace showed replicas' threads waiting 2 to 5 ms for a core, 25 times a second, with cores idle. They had been woken onto the core of the flusher, which
+  writes a broadcast to a thousand sockets without a pause. We suspect that an idle virtual processor looks taken to the kernel. The flusher now yields every 16 writes (`ec6337b`). In the five seconds
+  after the fault's first, the median second's p99 was 5.0 ms in three runs with that, and 6.5 in two without.
+- From the thirteenth second p99 doubled **with no fault at all**, in just the windows in which the referee sent late. Its process had used up its warm memory. So the fault was blamed for when it came.
+  We tried making our client allocate a third less for each event, by pooling the frames. The rise came at the same second, and we dropped that.

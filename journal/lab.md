@@ -58,3 +58,10 @@ gives every lease a fresh TTL at a change of leader: a 3 s lease was still there
   of that is still a majority. It now cuts every link.
 - A short `full` fault at a low rate did not show in Steadyhand's logs at all. It took 25 s of 4 KB
   writes at 3,000 commands a second to see ENOSPC there, so short random runs test it only lightly.
+
+## The generator's collections
+
+3,000 clients share one heap here, as real ones would not. We believed that a collection which is asked for runs on spare processors. The runtime's trace says otherwise: with thousands of goroutines, each is made
+to do a lump of the work when it first allocates, and two thirds was done that way. So it stops every client for 40 ms. With the 130,000 goroutines of an overload it took 1 to 3 s, and that, not the
+cluster, was why `surge` had missed: without a collection it offered its full load, was answered at its peak rate, and was back in 0.4 s. The generator now collects just before the load, counts bursts when it sizes its heap,
+and takes a small heap for a run too long to fit, since sweeping 30 GB seemed to cost seconds.
