@@ -55,6 +55,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [baseline](baseline.md): the runs against which later versions are measured.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
+- [fan-out](fan-out.md): doors spread their batches when the leader's link is narrow; why catch-up was slow on shared machines.
 - [audit](audit.md): each promise, its check and the result, by people who wrote none of the code.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
 - [test-changes](test-changes.md): every changed test, reviewed by somebody else.

@@ -1,0 +1,54 @@
+# Taking the fan-out off the leader
+
+**Problem.** At 60,000 writes of 1 KB a second a leader sends 260 MB/s, which is all that [our virtual machines](machines.md) can. Any backlog then made it slow, and the next leader too.
+
+| Option | The leader sends | Why not |
+|---|---|---|
+| Followers pass the log on, in a tree | half | Every follower below a slow one is slow too. Only reasoned about. |
+| The leader names a batch once followers have acknowledged a copy | a fifth | A wait at the leader, on every write. Only reasoned about. |
+| **Doors send copies, and the leader leaves gaps at once** | a fifth | A copy can lose the race with its append. |
+
+A follower that lacks a batch holds that append and those behind it, and asks the leader for just that batch. Dropping the append would make Raft probe and send everything again.
+About 1% of gaps were asked for, and 3.5% on busy hosts. Only an entry's first sending has gaps, and a checksum covers the whole, so Raft and the log never know.
+
+**It needs a flag.** From inside, a full link looks like a slow one, and is found too late: the leader is replaced first. Always spreading would cost a fast network three more
+messages a batch for nothing; followers used about 0.2 cores more. Neither alternative was built.
+
+`lab run narrow`, 5,000 writes a second with every link capped at 120 Mbit/s, once each on a shared machine, just before `66d02c1`:
+
+| | p99 under the cap | Failed | Changes of leader |
+|---|--:|--:|--:|
+| not spread | never recovered | 39,499 | 6 |
+| spread | 9.3 ms, against 9.9 before it | 0 | 0 |
+
+**What failed.** The simulator found that a batch which arrives twice can be in one append twice, and the first use had removed the copy. Copies now only age out.
+At first the leader also sent whole the batches of any door that it suspected, and doors gave up on a follower 200 ms behind. Both add to the leader's link just when it is full, so the
+first rule went and the second became 500 ms. That was reasoning, after the first run below, and was not measured alone.
+
+## On separate machines
+
+[docs/scale.md](../docs/scale.md#measured) has five runs. There was one more, the first, at `66d02c1`: all writes, spread, with `--link-mbit 1900`. **It failed.** Loading the keys left a follower copying
+for 52 s, p99 was 60 ms and then unbounded before any fault, 2,372,671 commands failed, and no fault recovered. No answer was wrong.
+
+With Steadyhand stopped, plain TCP carried 19 to 208 MB/s on ten of those machines' links, and under 60 on three of the four into two of the machines. A follower needs 67. In the run, the hosts took about three cores
+from two others, and an echo spent 31% of its time in round trips over 15 ms. **From then on we started seven replicas' machines and kept the five with the best links.** That makes the test easier, so this run stands as a miss.
+
+The spread run of all writes was made twice, because the hosts had been far busier in the first than in the run without spreading that it was to be compared with. Both are reported.
+
+`fleet` had 50 client machines of two cores and 16 relays, chosen beforehand, where the [earlier misses](machines.md) had one core and eight. They stand, for those sizes.
+
+## Catching up
+
+Earlier logs showed copies at 22 to 42 MB/s, and a starved replica needing 2 to 28 s after its fault. There were three causes. The first and last are reproduced in the simulator, with 30 MB:
+
+| Cause | Change | Before | After |
+|---|---|--:|--:|
+| A donor slowed to a quarter if its loop had paused once in the last second, as a shared machine's always has | It goes by how late its probes are now | 4.7 s | 1.4 s |
+| ...or if it was in another zone | ...less each link's best | 3.6 s | 1.4 s |
+| Its credit stopped at one piece, so large entries, as in a bulk load, paid for a fraction of themselves | It may save eight | found by reading | |
+| A receiver kept any donor in good standing. In the failed run, one took in 10 MB/s for seconds on end, and 80 at other times | It times its donor, and tries others if that one is short of the pace | 7.4 s | 1.8 s |
+
+**Wrong guess.** We expected the pace to be all of it. The failed run had that fix, and still copied at 40 MB/s.
+
+On the chosen machines a starved replica then had its state 2 to 5 s after the fault, and 9 and 10 s after it on busy hosts. None of five unpaced loads left a follower copying. But those were
+better machines than some earlier ones, and the old code was not run on them, so how much is due to these changes is not known. A bulk load still goes at a quorum's pace, and can leave a slower follower behind.
