@@ -39,14 +39,14 @@ The spread run of all writes was made twice, because the hosts had been far busi
 
 ## Catching up
 
-Earlier logs showed copies at 22 to 42 MB/s, and a starved replica needing 2 to 28 s after its fault. There were three causes. The first and last are reproduced in the simulator, with 30 MB:
+Earlier logs showed copies as slow as 22 MB/s, and a starved replica needing 2 to 28 s after its fault. There were three causes. The first and last are reproduced in the simulator, with 30 MB:
 
 | Cause | Change | Before | After |
 |---|---|--:|--:|
 | A donor slowed to a quarter if its loop had paused once in the last second, as a shared machine's always has | It goes by how late its probes are now | 4.7 s | 1.4 s |
 | ...or if it was in another zone | ...less each link's best | 3.6 s | 1.4 s |
 | Its credit stopped at one piece, so large entries, as in a bulk load, paid for a fraction of themselves | It may save eight | found by reading | |
-| A receiver kept any donor in good standing. In the failed run, one took in 10 MB/s for seconds on end, and 80 at other times | It times its donor, and tries others if that one is short of the pace | 7.4 s | 1.8 s |
+| A receiver kept any donor in good standing. In the failed run, one took in 10 MB/s for seconds on end, and 80 at other times, which we put down to its donors | It times its donor, and tries others if that one is short of the pace | 7.4 s | 1.8 s |
 
 **Wrong guess.** We expected the pace to be all of it. The failed run had that fix, and still copied at 40 MB/s.
 
