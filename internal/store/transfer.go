@@ -125,8 +125,9 @@ func (s *Store) Cursor() Cursor {
 // exactly this store's state at that moment. Any other store, given a cursor from within that rest,
 // goes on with its own newer records instead.
 func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
-	at, held, ok := cursor{Seq: 1, Horizon: s.compacted}, progress{}, true
+	at, held := cursor{Seq: 1, Horizon: s.compacted}, progress{}
 	if len(from) != 0 {
+		var ok bool
 		if at, held, ok = decodeCursor(from); !ok {
 			return Chunk{}, fmt.Errorf("%w: malformed cursor", ErrCorrupt)
 		}
