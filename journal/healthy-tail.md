@@ -55,4 +55,4 @@ With 60,000 watch events a second and two replicas slow, p99 settled at two to t
   writes a broadcast to a thousand sockets without a pause. We suspect that an idle virtual processor looks taken to the kernel. The flusher now yields every 16 writes (`ec6337b`). In the five seconds
   after the fault's first, the median second's p99 was 5.0 ms in three runs with that, and 6.5 in two without.
 - From the thirteenth second p99 doubled **with no fault at all**, in just the windows in which the referee sent late. Its process had used up its warm memory. So the fault was blamed for when it came.
-  We tried making our client allocate a third less for each event, by pooling the frames. The rise came at the same second, and we dropped that.
+  We tried making our client allocate less for each event, by pooling the frames. The rise came at the same second, and we dropped that.

@@ -184,3 +184,20 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+// A later sync would succeed, although the disk may have dropped what the failed one covered.
+func TestAFailedFlushAbandonsTheFile(t *testing.T) {
+	mem, c := threeFiles(t)
+	must(t, errors.Join(c.Begin(false), c.Append([]byte("g"))))
+	if c.Unflushed() == 0 || c.Flush() != nil || c.Unflushed() != 0 {
+		t.Fatalf("after a flush, %d bytes are unflushed", c.Unflushed())
+	}
+	must(t, c.Append([]byte("h")))
+	mem.FailNextSync()
+	if flush, commit := c.Flush(), c.Commit(Meta{Index: 'g'}); !errors.Is(flush, disk.ErrSyncFailed) || !errors.Is(commit, ErrNotBegun) {
+		t.Fatalf("the flush gave %v, and the commit %v", flush, commit)
+	}
+	if _, state, damage := load(t, mem); state != "abcdef" || len(damage) > 0 {
+		t.Errorf("the chain holds %q, with damage %v", state, damage)
+	}
+}

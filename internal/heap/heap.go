@@ -22,8 +22,8 @@ const (
 //
 // The heap holds only what is in passing, and its scanning is mostly goroutines' stacks. The
 // runtime would collect it many times a second, and each time so late that whoever allocates,
-// the loop included, is made to help. A collection that is asked for, with no limit in sight,
-// runs on spare processors alone.
+// the loop included, is made to help. In a collection that is asked for, with no limit in sight,
+// each goroutine helps about once, which costs little where there are few.
 func Manage(ctx context.Context, garbageBytes int) { manage(ctx, garbageBytes, func(*ground) {}) }
 
 // ManageWarm starts Manage, and returns once all the memory for that garbage has been touched.

@@ -90,7 +90,7 @@ func (p *progress) line(format string, args ...any) {
 }
 
 // prepare also keeps the generator's own pauses out of the figures, until ctx ends. Collections are
-// rare and make no caller help, and the heap that will be used between them is touched now,
+// rare, and the heap that will be used between them is touched now,
 // because fresh pages are slow in a virtual machine.
 func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
 	const least = 64 << 20

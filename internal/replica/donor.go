@@ -10,8 +10,8 @@ import (
 )
 
 // A donor answers the fetches of replicas that are catching up. It sends from memory, at
-// its own pace, one window for each request, and pins nothing: a receiver that is slow or
-// gone costs it nothing more.
+// its own pace, one window for each request, and pins no record: a receiver that is slow or
+// gone costs it next to nothing more.
 type donor struct {
 	gifts []gift // at most one for each peer, served in turn
 	pacer pacer
