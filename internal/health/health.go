@@ -249,16 +249,7 @@ func (d *Detector) UsualReply(now time.Duration) time.Duration {
 
 // UsualQueueing is like UsualReply, less what each link takes at its best.
 func (d *Detector) UsualQueueing(now time.Duration) time.Duration {
-	return d.usual(func(m *member) time.Duration { return m.queueing(now) })
-}
-
-// Queueing is how much longer than at its best id takes to answer this replica's probes.
-func (d *Detector) Queueing(id uint64, now time.Duration) time.Duration {
-	return d.member(id).queueing(now)
-}
-
-func (m *member) queueing(now time.Duration) time.Duration {
-	return max(0, m.probes.delay(now)-m.floor.base)
+	return d.usual(func(m *member) time.Duration { return max(0, m.probes.delay(now)-m.floor.base) })
 }
 
 // worstReply is the longest that a replica in good standing takes to answer probes.

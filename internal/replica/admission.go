@@ -14,10 +14,6 @@ const (
 	// costs clients little, and a batch's fixed cost is most of what a replica can save.
 	spacingsAWait = 16
 	maxSpacing    = 5 * time.Millisecond
-	// Short of an overload, they are half of the time that messages queue apart, averaged over
-	// queueingMemory. A pause of any length counts as no more than mostQueueing.
-	queueingMemory = 200 * time.Millisecond
-	mostQueueing   = 2 * maxSpacing
 	// A refused client is asked to stay away for refusalRest, or leaderRest from a leader that
 	// is being spared. That one holds about leaderBytes of calls.
 	refusalRest = 100 * time.Millisecond
@@ -37,8 +33,6 @@ type admission struct {
 	sparedUntil time.Duration
 	wait        time.Duration // tolerable, as last worked out
 
-	queueing time.Duration // of messages between replicas, on average
-
 	answered, answeredBefore int           // bytes, in this window and the last
 	longest, longestBefore   time.Duration // that a write waited, likewise
 	windowEnd                time.Duration
@@ -51,18 +45,12 @@ func (a *admission) capacity() int {
 	return int(float64(max(a.answered, a.answeredBefore)) * float64(a.wait) / float64(rateWindow))
 }
 
-// spacing returns the time to leave between batches, which is least while processors have time to spare.
+// spacing returns the time to leave between batches, which is least unless there is an overload.
 func (a *admission) spacing(least, now time.Duration) time.Duration {
-	least = max(least, a.queueing/2)
 	if !a.overloaded(now) {
 		return least
 	}
 	return max(least, min(max(a.longest, a.longestBefore)/spacingsAWait, maxSpacing))
-}
-
-// queued records how long messages have been queueing, for the time that has elapsed.
-func (a *admission) queued(delay, elapsed time.Duration) {
-	a.queueing += time.Duration(float64(min(delay, mostQueueing)-a.queueing) * float64(min(elapsed, queueingMemory/8)) / float64(queueingMemory))
 }
 
 // allows reports whether a client may add to the total bytes unanswered.

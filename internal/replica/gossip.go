@@ -239,7 +239,6 @@ func (r *Replica) assessHealth() {
 	if !g.newTestimony && r.now-g.assessedAt < assessEvery {
 		return
 	}
-	r.door.admission.queued(max(r.health.UsualQueueing(r.now), r.health.Queueing(r.leader, r.now)), r.now-g.assessedAt)
 	g.assessedAt, g.newTestimony = r.now, false
 	if r.now >= g.windowEnd {
 		g.loopDelays, g.windowEnd = [2]time.Duration{0, g.loopDelays[0]}, r.now+loopDelayWindow
