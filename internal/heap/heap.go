@@ -24,19 +24,22 @@ const (
 // runtime would collect it many times a second, and each time so late that whoever allocates,
 // the loop included, is made to help. In a collection that is asked for, with no limit in sight,
 // each goroutine helps about once, which costs little where there are few.
-func Manage(ctx context.Context, garbageBytes int) { manage(ctx, garbageBytes, func(*ground) {}) }
+func Manage(ctx context.Context, garbageBytes int) {
+	manage(ctx, garbageBytes, idleGarbageBytes, func(*ground) {})
+}
 
 // ManageWarm starts Manage, and returns once all the memory for that garbage has been touched.
+// The process is then as large as it will be, so it does not collect merely because time has passed.
 func ManageWarm(ctx context.Context, garbageBytes int) {
 	warm, signal := context.WithCancel(ctx)
 	go func() {
 		defer signal()
-		manage(ctx, garbageBytes, func(g *ground) { g.touchAll(garbageBytes); signal() })
+		manage(ctx, garbageBytes, garbageBytes, func(g *ground) { g.touchAll(garbageBytes); signal() })
 	}()
 	<-warm.Done()
 }
 
-func manage(ctx context.Context, garbageBytes int, begin func(*ground)) {
+func manage(ctx context.Context, garbageBytes, idleBytes int, begin func(*ground)) {
 	// With one processor, the loop would wait out each sync and each collection.
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
@@ -60,7 +63,7 @@ func manage(ctx context.Context, garbageBytes int, begin func(*ground)) {
 		ground.prepare()
 		metrics.Read(heap)
 		garbage := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
-		if garbage > int64(garbageBytes) || garbage > idleGarbageBytes && time.Since(collectedAt) > idleCollectEvery {
+		if garbage > int64(garbageBytes) || garbage > int64(idleBytes) && time.Since(collectedAt) > idleCollectEvery {
 			runtime.GC()
 			collectedAt = time.Now()
 		}
