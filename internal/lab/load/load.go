@@ -145,8 +145,25 @@ func (g *Generator) noteFailure(err error) {
 // Run sends the load, with start as its time zero, and returns when every command has ended.
 func (g *Generator) Run(ctx context.Context, start time.Time) {
 	var clients sync.WaitGroup
+	// Lanes are closed only at the very end. After an outage they have 300,000 goroutines, whose
+	// exit would hold up the last commands of the other clients.
+	lanes := make([][2]*lane, len(g.clients))
+	defer func() {
+		for _, pair := range lanes {
+			pair[0].close()
+			pair[1].close()
+		}
+	}()
 	for i := range g.clients {
-		clients.Go(func() { g.drive(ctx, i, start) })
+		send := func(j job) { g.send(i, j, start) }
+		// Renewals have a lane of their own, so that a holder keeps trying while its other commands are stuck.
+		commands, renewals := newLane(send), newLane(send)
+		lanes[i] = [2]*lane{commands, renewals}
+		clients.Go(func() {
+			g.drive(ctx, i, start, commands, renewals)
+			commands.running.Wait()
+			renewals.running.Wait()
+		})
 		if g.Scenario.OwnLeases {
 			clients.Go(func() { g.hold(ctx, i, start) })
 		}
@@ -183,7 +200,7 @@ type job struct {
 var errBacklog = errors.New("not sent: the client was too far behind")
 
 // drive sends one client's commands on a Poisson schedule that never waits for an answer.
-func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
+func (g *Generator) drive(ctx context.Context, n int, start time.Time, commands, renewals *lane) {
 	s := g.Scenario
 	rng := rand.New(rand.NewPCG(s.Seed, uint64(g.Part)<<32|uint64(n)))
 	drawKey := func() uint64 { return rng.Uint64N(uint64(s.Keys)) }
@@ -191,11 +208,6 @@ func (g *Generator) drive(ctx context.Context, n int, start time.Time) {
 		zipf := rand.NewZipf(rng, s.Zipf, 1, uint64(s.Keys-1))
 		drawKey = func() uint64 { return zipf.Uint64() * 2654435761 % uint64(s.Keys) } // scatters the hot keys
 	}
-	send := func(j job) { g.send(n, j, start) }
-	// Renewals have a lane of their own, so that a holder keeps trying while its other commands are stuck.
-	commands, renewals := newLane(send), newLane(send)
-	defer commands.close()
-	defer renewals.close()
 	for due := time.Duration(0); ; {
 		due += scenario.Seconds(rng.ExpFloat64() * float64(s.Clients) / s.RateAt(due)).Duration()
 		if due >= s.Seconds.Duration() || !sleep(ctx, due-time.Since(start)) {
@@ -240,24 +252,28 @@ type lane struct {
 	jobs    chan job
 	started int
 	senders sync.WaitGroup
+	running sync.WaitGroup // jobs
 }
 
 func newLane(send func(job)) *lane { return &lane{send: send, jobs: make(chan job)} }
 
 // offer never blocks. It reports false if the lane is full.
 func (l *lane) offer(first job) bool {
+	l.running.Add(1)
 	select {
 	case l.jobs <- first:
 		return true
 	default:
 	}
 	if l.started == maxInFlight {
+		l.running.Done()
 		return false
 	}
 	l.started++
 	l.senders.Go(func() {
 		for j, more := first, true; more; j, more = <-l.jobs {
 			l.send(j)
+			l.running.Done()
 		}
 	})
 	return true
