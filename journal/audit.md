@@ -4,6 +4,7 @@ Somebody who wrote none of Steadyhand listed its promises from the brief, the RE
 while real replicas failed under load, and checked the record against each. The list and the checks were made without reading the server or the client.
 
 **No wrong answer, crash, or replica that needed a hand was found.** The findings [below](#findings) are about availability.
+The latest audit is [the third round](#third-round-copies-under-churn-and-spreading), which leaves promise 3 open.
 
 | Pass | Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
 |---|---|---|--:|---|--:|
@@ -159,3 +160,51 @@ A fourth person, who had written none of the code, read the list against the bri
 
 9. **Finding 5's fix was incomplete**, which reading found and these runs do not show. After a restore, our client behind a single relay could read, but its writes failed. `5916d22` fixes that, and is in the
    commit above. This reader wrote it, and it has had no other. [test-changes.md](test-changes.md#fourth-reading) has the cause.
+
+## Third round: copies under churn, and spreading
+
+A fifth person, who had written none of the code, listed the promises afresh and wrote new scenarios and checks before reading the server.
+**No wrong answer, crash or stuck replica was found. Promise 3 was missed for two faults of nine**, on a shared machine ([finding 10](#findings-of-the-third-round)).
+
+| Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
+|---|---|--:|---|--:|
+| `f130c48` | 4 (70101 to 70104) | 1.1 million | 4 (70201 to 70205) | 0.38 million |
+| `0a5c34f` | 8 (71001 to 71015) | 2.2 million | 7 (71003 to 71009) | 0.67 million |
+| `f67bb53`, a spot check | 1 (72032) | 0.3 million | 2 (72026, 73004) | 0.13 million |
+
+**The lab** ran 1,400 to 3,000 commands a second, mostly with `--link-mbit 1`: followers cut off from each other while the leader is replaced; a pause longer than a lease during a replacement;
+a rolled-back leader beside a lossy peer in a burst; a slow majority that heals into a pause; narrow links; power cuts; random schedules. Some runs had TLS, seven replicas or etcd's client.
+
+**The recorder** is the second round's, with a new load, on 3, 5 and 7 replicas with authentication on. It keeps changing 23,000 to 58,000 leases, and as many clients' unacknowledged results of up to 700 KB,
+in some runs past the 64 MiB that the cluster keeps. A replica is wiped, rolled back or left behind, and copies up to about 220 MB. Late in the copy, its donor is killed, wiped, paused, starved or cut off,
+or it or the leader is killed. At `0a5c34f`, 27 of 31 such faults landed before the copy ended. The aim is by the last copy's size, so not all were within the leases and results, which come last.
+Five of the seven runs there spread, which evened out what the replicas wrote. The counts below are for that commit.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1, 2, 4 and 5, also while spreading and while the members change | lab; recorder: every answer against the watched history and real time; the replicas' final copies; no error in any log | Held |
+| 2. A rebuilt replica gives a retry its first result, byte for byte, and never runs it again | 49,000 old identities sent to replicas just rebuilt, or restarted from a copied or their own checkpoint | Held |
+| A result is given up only once acknowledged, beyond the limits, or with its user; it never comes back | the same; users deleted with their results | Held |
+| Another user's identity is refused, even to root | 3,900 of those | Held |
+| 5. A replica never answers from half a copy | 73,000 serializable reads, each against the history at its revision | Held |
+| 6. A rebuilt replica has every lease, its keys and its time | 27,000 leases against the recorder's clock and between two answers of another replica; the whole list | Held ([finding 11](#findings-of-the-third-round)) |
+| 6. No lease ends early, and abandoned ones end | 16,000 asked for in their last 20 ms; none left at the end | Held |
+| A backup taken meanwhile is the state at one revision | 18 restored: keys, the list of leases, their times, and 17,000 old identities | Held |
+| 4. Calls wait out an outage, end at their deadlines, and are applied once or as disowned | 1,350 to 2,600 waiting for 3 to 12 s, with a majority paused, cut off or killed | Held. All had ended 1.6 s after it |
+| 7. Watches; locks and fencing; revoked users | as in the second round | Held |
+| 3. p99 within 2x in 5 s, with the leader and a follower slow | 250 ms fsync, 4% of a CPU and 12% loss, three times each at 3,000 a second | Seven in 0 to 150 ms; **5.35 and 5.9 s** |
+
+**The checks can fail.** A run that misbehaves on purpose was caught on 17 counts, now also for watches' order, backups and convergence. A server with two planted bugs was caught for both:
+one bit flipped in each large result that it imports, which the replicas' hashes do not cover, and a backup's summary taken too late.
+
+**Not checked:** the full size, and the README's figures; slow disks during a copy; a client forgotten after five idle minutes; the second round's list, of which only its main checks and three of its runs were repeated;
+and all that it left unchecked, except promise 3. Porcupine gave up on up to 10 keys a run. At `f130c48` the new load had one whole-history watcher, by the recorder's mistake, and later three.
+
+### Findings of the third round
+
+10. **Two misses of promise 3, not explained for certain.** With 4% of a CPU on two (seed 71001), p99 settled at 13 ms against 4.4. With 12% loss on two while spreading (71002), it was 32 against 8.2.
+    The leader was replaced at once both times. The runs had the machine's lowest priority, and a full-size run began beside each within 2 s of its fault, which is the likely cause.
+    They have not been run again, and need a quiet machine.
+11. `TimeToLive` can be a second lower than the client's own clock suggests, in about 1% of answers: it rounds down, and [leaves out the slack](lease-clock.md). The first run (70201) reported that 31 times.
+    Nothing promises otherwise, so the check was wrong. It now allows one `MaxTickMillis`, of which under 300 ms was used, and the check in a lease's last 20 ms was added in its place. That seed was then clean.
+    Nobody else has read this change.

@@ -102,3 +102,30 @@ misses stand: 4.3 to 4.5 s to recover from the surge, and two followers left beh
 
 Since then `machines` and `fleet` have [run unpaced](fan-out.md), on machines chosen for their links, and left no follower behind. With spreading, half of the simulator's seeds
 now turn it on, so those seeds run differently; its fuzzer skips the one field of a message that is not itself a message. No check changed.
+
+## Fifth reading
+
+The third round's auditor read these once its own scenarios were fixed. **No load, limit, seed or check was made easier.** Two gaps in the tests are below.
+
+| Change | As strict? |
+|---|---|
+| `98fcc84`, `7eeaa91`, `0c4ab00`, `118d478`: the generator's heap | **For answers and load, yes.** For latency it is kinder again, as in the fourth reading: `surge` now gets a quarter of a large machine, not 4 GiB, and so seldom if ever collects. A better result there is partly the generator's. One collection now falls between storing the keys and the load, which rests the replicas for that long. |
+| `f67bb53`: the generator's goroutines end after the last command | **Yes.** The same commands are due, and each is still waited for and timed. |
+| `e9b5ce4`: the transfer property lets the importer apply what came meanwhile | **Stricter.** It must first have the very index and hash of the moment that the export named. When nothing came meanwhile, the old checks run as they were. |
+| `e9b5ce4`: `TestALargeFinalChunkUsesMemoryOrderedAhead` is gone | **Yes.** There is no large chunk now. Its successor bounds every part's size, and fails if the small state is sent in one. |
+| `66d02c1`: half of the simulator's seeds may spread | **Yes, but thinner for the default.** The draw comes last, so no other setting of a seed changed, and four more paths must be reached. Of 600 seeds, 240 spread. With the draw removed, each of the other 76 paths was reached by as many seeds, to within 15%. |
+| `66d02c1`: the fuzzer skips `holders` | **Yes.** It is not a message, and the leader only searches it. It is not fuzzed. |
+
+**`surge` is what it was before `5113570`, and offers its 225,000 a second to the client library.** That is from reading, and from one run by its author, in which 220,000 a second ended within the burst and none failed as "not sent";
+before `98fcc84`, 301,199 had. The replicas received 0.70 commands for each one due, since our client holds back. A write that is refused for load is not retried, whatever `retries` says, so there were only 666 retries. These commits did not change that.
+
+**The export of the small state** was read for changes that are not set aside first, and none was found. A session changes only after `admit`, `giveUp` or `forget`, and a result leaves its queue only by `unlist`.
+The leases are a copy, and the rest is encoded at the start. Twelve bugs were planted, and ten caught: each of those four hooks removed, the leases not copied, the sweep's bound off by one, the queue's order,
+one part for all, the progress not compared, and a checkpoint dated at its last chunk. **Two were not:**
+
+- A backup's summary taken at its last chunk, and not at the `Current` one, passes the tests of `node`, `snapshot` and `local`, and the command's tests of backups. Every backup of a busy cluster with many leases would then be refused
+  as damaged. The code is right, and the audit's recorder catches the bug, but a test is wanted that saves under writes with a small state of several chunks.
+- `takeSmallExport` without its comparison of cursors passes the store's tests of transfers. The progress's checksum nearly always does the same work.
+
+**Spreading and the donor's trial** (`spread.go`, `gaps.go`, `trial.go`) were read for wrong entries, panics and waits without end, and none was found. A held append is only a delayed message, and every check of its sender is made on release.
+A copy is known by its door's boot and number, with a CRC-32C behind that. Without the checksum, or without asking the leader for a gap, a test fails.
