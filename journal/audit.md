@@ -189,7 +189,7 @@ Five of the seven runs there spread, which evened out what the replicas wrote. T
 | 5. A replica never answers from half a copy | 73,000 serializable reads, each against the history at its revision | Held |
 | 6. A rebuilt replica has every lease, its keys and its time | 27,000 leases against the recorder's clock and between two answers of another replica; the whole list | Held ([finding 11](#findings-of-the-third-round)) |
 | 6. No lease ends early, and abandoned ones end | 16,000 asked for in their last 20 ms; none left at the end | Held |
-| A backup taken meanwhile is the state at one revision | 18 restored: keys, the list of leases, their times, and 17,000 old identities | Held |
+| A backup taken meanwhile is the state at one revision | 17 restored: keys, the list of leases, their times, and 17,000 old identities | Held |
 | 4. Calls wait out an outage, end at their deadlines, and are applied once or as disowned | 1,350 to 2,600 waiting for 3 to 12 s, with a majority paused, cut off or killed | Held. All had ended 1.6 s after it |
 | 7. Watches; locks and fencing; revoked users | as in the second round | Held |
 | 3. p99 within 2x in 5 s, with the leader and a follower slow | 250 ms fsync, 4% of a CPU and 12% loss, three times each at 3,000 a second | Seven in 0 to 150 ms; **5.35 and 5.9 s** |
