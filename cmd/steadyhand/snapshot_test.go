@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,6 +18,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/local"
@@ -123,6 +128,73 @@ func TestABackupUnderLoadRestoresToTheSameState(t *testing.T) {
 	}
 	must(t, restored.WaitServing(ctx))
 	check()
+}
+
+// saveBetweenWrites writes a key after each message of a backup. Its window is far smaller than a
+// chunk, so the replica cannot run ahead. It returns the bytes received before each revision.
+func saveBetweenWrites(t *testing.T, endpoint, file string) (received map[int64]int, total int) {
+	t.Helper()
+	conn, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10))
+	must(t, err)
+	defer conn.Close()
+	stream, err := pb.NewMaintenanceClient(conn).Snapshot(patient(t), &pb.SnapshotRequest{})
+	must(t, err)
+	cli, received := connect(t, endpoint), map[int64]int{}
+	var content []byte
+	for {
+		part, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			must(t, os.WriteFile(file, content, 0o600))
+			return received, len(content)
+		}
+		must(t, err)
+		content = append(content, part.Blob...)
+		put, err := cli.Put(patient(t), "meanwhile", strconv.Itoa(len(content)))
+		must(t, err)
+		received[put.Header.Revision] = len(content)
+	}
+}
+
+// Leases and results come last, in several chunks if they are many. The backup is of the moment when they began.
+func TestABackupRestoresThoughWritesGoOnAmongItsLastChunks(t *testing.T) {
+	const results, resultBytes = 40, 100_000
+	old := localtest.Start(t, 1)
+	cli, ctx := connect(t, old.Endpoints()...), patient(t)
+	_, err := cli.Put(ctx, "large", strings.Repeat("x", resultBytes))
+	must(t, err)
+	index := inspect(t, old, 0).Applied
+	send := func(kv pb.KVClient, n int) *pb.TxnResponse { // its result is large, and is kept for a retry
+		resp, err := kv.Txn(metadata.AppendToOutgoingContext(ctx, api.RequestIDKey, fmt.Sprintf("client%d:1:%d", n, index)),
+			&pb.TxnRequest{Success: []*pb.RequestOp{
+				{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("small")}}},
+				{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("large")}}},
+			}})
+		must(t, err)
+		return resp
+	}
+	var first []*pb.TxnResponse
+	for kv := pb.NewKVClient(connectGRPC(t, old.Endpoints()[0])); len(first) < results; {
+		first = append(first, send(kv, len(first)))
+	}
+
+	file := filepath.Join(t.TempDir(), "backup")
+	received, total := saveBetweenWrites(t, old.Endpoints()[0], file)
+	saved := snapshotJSON(t, "verify", file)
+	if at, ok := received[saved.Revision+1]; !ok || total-at < results*resultBytes/2 {
+		t.Fatalf("the first write that the backup lacks came after %d of its %d bytes, too late to test anything", at, total)
+	}
+
+	restored := localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", file} })
+	kv := pb.NewKVClient(connectGRPC(t, restored.Endpoints()[0]))
+	for n, want := range first {
+		if got := send(kv, n); got.Header.Revision != want.Header.Revision || !proto.Equal(got.Responses[1], want.Responses[1]) {
+			t.Errorf("retry %d has another result, of revision %d; the first was of %d", n, got.Header.Revision, want.Header.Revision)
+		}
+	}
+	if got, want := everythingAt(t, connect(t, restored.Endpoints()...), 0), everythingAt(t, cli, saved.Revision); !slices.Equal(got, want) {
+		t.Errorf("restored %q\nwant %q", got, want)
+	}
 }
 
 func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {

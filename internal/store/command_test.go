@@ -150,6 +150,24 @@ func TestExpiryCountsKeysToo(t *testing.T) {
 	}
 }
 
+// A holder may rely on the answer. Two ticks that are applied after it can be for time before it:
+// one that was not yet committed, and the next, which counts from when that one was proposed.
+func TestALeaseLastsAsLongAsTimeToLiveSays(t *testing.T) {
+	const ttl = 3
+	for age := int64(0); age <= ttl*1000; age += 50 {
+		s := newStore(t)
+		id := must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{TTL: ttl}).ID
+		elapse(s, age)
+		said := must[*pb.LeaseTimeToLiveResponse](t, s, &pb.LeaseTimeToLiveRequest{ID: id}).TTL
+		if (said+1)*1000 <= ttl*1000-age {
+			t.Errorf("after %d ms of %d s it says %d s, which is less than rounding explains", age, ttl, said)
+		}
+		if elapse(s, 2*MaxTickMillis+said*1000-1); s.Leases() != 1 {
+			t.Errorf("after %d ms of %d s it says %d s, but may end sooner", age, ttl, said)
+		}
+	}
+}
+
 // send applies a command under an identity, and reports whether it changed the keys.
 func send(s *Store, c *api.Command, session, sequence, lowest, born uint64) (_ Result, ran bool) {
 	before := s.Revision()
