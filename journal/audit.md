@@ -207,4 +207,5 @@ and all that it left unchecked, except promise 3. Porcupine gave up on up to 10 
     They have not been run again, and need a quiet machine.
 11. `TimeToLive` can be a second lower than the client's own clock suggests, in about 1% of answers: it rounds down, and [leaves out the slack](lease-clock.md). The first run (70201) reported that 31 times.
     Nothing promises otherwise, so the check was wrong. It now allows one `MaxTickMillis`, of which under 300 ms was used, and the check in a lease's last 20 ms was added in its place. That seed was then clean.
-    Nobody else has read this change.
+    **A [second reader](test-changes.md#sixth-reading) accepts the change, but not all of its reason.** None of the seven promises was broken, and the error is on the holder's safe side. But the old check
+    already allowed for rounding, and [etcd.md](../docs/etcd.md) called this answer the same as etcd's, so it had found a real difference. That is now documented, not removed.

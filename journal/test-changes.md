@@ -93,7 +93,7 @@ its writes by the old cluster's log, and each failed as "too old to be retried" 
 The test now writes, and failed; the client now drops a connection whose cluster changes. Also, every relay test passed with the conditions for moving removed, so they now have a test (planted, three ways).
 One risk stays: if most of a relay's configured addresses are given to an unrelated cluster, an election in its own is enough to move it there.
 
-The reviewer wrote that change to the client and these additions to tests, which remove no check. The client's author has since read and accepted the former; nobody else has read the additions.
+The reviewer wrote that change to the client and these additions to tests, which remove no check. The client's author has since read and accepted the former; the [sixth reading](#sixth-reading) has the additions.
 
 ## Put back
 
@@ -124,8 +124,32 @@ The leases are a copy, and the rest is encoded at the start. Twelve bugs were pl
 one part for all, the progress not compared, and a checkpoint dated at its last chunk. **Two were not:**
 
 - A backup's summary taken at its last chunk, and not at the `Current` one, passes the tests of `node`, `snapshot` and `local`, and the command's tests of backups. Every backup of a busy cluster with many leases would then be refused
-  as damaged. The code is right, and the audit's recorder catches the bug, but a test is wanted that saves under writes with a small state of several chunks.
+  as damaged. The code is right, and the audit's recorder catches the bug, but a test is wanted that saves under writes with a small state of several chunks. The [sixth reading](#sixth-reading) adds it.
 - `takeSmallExport` without its comparison of cursors passes the store's tests of transfers. The progress's checksum nearly always does the same work.
 
 **Spreading and the donor's trial** (`spread.go`, `gaps.go`, `trial.go`) were read for wrong entries, panics and waits without end, and none was found. A held append is only a delayed message, and every check of its sender is made on release.
 A copy is known by its door's boot and number, with a CRC-32C behind that. Without the checksum, or without asking the leader for a gap, a test fails.
+
+## Sixth reading
+
+By a reader who wrote none of the code or checks concerned. The three tests added here remove no check, and have had no other reader.
+
+**The audit's check of `TimeToLive` ([finding 11](audit.md#findings-of-the-third-round)): accepted, and a document was wrong.** The check was loosened by 500 ms after it fired.
+Its first version and that run's report were not kept, so this is from the present check and its counters. The recorder was not run again.
+
+- *What it found.* It already allowed a second for rounding. The rest is the tick after a renewal, which also counts time from before it. By its source, etcd would pass the old check,
+  and our page on etcd said "the same". So "nothing promises otherwise" went too far. That page and the guarantees now give the difference.
+- *Was it wrong?* As a check of promise 6, yes: no lease ended early, and a low answer only makes a holder renew or stop sooner. The 500 ms is not fitted to the runs (under 300 ms): it is the most that one tick can count.
+- *Should the system change instead?* Reasoned, not built. Adding 500 ms to the answer would pass the old check, and mislead holders: two ticks applied after a read can be for time before it,
+  so an answer needs the whole 1,000 ms of slack. Adding 500 ms to the slack as well would be safe, but every dead holder's lock would last that much longer. Neither is worth it.
+- *As strict?* About early expiry, stricter: a lease that is missing before its time still fails with no allowance, and the last 20 ms are now probed. About low answers, it is 500 ms looser.
+  **Neither version checked that a lease lasts as long as the answer says**, which is the direction that can hurt; they only compare it with the granted TTL and another replica's answers.
+  `store.TestALeaseLastsAsLongAsTimeToLiveSays` now holds both directions in logged time. Planted: an answer 500 ms higher, one 100 ms lower, and 100 ms less slack. No fault run checks it.
+
+**A backup's summary taken at its last chunk** is now caught by `TestABackupRestoresThoughWritesGoOnAmongItsLastChunks`, five times of five. It writes between the messages of a backup with 4 MB of kept results,
+and fails unless a write fell early among them. The same mistake in a checkpoint was planted again: `sim.TestSeeds` caught it in 7 of 50 seeds, and `TestSeedsWithChangingMembers` in 9 of 49.
+
+**The additions to the relay's tests in `5916d22`: accepted.** They only add checks. Without the client's fix, the new write failed three times of three. Planted and caught: moving for half of the endpoints,
+with a leader, with a slow one, and never moving. **Two were not caught**: counting voters that the relay only found, and counting strangers of different clusters together. `TestOnlyConfiguredEndpointsInOneClusterMoveARelay` catches both.
+These tests set the relay's best grade by hand, which hides one case, found by reading: a voter with no leader outranks a slow one that has a leader, so the relay then takes its cluster for leaderless.
+That slightly widens the risk in the fourth reading, and still needs most of the configured addresses to be in one other cluster.

@@ -31,3 +31,22 @@ func TestARelayLeavesItsClusterOnlyForAMajorityAndWithoutALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyConfiguredEndpointsInOneClusterMoveARelay(t *testing.T) {
+	const own = 1
+	for name, clusters := range map[string][]uint64{ // of the three configured, and then of two found; 0 is not heard from
+		"they are in different clusters": {2, 3, 4, 0, 0},
+		"the others were only found":     {2, 0, 0, 2, 2},
+	} {
+		r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, Log: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.cluster, r.best, r.voters = own, unusable, append(r.voters, new(voter), new(voter))
+		for i, v := range r.voters {
+			if clusters[i] != 0 && r.meetStranger(v, clusters[i]) == nil {
+				t.Errorf("%s: voter %d moved it to cluster %d", name, i, r.cluster)
+			}
+		}
+	}
+}

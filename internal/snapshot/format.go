@@ -1,7 +1,7 @@
 // Package snapshot is the backup file: how it is written, checked and loaded, and a folder of them.
 //
 // A backup is one export of the store. Its records are read over many seconds, but together
-// with the last chunk they give exactly the state at the moment when that was made.
+// they give exactly the state at one moment: that of the last chunk marked Current.
 package snapshot
 
 import (
