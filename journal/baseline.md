@@ -118,6 +118,41 @@ And from the lab on the same machine, without a violation. Its generator was its
 | `replace-member` | `66c244c`, `7ea4d49` | 5.6, 5.7 | none failed; follower and leader settled at **21 and 271**, then **146** and 9.6 |
 | `slow-leader --secure` at full load | `7ea4d49` | 7.3 | recoveries 200, 50, 2,100; none failed |
 
+## Against the baseline and etcd, at ec6337b
+
+Three rounds, each of the baseline, etcd 3.7.4 and then `ec6337b`. Every Steadyhand run was clean and kept its leader, and none is left out.
+
+| Workload | | p50 | p99 | Worst kind's p99 | Stalled | Watch p99 | Peak MiB | Cores, all replicas |
+|---|---|---|---|---|---|---|--:|--:|
+| `writes` | now | 4.0, 4.2, 4.0 | 7.4, 7.9, 7.4 | | 0, 0, 0 | | 3,711 | 8.3-8.7 |
+| | baseline | 4.0, 4.2, 3.9 | 7.3, 8.3, 7.3 | | 0, 100, 0 | | 3,627 | 8.1-8.7 |
+| | etcd | never | never: it answered 23,000 to 27,000 a second | | 40,000 | | 1,914 | 16.6-17.1 |
+| `mixed` | now | 3.1, 3.2, 3.6 | 6.0, 6.3, **7.8** | 6.8, 7.1, 8.6 | 0, 0, 0 | 21, 23, 22 | 3,617 | 8.9-9.1 |
+| | baseline | 3.3, 3.2, 3.1 | 6.3, 6.0, 5.9 | 7.1, 6.9, 6.7 | 0, 0, 0 | 21, 18, 18 | 3,548 | 8.8-9.1 |
+| `writes -rate 120000` | now | 5.8, 5.1, 5.4 | 13.1, 10.0, 12.2 | | 500, 100, 200 | | 3,704 | 11.1-11.3 |
+| | baseline | 5.7, 5.7, 5.2 | 17.1, 13.8, 14.5 | | 700, 400, 600 | | 3,882 | 11.0-11.4 |
+| `mixed -stock-client -rate 30000` | now | 3.0, 3.0, 3.0 | 6.6, 6.7, 6.5 | 7.7, 7.6, 7.3 | 100, 0, 100 | 27, 24, 27 | 3,625 | 8.0 |
+| | baseline | 3.6, 3.5, 3.6 | 20.5, 20.4, 20.3 | 22.4, 22.0, 22.0 | 2,300, 2,400, 3,200 | 27, 30, 29 | 3,647 | 10.8-11.1 |
+| | etcd | 60, 70, 47 | 371, 387, 389 | 405, 421, 437 | 40,000 | 313, 352, 384 | 3,272 | 14.2-14.6 |
+
+At 60,000 a second nothing has changed since the baseline, but for 80 MiB more memory and perhaps 3 ms more for watches. etcd also left 405 to 446 locks stuck in each mixed run. It was not run
+at 60,000 mixed or at 120,000 writes, having failed at half of each. In the round with 7.8, the machine's processors waited 101 s for their host, against 21 and 24.
+
+On the development machine, during a quiet spell and just after `80ec9ce`, single runs were much better: 4.7 for `writes`, 3.9 for `mixed`, 5.9 at 120,000 and 4.2 with the stock client. The host matters more than any change of ours.
+
+### Fifteen minutes
+
+`lab run long-writes` at `ec6337b`, once, on the development machine: no command failed, no answer was wrong and the leader stayed.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p99, ms | 6.3 | 6.2 | 6.7 | 7.3 | 7.8 | 8.1 | 8.1 | 6.5 | 6.7 | 5.1 | 5.0 | 4.8 | 4.9 | 4.7 | 4.8 |
+| Most memory, MiB | 3,760 | 3,840 | 3,935 | 4,031 | 4,066 | 4,066 | 4,066 | 4,067 | 4,067 | 4,067 | 4,067 | 4,067 | 4,067 | 4,067 | 4,067 |
+| Most disk, GiB | 4.9 | 8.7 | 8.7 | 8.8 | 9.0 | 8.8 | 9.0 | 8.8 | 9.0 | 8.8 | 8.7 | 8.8 | 8.7 | 8.8 | 9.0 |
+
+It was over 25 ms for 4.6 s in all, in one second of every twenty, which is how often the generator collects. **The leader's memory rose for four minutes** before it lay flat, to 400 MiB above a follower's.
+In a small run its live heap stayed at 159 MB while the spans in use grew, so we take it for fragmentation. `c80f152` did the same there.
+
 ## Earlier commits, on the same kind of machine
 
 | Commit | Workload | Result |

@@ -65,3 +65,10 @@ gives every lease a fresh TTL at a change of leader: a 3 s lease was still there
 to do a lump of the work when it first allocates, and two thirds was done that way. So it stops every client for 40 ms. With the 130,000 goroutines of an overload it took 1 to 3 s, and that, not the
 cluster, was why `surge` had missed: without a collection it offered its full load, was answered at its peak rate, and was back in 0.4 s. The generator now collects just before the load, counts bursts when it sizes its heap,
 and takes a small heap for a run too long to fit, since sweeping 30 GB seemed to cost seconds.
+
+Two more of its own stalls were found by their regularity. One came a minute after the generator started, whatever the scenario: the server's rule for collecting when idle applied to it too, and stopped
+the clients for 0.3 to 1 s. We had put that down to the second replacement in `replace-member`, and to the aftermath of `quorum-loss`. The other was in a run's last 100 ms, as the first clients to finish
+ended their 300,000 goroutines.
+
+The first plots had shown today's server with a far worse tail than the baseline's, and the generator using two more cores against it. Run in turn, twice each, there was no such gap, and none in the next set of plots.
+The earlier runs had not alternated, and had the stalls above. That accounts for the tail at most. The two cores were never explained.

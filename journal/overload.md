@@ -31,6 +31,9 @@ Larger batches under overload came with the first step, and were not measured ap
 **Still failing: load that creeps.** The same `surge` run ends with steps of 18,000, 24,000 and 30,000 a second. The last two are too small to count as a surge, and cost **five changes of
 leader**, with 19,512 of 24,000 answered. A lower threshold would also dull the detector after every hiccup of the clients; that was only reasoned about.
 
+We later tried spacing batches by how long messages queue between replicas, before any overload (`4c8f266`, removed by the next commit), to save a saturated processor their fixed cost. On one core a replica,
+with steps from 30,000 to 100,000 a second, it made no difference: p99 24, 34 and 55 ms for the first three against 35, 37 and 49, the same 80,000 at the top, and five changes of leader in each. One run each.
+
 **Still failing: a steady load at a CPU quota.** `overload`, the capped scenario that collapsed at first, now answers 65,271 of 90,000 a second (best second 75,614) and is back in 0.15 s, at `08dd601`.
 But its *base* load already makes the leader use up its quota, for a healthy p99 of 55 ms, and the leader changed **nine times** outside the burst, the last before it within a second of its start.
 Each new leader is accused only after more than the one-second honeymoon of `health.Patience`, so it does not back off (inferred from the times, not traced).
@@ -44,6 +47,8 @@ Each new leader is accused only after more than the one-second honeymoon of `hea
 
 **Both miss the aim of 2 s.** In the first the doors were nearly empty after 1.4 s, while the generator, with up to 190,000 calls waiting in one process, printed nothing for 3 s. In the second,
 two replicas later paused for 60 ms each, and one second had a p99 of 516 ms. The cause of those pauses was not found.
+
+Since then the [client's scans](client-backlog.md), the [small state's pause](small-state.md) and the [generator's collections](lab.md#the-generators-collections) have gone. [baseline.md](baseline.md) has the later runs of this and of `surge`.
 
 ## One greedy client
 
