@@ -14,8 +14,6 @@ const (
 	chunksInFlight = 4
 	// checkpointRetry is the pause after a checkpoint has failed, as on a full disk.
 	checkpointRetry = time.Second
-	// turnSpacing keeps replicas that wait from all taking the one turn that has come free.
-	turnSpacing = 10 * time.Millisecond
 	// overdueFactor times the largest log between checkpoints stops the replica taking
 	// entries, which lets the checkpoint finish and bounds the use of the disk.
 	overdueFactor = 4
@@ -33,7 +31,6 @@ type checkpoints struct {
 	failed  bool    // the file has been abandoned
 	retryAt time.Duration
 
-	crowdedAt time.Duration // when it last had to wait for its turn
 	exporting bool
 	cursor    store.Cursor
 	spare     [][]byte
@@ -49,7 +46,7 @@ type checkpointFile struct {
 }
 
 func (r *Replica) startCheckpoints(from storage.Recovered) {
-	r.checkpoints = checkpoints{latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: r.now, crowdedAt: longAgo}
+	r.checkpoints = checkpoints{latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: r.now}
 }
 
 func (r *Replica) noteLogGrowth(bytes int) { r.checkpoints.logBytes += int64(bytes) }
@@ -68,33 +65,15 @@ func (r *Replica) checkpointDue() bool {
 	return c.logBytes >= limit && r.applied() > c.latest.Index
 }
 
-// checkpointsTurn reports whether a quorum would still be free of checkpoints if this replica began
-// one. Different limits keep them apart only while the load is steady. A turn may be long in coming,
-// so it stops waiting a little before it would have to hurry.
-func (r *Replica) checkpointsTurn() bool {
-	c, busy := &r.checkpoints, 0
-	for _, p := range r.peers {
-		if p.attends(r.now) && p.report.Checkpointing && !r.health.Slow(p.ID) {
-			busy++
-		}
-	}
-	free := busy < max(r.quorum-1, 1)
-	if !free {
-		c.crowdedAt = r.now
-	}
-	return c.logBytes >= r.limits.MaxLogBytes*7/4 || free && r.due(c.crowdedAt+time.Duration(r.rank(r.cfg.ID))*turnSpacing)
-}
-
 func (r *Replica) stepCheckpoints() {
 	c := &r.checkpoints
 	if r.puller.importing() || r.gossip.diverged || c.failed {
 		c.exporting = false
 	}
 	if !c.exporting {
-		if r.puller.importing() || r.gossip.diverged || !r.checkpointDue() || !r.checkpointsIdle() || !r.checkpointsTurn() {
+		if r.puller.importing() || r.gossip.diverged || !r.checkpointDue() || !r.checkpointsIdle() {
 			return
 		}
-		r.gossip.urgent = true
 		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
 	}
 	// Better that clients feel the checkpoint than that it becomes overdue on every replica.

@@ -106,7 +106,6 @@ func (r *Replica) report() *wire.Report {
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Offered: r.door.offered, Overloaded: r.door.admission.overloaded(r.now), Spreading: r.spreading(),
-		Checkpointing: r.checkpoints.exporting,
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term

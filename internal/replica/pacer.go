@@ -23,18 +23,15 @@ func (r *Replica) noteWrites(bytes int) {
 func (p *pacer) earn(bytes, most int) { p.credit = min(p.credit+bytes, most) }
 
 // mayCopy reports whether the next piece may go. The credit that time earns falls as this
-// replica's loop, and so its clients, are kept waiting, and a checkpoint's as the log's syncs are. A donor goes instead by how late its
+// replica's loop, and so its clients, are kept waiting. A donor goes instead by how late its
 // probes are now, which shows a full link as well as a busy loop. The loop's own figure is the worst
 // of a second, by which a shared machine is always busy, and a quorum may be waiting for this copy.
 func (r *Replica) mayCopy(p *pacer) bool {
 	const tolerableDelay = 4 * time.Millisecond
 	rate := float64(r.limits.CopyBytesASecond)
 	delay, most := r.loopDelay(), r.limits.BatchBytes
-	switch p {
-	case &r.donor.pacer:
+	if p == &r.donor.pacer {
 		delay, most = r.health.UsualQueueing(r.now), donorSaves*most
-	case &r.checkpoints.pacer:
-		delay = max(delay, r.diskDelay())
 	}
 	if delay > tolerableDelay {
 		rate *= max(0.25, float64(tolerableDelay)/float64(delay))

@@ -324,30 +324,6 @@ func tight() Config {
 	return Config{Limits: l, SegmentBytes: 32 << 10, Load: Load{Every: 3 * ms, MaxOutstanding: 100, ValueBytes: 1000, HedgeAfter: 20 * ms, Watchers: 1}}
 }
 
-func TestAQuorumIsSeldomWritingCheckpoints(t *testing.T) {
-	cfg := tight()
-	cfg.Limits.MaxLogBytes, cfg.Limits.CopyBytesASecond, cfg.Limits.BusyProbeEvery = 4<<20, 64<<10, 5*ms
-	c := founded(t, cfg)
-	busy, reports, crowded := map[*Machine]bool{}, 0, 0
-	c.overhear = func(from, _ *Machine, m *wire.Message) {
-		if m.Report == nil {
-			return
-		}
-		if delete(busy, from); m.Report.Checkpointing {
-			busy[from] = true
-		}
-		if reports++; 2*len(busy) > len(c.Members()) {
-			crowded++
-		}
-	}
-	c.Run(10 * time.Second)
-	// Two may begin at the same moment. Without turns it is a third of the time.
-	if written := c.Reached["checkpoint written, base=false"]; written < 50 || crowded > reports/10 {
-		t.Errorf("%d checkpoints were written, and a quorum was at it during %d of %d reports", written, crowded, reports)
-	}
-	c.Finish()
-}
-
 func TestAFullDiskLeavesTheQuorumAndReturns(t *testing.T) {
 	c := founded(t, tight())
 	c.Run(time.Second)

@@ -811,8 +811,7 @@ type Report struct {
 	RiskAccepted bool                   `protobuf:"varint,13,opt,name=risk_accepted,json=riskAccepted,proto3" json:"risk_accepted,omitempty"` // an operator lets those present elect a leader
 	AuthEnabled  bool                   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	// From the leader: doors should send copies of their batches. From a follower: it wants them.
-	Spreading     bool `protobuf:"varint,26,opt,name=spreading,proto3" json:"spreading,omitempty"`
-	Checkpointing bool `protobuf:"varint,27,opt,name=checkpointing,proto3" json:"checkpointing,omitempty"`
+	Spreading bool `protobuf:"varint,26,opt,name=spreading,proto3" json:"spreading,omitempty"`
 	// From the leader only.
 	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
@@ -969,13 +968,6 @@ func (x *Report) GetAuthEnabled() bool {
 func (x *Report) GetSpreading() bool {
 	if x != nil {
 		return x.Spreading
-	}
-	return false
-}
-
-func (x *Report) GetCheckpointing() bool {
-	if x != nil {
-		return x.Checkpointing
 	}
 	return false
 }
@@ -1530,7 +1522,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd8\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1549,8 +1541,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05unfit\x18\f \x01(\bR\x05unfit\x12#\n" +
 	"\rrisk_accepted\x18\r \x01(\bR\friskAccepted\x12!\n" +
 	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1c\n" +
-	"\tspreading\x18\x1a \x01(\bR\tspreading\x12$\n" +
-	"\rcheckpointing\x18\x1b \x01(\bR\rcheckpointing\x12\x1a\n" +
+	"\tspreading\x18\x1a \x01(\bR\tspreading\x12\x1a\n" +
 	"\belectors\x18\x0e \x03(\x06R\belectors\x12$\n" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +
 	"\fwants_change\x18\x10 \x01(\x04R\vwantsChange\x12\x16\n" +

@@ -754,18 +754,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Checkpointing {
-		i--
-		if m.Checkpointing {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd8
-	}
 	if m.Spreading {
 		i--
 		if m.Spreading {
@@ -1622,9 +1610,6 @@ func (m *Report) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Spreading {
-		n += 3
-	}
-	if m.Checkpointing {
 		n += 3
 	}
 	if len(m.Convicts) > 0 {
@@ -3968,26 +3953,6 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Spreading = bool(v != 0)
-		case 27:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checkpointing", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Checkpointing = bool(v != 0)
 		case 30:
 			if wireType == 1 {
 				var v uint64
