@@ -63,3 +63,17 @@ A fixed small step fails elsewhere. Where a sync takes 300 ms whatever its size,
 | 1 MiB and growing (`80ec9ce`) | 2.2 ms | 12.7 ms | 0.4 s |
 
 Starting the writes early with `sync_file_range`, and direct I/O, were only thought of. Neither is portable, and both would leave the size of the queue at the disk unbounded.
+
+### Taking turns, which lost
+
+Three more runs, at `f67bb53`, had a p99 of **38**, 4.8 and 4.1 ms. In the first even the median was 13 ms for the ten seconds after the keys were stored, while three to five replicas were still writing the checkpoints that
+the loading had made due. So we had replicas report that they were writing one, and wait while a minority were, and slowed a checkpoint when the log's syncs were late (`341e9cd`, removed again).
+In the simulator a quorum was then never at it together, where it had been a third of the time. On the disk it was no better:
+
+| `writes -disk`, p99 in ms | Limits alone | Turns |
+|---|--:|--:|
+| Beside a process that writes as fast as it can, in turn | 18, 86 | 22, 185 |
+| Alone, not in turn | 38, 4.8, 4.1 | 111, 79, 5.5 |
+
+We think that waiting only moved the loading's checkpoints into the run, larger, and near the size at which they stop being paced. The disk is virtual and shared, and its speed plainly varies, but we did not measure it apart.
+No command failed in any of these. **So one disk under five replicas still misses 25 ms in some runs**, in the seconds after a bulk load. `rebuild -disk` at `f67bb53`, once, was clean: healthy p99 22.5, the wipe settled at 5.5, every recovery 0.
