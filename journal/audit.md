@@ -172,6 +172,9 @@ A fifth person, who had written none of the code, listed the promises afresh and
 | `0a5c34f` | 8 (71001 to 71015) | 2.2 million | 7 (71003 to 71009) | 0.67 million |
 | `f67bb53`, a spot check | 1 (72032) | 0.3 million | 2 (72026, 73004) | 0.13 million |
 
+**Repeated after the last change to the server**, at `5cd460c`, on an idle machine with new seeds (796101 to 796142): this round's 16 runs and the second round's 26, with 7.4 million lab records and 0.85 million
+recorder operations. All were clean, promise 3 included, and the two that misbehave on purpose were caught.
+
 **The lab** ran 1,400 to 3,000 commands a second, mostly with `--link-mbit 1`: followers cut off from each other while the leader is replaced; a pause longer than a lease during a replacement;
 a rolled-back leader beside a lossy peer in a burst; a slow majority that heals into a pause; narrow links; power cuts; random schedules. Some runs had TLS, seven replicas or etcd's client.
 
@@ -204,7 +207,8 @@ and all that it left unchecked, except promise 3. Porcupine gave up on up to 10 
 
 10. **Two misses of promise 3, not explained for certain.** With 4% of a CPU on two (seed 71001), p99 settled at 13 ms against 4.4. With 12% loss on two while spreading (71002), it was 32 against 8.2.
     The leader was replaced at once both times. The runs had the machine's lowest priority, and a full-size run began beside each within 2 s of its fault, which is the likely cause.
-    They have not been run again, and need a quiet machine.
+    Both were then run once more with the same seeds, at `f67bb53`, at normal priority and with four cores a replica: all six faults recovered in 0 to 150 ms. So did the six of the repeat below.
+    Nothing was fixed for them, so the misses stand, and that the healthy three were starved too remains an inference.
 11. `TimeToLive` can be a second lower than the client's own clock suggests, in about 1% of answers: it rounds down, and [leaves out the slack](lease-clock.md). The first run (70201) reported that 31 times.
     Nothing promises otherwise, so the check was wrong. It now allows one `MaxTickMillis`, of which under 300 ms was used, and the check in a lease's last 20 ms was added in its place. That seed was then clean.
     **A [second reader](test-changes.md#sixth-reading) accepts the change, but not all of its reason.** None of the seven promises was broken, and the error is on the holder's safe side. But the old check
