@@ -153,6 +153,42 @@ On the development machine, during a quiet spell and just after `80ec9ce`, singl
 It was over 25 ms for 4.6 s in all, in one second of every twenty, which is how often the generator collects. **The leader's memory rose for four minutes** before it lay flat, to 400 MiB above a follower's.
 In a small run its live heap stayed at 159 MB while the spans in use grew, so we take it for fragmentation. `c80f152` did the same there.
 
+## Faults, catch-up and overload, at f67bb53
+
+Three rounds on the quiet machine. **Every referee run was clean.** Recoveries are in the order of the faults.
+
+| Workload | Healthy p99 | Whole-run p99 | Recoveries | Worst settled p99 | Stalled | Leader changes | Whole again | Peak MiB |
+|---|---|---|---|--:|---|---|---|--:|
+| `slow-leader` | 7.8, 7.3, 7.2 | 8.3, 7.9, 8.1 | 0, 100, 100; 0, 100, 50; 0, 100, 50 | 8.1 | 300, 200, 200 | 3, 3, 3 | 1,013 at most | 3,945 |
+| `slow-follower` | 8.0, 7.5, 7.6 | 7.9, 7.5, 7.7 | 0, 0, 50 in each | 8.3 | 0, 0, 0 | 0, 0, 0 | 811 | 3,960 |
+| `two-slow` | 6.1, 5.9, 6.3 | 7.4, 8.2, 7.3 | 0, 150, 50; 200, 150, 100; 0, 150, 100 | 8.1 | 300, 500, 400 | 3, 3, 3 | 6 | 4,254 |
+| `laggard` | 7.1, 8.1, 7.1 | 7.4, 7.5, 7.5 | 0 in each | 7.3 | 0, 0, 0 | 0, 0, 0 | 7 | 3,864 |
+| `rebuild` | 7.8, 7.5, 7.9 | 8.3, 8.3, 8.5 | 0, 100, 100 in each | 8.1 for the wipe; 9.3 | 200, 200, 200 | 1, 1, 1 | 5,597 | 3,836 |
+| `slow-majority` | 5.8, 6.1, 6.3 | 624, 660, 666 | p99 was 57 to 63 in the first second after the disks healed, then 5 to 7 | 729 | 12,200 at most | 1, 0, 0 | 6 | 3,650 |
+
+From the lab, in the same rounds. None had a violation or lost a lease.
+
+| Scenario | Healthy p99 | Result |
+|---|---|---|
+| `surge`, one core a replica | 8.5, 8.4, 9.8 | 84,500, 82,500 and 81,900 answered of 225,000 a second, against 84,000 to 85,000 in the last step. Back 350, 300 and 350 ms after, though the third then had seconds of 20 and 29 ms. **0, 4 and 3 changes of leader in the whole run**; we did not keep when |
+| `quorum-loss` | 6.2, 6.1, 5.8 | back 1,200, 1,200 and 1,250 ms after the quorum |
+| `replace-member` | 5.9, 5.6 | none failed; settled at 5.5 to 5.7. There was no time for a third |
+
+And on the development machine, where other work ran at idle priority and memory touched for the first time is slow. None had a violation or lost a lease, and only overloads and outages failed a command.
+
+| Scenario | Commit | Healthy p99 | Result |
+|---|---|---|---|
+| `two-rebuild` | `0a5c34f` | 5.2 | settled at 6.0 |
+| `worst-case` | `f67bb53` | 4.9 | recovery 100, settled at 5.3; 1.003 received for each offered |
+| `replace-member` | `0a5c34f`; `f67bb53` three times | 4.5; 5.4, 4.3, 4.3 | follower and leader settled at 4.8 and 5.0; 8.4 and **11.4**, 4.5 and 7.4, 4.5 and 6.4 |
+| `rolling-restart` | `0a5c34f`, `118d478` (unchecked), `f67bb53` | 4.4, 6.6, 4.2 | none failed. Fourteen of fifteen served again in 2.6 to 9.4 s, and one in **11.8** |
+| `quorum-loss` | `0a5c34f`, `118d478` (unchecked) | 4.3, 5.0 | healthy in the third second after, but **"never" by the lab's measure** in both, for later seconds of 13 to 43 ms and the [generator's own end](lab.md#the-generators-collections) |
+| `surge` | `0a5c34f` | 4.8 | 119,000 answered a second; no change of leader; healthy in the second second after, but **"never"** for one of 31 ms five seconds later |
+| `surge`, three times; once at 270,000 a second | `f67bb53` | 20, 17, 17; 12 | 73,500, 72,600 and 74,800 answered; 81,100. That is above every later step. Back 300 to 350 ms after, with later seconds of 10 to 32 ms. No change of leader at any time |
+
+Those last four were made to find when the leader changes, and it never did. We take the two runs above to have changed it in the closing steps, as [load that creeps](overload.md) does, but have not shown it.
+Writes that are refused for load are not sent again in `surge`; only those that time out are.
+
 ## Earlier commits, on the same kind of machine
 
 | Commit | Workload | Result |

@@ -58,6 +58,9 @@ did not change, and p99 was 5.8 ms against a healthy 5.2. It was over 25 ms for 
 
 The laggard's own disk takes the trickle of a copy that cannot finish. That stayed below the others' peaks, and starts again at four times the state.
 
+Again at `f67bb53`: nothing failed, the leader stayed, and p99 was 6.4 ms against 6.9. The leader's memory rose from 3,722 to 3,962 MiB in the first three minutes, [as it does with no laggard](baseline.md#fifteen-minutes), and
+then lay flat. The other healthy replicas' stayed within 3,662 and 3,737, and the laggard's own disk crept from 3,866 to 4,812.
+
 ### An earlier, smaller run
 
 The machine could not spare the full rate for that long. A follower ran for 10 ms in every 500, and 1,500 writes of 4 KB a second were offered on 200 MB. All

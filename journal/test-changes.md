@@ -100,6 +100,8 @@ The reviewer wrote that change to the client and these additions to tests, which
 `surge` has its 1 KB values and rates again, and several generators store the keys unpaced. Both had been eased after a miss. **The system has not been fixed for either**, so both
 misses stand: 4.3 to 4.5 s to recover from the surge, and two followers left behind by a bulk load. Figures for 8 KB values, and for `fleet` and `machines` from `85d5593` on, are from the easier versions.
 
+`surge` has since been [met unchanged](baseline.md#faults-catch-up-and-overload-at-f67bb53), once the generator stopped stalling.
+
 Since then `machines` and `fleet` have [run unpaced](fan-out.md), on machines chosen for their links, and left no follower behind. With spreading, half of the simulator's seeds
 now turn it on, so those seeds run differently; its fuzzer skips the one field of a message that is not itself a message. No check changed.
 
