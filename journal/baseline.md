@@ -179,6 +179,9 @@ And on the development machine, where other work ran at idle priority and memory
 | Scenario | Commit | Healthy p99 | Result |
 |---|---|---|---|
 | `two-rebuild` | `0a5c34f` | 5.2 | settled at 6.0 |
+| `two-rebuild` | `5cd460c` | 5.4 | settled at 7.4 |
+| `slow-leader --secure` at full load | `5cd460c` | 4.9 | recoveries 0, 100, 250; the loss then settled at **11.0**, just over twice |
+| a 2 GB backup under the everyday load | `5cd460c` | 5.2 | saved in 17 s; a replica restored from it gave the same hash, and with one byte changed it was refused |
 | `worst-case` | `f67bb53` | 4.9 | recovery 100, settled at 5.3; 1.003 received for each offered |
 | `replace-member` | `0a5c34f`; `f67bb53` three times | 4.5; 5.4, 4.3, 4.3 | follower and leader settled at 4.8 and 5.0; 8.4 and **11.4**, 4.5 and 7.4, 4.5 and 6.4 |
 | `rolling-restart` | `0a5c34f`, `118d478` (unchecked), `f67bb53` | 4.4, 6.6, 4.2 | none failed. Fourteen of fifteen served again in 2.6 to 9.4 s, and one in **11.8** |
