@@ -120,7 +120,7 @@ func (r *Relay) meetStranger(v *voter, cluster uint64) error {
 			strangers++
 		}
 	}
-	if 2*strangers <= len(r.cfg.Endpoints) || r.best == fit || r.best == slow {
+	if 2*strangers <= len(r.cfg.Endpoints) || slices.ContainsFunc(r.voters, mayKnowLeader) {
 		return fmt.Errorf("it is in cluster %x, and this relay serves %x", cluster, r.cluster)
 	}
 	r.cfg.Log.Warn("the endpoints are now another cluster; serving that", "was", fmt.Sprintf("%x", r.cluster), "now", fmt.Sprintf("%x", cluster))
@@ -130,6 +130,11 @@ func (r *Relay) meetStranger(v *voter, cluster uint64) error {
 	r.voters, r.directory, r.cluster = r.voters[:len(r.cfg.Endpoints)], api.Directory{}, cluster
 	r.reroute()
 	return nil
+}
+
+// mayKnowLeader is asked of every voter, since one that is cut off has a better grade than a slow one.
+func mayKnowLeader(v *voter) bool {
+	return v.link != nil && (v.link.grade == fit || v.link.grade == slow)
 }
 
 func (r *Relay) followDirectory() {

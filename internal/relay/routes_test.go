@@ -2,6 +2,7 @@ package relay
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 )
 
@@ -9,20 +10,24 @@ func TestARelayLeavesItsClusterOnlyForAMajorityAndWithoutALeader(t *testing.T) {
 	const own, other = 1, 2
 	for name, c := range map[string]struct {
 		strangers int
-		best      grade
+		links     []grade // to its own cluster
 		want      uint64
 	}{
-		"half of the endpoints": {2, unusable, own},
-		"its own has a leader":  {3, fit, own},
-		"its own is slow":       {3, slow, own},
-		"its own has no leader": {3, cutOff, other},
-		"its own is gone":       {3, unusable, other},
+		"half of the endpoints":        {2, []grade{unusable}, own},
+		"its own has a leader":         {3, []grade{fit}, own},
+		"its own is slow":              {3, []grade{slow}, own},
+		"one is slow, and one cut off": {3, []grade{cutOff, slow}, own},
+		"its own has no leader":        {3, []grade{cutOff}, other},
+		"its own is gone":              {3, []grade{unusable}, other},
 	} {
 		r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1", "d:1"}, Log: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.cluster, r.best = own, c.best
+		r.cluster, r.best = own, slices.Min(c.links)
+		for _, g := range c.links {
+			r.voters = append(r.voters, &voter{link: &link{grade: g, cancel: func() {}}})
+		}
 		for _, v := range r.voters[:c.strangers] {
 			err = r.meetStranger(v, other)
 		}
