@@ -7,6 +7,9 @@ const (
 	// what a quorum's disks and network take, for all of standingAfter.
 	tolerableWait = 25 * time.Millisecond
 	standingAfter = 300 * time.Millisecond
+	// All clients together may hold this many tolerable waits' calls. On a starved machine an answer
+	// takes several with no queue at all, and holding fewer calls would only answer fewer.
+	sharedWaits = 8
 	// overloadLingers keeps the limit on while it is the limit that keeps the queue short.
 	overloadLingers = 500 * time.Millisecond
 	rateWindow      = 100 * time.Millisecond
@@ -23,8 +26,8 @@ const (
 
 // admission refuses calls when the cluster answers, but more slowly than they come. A burst
 // drains by itself and a stall answers nothing, so neither counts: refusing would only turn
-// late answers into errors. Once a queue stands, the door holds no more than can be answered
-// in tolerable time, shared equally among the clients that want it.
+// late answers into errors. Once a queue stands, the door holds what can be answered in
+// sharedWaits, shared equally among the clients that want it, and for no one client more than one wait's.
 type admission struct {
 	byClient map[uint64]int // bytes unanswered
 
@@ -62,7 +65,7 @@ func (a *admission) allows(client uint64, total int, now time.Duration) bool {
 		return total <= 2*leaderBytes && a.byClient[client] <= leaderBytes/max(len(a.byClient), 1)
 	}
 	limit := a.capacity()
-	if total <= limit || a.byClient[client] <= limit/max(len(a.byClient), 1) {
+	if total <= limit || a.byClient[client] <= min(limit, sharedWaits*limit/max(len(a.byClient), 1)) {
 		return true
 	}
 	if now < a.windowEnd { // answers are still coming

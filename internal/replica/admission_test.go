@@ -49,6 +49,21 @@ func TestOverloadFallsOnTheGreedy(t *testing.T) {
 	}
 }
 
+// On starved machines every answer is late, queue or no queue, and a cluster that held only a
+// tolerable wait's calls would refuse a load that it can carry.
+func TestModestClientsAreRefusedOnlyForALongQueue(t *testing.T) {
+	const clients, bytesAMillisecond = 20, 1000 // as serveFor answers
+	for waited, allowed := range map[time.Duration]bool{100 * time.Millisecond: true, 500 * time.Millisecond: false} {
+		a, total := newAdmission(), int(waited.Milliseconds())*bytesAMillisecond
+		for client := range uint64(clients) {
+			a.took(client, total/clients)
+		}
+		if now := serveFor(a, time.Second, time.Second, waited); a.allows(0, total, now) != allowed {
+			t.Errorf("with answers after %v, allowed: %v", waited, !allowed)
+		}
+	}
+}
+
 func TestASparedLeaderTakesOnlyAFewCalls(t *testing.T) {
 	a := newAdmission()
 	a.spareLeader(time.Second)
