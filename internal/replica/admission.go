@@ -7,9 +7,10 @@ const (
 	// what a quorum's disks and network take, for all of standingAfter.
 	tolerableWait = 25 * time.Millisecond
 	standingAfter = 300 * time.Millisecond
-	// All clients together may hold this many tolerable waits' calls. On a starved machine an answer
-	// takes several with no queue at all, and holding fewer calls would only answer fewer.
-	sharedWaits = 8
+	// On starved machines an answer takes several tolerable waits with no queue at all, and holding
+	// fewer calls would only answer fewer. So until the door holds swampFactor times its capacity,
+	// it refuses no modest client, which is one with no more than that fraction of it.
+	swampFactor = 8
 	// overloadLingers keeps the limit on while it is the limit that keeps the queue short.
 	overloadLingers = 500 * time.Millisecond
 	rateWindow      = 100 * time.Millisecond
@@ -26,15 +27,16 @@ const (
 
 // admission refuses calls when the cluster answers, but more slowly than they come. A burst
 // drains by itself and a stall answers nothing, so neither counts: refusing would only turn
-// late answers into errors. Once a queue stands, the door holds what can be answered in
-// sharedWaits, shared equally among the clients that want it, and for no one client more than one wait's.
+// late answers into errors. Once a queue stands, a greedy client is held to what can be answered
+// in tolerable time. Once it swamps the door, all clients are, and share that equally.
 type admission struct {
 	byClient map[uint64]int // bytes unanswered
 
-	lateSince   time.Duration // of the present run of late answers, or zero
-	until       time.Duration // the overload's end
-	sparedUntil time.Duration
-	wait        time.Duration // tolerable, as last worked out
+	lateSince    time.Duration // of the present run of late answers, or zero
+	until        time.Duration // the overload's end
+	sparedUntil  time.Duration
+	swampedUntil time.Duration
+	wait         time.Duration // tolerable, as last worked out
 
 	answered, answeredBefore int           // bytes, in this window and the last
 	longest, longestBefore   time.Duration // that a write waited, likewise
@@ -65,7 +67,11 @@ func (a *admission) allows(client uint64, total int, now time.Duration) bool {
 		return total <= 2*leaderBytes && a.byClient[client] <= leaderBytes/max(len(a.byClient), 1)
 	}
 	limit := a.capacity()
-	if total <= limit || a.byClient[client] <= min(limit, sharedWaits*limit/max(len(a.byClient), 1)) {
+	if total > swampFactor*limit {
+		a.swampedUntil = now + overloadLingers
+	}
+	held := a.byClient[client]
+	if total <= limit || held <= limit/max(len(a.byClient), 1) || now >= a.swampedUntil && held <= limit/swampFactor {
 		return true
 	}
 	if now < a.windowEnd { // answers are still coming

@@ -51,15 +51,25 @@ func TestOverloadFallsOnTheGreedy(t *testing.T) {
 
 // On starved machines every answer is late, queue or no queue, and a cluster that held only a
 // tolerable wait's calls would refuse a load that it can carry.
-func TestModestClientsAreRefusedOnlyForALongQueue(t *testing.T) {
-	const clients, bytesAMillisecond = 20, 1000 // as serveFor answers
-	for waited, allowed := range map[time.Duration]bool{100 * time.Millisecond: true, 500 * time.Millisecond: false} {
-		a, total := newAdmission(), int(waited.Milliseconds())*bytesAMillisecond
+func TestModestClientsAreRefusedOnlyOnceTheDoorIsSwamped(t *testing.T) {
+	const clients, bytesAMillisecond = 200, 1000 // as serveFor answers
+	a, now := newAdmission(), time.Second
+	for _, step := range []struct {
+		what           string
+		length, waited time.Duration
+		allowed        bool
+	}{
+		{"late answers", time.Second, 100 * time.Millisecond, true},
+		{"a long queue", time.Second, 500 * time.Millisecond, false},
+		{"a queue that refusals have just shortened", overloadLingers / 2, 100 * time.Millisecond, false},
+		{"late answers again", overloadLingers, 100 * time.Millisecond, true},
+	} {
+		total := int(step.waited.Milliseconds()) * bytesAMillisecond
 		for client := range uint64(clients) {
-			a.took(client, total/clients)
+			a.byClient[client] = total / clients
 		}
-		if now := serveFor(a, time.Second, time.Second, waited); a.allows(0, total, now) != allowed {
-			t.Errorf("with answers after %v, allowed: %v", waited, !allowed)
+		if now = serveFor(a, now, step.length, step.waited); a.allows(0, total, now) != step.allowed {
+			t.Errorf("with %s, allowed: %v", step.what, !step.allowed)
 		}
 	}
 }
