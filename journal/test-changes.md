@@ -155,3 +155,22 @@ and fails unless a write fell early among them. The same mistake in a checkpoint
 with a leader, with a slow one, and never moving. **Two were not caught**: counting voters that the relay only found, and counting strangers of different clusters together. `TestOnlyConfiguredEndpointsInOneClusterMoveARelay` catches both.
 These tests set the relay's best grade by hand, which hides one case, found by reading: a voter with no leader outranks a slow one that has a leader, so the relay then takes its cluster for leaderless.
 That slightly widens the risk in the fourth reading, and still needs most of the configured addresses to be in one other cluster.
+
+## Seventh reading
+
+By a reader who wrote none of the code or tests concerned. Of 23 bugs planted, 19 were caught. The two tests added here remove no check, and have had no other reader.
+
+| Change | As strict? | Planted |
+|---|---|---|
+| `44e2b48`, `e714039`: the sixth reading's three tests | **Accepted.** They only add checks. | All seven were caught: the summary taken at the last chunk, three wrong answers from `TimeToLive`, less slack, and two ways of miscounting strangers. |
+| `a14db54`: the relay's table gives links, not a best grade | **Yes.** The five old cases keep their grades and results, and the sixth fails with the old code. | Seven of eight. Asking only the voters that were found passed, since the table has no others: `TestOneConfiguredEndpointWithALeaderKeepsARelay` catches it. |
+| `c884b47`: the test of modest clients has 200 of them, where `035910a`'s had 20 | **Stricter about when refusals begin and end, but not about who is spared**: with 20 clients it fails. It follows the rule, which is narrower than the one that lost. No test from before those two commits changed. | Five of eight. Nothing required a greedy client to be refused before the door is swamped: `TestAGreedyClientIsRefusedBeforeTheDoorIsSwamped` does. Still not caught: a `swampFactor` of 16, and calling a client modest up to the whole capacity. |
+
+**The relay's change** was read for harm, and none was found. A slow voter keeps a relay even if it knows of no leader, as it did before, but only while the verdict lasts.
+
+**Admission at `c884b47`** was read, not run under load. In the same state it allows whatever it did before `035910a`. Renewals pass it by, `DoorBytes` is checked first, and a relay's clients count singly. Its limits:
+
+- A modest client holds an eighth of the capacity at most. So nothing changes for a door with eight clients or fewer, and it takes 64 to fill one to the swamping point.
+- Refusals do not prolong the swamped state. A lasting overload by many small clients should therefore swing between one tolerable wait and eight.
+- A tolerable wait grows with the network's delay, and so do those eight: about 0.85 s at 20 ms a round trip.
+- A stall within an overload leaves next to no capacity, so modest clients are then refused as before, for `overloadLingers` at least.

@@ -55,3 +55,17 @@ func TestOnlyConfiguredEndpointsInOneClusterMoveARelay(t *testing.T) {
 		}
 	}
 }
+
+func TestOneConfiguredEndpointWithALeaderKeepsARelay(t *testing.T) {
+	const own, other = 1, 2
+	r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.cluster, r.best, r.voters[2].link = own, fit, &link{grade: fit, cancel: func() {}}
+	for i, v := range r.voters[:2] {
+		if r.meetStranger(v, other) == nil {
+			t.Errorf("voter %d moved it to cluster %d", i, r.cluster)
+		}
+	}
+}

@@ -85,3 +85,14 @@ func TestASparedLeaderTakesOnlyAFewCalls(t *testing.T) {
 		t.Errorf("it took calls from %d clients, or still refuses afterwards", client)
 	}
 }
+
+func TestAGreedyClientIsRefusedBeforeTheDoorIsSwamped(t *testing.T) {
+	const greedy, modest, total = 1, 2, 100_000 // what serveFor answers in 100 ms
+	a := newAdmission()
+	a.took(greedy, total-1000)
+	a.took(modest, 1000)
+	now := serveFor(a, time.Second, time.Second, 100*time.Millisecond)
+	if a.allows(greedy, total, now) || !a.allows(modest, total, now) {
+		t.Errorf("greedy allowed: %v, modest allowed: %v", a.allows(greedy, total, now), a.allows(modest, total, now))
+	}
+}
