@@ -41,7 +41,7 @@ func (r *Replica) receiveFetch(p *peer, boot uint64, f *wire.Fetch) {
 
 func (r *Replica) stepDonor() {
 	d := &r.donor
-	if len(d.gifts) == 0 || !r.mayCopy(&d.pacer) {
+	if len(d.gifts) == 0 || !r.mayDonate() {
 		return
 	}
 	g := d.gifts[0]

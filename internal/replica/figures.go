@@ -52,7 +52,7 @@ func (r *Replica) queues() []service.Queue {
 		service.Bytes("unsynced_log", r.journal.backlog, l.BacklogBytes),
 		service.Bytes("log_since_checkpoint", r.checkpoints.logBytes, overdueFactor*l.MaxLogBytes),
 		service.Bytes("tail", r.tail.total(applied)-r.tail.start, l.TailBytes).Retaining(),
-		service.Bytes("held_appends", r.spread.heldBytes, l.WindowBytes),
+		service.Bytes("held_appends", r.held.bytes, l.WindowBytes),
 		service.Items("held_messages", len(r.journal.held), maxHeld),
 		service.Items("read_rounds", len(r.office.readRounds), maxReadRounds),
 		service.Items("long_reads", len(r.reads.long), maxLongReads),

@@ -12,10 +12,10 @@ import (
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
+// This file is the leader's side of spreading: it leaves out of its appends the batches that a
+// follower has copies of, and sends those that prove to be missing.
+
 const (
-	// gapTimeout is how long an append is held for a batch that neither its door nor the leader
-	// delivers. It is then lost like any message, and raft sends the entries again, whole.
-	gapTimeout = 250 * time.Millisecond
 	// Each miss adds two to a door's score with a follower, and each batch left out takes one off.
 	// At missesTolerated the leader sends that door's batches itself, for gapRest.
 	missesTolerated = 32
@@ -37,15 +37,6 @@ type supply struct {
 }
 
 type supplyRoute struct{ door, follower uint64 }
-
-// A heldAppend waits for its gaps to be filled, or behind one that does.
-type heldAppend struct {
-	from     *peer
-	envelope *wire.Message
-	bytes    int
-	since    time.Duration
-	asked    bool
-}
 
 // batchesIn yields each batch of an encoded Entry, with the place of its bytes.
 func batchesIn(entry []byte) iter.Seq2[batchID, [2]int] {
@@ -144,95 +135,3 @@ func (r *Replica) receiveWant(p *peer, w *wire.Want) {
 func gapID(g *wire.Gap) batchID { return batchID{g.Boot, g.Number} }
 
 func hasGaps(e *wire.LogEntry) bool { return len(e.Gaps) > 0 }
-
-// receiveInOrder passes a message on to raft. Appends go whole and in the order that they came,
-// since raft would answer one that overtook by asking for everything again.
-func (r *Replica) receiveInOrder(p *peer, envelope *wire.Message) {
-	s, m := &r.spread, envelope.Raft
-	if len(s.held) > 0 && m.Term > s.held[0].envelope.Raft.Term {
-		r.dropAppends(len(s.held))
-	}
-	if raftpb.MessageType(m.Type) != raftpb.MsgApp || len(s.held) == 0 && !slices.ContainsFunc(m.Entries, hasGaps) {
-		r.receiveRaft(p, envelope)
-		return
-	}
-	if m.Term >= r.term && s.heldBytes < r.limits.WindowBytes {
-		bytes := envelope.SizeVT() + entryOverhead
-		s.held, s.heldBytes = append(s.held, heldAppend{from: p, envelope: envelope, bytes: bytes, since: r.now}), s.heldBytes+bytes
-		r.releaseAppends()
-	}
-}
-
-// releaseAppends passes on the held appends, as far as their gaps can be filled.
-func (r *Replica) releaseAppends() {
-	for s := &r.spread; len(s.held) > 0; {
-		h := s.held[0]
-		if slices.ContainsFunc(h.envelope.Raft.Entries, func(e *wire.LogEntry) bool { return slices.ContainsFunc(e.Gaps, r.lacks) }) {
-			return
-		}
-		r.dropAppends(1)
-		if !r.fillGaps(h.envelope.Raft.Entries) {
-			r.log.Warn("a copy of a batch differs from the leader's; it will send the entry whole")
-		} else if r.peer(h.from.ID) == h.from {
-			r.receiveRaft(h.from, h.envelope)
-		}
-	}
-}
-
-func (r *Replica) lacks(g *wire.Gap) bool {
-	_, ok := r.spread.copies.get(gapID(g))
-	return !ok
-}
-
-// fillGaps puts copies, which must all be here, into entries. It reports whether they are the leader's.
-func (r *Replica) fillGaps(entries []*wire.LogEntry) bool {
-	copies := &r.spread.copies
-	for _, e := range entries {
-		if !hasGaps(e) {
-			continue
-		}
-		r.tally.filled += len(e.Gaps)
-		parts, at := make([][]byte, 0, 2*len(e.Gaps)+1), uint32(0)
-		for _, g := range e.Gaps {
-			batch, _ := copies.get(gapID(g))
-			parts, at = append(parts, e.Data[at:g.At], batch), g.At
-		}
-		if e.Data, e.Gaps = slices.Concat(append(parts, e.Data[at:])...), nil; crc32.Checksum(e.Data, castagnoli) != e.Checksum {
-			return false
-		}
-	}
-	return true
-}
-
-func (r *Replica) dropAppends(n int) {
-	s := &r.spread
-	for _, h := range s.held[:n] {
-		s.heldBytes -= h.bytes
-	}
-	clear(s.held[:n])
-	s.held = s.held[n:]
-}
-
-// askForGaps asks the leader for what the held appends lack, so that nothing waits for a door.
-// It runs after all the messages that came together, among which the copies often are.
-func (r *Replica) askForGaps() {
-	s := &r.spread
-	if len(s.held) > 0 && r.due(s.held[0].since+gapTimeout) {
-		r.log.Info("a batch that the leader left out never came; it will send the entry whole")
-		r.dropAppends(len(s.held))
-	}
-	first := len(s.held)
-	for first > 0 && !s.held[first-1].asked {
-		first--
-	}
-	for i := first; i < len(s.held); i++ {
-		h := &s.held[i]
-		h.asked = true
-		for j, e := range h.envelope.Raft.Entries {
-			if lacking := slices.DeleteFunc(slices.Clone(e.Gaps), func(g *wire.Gap) bool { return !r.lacks(g) }); len(lacking) > 0 {
-				r.tally.missed += len(lacking)
-				r.send(h.from, wire.Log, &wire.Message{Want: &wire.Want{Index: h.envelope.Raft.Index + 1 + uint64(j), Gaps: lacking}})
-			}
-		}
-	}
-}

@@ -22,17 +22,21 @@ func (r *Replica) noteWrites(bytes int) {
 
 func (p *pacer) earn(bytes, most int) { p.credit = min(p.credit+bytes, most) }
 
-// mayCopy reports whether the next piece may go. The credit that time earns falls as this
-// replica's loop, and so its clients, are kept waiting. A donor goes instead by how late its
-// probes are now, which shows a full link as well as a busy loop. The loop's own figure is the worst
-// of a second, by which a shared machine is always busy, and a quorum may be waiting for this copy.
-func (r *Replica) mayCopy(p *pacer) bool {
+// mayCopy reports whether the next piece of a checkpoint or a backup may go. It yields as this
+// replica's loop, and so its clients, are kept waiting.
+func (r *Replica) mayCopy(p *pacer) bool { return r.pace(p, r.loopDelay(), r.limits.BatchBytes) }
+
+// mayDonate is the same for a catch-up, but goes by how late this replica's probes are now, which
+// shows a full link as well as a busy loop. The loop's own figure is the worst of a second, by
+// which a shared machine is always busy, and a quorum may be waiting for this copy.
+func (r *Replica) mayDonate() bool {
+	return r.pace(&r.donor.pacer, r.health.UsualQueueing(r.now), donorSaves*r.limits.BatchBytes)
+}
+
+// pace pays p for the time that has passed, less as delay grows, and reports whether it is in credit.
+func (r *Replica) pace(p *pacer, delay time.Duration, most int) bool {
 	const tolerableDelay = 4 * time.Millisecond
 	rate := float64(r.limits.CopyBytesASecond)
-	delay, most := r.loopDelay(), r.limits.BatchBytes
-	if p == &r.donor.pacer {
-		delay, most = r.health.UsualQueueing(r.now), donorSaves*most
-	}
 	if delay > tolerableDelay {
 		rate *= max(0.25, float64(tolerableDelay)/float64(delay))
 	}

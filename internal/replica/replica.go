@@ -53,6 +53,7 @@ type Replica struct {
 	office      office
 	door        door
 	spread      spread
+	held        held
 	reads       reads
 	applier     applier
 	gossip      gossip

@@ -25,7 +25,7 @@ const (
 
 // spread takes the fan-out off a leader whose link is too narrow for it. Each door sends a copy
 // of its batch to the other followers, and the leader's appends leave those bytes out (gaps.go).
-// It only saves traffic: raft sees the same messages as without it.
+// It only saves traffic: the followers put them back (held.go), so raft sees the same messages.
 //
 // The leader asks for it in its reports, and a follower's reports say whether it takes part.
 type spread struct {
@@ -35,9 +35,6 @@ type spread struct {
 
 	keeping bool // this replica follows a leader that has asked
 	copies  recent[[]byte]
-	held    []heldAppend
-	// heldBytes counts what has arrived of the held appends. The leader bounds the rest.
-	heldBytes int
 }
 
 type batchID struct{ boot, number uint64 }
@@ -103,7 +100,7 @@ func (r *Replica) stepSpread() {
 	} else if leader.report.Leading { // or else its first report is still to come
 		s.keeping = leader.report.Spreading
 	}
-	s.copies.age(copiesKept, r.limits.WindowBytes/2, r.now)
+	r.ageCopies()
 	r.office.holders.age(copiesKept/4, r.limits.WindowBytes/2, r.now)
 	r.askForGaps()
 }
@@ -136,10 +133,11 @@ func (r *Replica) slowToReach(id uint64) bool {
 	})
 }
 
+func (r *Replica) ageCopies() { r.spread.copies.age(copiesKept, r.limits.WindowBytes/2, r.now) }
+
 func (r *Replica) keepCopy(c *wire.Copy) {
-	s := &r.spread
-	s.copies.age(copiesKept, r.limits.WindowBytes/2, r.now)
-	s.copies.put(batchID{c.Boot, c.Number}, c.Data, len(c.Data))
+	r.ageCopies()
+	r.spread.copies.put(batchID{c.Boot, c.Number}, c.Data, len(c.Data))
 }
 
 func (r *Replica) receiveCopy(c *wire.Copy) {
