@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -116,6 +117,21 @@ func (c *Config) aloneCluster() string {
 		urls = c.ListenPeerURLs
 	}
 	return c.Name + "=" + strings.Join(urls, ","+c.Name+"=")
+}
+
+// outOfReach returns a peer URL that is meant for other machines, if only this one can reach the
+// listeners. That is no error, since a proxy may lie between, but it is usually a forgotten flag.
+func outOfReach(peerURLs []string, listeners []net.Listener) string {
+	if slices.ContainsFunc(listeners, func(l net.Listener) bool { return !ports.IsLoopback(l) }) {
+		return ""
+	}
+	for _, u := range peerURLs {
+		address, _ := ports.HostPort(u)
+		if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return u
+		}
+	}
+	return ""
 }
 
 // hashID returns an ID that is not zero, nor among the highest, which raft reserves.

@@ -58,21 +58,6 @@ func (n *node) identify(ctx context.Context, folder disk.FS, listeners []net.Lis
 	return nil, nil
 }
 
-// outOfReach returns a peer URL that is meant for other machines, if only this one can reach the
-// listeners. That is no error, since a proxy may lie between, but it is usually a forgotten flag.
-func outOfReach(peerURLs []string, listeners []net.Listener) string {
-	if slices.ContainsFunc(listeners, func(l net.Listener) bool { return !ports.IsLoopback(l) }) {
-		return ""
-	}
-	for _, u := range peerURLs {
-		address, _ := ports.HostPort(u)
-		if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return u
-		}
-	}
-	return ""
-}
-
 // overhear returns the next caller's greeting, or nil if none comes soon.
 func (n *node) overhear(ctx context.Context, listener net.Listener) *wire.Hello {
 	if l, ok := listener.(interface{ SetDeadline(time.Time) error }); ok {

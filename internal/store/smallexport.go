@@ -13,8 +13,8 @@ import (
 const (
 	// An export of the small state is dropped when this many newer ones have been used, or when
 	// nobody has asked for its next part in so much logged time. Its importer then starts another.
-	maxSmallExports      = 12
-	smallExportIdleMilli = 30_000
+	maxSmallExports       = 12
+	smallExportIdleMillis = 30_000
 )
 
 // A smallExport encodes the small state as it was at one moment, a part at a time, while entries
@@ -90,7 +90,7 @@ func (s *Store) keepSmallExport(e *smallExport) {
 }
 
 func (ss *sessions) expireExports(clock int64) {
-	ss.exports = slices.DeleteFunc(ss.exports, func(e *smallExport) bool { return clock-e.usedAt > smallExportIdleMilli })
+	ss.exports = slices.DeleteFunc(ss.exports, func(e *smallExport) bool { return clock-e.usedAt > smallExportIdleMillis })
 }
 
 // appendPart appends at least one byte, unless none is left.

@@ -124,7 +124,7 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 		"another donor": func(*Store, Cursor) *Store { return fleetStore(t, 100, 50) },
 		"a lost part":   func(from *Store, at Cursor) *Store { part(from, at); return from },
 		"idleness": func(from *Store, _ Cursor) *Store {
-			from.sessions.expireExports(from.clock + smallExportIdleMilli + 1)
+			from.sessions.expireExports(from.clock + smallExportIdleMillis + 1)
 			return from
 		},
 		"newer exports": func(from *Store, _ Cursor) *Store {

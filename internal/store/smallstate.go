@@ -27,7 +27,7 @@ func (s *Store) importSmallState(data []byte) error {
 	ok := s.sessions.restore(d) && s.importRoster(d)
 	s.alarms.restore(d)
 	if !ok || !s.importAccess(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
-		return fmt.Errorf("%w: malformed final chunk", ErrCorrupt)
+		return fmt.Errorf("%w: malformed small state", ErrCorrupt)
 	}
 	if got := s.Hash(); got != hash {
 		return fmt.Errorf("%w: the state's hash is %016x, but the exporter's was %016x", ErrCorrupt, got, hash)

@@ -22,11 +22,8 @@ import (
 )
 
 const (
-	maxInFlight     = 64 // a client; a command beyond that counts as failed
 	maxFailureKinds = 20
 	tooLate         = 10 * time.Second // to send a command, which then counts as failed too
-	// patience is how long the steps before and after the load wait for one answer.
-	patience = 2 * time.Minute
 )
 
 // Config says what to send, and where.
@@ -245,46 +242,6 @@ func (g *Generator) hold(ctx context.Context, n int, start time.Time) {
 	}
 }
 
-// A lane runs up to maxInFlight jobs at once. It keeps its goroutines, because a fresh one
-// would grow its stack anew for each command.
-type lane struct {
-	send    func(job)
-	jobs    chan job
-	started int
-	senders sync.WaitGroup
-	running sync.WaitGroup // jobs
-}
-
-func newLane(send func(job)) *lane { return &lane{send: send, jobs: make(chan job)} }
-
-// offer never blocks. It reports false if the lane is full.
-func (l *lane) offer(first job) bool {
-	l.running.Add(1)
-	select {
-	case l.jobs <- first:
-		return true
-	default:
-	}
-	if l.started == maxInFlight {
-		l.running.Done()
-		return false
-	}
-	l.started++
-	l.senders.Go(func() {
-		for j, more := first, true; more; j, more = <-l.jobs {
-			l.send(j)
-			l.running.Done()
-		}
-	})
-	return true
-}
-
-// close waits for the jobs in flight.
-func (l *lane) close() {
-	close(l.jobs)
-	l.senders.Wait()
-}
-
 func (g *Generator) drawCommand(rng *rand.Rand) string {
 	i, x := 0, rng.Float64()*g.weights[len(g.weights)-1]
 	for i < len(g.weights)-1 && x >= g.weights[i] {
@@ -301,112 +258,4 @@ func sleep(ctx context.Context, d time.Duration) bool {
 		time.Sleep(min(d, longest))
 	}
 	return ctx.Err() == nil
-}
-
-// insist repeats a request, each time as a new one, until it is answered.
-func (g *Generator) insist(ctx context.Context, request func(caller) error, n int) error {
-	for end := time.Now().Add(patience); ; n++ {
-		err := request(caller{Generator: g, Client: g.clients[n%len(g.clients)], ctx: ctx, timeout: 10 * time.Second})
-		if err == nil || time.Now().After(end) || !sleep(ctx, 200*time.Millisecond) {
-			return err
-		}
-	}
-}
-
-// each insists on request(0) to request(n-1), a few at a time, and stops at the first that fails.
-func (g *Generator) each(ctx context.Context, n, parallel int, request func(c caller, i int) error) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	var next atomic.Int64
-	var workers sync.WaitGroup
-	for range parallel {
-		workers.Go(func() {
-			for i := int(next.Add(1) - 1); i < n && ctx.Err() == nil; i = int(next.Add(1) - 1) {
-				if err := g.insist(ctx, func(c caller) error { return request(c, i) }, i); err != nil {
-					stop(err)
-				}
-			}
-		})
-	}
-	workers.Wait()
-	return context.Cause(ctx)
-}
-
-// Prepare stores this generator's share of the keys, opens every connection, starts the
-// watchers and grants the leases. It returns when the load is due to start, which for several
-// generators is the same instant. It calls stored once the keys are, before any lease is running.
-func (g *Generator) Prepare(ctx context.Context, stored func()) (start time.Time, err error) {
-	if err := g.setUp(ctx); err != nil {
-		return start, err
-	}
-	stored()
-	if start, err = g.meet(ctx, beforeLoad); err != nil {
-		return start, fmt.Errorf("waiting for the other parts: %w", err)
-	}
-	if err := g.each(ctx, len(g.leases), 256/min(g.Parts, 16), func(c caller, i int) error {
-		id, err := c.grant(g.Scenario.LeaseTTL)
-		g.leases[i].Store(id)
-		return err
-	}); err != nil {
-		return start, fmt.Errorf("granting the leases: %w", err)
-	}
-	if g.Parts == 1 {
-		start = time.Now()
-	}
-	return start, nil
-}
-
-func (g *Generator) setUp(ctx context.Context) error {
-	keys := g.Scenario.Keys
-	batch := max(1, min(64, 1<<19/g.Scenario.ValueBytes))
-	if err := g.each(ctx, (keys+batch-1)/batch, max(1, 16/g.Parts), func(c caller, i int) error {
-		if i%g.Parts != g.Part-1 {
-			return nil
-		}
-		return c.fill(history.Key(i*batch), history.Key(min((i+1)*batch, keys)))
-	}); err != nil {
-		return fmt.Errorf("storing the keys: %w", err)
-	}
-	if err := g.each(ctx, len(g.clients), 64, func(c caller, _ int) error {
-		_, err := c.read(watchedKeys, 1)
-		return err
-	}); err != nil {
-		return fmt.Errorf("connecting: %w", err)
-	}
-	g.startWatchers(ctx)
-	return nil
-}
-
-// Finish gives the watchers time to catch up, and reads its share of the keys back, so that a lost write shows.
-func (g *Generator) Finish(ctx context.Context) error {
-	if _, err := g.meet(ctx, afterLoad); err != nil {
-		return fmt.Errorf("waiting for the other parts: %w", err)
-	}
-	if err := g.finishWatchers(ctx); err != nil {
-		return fmt.Errorf("the last write: %w", err)
-	}
-	pages := g.pages()
-	pages = append(pages, page{lockKeys, locks})
-	if err := g.each(ctx, len(pages), max(1, 8/g.Parts), func(c caller, i int) error {
-		if i%g.Parts != g.Part-1 {
-			return nil
-		}
-		_, err := c.read(pages[i].from, pages[i].n)
-		return err
-	}); err != nil {
-		return fmt.Errorf("reading everything back: %w", err)
-	}
-	return nil
-}
-
-type page struct{ from, n history.Key }
-
-// pages covers the keys that no lease can take away.
-func (g *Generator) pages() []page {
-	pages := []page{{counterKeys, counters}, {resourceKeys, locks}, {watchedKeys, watched}}
-	keys, size := history.Key(g.Scenario.Keys), history.Key(max(1, min(500, 1<<19/g.Scenario.ValueBytes)))
-	for from := dataKeys; from < keys; from += size {
-		pages = append(pages, page{from, min(size, keys-from)})
-	}
-	return pages
 }
