@@ -31,8 +31,8 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 	case lent && s.auth.Enabled():
 		// Even a refusal is kept: the client could not tell a later copy's result from the first's.
 		owner = doorOwner
-	case refusal == rpctypes.ErrGRPCPermissionDenied && c.Session != 0 && s.ranForFormerUser(c):
-		return Result{Err: api.ErrResultDropped}
+	case refusal == rpctypes.ErrGRPCPermissionDenied && c.Session != 0:
+		return s.refuseStranger(c)
 	case refusal != nil:
 		return Result{Err: refusal} // The client may log in again, and retry under the same identity.
 	}
@@ -61,15 +61,26 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 	return result
 }
 
-// ranForFormerUser reports whether a copy of a write succeeded before its user was deleted, or
-// before authentication was turned on. To refuse this one would say that none had.
-func (s *Store) ranForFormerUser(c *api.Command) bool {
-	session := s.sessions.table.find(c.Session)
-	if session == nil || session.owner.number() == doorOwner || s.auth.HasID(session.owner.number()) {
-		return false
+// refuseStranger answers a write from a certificate that names no user, perhaps only for now.
+// Clients take "permission denied" to mean that no copy ran or will, so it is kept like any result,
+// and is not said of a write that ran, or may have, when there was such a user or no authentication.
+func (s *Store) refuseStranger(c *api.Command) Result {
+	denied := Result{Err: rpctypes.ErrGRPCPermissionDenied}
+	switch known := s.sessions.table.find(c.Session); {
+	case known == nil && s.sessions.table.len >= maxSessions/2: // Strangers must not crowd users out.
+		return denied
+	case known != nil && (known.owner.number() == doorOwner || s.auth.HasID(known.owner.number())):
+		return denied
 	}
-	result, ran := session.result(c.Sequence)
-	return ran && (result.Err == nil || result.Err == api.ErrResultDropped)
+	switch session, result := s.sessions.admit(c, 0, s.auth, s.index, s.clock); {
+	case session != nil:
+		s.sessions.keep(session, c.Sequence, denied)
+	case result.Err == nil:
+		return Result{Err: api.ErrResultDropped}
+	case result.Err == api.ErrResultDropped, result.Err == api.ErrForgotten:
+		return result
+	}
+	return denied
 }
 
 // As says who reads. It must come before the first Step; without it, nobody does.

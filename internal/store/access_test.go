@@ -90,6 +90,62 @@ func TestADeletedUserIsNotToldThatItsWriteWasRefused(t *testing.T) {
 	}
 }
 
+// changeUser adds the user "other" with every right, or deletes it.
+func changeUser(s *Store, add bool) {
+	asRoot := func(op api.Op, request proto.Message) {
+		body, _ := proto.Marshal(request)
+		apply(s, entryOf(&api.Command{Op: op, Body: body, Credential: api.Vouch("root")}))
+	}
+	if !add {
+		asRoot(api.Op_OP_AUTH_USER_DELETE, &pb.AuthUserDeleteRequest{Name: "other"})
+		return
+	}
+	asRoot(api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: "other"})
+	asRoot(api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: "other", Role: "root"})
+}
+
+func TestAWriteDeniedForWantOfAUserNeverRuns(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	changeUser(s, false)
+	denied := putAs(s, "other", 1, 0)
+	s = transferred(t, s)
+	changeUser(s, true)
+	if late := putAs(s, "other", 1, 0); denied.Err != rpctypes.ErrGRPCPermissionDenied || late.Err != denied.Err || s.Revision() != 1 {
+		t.Errorf("the copies got %v and %v, at revision %d", denied, late, s.Revision())
+	}
+	if next := putAs(s, "other", 2, 0); next.Err != nil {
+		t.Errorf("the next write got %v", next)
+	}
+}
+
+func TestAUserDeletedTwiceIsNotToldThatItsWriteWasRefused(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	putAs(s, "other", 1, 0)
+	changeUser(s, false)
+	changeUser(s, true)
+	putAs(s, "other", 2, 0)
+	changeUser(s, false)
+	if again := putAs(s, "other", 1, 0); again.Err != api.ErrForgotten {
+		t.Errorf("a copy of the write that was applied got %v", again)
+	}
+}
+
+func TestStrangersCannotCrowdOutUsersSessions(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	first := putAs(s, "root", 1, 0)
+	for id := range uint64(maxSessions) {
+		c := command(&pb.PutRequest{Key: []byte("k")})
+		c.Session, c.Sequence, c.Credential = 8+id, 1, api.Vouch("stranger")
+		apply(s, entryOf(c))
+	}
+	if again := putAs(s, "root", 1, 0); again.Err != nil || !bytes.Equal(again.Body, first.Body) {
+		t.Errorf("the retry got %v", again)
+	}
+}
+
 func TestADoorLendsItsSessionToAll(t *testing.T) {
 	s := newStore(t)
 	s.SetAuth(twoRoots())
