@@ -64,7 +64,7 @@ type call struct {
 	deadline      time.Duration
 	write         bool
 	forwarded     bool
-	skipped       bool  // the state has jumped ahead since, perhaps past a copy
+	doubted       bool  // a copy may run unseen: the state has jumped past it, or it comes after the answer
 	twin          *call // a later copy of the same write, which waits for the same result
 }
 
@@ -210,8 +210,9 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 
 // answerFor turns the result of one copy of a write into an answer for them all. A bad token is
 // refused before any look for an earlier result, and etcd's clients take that as leave to write again.
+// Nor is that refusal kept for a client's own identity, so a later copy runs if authentication is off by then.
 func (c *call) answerFor(result store.Result) service.Answer {
-	if c.skipped && (errors.Is(result.Err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty)) {
+	if c.doubted && (errors.Is(result.Err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty)) {
 		return service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
 	}
 	return service.Answer{Body: result.Body, Err: result.Err}
@@ -220,7 +221,7 @@ func (c *call) answerFor(result store.Result) service.Answer {
 // doubtCalls is told that the state has jumped ahead.
 func (d *door) doubtCalls() {
 	for _, c := range d.calls {
-		c.skipped = true
+		c.doubted = true
 	}
 }
 
@@ -253,6 +254,7 @@ func (r *Replica) resendBatches(n int) {
 			} else {
 				again = append(again, c)
 			}
+			c.doubted = c.doubted || c.Command.Session != r.boot
 			r.tally.resent++
 			r.again()
 		}
