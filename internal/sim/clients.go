@@ -32,6 +32,8 @@ type Load struct {
 	HedgeAfter time.Duration
 	// FollowsMembers makes a native client move only to the founders and the voters that it has been told of, as a real one does.
 	FollowsMembers bool
+	// Users turns authentication on, gives the clients credentials, and keeps changing their rights.
+	Users bool
 
 	Watchers, LeaseHolders int
 }
@@ -60,6 +62,7 @@ type clients struct {
 
 	workload workload
 	watchers []*watcher
+	users    *users // nil without authentication
 }
 
 // A session is a native client.
@@ -67,6 +70,7 @@ type session struct {
 	id, sequence, heard uint64
 	unanswered          []uint64
 	home, standby       *Machine
+	owned               bool // a write of its user's has succeeded with authentication on
 }
 
 // A request is one command, however many copies of it are sent.
@@ -74,6 +78,7 @@ type request struct {
 	op      history.Op
 	command *api.Command
 	session *session // nil for a stock client's
+	claim   *claim   // nil unless it is a user's other than root
 	copies  int
 	sent    bool
 	done    bool
@@ -88,6 +93,9 @@ func (cs *clients) start(c *Cluster) {
 		n := c.cfg.Replicas
 		cs.sessions = append(cs.sessions, &session{id: c.rand.Uint64() | 1, home: c.Machines[i%n], standby: c.Machines[(i+1+i/n)%n]})
 	}
+	if cs.load.Users {
+		cs.users = newUsers(c)
+	}
 	cs.startWorkload()
 	for range cs.load.Watchers {
 		cs.startWatcher()
@@ -100,6 +108,14 @@ func (cs *clients) windDown() {
 }
 
 func (cs *clients) stop() { cs.stopped = true }
+
+// trusted returns a session whose requests are never denied.
+func (cs *clients) trusted() *session {
+	if cs.users != nil {
+		return cs.users.session
+	}
+	return pick(cs.c.rand, cs.sessions...)
+}
 
 // submit sends a request as a stock client of m, or else from the session.
 func (cs *clients) submit(r *request, s *session, m *Machine) {
@@ -192,13 +208,17 @@ func (cs *clients) send(r *request, m *Machine) {
 	if s := r.session; s != nil {
 		command.LowestUnanswered = s.unanswered[0]
 	}
+	logins := 0
+	if cs.users != nil {
+		command.Credential, logins = cs.users.present(r)
+	}
 	kind, err := store.Check(command.Op, command.Body)
 	if err != nil {
 		panic(err)
 	}
 	reply := func(a service.Answer) {
 		if !c.chance(c.cfg.Noise.Loss) {
-			c.After(c.around(c.cfg.Latency), func() { cs.receive(r, m, kind, a) })
+			c.After(c.around(c.cfg.Latency), func() { cs.receive(r, logins, m, kind, a) })
 		}
 	}
 	c.After(c.around(c.cfg.Latency), func() {
@@ -230,7 +250,7 @@ func (p *process) submit(command *api.Command, kind store.Kind, repeat bool, now
 	}
 }
 
-func (cs *clients) receive(r *request, from *Machine, kind store.Kind, a service.Answer) {
+func (cs *clients) receive(r *request, logins int, from *Machine, kind store.Kind, a service.Answer) {
 	c, s := cs.c, r.session
 	if s != nil {
 		s.heard = max(s.heard, a.Index)
@@ -242,6 +262,7 @@ func (cs *clients) receive(r *request, from *Machine, kind store.Kind, a service
 		c.Reached["outcome unknown"]++
 	}
 	switch {
+	case r.claim != nil && cs.users.receive(r, logins, from, a):
 	case r.done:
 		if s != nil && kind == store.Write && a.Body != nil {
 			if c.Reached["second copy got the first's result"]++; !bytes.Equal(a.Body, r.answer.Body) {
@@ -275,7 +296,7 @@ func (cs *clients) end(r *request, outcome history.Outcome) {
 	if outcome == history.OK && cs.c.tamper == nil {
 		r.finish(&r.op, r.answer)
 	}
-	if !members.Changes(r.command.Op) {
+	if r.op.Kind != 0 { // or else it is about members or users
 		cs.history = append(cs.history, r.op)
 	}
 }

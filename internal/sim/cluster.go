@@ -190,6 +190,9 @@ func (c *Cluster) Finish() {
 	require("replicas and watchers to catch up", func() bool {
 		return !slices.ContainsFunc(c.Members(), func(m *Machine) bool { return m.store.Revision() < revision }) && c.clients.watchersReach(revision)
 	})
+	if c.clients.users != nil {
+		require("replicas to agree on users and roles", c.clients.users.obeyed)
+	}
 	c.clients.check()
 }
 

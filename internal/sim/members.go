@@ -99,7 +99,7 @@ func (c *Cluster) ask(op api.Op, body proto.Message, done func(error)) {
 		c.trace("--", "%s", outcome)
 		c.Reached[outcome]++
 		done(a.Err)
-	}}, pick(c.rand, c.clients.sessions...), nil)
+	}}, c.clients.trusted(), nil)
 }
 
 // settled reports whether every request is answered, every promotion made, and only members serve.

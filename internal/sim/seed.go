@@ -31,6 +31,16 @@ func SeedWithChanges(seed uint64, trace io.Writer, verbose bool) Result {
 	return run(cfg, trace, verbose)
 }
 
+// SeedWithUsers is like Seed, but with authentication on, and an administrator who keeps changing
+// who may do what. In every fourth seed the members change too.
+func SeedWithUsers(seed uint64, trace io.Writer, verbose bool) Result {
+	cfg := randomConfig(seed)
+	if cfg.Load.Users = true; seed%4 == 0 {
+		cfg.Spares = 3
+	}
+	return run(cfg, trace, verbose)
+}
+
 func run(cfg Config, trace io.Writer, verbose bool) (result Result) {
 	cfg.Trace, cfg.Verbose, cfg.Fail = trace, verbose, func(v Violation) { panic(v) }
 	c := New(cfg)

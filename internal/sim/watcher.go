@@ -26,6 +26,7 @@ type sink struct {
 	*watcher
 	p      *process
 	stream *watch.Stream
+	as     *credential // nil for root, or without authentication
 }
 
 func (cs *clients) startWatcher() {
@@ -60,10 +61,14 @@ func (w *watcher) tend() {
 	}
 	s := &sink{watcher: w, p: p}
 	w.sink = s
+	var presented []byte
+	if us := w.cs.users; us != nil {
+		s.as, presented = us.watchAs(p.Machine)
+	}
 	p.post(input{do: func(time.Duration) {
 		if s.stream = p.replica.OpenWatch(s); s.stream != nil {
 			c.Reached["watch resumed"]++
-			s.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+			s.stream.As(presented).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 				Key: keyBytes(w.from), RangeEnd: keyBytes(w.to), StartRevision: w.next, ProgressNotify: true}}})
 		}
 	}})
@@ -92,6 +97,9 @@ func (s *sink) Send(head, events []byte) (room bool) {
 	}
 	response := decode(slices.Concat(head, events), new(pb.WatchResponse))
 	switch {
+	case response.Canceled && response.CompactRevision == 0 && s.as != nil:
+		c.Reached["watch refused"]++
+		s.leave()
 	case response.Canceled:
 		if c.Reached["watch compacted"]++; response.CompactRevision < s.next {
 			c.fail("watch", "a watch from revision %d was ended with %v", s.next, response)
@@ -106,7 +114,9 @@ func (s *sink) Send(head, events []byte) (room bool) {
 	}
 	for _, e := range response.Events {
 		s.record(history.Op{Kind: history.WatchEvent, Key: keyOf(e.Kv.Key), Revision: e.Kv.ModRevision, Value: binary.BigEndian.Uint64(e.Kv.Value)})
-		s.next = e.Kv.ModRevision + 1
+		if s.next = e.Kv.ModRevision + 1; s.as != nil {
+			s.cs.users.shown(binary.BigEndian.Uint64(e.Kv.Value), *s.as)
+		}
 	}
 	if c.chance(0.05) { // the client is slow to read
 		c.After(c.upTo(200*time.Millisecond), func() { s.onLoop((*watch.Stream).Resume) })

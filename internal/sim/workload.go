@@ -76,12 +76,21 @@ func (cs *clients) arrive() {
 	s := pick(c.rand, cs.sessions...)
 	for ; n > 0 && cs.outstanding < cs.load.MaxOutstanding; n-- {
 		if c.chance(cs.load.Stock) {
-			cs.submit(cs.anyRequest(), nil, pick(c.rand, c.Machines...))
+			cs.submit(cs.requestOf(nil), nil, pick(c.rand, c.Machines...))
 		} else {
-			cs.submit(cs.anyRequest(), s, nil)
+			cs.submit(cs.requestOf(s), s, nil)
 		}
 	}
 	c.After(c.gap(cs.load.Every), cs.arrive)
+}
+
+// requestOf makes up a session's next request, or a stock client's.
+func (cs *clients) requestOf(s *session) *request {
+	r := cs.anyRequest()
+	if cs.users != nil {
+		cs.users.sign(r, s)
+	}
+	return r
 }
 
 func (cs *clients) anyRequest() *request {
@@ -190,7 +199,7 @@ func (cs *clients) holdLease() {
 		return
 	}
 	cs.workload.leases++
-	id, s := cs.workload.leases, pick(cs.c.rand, cs.sessions...)
+	id, s := cs.workload.leases, cs.trusted()
 	cs.submit(&request{
 		op:      history.Op{Kind: history.Renew, Lease: id, TTL: leaseSeconds * time.Second},
 		command: command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: id, TTL: leaseSeconds}),
@@ -227,6 +236,9 @@ func (cs *clients) renewLater(id int64, s *session) {
 // noteChange records the reads of a perfect client, just before and just after a leased key
 // goes, so that the history has the exact time of every expiry.
 func (cs *clients) noteChange(change store.Change) {
+	if cs.users != nil {
+		cs.users.noteChange(change)
+	}
 	key := keyOf(change.Key())
 	put, isLeased := cs.workload.leasedAs[key]
 	switch now := cs.c.now; {
