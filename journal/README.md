@@ -18,6 +18,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest.
 - [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
 - [overload](overload.md): doors forward a window and refuse the excess, and a surge in demand excuses delay.
+- [starved-machines](starved-machines.md): where every answer is late, the door waits for a long queue before it refuses modest clients.
 - [huge reads](huge-reads.md): the memory for a large response is prepared off the loop, and a relay gives such reads their own link.
 - [healthy-tail](healthy-tail.md): no tuning moved the healthy p99, but fresh memory did, so buffers are reused and the heap is touched ahead.
 
