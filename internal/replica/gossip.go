@@ -42,7 +42,8 @@ type peer struct {
 	// The latest counts of packets to it, and from it in its present run.
 	packetsOut, packetsIn Packets
 
-	fetchBoot, fetchNumber uint64 // of its latest fetch
+	fetchBoot, fetchNumber uint64  // of its latest fetch
+	batch                  batchID // the latest that it has forwarded
 	yield                  yield
 }
 

@@ -117,7 +117,9 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	case m.Report != nil:
 		r.receiveReport(p, m)
 	case m.Forward != nil:
-		r.takeBatch(m.Forward, from, m.Holders)
+		if !r.mayHaveHad(p, m) {
+			r.takeBatch(m.Forward, from, m.Holders)
+		}
 	case m.Copy != nil:
 		r.receiveCopy(m.Copy)
 	case m.Want != nil && r.role == raft.StateLeader:

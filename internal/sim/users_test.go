@@ -31,49 +31,60 @@ func TestSeedsWithUsers(t *testing.T) {
 	testSeeds(t, SeedWithUsers, count, rareAccess)
 }
 
-// The refusal of a token is not kept, so it says nothing of a copy that is still on its way.
-func TestABadTokenIsNoRefusalWhileACopyMayYetRun(t *testing.T) {
-	c := founded(t, Config{Replicas: 3})
-	door, leader := followers(c)[0], c.Leader()
-	write := func(command *api.Command) (answer *service.Answer) {
-		door.process.post(input{do: func(now time.Duration) {
-			door.process.submit(command, store.Write, false, now, func(a service.Answer) { answer = &a })
-		}})
-		within(t, c, 5*time.Second, "an answer", func() bool { return answer != nil })
-		return answer
-	}
-	asRoot := func(op api.Op, body proto.Message) {
-		change := command(op, body)
-		if change.Credential = api.Vouch(auth.Root); write(change).Err != nil {
-			t.Fatalf("%v failed", op)
-		}
-	}
-	asRoot(api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: auth.Root})
-	asRoot(api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: auth.Root, Role: auth.Root})
-	asRoot(api.Op_OP_AUTH_ENABLE, &pb.AuthEnableRequest{})
+// writeThrough makes one call, and returns its answer.
+func writeThrough(t *testing.T, door *Machine, write *api.Command) (answer *service.Answer) {
+	t.Helper()
+	door.process.post(input{do: func(now time.Duration) {
+		door.process.submit(write, store.Write, false, now, func(a service.Answer) { answer = &a })
+	}})
+	within(t, door.c, 5*time.Second, "an answer", func() bool { return answer != nil })
+	return answer
+}
 
-	// The door's first batch is held up, so it sends the write again.
-	var late wire.Message
-	c.overhear = func(_, _ *Machine, m *wire.Message) {
-		if len(m.Forward.GetCommands()) > 0 && late.Forward == nil {
-			late.Boot, late.Forward, m.Forward = m.Boot, m.Forward, nil
-		}
+func asRoot(t *testing.T, door *Machine, op api.Op, body proto.Message) {
+	t.Helper()
+	change := command(op, body)
+	if change.Credential = api.Vouch(auth.Root); writeThrough(t, door, change).Err != nil {
+		t.Fatalf("%v failed", op)
 	}
-	put := func() *api.Command {
-		put := command(api.Op_OP_PUT, &pb.PutRequest{Key: keyBytes(scripted)})
-		put.Session, put.Sequence, put.Credential = 7, 1, []byte("void")
-		return put
-	}
-	first := write(put())
-	if again := write(put()); again.Outcome != service.Final || again.Err == nil {
-		t.Errorf("a retry got %+v, and not the reason", again)
-	}
-	asRoot(api.Op_OP_AUTH_DISABLE, &pb.AuthDisableRequest{})
-	leader.process.post(input{from: door.id, message: &late})
-	if c.Run(time.Second); leader.store.Revision() != 2 {
-		t.Fatal("the late copy did not run, so this shows nothing")
-	}
-	if first.Outcome != service.Unknown {
-		t.Errorf("the write ran after the answer %+v", first)
+}
+
+// The refusal of a token is not kept, so another copy of the write would run with authentication off.
+func TestAWriteRefusedForItsTokenNeverRuns(t *testing.T) {
+	for _, fate := range []string{"held up", "duplicated"} {
+		t.Run(fate, func(t *testing.T) {
+			c := founded(t, Config{Replicas: 3})
+			door, leader := followers(c)[0], c.Leader()
+			asRoot(t, door, api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: auth.Root})
+			asRoot(t, door, api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: auth.Root, Role: auth.Root})
+			asRoot(t, door, api.Op_OP_AUTH_ENABLE, &pb.AuthEnableRequest{})
+
+			var late *wire.Message // the door's first batch
+			c.overhear = func(_, _ *Machine, m *wire.Message) {
+				if len(m.Forward.GetCommands()) > 0 && late == nil {
+					if late = proto.CloneOf(m); fate != "duplicated" {
+						m.Forward = nil
+					}
+				}
+			}
+			put := func() *service.Answer {
+				put := command(api.Op_OP_PUT, &pb.PutRequest{Key: keyBytes(scripted)})
+				put.Session, put.Sequence, put.Credential = 7, 1, []byte("void")
+				return writeThrough(t, door, put)
+			}
+			first := put()
+			if again := put(); again.Outcome != service.Final || again.Err == nil {
+				t.Errorf("a retry got %+v, and not the reason", again)
+			}
+			asRoot(t, door, api.Op_OP_AUTH_DISABLE, &pb.AuthDisableRequest{})
+			leader.process.post(input{from: door.id, message: late})
+			if c.Run(time.Second); leader.store.Revision() > 1 && first.Outcome != service.Unknown {
+				t.Errorf("the write ran after the answer %+v", first)
+			}
+			// Another leader would not know that the batch had been overtaken.
+			if fate != "duplicated" && first.Outcome != service.Unknown {
+				t.Errorf("with a copy still on its way, the answer was %+v", first)
+			}
+		})
 	}
 }
