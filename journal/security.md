@@ -47,7 +47,7 @@ A second secure run collapsed in the load generator, on a crowded machine, befor
 the caller's stack, which the client otherwise keeps shallow, and each new connection costs a handshake. Neither was measured.
 
 Two small runs checked only answers, with `--secure` at 1,000 and 2,000 commands a second: `replace-member` failed no command, and two minutes of `random`
-(seed 11, `f8ae6d7`) had no violation, crash or lost lease. The simulator does not turn authentication on.
+(seed 11, `f8ae6d7`) had no violation, crash or lost lease. The simulator came later, and [found four bugs](simulator.md#with-authentication-on).
 
 ## The comparison with etcd
 

@@ -123,8 +123,52 @@ The random seeds found no wrong answer, only stalls. The one wrong answer came f
 | script | Two regressions from tuning: brief pauses were blamed on the network, and a fault that follows the leader caused 41 changes a minute. | A replica's own word corrects the name; the back-off lasts. Now 8. |
 | fuzz | Raft panicked on a term that overflows, and on an answer to a read round never begun. | Such messages are ignored. |
 
+## With authentication on
+
+`TestSeedsWithUsers` has the same faults and checks, and in every fourth seed the members change too. The other seeds draw no random number for it: twelve of them
+were compared before and after, message for message. Two users log in for tokens, at any replica however stale, and two have certificates. Root
+grants and revokes, changes passwords, deletes and adds users and roles, and in half the seeds turns authentication off and on.
+
+Root makes one change at a time, so a request can only have met the policies from the last acknowledged when it began to the last asked for. Those are kept
+in a small model of their own.
+
+- Each success, each kind of denial, and each put that is committed unanswered must be what one of those policies gives.
+- A write that package `client` would report as not applied must never be, before or after.
+- Root sends copies of another user's writes, and must be denied.
+- A watcher is shown a put only if it could read under some policy since.
+- Wherever a user logs in, the users and roles must equal, to the byte, some that were asked for. In the end every member must have the last.
+
+The first 1,500 seeds found the first two of these bugs. All four come of a refusal that was made before looking at the session, and so was not kept.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| seeds 70, 637 | A certificate that named no user was denied a write. The user was added, and **another copy ran**. | That denial is kept like any result. Such callers get sessions only while half of them are free. |
+| seed 230 | A user was deleted, added and deleted again. Its retry of a write that had run was told **"permission denied"**. | It is told that the write may have run. |
+| reasoning, then a script | A door forwarded a write twice, and refused its token for good on the first copy. The second ran, with authentication off by then. | After forwarding twice, a door says that the outcome is unknown. |
+| seed 8860 | The same, but the network had duplicated the batch, which TCP does not do. | Once there are users, a leader takes no batch twice. |
+
+The last two could have had one cure, reasoned about and not built: each batch could say how often authentication had been turned off, and the store skip those from before.
+That changes the log's format, and what an old log means.
+
+With all four fixes, seeds 1 to 31,000 had no violation: 3,505,069 writes acknowledged, 1,362,062 requests denied, 428,204 users deleted, 285,838 borrowed identities
+refused, and 4,090 retries with a new token of a put that had already run. The last bug took about 15,000 seeds to show once, so others as rare may remain.
+
+Four planted bugs were caught at `59baffd`. The first two are kept; each costs a build of the simulator.
+
+| Bug | First seed | Check |
+|---|--:|---|
+| a door gives a kept result to any user | 4 | access |
+| a denial is not kept | 16 | exactly once |
+| a token outlives its password | 1 | access |
+| a watch outlives its permission | 1 | access |
+
+Not covered: package `login` (bcrypt, and a token's expiry), TLS, relays, serializable reads, permissions for parts of a range, and leases held by anyone but root.
+The client is a model of package `client`'s rules.
+
 ## Where the test was wrong
 
+- With authentication on, it took "applied, but the result is no longer kept" to be only for a deleted user. It is also right for a write that ran
+  before authentication was turned on, from a certificate whose user has yet to be added. It now requires that some policy denies the caller, and that a put did run.
 - The ledger forgot how far a run had applied when a whole copy emptied its store, and called its vote premature. It now keeps the furthest index.
 - `history` counted every 100 ms slot with a prompt write as time with a quorum. On seed 14525 that made 4.1 s, of which the
   only replica had been running for 3.35. It now subtracts the exact times when no majority was running, and nothing else.
