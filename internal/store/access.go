@@ -67,8 +67,9 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 func (s *Store) refuseStranger(c *api.Command) Result {
 	denied := Result{Err: rpctypes.ErrGRPCPermissionDenied}
 	switch known := s.sessions.table.find(c.Session); {
-	case known == nil && s.sessions.table.len >= maxSessions/2: // Strangers must not crowd users out.
-		return denied
+	case known == nil && s.sessions.table.len >= maxSessions/2:
+		// Strangers must not crowd users out, and a denial that is not kept would promise too much.
+		return Result{Err: api.ErrForgotten}
 	case known != nil && (known.owner.number() == doorOwner || s.auth.HasID(known.owner.number())):
 		return denied
 	}

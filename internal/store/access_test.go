@@ -146,6 +146,22 @@ func TestStrangersCannotCrowdOutUsersSessions(t *testing.T) {
 	}
 }
 
+func TestADenialThatCannotBeKeptIsNotGiven(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	changeUser(s, false)
+	for id := range uint64(maxSessions / 2) {
+		c := command(&pb.PutRequest{Key: []byte("k")})
+		c.Session, c.Sequence, c.Credential = 8+id, 1, api.Vouch("stranger")
+		apply(s, entryOf(c))
+	}
+	first := putAs(s, "other", 1, 0)
+	changeUser(s, true)
+	if late := putAs(s, "other", 1, 0); first.Err != api.ErrForgotten {
+		t.Errorf("the first copy got %v, and a later one %v", first, late)
+	}
+}
+
 func TestADoorLendsItsSessionToAll(t *testing.T) {
 	s := newStore(t)
 	s.SetAuth(twoRoots())
