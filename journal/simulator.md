@@ -168,7 +168,7 @@ The client is a model of package `client`'s rules.
 ## Where the test was wrong
 
 - With authentication on, it took "applied, but the result is no longer kept" to be only for a deleted user. It is also right for a write that ran
-  before authentication was turned on, from a certificate whose user has yet to be added. It now requires that some policy denies the caller, and that a put did run.
+  before authentication was turned on, from a certificate whose user has yet to be added. It now requires that the certificate named no user meanwhile, and that a put did run ([eighth reading](test-changes.md#eighth-reading)).
 - The ledger forgot how far a run had applied when a whole copy emptied its store, and called its vote premature. It now keeps the furthest index.
 - `history` counted every 100 ms slot with a prompt write as time with a quorum. On seed 14525 that made 4.1 s, of which the
   only replica had been running for 3.35. It now subtracts the exact times when no majority was running, and nothing else.

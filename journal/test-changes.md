@@ -174,3 +174,19 @@ By a reader who wrote none of the code or tests concerned. Of 23 bugs planted, 1
 - Refusals do not prolong the swamped state. A lasting overload by many small clients should therefore swing between one tolerable wait and eight.
 - A tolerable wait grows with the network's delay, and so do those eight: about 0.85 s at 20 ms a round trip.
 - A stall within an overload leaves next to no capacity, so modest clients are then refused as before, for `overloadLingers` at least.
+
+## Eighth reading
+
+By a reader who wrote none of the code or tests concerned. Of 12 bugs planted, 8 were caught, and one more is now.
+
+| Change | As strict? | Planted |
+|---|---|---|
+| `7729189`: `TestAGreedyClientIsRefusedBeforeTheDoorIsSwamped` | **Accepted.** It only adds a check. | Two of three: sparing the greedy client, and refusing the modest one. It still passes if a client is modest up to the whole capacity. |
+| `7729189`: `TestOneConfiguredEndpointWithALeaderKeepsARelay` | **Accepted**, likewise. | All three: asking only the voters found, only the first, and only slow ones. |
+| `9794db4`: `TestADenialThatCannotBeKeptIsNotGiven` | **Accepted**, likewise. | Three of five: the old denial, "it was applied", and a limit one higher. Not caught: half the limit, and an unknown outcome for a stranger that already has a session. Both only withhold a denial. |
+| `0ec1871`: the simulator's check of "applied, but the result is no longer kept", [corrected after it fired](simulator.md#where-the-test-was-wrong) | **It was wrong, but its replacement was looser.** Now tightened. | One, missed. |
+
+**The simulator's check.** The first version was never committed, so it was rebuilt from its description: the user must have been deleted. In 120 seeds that would have fired twice,
+each time on a true answer to a certificate whose user had yet to be added. The replacement asked only that some policy deny the caller, which also excuses a user who exists and has merely lost a right.
+A store planted to withhold such a user's result passed it on all 120 seeds, and would have failed the first version. The check now requires a certificate that named no user under some policy that the request could have met.
+That catches the planted bug at seed 19, and passes seeds 1 to 400. It allows nothing that the replacement refused, and has had no other reader.

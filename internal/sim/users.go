@@ -78,6 +78,12 @@ func (us *users) require(r *request, err error) {
 	}
 }
 
+// wasStranger reports whether a request may have met a policy in which its certificate named no user.
+func (us *users) wasStranger(cl *claim) bool {
+	user := cl.credential().user
+	return user%2 == 1 && slices.ContainsFunc(us.policies[cl.since:], func(p policy) bool { return p.enabled && p.accounts[user].password == 0 })
+}
+
 func newUsers(c *Cluster) *users {
 	us := &users{byValue: map[uint64]*request{}}
 	for user := range us.held {
@@ -159,8 +165,8 @@ func (us *users) receive(r *request, n int, from *Machine, a service.Answer) (ha
 	case errors.Is(a.Err, api.ErrForgotten), errors.Is(a.Err, api.ErrResultDropped):
 		us.c.Reached["a deleted user's write: "+a.Err.Error()]++
 		dropped := errors.Is(a.Err, api.ErrResultDropped)
-		if dropped {
-			us.require(r, rpctypes.ErrGRPCPermissionDenied) // or it would have had the result
+		if dropped && !us.wasStranger(cl) {
+			us.c.fail("exactly-once", "%s withheld the result of a %v from a user who existed throughout", from.name, &r.op)
 		}
 		if dropped && r.op.Kind == history.Put && !cl.applied || !dropped && !us.latest().accounts[cl.credential().user].deleted {
 			us.c.fail("exactly-once", "%s answered a %v with: %v", from.name, &r.op, a.Err)
