@@ -84,7 +84,11 @@ func (r *router) logIn(at *attempt, request *pb.AuthenticateRequest) {
 	a := &r.account
 	if err == nil || errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
 		a.token, a.renewAt, err = []byte(resp.GetToken()), time.Time{}, nil
-		a.logins++
+		if a.logins++; len(a.token) == 0 {
+			// Authentication is off. With no token at all, the client would pass for its certificate once
+			// that is on. This one is refused instead, and so it logs in.
+			a.token = []byte("none")
+		}
 	}
 	if token, ok := api.ParseToken(a.token); ok && err == nil {
 		life := max(time.Until(token.Expiry()), 2*minRenewDelay)

@@ -325,6 +325,21 @@ func TestClientsOutliveTheirTokens(t *testing.T) {
 	}))
 }
 
+// Taken for its certificate, the client would be denied for good, even a retry of a write that had run.
+func TestALoginWhileAuthenticationIsOffIsRepeatedOnceItIsOn(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, 1)
+	ctx := patient(t)
+	s.addUser("alice")
+	s.do(s.root.AuthDisable(ctx))
+	cli := s.connect(client.New, clientv3.Config{TLS: s.guest, Username: "alice", Password: "alice"})
+	s.do(cli.Put(ctx, "alice/key", "off"))
+	s.do(cli.MemberList(ctx))
+	s.do(cli.AuthStatus(ctx)) // by gRPC
+	s.do(s.root.AuthEnable(ctx))
+	s.do(cli.Put(ctx, "alice/key", "on"))
+}
+
 // greetPeer returns whether a replica's peer port will talk, as it does even to refuse a greeting.
 func greetPeer(t *testing.T, address string, config *tls.Config) bool {
 	conn := dial(t, address, nil)
