@@ -192,6 +192,68 @@ And on the development machine, where other work ran at idle priority and memory
 Those last four were made to find when the leader changes, and it never did. We take the two runs above to have changed it in the closing steps, as [load that creeps](overload.md) does, but have not shown it.
 Writes that are refused for load are not sent again in `surge`; only those that time out are.
 
+## Every workload three times, at 9794db4
+
+On the development machine, on a day when its host was busy. For the first 45 minutes the host took up to half of every core ([starved-machines.md](starved-machines.md)), so we waited.
+In these runs it took from nothing to 0.8 of a core on average, more towards the end, and 1.3 cores in the last `-disk` run. This machine is slow to supply fresh memory. No run had a wrong answer, and none of Steadyhand's
+had a crash, a lost lease, a stuck lock or a watcher left behind. None is left out. The client's login has changed by four lines since.
+
+**This is not the whole comparison.** The baseline ran once, and not always next to our run. etcd ran once on five workloads. Their `writes`, `mixed`, `slow-leader` and `slow-follower` shared the machine with tests at idle priority, which ours did not,
+so the table does not show that we are faster than the baseline there.
+
+| Workload | Run | Healthy p99 | Whole-run p99 | Recoveries | Worst settled p99 | Stalled | Failed | Leader changes | Peak MiB |
+|---|---|--:|--:|---|--:|--:|--:|--:|--:|
+| `writes` | 1 | 5.9 | 5.9 |  |  | 0 | 0 | 0 | 3,697 |
+|  | 2 | 7.2 | 7.2 |  |  | 0 | 0 | 0 | 3,687 |
+|  | 3 | 7.2 | 7.2 |  |  | 0 | 0 | 0 | 3,698 |
+|  | baseline | 11.6 | 11.6 |  |  | 200 | 0 | 0 | 3,615 |
+|  | etcd | never | never |  |  | 40,000 | 1,695,511 | 0 | 2,011 |
+| `mixed` | 1 | 5.1 | 5.1 |  |  | 0 | 0 | 0 | 3,585 |
+|  | 2 | 5.6 | 5.6 |  |  | 0 | 0 | 0 | 3,640 |
+|  | 3 | 7.5 | 7.5 |  |  | 0 | 0 | 0 | 3,612 |
+|  | baseline | 7.4 | 7.4 |  |  | 0 | 0 | 0 | 3,555 |
+| `slow-leader` | 1 | 6.0 | 8.1 | 0; 100; 50 | 8.2 | 200 | 0 | 3 | 3,939 |
+|  | 2 | 7.6 | 9.3 | 350; 100; 50 | 12.6 | 300 | 0 | 3 | 3,950 |
+|  | 3 | 10.7 | 10.8 | 0; 100; 0 | 10.7 | 300 | 0 | 3 | 3,902 |
+|  | baseline | 10.2 | 11.6 | 0; 100; 100 | 14.8 | 600 | 0 | 3 | 3,945 |
+|  | etcd | never | never | never; never; never | never | 70,000 | 3,716,257 | 2 | 2,706 |
+| `slow-follower` | 1 | 7.2 | 8.5 | 0; 0; 100 | 8.0 | 0 | 0 | 0 | 3,880 |
+|  | 2 | 8.3 | 9.5 | 0; 0; 100 | 10.3 | 200 | 0 | 0 | 3,792 |
+|  | 3 | 9.0 | 9.3 | 0; 0; 0 | 9.2 | 200 | 0 | 0 | 3,851 |
+|  | baseline | 13.7 | 13.6 | 0; 0; 0 | 15.2 | 1,100 | 0 | 0 | 3,866 |
+| `two-slow` | 1 | 7.2 | 1,441 | 200; **6,650**; **6,050** | 33.5 | 6,300 | **1,851** | 3 | 3,873 |
+|  | 2 | 5.5 | 43.0 | 200; 200; 1,000 | 8.0 | 1,500 | 0 | 3 | 3,998 |
+|  | 3 | 7.6 | 17.2 | 200; 200; **6,550** | 21.0 | 2,100 | 0 | 3 | 3,897 |
+|  | baseline | 4.9 | never | 200; **10,600**; **never** | never | 9,500 | **70,621** | 3 | 3,867 |
+|  | etcd | never | never | never; never; never | never | 85,000 | 5,083,935 | 0 | 4,942 |
+| `laggard` | 1 | 6.7 | 6.9 | 0 | 6.3 | 100 | 0 | 0 | 3,925 |
+|  | 2 | 9.6 | 9.0 | 0 | 8.2 | 0 | 0 | 0 | 3,846 |
+|  | 3 | 7.8 | 8.2 | 0 | 7.8 | 0 | 0 | 0 | 3,863 |
+|  | baseline | 7.0 | 7.8 | 0 | 6.4 | 100 | 0 | 0 | 3,874 |
+| `rebuild` | 1 | 7.1 | 9.3 | 0; 100; **11,050** | 18.8 | 400 | 0 | 1 | 3,756 |
+|  | 2 | 7.5 | 15.2 | 700; **never**; **11,800** | 24.6 | 1,000 | 0 | 1 | 3,939 |
+|  | 3 | 10.1 | 12.3 | 0; 100; 100 | 18.3 | 400 | 0 | 1 | 3,934 |
+|  | baseline | 6.0 | 9.7 | 0; 100; **never** | 14.2 | 200 | 0 | 1 | 3,915 |
+| `slow-majority` | 1 | 5.0 | 588 | never | 616 | 12,300 | 0 | 0 | 3,642 |
+|  | 2 | 9.5 | 658 | never | 718 | 12,400 | 0 | 1 | 3,621 |
+|  | 3 | 6.8 | 642 | never | 611 | 12,300 | 0 | 1 | 3,631 |
+|  | baseline | 4.9 | 582 | never | 584 | 12,300 | 0 | 0 | 3,575 |
+| `writes -disk` | 1 | 125 | 125 |  |  | 19,000 | 0 | 0 | 3,672 |
+|  | 2 | 1,105 | 1,105 |  |  | 30,200 | **11,818** | 0 | 3,693 |
+|  | 3 | never | never |  |  | 36,700 | **256,248** | 5 | 3,986 |
+
+etcd gave no result on `mixed`, where it still did not answer a minute after the load, nor on `slow-follower`, which we stopped after seven minutes. Two of its replicas died in `two-slow`.
+Ours had a watch p99 of 18 to 29 in `mixed`, and after `slow-majority` was healthy in the second second. Its "never" is expected: three disks are slow.
+
+**Promise 3 was missed in two of the three `two-slow` runs, and the recovery from `rebuild`'s closing pause and kill in two of three**, by the referee's measure. All six had passed at `f67bb53` on the quiet machine.
+
+- In the first `two-slow` the slow pair was convicted, and the leader replaced, within 50 ms, and yet the median was over 100 ms for the next four seconds. The baseline's run, straight after, was worse.
+- We watched the second, which had a milder bout in the same second. The healthy replicas' doors were all but empty, and they went on applying at the usual rate. From its 55th second the clients' process was taking
+  100 fresh huge pages a second, and 270 in the bout, with three cores idle. So we think that the clients were waiting for memory, as [they have before](client-backlog.md). That is inferred, and was not seen in the first run.
+- The other misses are single seconds of 18 to 48 ms, late in a fault or during the catch-up after it. With two replicas out, any pause of the other three shows.
+
+**`writes -disk` missed in all three runs, and failed commands in two.** See [what the disk can take](checkpoint-chain.md#smaller-steps-and-what-the-disk-can-take). Two more runs of the older code, while the host was at its busiest, failed 1.1 and 0.9 million.
+
 ## Earlier commits, on the same kind of machine
 
 | Commit | Workload | Result |

@@ -77,3 +77,21 @@ In the simulator a quorum was then never at it together, where it had been a thi
 
 We think that waiting only moved the loading's checkpoints into the run, larger, and near the size at which they stop being paced. The disk is virtual and shared, and its speed plainly varies, but we did not measure it apart.
 No command failed in any of these. **So one disk under five replicas still misses 25 ms in some runs**, in the seconds after a bulk load. `rebuild -disk` at `f67bb53`, once, was clean: healthy p99 22.5, the wipe settled at 5.5, every recovery 0.
+
+### Smaller steps, and what the disk can take
+
+We then read the disk's counters through whole runs. Five replicas need about 330 MB/s for their logs at 60,000 writes a second, and some 190 more for checkpoints just after loading.
+The disk is not one speed. It took 1,200 to 1,600 MB/s while the keys were stored, and in one run then gave **505 to 645 MB/s for 35 s**, with each write slower than the last, before going back to 1,100 under the same load.
+That looks like its host's cache filling, which we cannot see. At that speed there is next to nothing to spare, however the work is arranged.
+
+A log sync waits for whatever else is queued, so smaller steps should still help. And steps that grow with the time a flush takes also grow when the cause is a queue, which lengthens it. We tried both cures, once each, without committing them:
+
+| Checkpoint step; zeroing step; steps grow beyond | p50 | p99 | The disk meanwhile, MB/s |
+|---|--:|--:|--:|
+| 1 MiB; 2 MiB; at once (as it is) | 11 ms | 125 ms | not read |
+| 512 KiB; 512 KiB; 40 ms | 22 ms | 877 ms | 505 to 645 for most of it |
+| 200 KiB; 256 KiB; 150 ms | 5.2 ms | 43 ms | up to 1,100 |
+
+The disk's own state differed more than the builds did, so these rank nothing. The smallest steps had a clear cost: the checkpoints fell so far behind the loading that every replica wrote a whole 3 GB instead of a 1 GB increment.
+**Nothing was changed.** What is left to try is writing fewer bytes: new log segments are zeroed before use, which doubles the log's traffic until the pool of them has grown. A fair trial needs a disk of steady speed.
+Two later runs of the unchanged code were worse still: a p99 of 1,105 ms with 11,818 commands failed, and then 256,248 failed, with five changes of leader.
