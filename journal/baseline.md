@@ -198,7 +198,7 @@ On the development machine, on a day when its host was busy. For the first 45 mi
 In these runs it took from nothing to 0.8 of a core on average, more towards the end, and 1.3 cores in the last `-disk` run. This machine is slow to supply fresh memory. No run had a wrong answer, and none of Steadyhand's
 had a crash, a lost lease, a stuck lock or a watcher left behind. None is left out. The client's login has changed by four lines since.
 
-**This is not the whole comparison.** The baseline ran once, and not always next to our run. etcd ran once on five workloads. Their `writes`, `mixed`, `slow-leader` and `slow-follower` shared the machine with tests at idle priority, which ours did not,
+**This is not the whole comparison.** The baseline ran once, and not always next to our run. etcd ran once on five workloads. Their `writes`, `mixed`, `slow-leader` and `slow-follower` shared the machine with tests at idle priority, and ours only with a few small ones,
 so the table does not show that we are faster than the baseline there.
 
 | Workload | Run | Healthy p99 | Whole-run p99 | Recoveries | Worst settled p99 | Stalled | Failed | Leader changes | Peak MiB |
@@ -247,12 +247,12 @@ Ours had a watch p99 of 18 to 29 in `mixed`, and after `slow-majority` was healt
 
 **Promise 3 was missed in two of the three `two-slow` runs, and the recovery from `rebuild`'s closing pause and kill in two of three**, by the referee's measure. All six had passed at `f67bb53` on the quiet machine.
 
-- In the first `two-slow` the slow pair was convicted, and the leader replaced, within 50 ms, and yet the median was over 100 ms for the next four seconds. The baseline's run, straight after, was worse.
+- In the first `two-slow` the slow pair was convicted, and the leader replaced, within a tenth of a second, and yet the median was over 100 ms for the next four seconds. The baseline's run, straight after, was worse.
 - We watched the second, which had a milder bout in the same second. The healthy replicas' doors were all but empty, and they went on applying at the usual rate. From its 55th second the clients' process was taking
   100 fresh huge pages a second, and 270 in the bout, with three cores idle. So we think that the clients were waiting for memory, as [they have before](client-backlog.md). That is inferred, and was not seen in the first run.
 - The other misses are single seconds of 18 to 48 ms, late in a fault or during the catch-up after it. With two replicas out, any pause of the other three shows.
 
-**`writes -disk` missed in all three runs, and failed commands in two.** See [what the disk can take](checkpoint-chain.md#smaller-steps-and-what-the-disk-can-take). Two more runs of the older code, while the host was at its busiest, failed 1.1 and 0.9 million.
+**`writes -disk` missed in all three runs, and failed commands in two.** See [what the disk can take](checkpoint-chain.md#smaller-steps-and-what-the-disk-can-take). Two more runs of the older code, while the host was at its busiest, failed 1.1 and 0.9 million; in the first the disk was also nearly full.
 
 ## Earlier commits, on the same kind of machine
 
