@@ -3,8 +3,8 @@
 Somebody who wrote none of Steadyhand listed its promises from the brief, the README and `docs/`, recorded what clients sent and got
 while real replicas failed under load, and checked the record against each. The list and the checks were made without reading the server or the client.
 
-**No wrong answer, crash, or replica that needed a hand was found.** The findings [below](#findings) are about availability.
-The latest audit is [the third round](#third-round-copies-under-churn-and-spreading), which leaves promise 3 open.
+**One wrong answer was found, in the fourth round, and fixed. No crash, or replica that needed a hand, was found.** The other findings are about availability.
+The latest audit is [the fourth round](#fourth-round-users-who-come-and-go-and-crowds). The third leaves two misses of promise 3 unexplained.
 
 | Pass | Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
 |---|---|---|--:|---|--:|
@@ -213,3 +213,55 @@ and all that it left unchecked, except promise 3. Porcupine gave up on up to 10 
     Nothing promises otherwise, so the check was wrong. It now allows one `MaxTickMillis`, of which under 300 ms was used, and the check in a lease's last 20 ms was added in its place. That seed was then clean.
     **A [second reader](test-changes.md#sixth-reading) accepts the change, but not all of its reason.** None of the seven promises was broken, and the error is on the holder's safe side. But the old check
     already allowed for rounding, and [etcd.md](../docs/etcd.md) called this answer the same as etcd's, so it had found a real difference. That is now documented, not removed.
+
+## Fourth round: users who come and go, and crowds
+
+**The third round had passed with four bugs in the server.** The [simulator's seeds with users](simulator.md#with-authentication-on) found them afterwards. No round had added a deleted user again, or turned authentication off.
+
+- A write was denied because its certificate named no user, and another copy ran once the user was added.
+- After a user was deleted, added and deleted, the retry of a write that had run was told "permission denied".
+- A door refused a token for good although it had forwarded the write twice, and the second copy ran with authentication off.
+- The same, when the network duplicated the batch.
+
+A sixth person, who had written none of the code, then listed what the documents had newly promised since `5cd460c`, and wrote the checks before reading the server.
+**Reading then found a fifth wrong answer** (finding 12). **After its fix, no run found a wrong answer, a crash or a stuck replica.** One control run missed a count (13), and leases were lost under overload (14).
+
+| Commit `9636eab` | Lab runs | Lab records | Recorder runs | Recorder operations | Seeds |
+|---|--:|--:|--:|--:|---|
+| The second and third rounds again | 23 | 7.3 million | 19 | 0.70 million | 1969801 to 1969842 |
+| New | 2 | 1.5 million | 9 | 0.39 million | 841001 to 841011 |
+
+None of these was run twice. The two runs of promise 3 had the machine to themselves, and recovered from all six faults in 0 to 100 ms. The rest ran up to sixteen at a time, and overloaded it.
+
+The recorder has two new loads, on three or five replicas and three relays, one of which knows a single replica. Meanwhile replicas are killed, paused, cut off, wiped and rolled back.
+In one, under TLS, users with certificates, passwords or both were deleted and added again 412 times, and authentication was turned off about 65 times. In the other, 1,200 to 2,000 clients
+with one to four calls out each swamp replicas that have 5 or 8% of a core. The lab adds twelvefold bursts and a greedy client, with a leader lost during a catch-up.
+
+| Promise | Check | Result |
+|---|---|---|
+| A write that our client reports as denied was not applied, and will not be; a token's refusal is not passed off as that | 12,500 writes reported as not applied, against the watched history, with authentication off at the end | Held, after finding 12 |
+| A denied write stays denied, and all copies of a named write agree | four copies of each, by any way in, up to 3 s apart; 2,100 denied | Held |
+| A deleted user is told that its write ran only if it did | 950 such answers | Held |
+| A certificate that names no user is refused | 535 writes while authentication was surely on | Held |
+| What is refused for load is never applied, for modest clients too | 46,000 writes refused or given up unsent | Held |
+| Renewals are never refused for load, and 6 | no "too many requests" to a renewal; never gone within a TTL of an acknowledged one | Held, but see finding 14 |
+| 1, 2, 5 and 7, directly and through relays | every answer against the history and real time; three watchers agree; the replicas' final copies | Held |
+
+Two new runs that misbehave on purpose were caught for disowned, denied, repeated and stale answers, strangers, leases and watches. Nothing exercised the check of refused renewals.
+
+**Not checked:** when modest clients begin to be refused, and how long they wait; over 50,000 sessions; a relay whose leader only a slow voter knows of; changes of members under the new loads; and what the third round left unchecked.
+Porcupine gave up on up to 10 keys a run, and the lab skipped one wipe.
+
+### Findings of the fourth round
+
+12. **Our client reported a write as denied that had been applied, and was then denied for good.** It takes a password, a certificate that names no user, and a login while authentication is off, such as the timed renewal of a token.
+    The client then kept no token, and passed for its certificate once authentication was on. A staged run (840008) showed both at `9794db4`; a random one (840007) showed only the second.
+    `9636eab` keeps a token that is sure to be refused, so the client logs in. The staged run passes unchanged but for its seed, and `steadyhand.TestALoginWhileAuthenticationIsOffIsRepeatedOnceItIsOn` fails without the fix.
+    That test holds the login, not the retry's answer. The auditor wrote both, and a maintainer applied them.
+13. **The repeat's verdict was "not clean".** The third round's run that misbehaves on purpose (1969816) was caught on 15 counts, but not for disowned writes. It disowns them only during a flood, and on the overloaded machine
+    its time ran out before the flood began. It was not run again. The same check fired in both new control runs.
+14. **Leases were lost under deep overload, though none within its TTL of an acknowledged renewal.** In the lab, on a quarter of a core a replica and with the leader lost three times, 1,500 of our clients lost 354 leases of 8 s,
+    and 600 of etcd's lost 28. The cluster answered about a fifth of what was offered. In the recorder a third of all renewals timed out, and one lease of 4 s was lost. So being exempt from refusal does not make a renewal timely.
+    The load generator was short of CPU too, and the cause was not looked into. etcd's clients also lost 5 leases under long pauses, as before.
+15. One new check was wrong, and fired in a trial (840003). It took every error but `UnknownOutcomeError` for "not applied", including `api.ErrResultDropped`, which is documented to mean that the write ran. It had.
+    The check now requires such a write to be in the history. That change has had no second reader.
