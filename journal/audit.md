@@ -228,7 +228,7 @@ A sixth person, who had written none of the code, then listed what the documents
 
 | Commit `9636eab` | Lab runs | Lab records | Recorder runs | Recorder operations | Seeds |
 |---|--:|--:|--:|--:|---|
-| The second and third rounds again | 23 | 7.3 million | 19 | 0.70 million | 1969801 to 1969842 |
+| The second and third rounds again | 24 | 7.3 million | 18 | 0.70 million | 1969801 to 1969842 |
 | New | 2 | 1.5 million | 9 | 0.39 million | 841001 to 841011 |
 
 None of these was run twice. The two runs of promise 3 had the machine to themselves, and recovered from all six faults in 0 to 100 ms. The rest ran up to sixteen at a time, and overloaded it.
