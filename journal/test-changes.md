@@ -190,3 +190,22 @@ By a reader who wrote none of the code or tests concerned. Of 12 bugs planted, 8
 each time on a true answer to a certificate whose user had yet to be added. The replacement asked only that some policy deny the caller, which also excuses a user who exists and has merely lost a right.
 A store planted to withhold such a user's result passed it on all 120 seeds, and would have failed the first version. The check now requires a certificate that named no user under some policy that the request could have met.
 That catches the planted bug at seed 19, and passes seeds 1 to 400. It allows nothing that the replacement refused, and has had no other reader.
+
+## Ninth reading
+
+By a reader who wrote none of the code or checks concerned. No bugs were planted. `sim.TestSeedsWithUsers` was run once, and passed; the recorder was read with its reports, and not run again.
+
+**The simulator's check as tightened in `0f7b6d9`: accepted.**
+
+- *Was the first version wrong?* Yes, going by its description. The write had run, so a denial would break promise 2, and a certificate that names no user may not have the result.
+- *As strict?* Stricter than `0ec1871`'s: a missing user is always denied, so it excuses nothing new. Beyond the first version it excuses only a user who has yet to be added.
+  It no longer excuses a token, or a user who was added again before the request began. That the write did run is still checked only for puts.
+
+**The recorder's check ([finding 15](audit.md#findings-of-the-fourth-round)): accepted.** The old version was not kept, so this is from the present one and the trial's report.
+
+- *Was it wrong?* Yes. `api/errors.go` and promise 2 both say that `ErrResultDropped` means the write ran. The one write reported was a certificate user's, got that answer, and is in the history.
+- *As strict?* Yes, about whether the write ran. It must now be in the history, once and in order, where the old check would have passed a false "it was applied". Other errors are judged as before.
+  Both control runs caught an invented claim, though it was put straight into the checker's list. The recorder does not ask whether the result *had* to be withheld: for these loads, only the simulator does.
+
+**The documents are narrower than the behaviour.** The comment on `ErrResultDropped` gives only a result's size as the cause, and [security.md](../docs/security.md) adds only a deleted user.
+Neither mentions a user who has yet to be added. The answer is true in that case too, but they should say so.
