@@ -264,4 +264,4 @@ Porcupine gave up on up to 10 keys a run, and the lab skipped one wipe.
     and 600 of etcd's lost 28. The cluster answered about a fifth of what was offered. In the recorder a third of all renewals timed out, and one lease of 4 s was lost. So being exempt from refusal does not make a renewal timely.
     The load generator was short of CPU too, and the cause was not looked into. etcd's clients also lost 5 leases under long pauses, as before.
 15. One new check was wrong, and fired in a trial (840003). It took every error but `UnknownOutcomeError` for "not applied", including `api.ErrResultDropped`, which is documented to mean that the write ran. It had.
-    The check now requires such a write to be in the history. That change has had no second reader.
+    The check now requires such a write to be in the history. A [second reader](test-changes.md#ninth-reading) accepted that.
