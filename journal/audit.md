@@ -263,5 +263,6 @@ Porcupine gave up on up to 10 keys a run, and the lab skipped one wipe.
 14. **Leases were lost under deep overload, though none within its TTL of an acknowledged renewal.** In the lab, on a quarter of a core a replica and with the leader lost three times, 1,500 of our clients lost 354 leases of 8 s,
     and 600 of etcd's lost 28. The cluster answered about a fifth of what was offered. In the recorder a third of all renewals timed out, and one lease of 4 s was lost. So being exempt from refusal does not make a renewal timely.
     The load generator was short of CPU too, and the cause was not looked into. etcd's clients also lost 5 leases under long pauses, as before.
+    To see whether [the door's new rule](starved-machines.md) was to blame, a maintainer ran that scenario twice before it and twice with it, on an otherwise idle machine (850001, 850002). None of the four lost a lease, so they do not explain the loss.
 15. One new check was wrong, and fired in a trial (840003). It took every error but `UnknownOutcomeError` for "not applied", including `api.ErrResultDropped`, which is documented to mean that the write ran. It had.
     The check now requires such a write to be in the history. A [second reader](test-changes.md#ninth-reading) accepted that.
