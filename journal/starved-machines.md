@@ -37,6 +37,9 @@ Only modest clients get the extra room, so that a few greedy ones cannot put a q
 So a real overload is left 100 to 250 ms later, with perhaps 2% fewer answers. On the starved host `two-slow` at full size then failed 44,314 commands of 5 million, nearly all during its faults, and lost no lease.
 On an overloaded host it had [once](baseline.md#the-fault-runs-again-at-8b8417a) failed 1.4 million and lost 3,591 leases, but that was another day and much older code.
 
+The lab's whole `surge`, once with the new rule on a quiet host: 61,700 answered of 225,000 a second, above every later step, and back 400 ms after, with no change of leader or lost lease. That is below the 73,000
+of [an earlier day](baseline.md#faults-catch-up-and-overload-at-f67bb53). The old rule was no faster on this day in the table above, so we put it down to the machine. Earlier, on the starved host, both answered 46,500, and the generator fell too far behind to time a recovery.
+
 ## What it does not cure
 
 - Latency. The starved runs' p99 was still 300 to 1,200 ms, and some changed leader once.
