@@ -14,7 +14,7 @@ var (
 	ErrForgotten = status.Error(codes.Aborted, "steadyhand: the command is too old to be retried; an earlier attempt may have been applied")
 
 	// ErrResultDropped answers a copy of a command that did run, but whose result was too
-	// large to keep.
+	// large to keep, or is not for a caller that now names no user.
 	ErrResultDropped = status.Error(codes.Aborted, "steadyhand: the command was applied, but its result is no longer kept")
 
 	// ErrTooManyKeys answers a delete or a transaction whose ranges cover so many keys that it

@@ -256,7 +256,7 @@ Porcupine gave up on up to 10 keys a run, and the lab skipped one wipe.
 
 12. **Our client reported a write as denied that had been applied, and was then denied for good.** It takes a password, a certificate that names no user, and a login while authentication is off, such as the timed renewal of a token.
     The client then kept no token, and passed for its certificate once authentication was on. A staged run (840008) showed both at `9794db4`; a random one (840007) showed only the second.
-    `9636eab` keeps a token that is sure to be refused, so the client logs in. The staged run passes unchanged but for its seed, and `steadyhand.TestALoginWhileAuthenticationIsOffIsRepeatedOnceItIsOn` fails without the fix.
+    `9636eab` keeps a token that is sure to be refused, so the client logs in. The staged run passes, with its own seed and with a new one, and `steadyhand.TestALoginWhileAuthenticationIsOffIsRepeatedOnceItIsOn` fails without the fix.
     That test holds the login, not the retry's answer. The auditor wrote both, and a maintainer applied them.
 13. **The repeat's verdict was "not clean".** The third round's run that misbehaves on purpose (1969816) was caught on 15 counts, but not for disowned writes. It disowns them only during a flood, and on the overloaded machine
     its time ran out before the flood began. It was not run again. The same check fired in both new control runs.
