@@ -19,9 +19,6 @@ const (
 
 	// syncBytes bounds the dirty pages that a log sync may find in its way, however seldom Flush is called.
 	syncBytes = 32 << 20
-	// shrinkBytes is how much of an old file is freed at once. Freeing gigabytes
-	// in one call would hold up the file system's journal, and so the log.
-	shrinkBytes = 32 << 20
 )
 
 var (
@@ -49,6 +46,7 @@ type Chain struct {
 	bytes      int64
 	evidence   string // the file for Tidy to set aside
 	unfinished *draft
+	superseded []uint64 // files before the base, which Sweep has yet to free
 }
 
 // A draft is a file being written.
@@ -68,6 +66,9 @@ func (c *Chain) Begin(base bool) error {
 	c.Abort()
 	if !base && c.latest.number == 0 {
 		return ErrNoBase
+	}
+	if base {
+		c.sweepAll()
 	}
 	file, err := c.fs.Create(unfinishedName)
 	if err != nil {
@@ -156,10 +157,34 @@ func (c *Chain) Commit(m Meta) error {
 	c.bytes += d.length
 	if d.base {
 		c.bytes = d.length
-		// The checkpoint stands regardless; the next base or restart tries again.
-		_ = c.removeStrays()
+		c.findSuperseded()
 	}
 	return nil
+}
+
+// findSuperseded may miss files. The checkpoint stands regardless, and the next base or restart tries again.
+func (c *Chain) findSuperseded() {
+	names, _ := c.fs.List()
+	c.superseded = slices.DeleteFunc(disk.Numbers(names, filePrefix), func(n uint64) bool { return n >= c.latest.base })
+}
+
+// Unswept reports whether any of the chain that the latest base replaced is still on the disk.
+func (c *Chain) Unswept() bool { return len(c.superseded) > 0 }
+
+// Sweep frees a little of it. Whatever is left when a file fails, or the next base begins, is freed at once.
+func (c *Chain) Sweep() {
+	if !c.Unswept() {
+		return
+	}
+	if left, err := disk.Shrink(c.fs, fileName(c.superseded[0])); left == 0 || err != nil {
+		c.superseded = c.superseded[1:]
+	}
+}
+
+func (c *Chain) sweepAll() {
+	for c.Unswept() {
+		c.Sweep()
+	}
 }
 
 func (c *Chain) publish(d *draft, t trailer) error {
@@ -190,6 +215,7 @@ func (c *Chain) Abort() {
 		c.unfinished.file.Close()
 		c.unfinished = nil
 		_ = c.remove(unfinishedName) // or else the next Begin replaces it
+		c.sweepAll()
 	}
 }
 
@@ -210,16 +236,12 @@ func (c *Chain) removeStrays() error {
 	return err
 }
 
-// remove frees a file's space a step at a time.
+// remove frees a file's space a step at a time. Freeing gigabytes in one call would hold up
+// the file system's journal, and so the log.
 func (c *Chain) remove(name string) error {
-	file, err := c.fs.Open(name)
-	if err != nil {
-		return err
+	for {
+		if left, err := disk.Shrink(c.fs, name); left == 0 || err != nil {
+			return err
+		}
 	}
-	size, err := file.Size()
-	for ; err == nil && size > shrinkBytes; size -= shrinkBytes {
-		err = file.Truncate(size - shrinkBytes)
-	}
-	file.Close()
-	return c.fs.Remove(name)
 }

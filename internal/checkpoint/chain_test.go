@@ -72,12 +72,44 @@ func replace(fs disk.FS, number uint64, b []byte) {
 func TestBaseReplacesTheChain(t *testing.T) {
 	mem, c := threeFiles(t)
 	must(t, errors.Join(add(c, true, "xy"), add(c, false, "z")))
+	c.sweepAll()
 	if _, bytes := c.Latest(); bytes != mem.Used() {
 		t.Errorf("the chain has %d bytes and the folder %d", bytes, mem.Used())
 	}
 	c, state, report := load(t, mem)
 	if m, bytes := c.Latest(); state != "xyz" || report != nil || m.Index != 'z' || m.Term != 3 || string(m.Cursor) != "z" || bytes != mem.Used() {
 		t.Errorf("state %q, meta %+v, %d bytes, report %q", state, m, bytes, report)
+	}
+}
+
+func TestACrashWhileSweepingLeavesTheNewChain(t *testing.T) {
+	for seed := range uint64(100) {
+		mem, c := threeFiles(t)
+		must(t, add(c, true, "xy"))
+		for range seed % 4 {
+			c.Sweep()
+		}
+		mem.Crash(rand.New(rand.NewPCG(seed, 0)))
+		c, state, report := load(t, mem)
+		if _, bytes := c.Latest(); state != "xy" || report != nil || bytes != mem.Used() {
+			t.Fatalf("seed %d: state %q, report %q, %d bytes in a folder of %d", seed, state, report, bytes, mem.Used())
+		}
+	}
+}
+
+func TestAnOldChainGoesAtOnceWhenItsRoomIsNeeded(t *testing.T) {
+	for name, need := range map[string]func(*disk.Mem, *Chain) bool{
+		"another base": func(_ *disk.Mem, c *Chain) bool { return c.Begin(true) == nil },
+		"a full disk": func(mem *disk.Mem, c *Chain) bool {
+			mem.SetCapacity(mem.Used())
+			return errors.Is(add(c, false, "z"), disk.ErrFull)
+		},
+	} {
+		mem, c := threeFiles(t)
+		must(t, add(c, true, "xy"))
+		if _, bytes := c.Latest(); !c.Unswept() || !need(mem, c) || c.Unswept() || bytes != mem.Used() {
+			t.Errorf("after %s, the chain has %d bytes and the folder %d", name, bytes, mem.Used())
+		}
 	}
 }
 

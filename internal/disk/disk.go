@@ -72,14 +72,20 @@ func Numbers(names []string, prefix string) []uint64 {
 	return numbers
 }
 
-var zeros [256 << 10]byte
+// shrinkBytes is how much Shrink frees at once.
+const shrinkBytes = 2 << 20
 
-// WriteZeros fills f with zeros from offset from up to offset to.
-func WriteZeros(f io.WriterAt, from, to int64) error {
-	for ; from < to; from += int64(len(zeros)) {
-		if _, err := f.WriteAt(zeros[:min(to-from, int64(len(zeros)))], from); err != nil {
-			return err
-		}
+// Shrink takes one small step towards removing a file, and returns the size that is left, which is
+// zero once it is gone. A disk that is told to discard much at once does nothing else meanwhile.
+func Shrink(fs FS, name string) (left int64, err error) {
+	file, err := fs.Open(name)
+	if err != nil {
+		return 0, err
 	}
-	return nil
+	size, err := file.Size()
+	if err == nil && size > shrinkBytes {
+		return size - shrinkBytes, errors.Join(file.Truncate(size-shrinkBytes), file.Close())
+	}
+	file.Close()
+	return 0, fs.Remove(name)
 }

@@ -129,3 +129,19 @@ func TestPlannedFaults(t *testing.T) {
 		t.Error("no bit was flipped")
 	}
 }
+
+func TestShrinkFreesAFileInSteps(t *testing.T) {
+	mem := NewMem()
+	file, err := mem.Create("old")
+	if err != nil || file.Allocate(2*shrinkBytes+1) != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []int64{shrinkBytes + 1, 1, 0} {
+		if left, err := Shrink(mem, "old"); err != nil || left != want || mem.Used() != want {
+			t.Fatalf("%d bytes left and %d used, want %d; error %v", left, mem.Used(), want, err)
+		}
+	}
+	if names, _ := mem.List(); len(names) > 0 {
+		t.Errorf("%q remain", names)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -125,10 +126,22 @@ func (f osFile) Allocate(size int64) error {
 	}
 	err = f.reserve(old, size)
 	if errors.Is(err, errors.ErrUnsupported) {
-		err = WriteZeros(f.File, old, size)
+		err = writeZeros(f.File, old, size)
 	}
 	if err != nil {
 		_ = f.Truncate(old) // give back a partial reservation, if possible
 	}
 	return classify(err)
+}
+
+var zeros [256 << 10]byte
+
+// writeZeros fills f with zeros from offset from up to offset to.
+func writeZeros(f io.WriterAt, from, to int64) error {
+	for ; from < to; from += int64(len(zeros)) {
+		if _, err := f.WriteAt(zeros[:min(to-from, int64(len(zeros)))], from); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	fullDiskRetry   = 250 * time.Millisecond
-	prepareEvery    = 20 * time.Millisecond
-	leastFlushBytes = 1 << 20
+	fullDiskRetry = 250 * time.Millisecond
+	prepareEvery  = 20 * time.Millisecond
+	sweepEvery    = 20 * time.Millisecond
 )
 
 // A writer does the replica's disk work: the log, the log's spare segments, and checkpoints,
@@ -134,23 +134,29 @@ func (w *writer) prepareSegments(ctx context.Context) {
 	}
 }
 
-// writeCheckpoints flushes in small steps, since the log's next sync may have to wait for a whole
-// one. Where a sync takes long whatever its size, the steps grow, or the checkpoint would never end.
+// writeCheckpoints writes and frees in small steps, since the log's next sync may have to wait for a whole one.
 func (w *writer) writeCheckpoints(ctx context.Context) {
 	var chunks []replica.Chunk
-	var flushAt time.Time
+	var steps flushSteps
+	chain := w.files.Checkpoints
 	for {
+		var sweep <-chan time.Time
+		if chain.Unswept() {
+			sweep = time.After(sweepEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-sweep:
+			chain.Sweep()
 		case <-w.chunks.Ready():
 		}
 		chunks = w.chunks.Take(chunks)
 		for _, chunk := range chunks {
-			err := chunk.WriteTo(w.files.Checkpoints)
-			if began := time.Now(); err == nil && w.files.Checkpoints.Unflushed() >= leastFlushBytes && began.After(flushAt) {
-				err = w.files.Checkpoints.Flush()
-				flushAt = time.Now().Add(time.Since(began) / 2)
+			err := chunk.WriteTo(chain)
+			if began := time.Now(); err == nil && steps.due(chain.Unflushed(), chunk.Urgent, began) {
+				err = chain.Flush()
+				steps.flushed(began, time.Since(began))
 			}
 			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, now) }})
 		}

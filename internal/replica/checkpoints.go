@@ -14,6 +14,8 @@ const (
 	chunksInFlight = 4
 	// checkpointRetry is the pause after a checkpoint has failed, as on a full disk.
 	checkpointRetry = time.Second
+	// urgentFactor times the largest log between checkpoints ends the pacing of one.
+	urgentFactor = 3
 	// overdueFactor times the largest log between checkpoints stops the replica taking
 	// entries, which lets the checkpoint finish and bounds the use of the disk.
 	overdueFactor = 4
@@ -57,6 +59,12 @@ func (r *Replica) checkpointOverdue() bool {
 	return c.logBytes > overdueFactor*r.limits.MaxLogBytes && r.applied() > c.latest.Index
 }
 
+// checkpointUrgent reports whether clients had better feel the checkpoint than have it become
+// overdue on every replica.
+func (r *Replica) checkpointUrgent() bool {
+	return r.checkpoints.logBytes > urgentFactor*r.limits.MaxLogBytes
+}
+
 // checkpointDue staggers the replicas, so that a quorum is seldom busy with them at once.
 func (r *Replica) checkpointDue() bool {
 	c := &r.checkpoints
@@ -76,9 +84,7 @@ func (r *Replica) stepCheckpoints() {
 		}
 		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
 	}
-	// Better that clients feel the checkpoint than that it becomes overdue on every replica.
-	hurry := c.logBytes > overdueFactor/2*r.limits.MaxLogBytes
-	if len(c.queued) >= chunksInFlight || !hurry && !r.mayCopy(&c.pacer) {
+	if len(c.queued) >= chunksInFlight || !r.checkpointUrgent() && !r.mayCopy(&c.pacer) {
 		return
 	}
 	var buffer []byte
@@ -121,7 +127,7 @@ func (r *Replica) beginFile(base bool) store.Cursor {
 // writeChunk adds to the file.
 func (r *Replica) writeChunk(chunk store.Chunk) {
 	c := &r.checkpoints
-	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data}
+	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data, Urgent: r.checkpointUrgent() || r.puller.importing()}
 	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
 	if chunk.Current {
 		c.file.index, c.file.term = r.store.Applied()

@@ -64,6 +64,8 @@ type Chunk struct {
 	Begin, Base bool // it starts a file; that file needs no earlier one
 	Data        []byte
 	Commit      *checkpoint.Meta // it ends the file
+	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
+	Urgent bool
 }
 
 // WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.

@@ -237,6 +237,7 @@ func (p *process) writeLog() {
 
 func (p *process) prepareSegments() {
 	p.onDisk(p.c.around(prepareEvery), &p.filesHungUntil, func() {
+		p.files.Checkpoints.Sweep()
 		if p.files.Log.Prepare() != nil && p.Disk.Crashed() {
 			p.exit(disk.ErrCrashed)
 			return

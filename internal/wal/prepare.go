@@ -14,8 +14,6 @@ const (
 
 	// maxPoolSegments caps the pool, in full-sized segments, however much was in use.
 	maxPoolSegments = 32
-	// zeroSyncBytes bounds the dirty pages that a log sync may find in its way.
-	zeroSyncBytes = 2 << 20
 )
 
 func segmentName(number uint64) string { return disk.NumberedName(segmentPrefix, number) }
@@ -60,7 +58,10 @@ func (l *Log) Prepare() error {
 	if err := l.recycle(); err != nil {
 		return l.failUnlessFull(err)
 	}
-	return l.failUnlessFull(l.makeReady(l.nextSize(), true))
+	if err := l.trimPool(); err != nil {
+		return l.failUnlessFull(err)
+	}
+	return l.failUnlessFull(l.makeReady(l.nextSize(), false))
 }
 
 // nextSize grows with the log, so that a quiet replica stays small.
@@ -74,10 +75,10 @@ func (l *Log) nextSize() int64 {
 	return min(max(4*written, firstSegmentBytes), l.segmentBytes)
 }
 
-// recycle moves released segments to the pool, and trims the pool to its limit.
+// recycle moves released segments to the pool.
 func (l *Log) recycle() error {
 	l.mu.Lock()
-	released, limit := l.released, min(l.poolBytes, maxPoolSegments*l.segmentBytes)
+	released := l.released
 	l.mu.Unlock()
 	if len(released) == 0 {
 		return nil
@@ -90,13 +91,26 @@ func (l *Log) recycle() error {
 		l.released = l.released[1:]
 		l.mu.Unlock()
 	}
-	for l.pool.bytes() > limit {
-		if err := l.fs.Remove(l.pool.spares[0].name); err != nil {
-			return err
-		}
+	return l.fs.SyncDir()
+}
+
+// trimPool takes one step towards the pool's limit.
+func (l *Log) trimPool() error {
+	l.mu.Lock()
+	limit := min(l.poolBytes, maxPoolSegments*l.segmentBytes)
+	l.mu.Unlock()
+	if limit == 0 || l.pool.bytes() <= limit { // until a Release, there is nothing to go by
+		return nil
+	}
+	smallest := &l.pool.spares[0]
+	left, err := disk.Shrink(l.fs, smallest.name)
+	if err != nil {
+		return err
+	}
+	if smallest.size = left; left == 0 {
 		l.pool.spares = l.pool.spares[1:]
 	}
-	return l.fs.SyncDir()
+	return nil
 }
 
 func (l *Log) retire(s segment) error {
@@ -112,7 +126,7 @@ func (l *Log) retire(s segment) error {
 // ready. If urgent it makes one, unless Prepare is busy.
 func (l *Log) takeReady(size int64, urgent bool) (*tip, error) {
 	if urgent && l.filing.TryLock() {
-		err := l.makeReady(l.nextSize(), false)
+		err := l.makeReady(l.nextSize(), true)
 		l.filing.Unlock()
 		if err != nil {
 			return nil, err
@@ -136,7 +150,7 @@ func (l *Log) takeReady(size int64, urgent bool) (*tip, error) {
 // makeReady sees that a segment is ready: the largest spare or else a new file,
 // grown to size if there is room. The file gets a segment's name only once its
 // header is durable, so a bad header is always damage. The caller holds l.filing.
-func (l *Log) makeReady(size int64, zeroFill bool) error {
+func (l *Log) makeReady(size int64, urgent bool) error {
 	l.mu.Lock()
 	ready := l.ready != nil
 	l.mu.Unlock()
@@ -150,7 +164,7 @@ func (l *Log) makeReady(size int64, zeroFill bool) error {
 	s := &l.pool.spares[len(l.pool.spares)-1]
 	t := &tip{file: file, salt: l.fs.Salt(), end: headerBytes}
 	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
-	err = t.format(l.owner, size, zeroFill)
+	err = t.format(l.owner, size, urgent)
 	s.size = t.size
 	if err == nil {
 		err = l.fs.Rename(s.name, segmentName(t.number))
@@ -183,28 +197,17 @@ func (l *Log) openSpare() (disk.File, error) {
 	return file, err
 }
 
-// format sizes the file and gives it a durable header. Space that is merely
-// allocated makes every later sync update the file system's metadata too, so
-// unless somebody is waiting it is worth writing zeros there.
-func (t *tip) format(owner Owner, size int64, zeroFill bool) error {
+// format sizes the file and gives it a durable header. On a full disk, a file too small to be
+// useful is stretched only if somebody is waiting. New space is not written with zeros: that would
+// make its first syncs cheaper, but double the log's traffic just when checkpoints are behind.
+func (t *tip) format(owner Owner, size int64, urgent bool) error {
 	const leastBytes = headerBytes + openingBytes + frameHeaderBytes
-	used := t.size
 	err := t.stretch(max(size, leastBytes))
-	if errors.Is(err, disk.ErrFull) && (!zeroFill || used >= leastBytes) {
+	if errors.Is(err, disk.ErrFull) && (urgent || t.size >= leastBytes) {
 		err = t.stretch(leastBytes)
 	}
 	if err != nil {
 		return err
-	}
-	for ; zeroFill && used < t.size; used += zeroSyncBytes {
-		if err := disk.WriteZeros(t.file, used, min(used+zeroSyncBytes, t.size)); err != nil {
-			return err
-		}
-		if used+zeroSyncBytes < t.size {
-			if err := t.file.Sync(); err != nil {
-				return err
-			}
-		}
 	}
 	if _, err := t.file.WriteAt(header{t.number, t.salt, owner}.encode(), 0); err != nil {
 		return err

@@ -238,7 +238,7 @@ func (r *Recovery) Resume(how Resumption) (*Log, error) {
 	if n := len(r.files); n > 0 {
 		l.nextNumber = r.files[n-1].number + 1
 	}
-	if err := l.makeReady(min(firstSegmentBytes, l.segmentBytes), false); err != nil {
+	if err := l.makeReady(min(firstSegmentBytes, l.segmentBytes), true); err != nil {
 		return nil, err
 	}
 	l.begin(l.ready, o)
