@@ -5,34 +5,45 @@ import "time"
 const (
 	leastStepBytes = 128 << 10
 	mostStepBytes  = 32 << 20
-	// tolerableQueue is how much longer than its quickest a flush may take before the steps shrink.
+	// tolerableQueue is how much longer than the quickest a flush may take without being late.
 	tolerableQueue = 3 * time.Millisecond
+	// quickestLasts is how soon a disk that has become slower for good is taken as it is.
+	quickestLasts = 5 * time.Minute
+	leastRest     = time.Millisecond
+	longestRest   = 250 * time.Millisecond
 )
 
-// flushSteps decides how much of a checkpoint goes to the disk at once. One step is in flight at a
-// time, and steps shrink when they are slow, so a checkpoint gets only what the log leaves of a busy
-// disk. The zero value is ready.
+// flushSteps decides how much of a checkpoint goes to the disk at once, and how often, so that it
+// gets only what the log leaves over. Late flushes first shrink the steps and then part them by
+// longer and longer rests. The zero value is ready.
 type flushSteps struct {
-	bytes    int64
-	quickest time.Duration // what a flush costs with nothing in its way
-	rested   time.Time
+	bytes int64
+	rest  time.Duration // to leave before the next chunk, unless the file is urgent
+
+	quickest   time.Duration // what a flush costs with nothing in its way
+	quickestAt time.Time
+	urgentAt   time.Time // an urgent file is not flushed before this
 }
 
 // due reports whether to flush now. An urgent file goes on being written for half as long as the
 // last flush took, so that it ends even where every sync has become slow, whatever its size.
 func (s *flushSteps) due(unflushed int64, urgent bool, now time.Time) bool {
-	return unflushed >= max(s.bytes, leastStepBytes) && (!urgent || now.After(s.rested))
+	return unflushed >= max(s.bytes, leastStepBytes) && (!urgent || now.After(s.urgentAt))
 }
 
 func (s *flushSteps) flushed(began time.Time, took time.Duration) {
-	if s.quickest == 0 || took < s.quickest {
-		s.quickest = took
+	if s.quickest == 0 || took < s.quickest || began.Sub(s.quickestAt) > quickestLasts {
+		s.quickest, s.quickestAt = took, began
 	}
-	if took > s.quickest+max(s.quickest, tolerableQueue) {
+	switch late := took > s.quickest+max(s.quickest, tolerableQueue); {
+	case late && s.bytes > leastStepBytes:
 		s.bytes /= 2
-	} else {
-		s.bytes += s.bytes / 16
+	case late:
+		s.rest = min(max(2*s.rest, took), longestRest)
+	case s.rest > leastRest:
+		s.rest /= 2
+	default:
+		s.rest, s.bytes = 0, min(max(s.bytes+s.bytes/8, leastStepBytes), mostStepBytes)
 	}
-	s.bytes = min(max(s.bytes, leastStepBytes), mostStepBytes)
-	s.rested = began.Add(took + took/2)
+	s.urgentAt = began.Add(took + took/2)
 }

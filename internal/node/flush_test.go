@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -18,7 +19,9 @@ func (d modelDisk) write(s *flushSteps, now *time.Time, urgent bool) (bytesASeco
 	seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 	var written, unflushed int64
 	for start := *now; now.Sub(start) < time.Minute; {
-		*now = now.Add(seconds(chunkBytes / offered))
+		if *now = now.Add(seconds(chunkBytes / offered)); !urgent {
+			*now = now.Add(s.rest)
+		}
 		if unflushed += chunkBytes; s.due(unflushed, urgent, *now) {
 			took := d.fixed + seconds(float64(unflushed)/d.bytesASecond)
 			s.flushed(*now, took)
@@ -31,28 +34,33 @@ func (d modelDisk) write(s *flushSteps, now *time.Time, urgent bool) (bytesASeco
 	return float64(written) / 60, longest
 }
 
-func TestCheckpointStepsFollowTheDisk(t *testing.T) {
-	healthy := modelDisk{time.Millisecond, 1e9}
+func TestACheckpointTakesWhatTheDiskCanSpare(t *testing.T) {
+	const ms = time.Millisecond
+	healthy, crowded := modelDisk{ms, 1e9}, modelDisk{10 * ms, 1e9}
 	for _, c := range []struct {
-		name      string
-		disk      modelDisk
-		urgent    bool
-		leastRate float64
-		longest   time.Duration
+		name        string
+		disks       []modelDisk // a minute of each; the last is judged
+		urgent      bool
+		least, most float64 // bytes a second
+		longest     time.Duration
 	}{
-		{"stays quick", healthy, false, 120e6, 5 * time.Millisecond},
-		{"has little to spare", modelDisk{time.Millisecond, 60e6}, false, 30e6, 6 * time.Millisecond},
-		{"takes 300 ms to sync, and the file is urgent", modelDisk{300 * time.Millisecond, 1e9}, true, 50e6, time.Second},
+		{"is quick", []modelDisk{healthy}, false, 120e6, 200e6, 5 * ms},
+		{"has always had dear syncs", []modelDisk{crowded}, false, 100e6, 200e6, 25 * ms},
+		{"has little to spare", []modelDisk{healthy, {ms, 100e6}}, false, 30e6, 100e6, 7 * ms},
+		{"has nothing to spare", []modelDisk{healthy, crowded}, false, 0, 2e6, 11 * ms},
+		{"is quick again", []modelDisk{healthy, crowded, healthy}, false, 120e6, 200e6, 5 * ms},
+		{"stays slower", append([]modelDisk{healthy}, slices.Repeat([]modelDisk{crowded}, 6)...), false, 100e6, 200e6, 25 * ms},
+		{"takes 300 ms to sync an urgent file", []modelDisk{healthy, {300 * ms, 1e9}}, true, 50e6, 200e6, time.Second},
 	} {
 		var steps flushSteps
 		var now time.Time
-		healthy.write(&steps, &now, false)
-		if rate, longest := c.disk.write(&steps, &now, c.urgent); rate < c.leastRate || longest > c.longest {
+		var rate float64
+		var longest time.Duration
+		for _, disk := range c.disks {
+			rate, longest = disk.write(&steps, &now, c.urgent)
+		}
+		if rate < c.least || rate > c.most || longest > c.longest {
 			t.Errorf("a disk that %s took %.0f MB/s, in flushes of up to %v", c.name, rate/1e6, longest)
 		}
-	}
-	var steps flushSteps
-	if rate, _ := (modelDisk{10 * time.Millisecond, 1e9}).write(&steps, new(time.Time), false); rate < 100e6 {
-		t.Errorf("a disk whose syncs have always been dear took only %.0f MB/s", rate/1e6)
 	}
 }

@@ -158,7 +158,8 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 				err = chain.Flush()
 				steps.flushed(began, time.Since(began))
 			}
-			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, now) }})
+			rest := steps.rest
+			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, rest, now) }})
 		}
 		clear(chunks)
 	}

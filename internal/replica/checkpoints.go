@@ -14,11 +14,12 @@ const (
 	chunksInFlight = 4
 	// checkpointRetry is the pause after a checkpoint has failed, as on a full disk.
 	checkpointRetry = time.Second
-	// urgentFactor times the largest log between checkpoints ends the pacing of one.
-	urgentFactor = 3
+	// urgentFactor times the largest log between checkpoints ends the pacing of one. Until then
+	// the log may grow, which is how a busy disk is left to the clients.
+	urgentFactor = 6
 	// overdueFactor times the largest log between checkpoints stops the replica taking
 	// entries, which lets the checkpoint finish and bounds the use of the disk.
-	overdueFactor = 4
+	overdueFactor = 8
 )
 
 // checkpoints copies the store to disk, a chunk at a time between applies. A file holds
@@ -37,6 +38,9 @@ type checkpoints struct {
 	cursor    store.Cursor
 	spare     [][]byte
 	pacer     pacer
+	// While the disk is busy, one chunk goes at a time, and none before restUntil.
+	diskBusy  bool
+	restUntil time.Duration
 }
 
 type checkpointFile struct {
@@ -84,7 +88,7 @@ func (r *Replica) stepCheckpoints() {
 		}
 		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
 	}
-	if len(c.queued) >= chunksInFlight || !r.checkpointUrgent() && !r.mayCopy(&c.pacer) {
+	if len(c.queued) >= chunksInFlight || !r.checkpointUrgent() && (r.checkpointRests() || !r.mayCopy(&c.pacer)) {
 		return
 	}
 	var buffer []byte
@@ -106,6 +110,11 @@ func (r *Replica) stepCheckpoints() {
 		r.writeChunk(chunk)
 	}
 	r.again()
+}
+
+func (r *Replica) checkpointRests() bool {
+	c := &r.checkpoints
+	return c.diskBusy && (len(c.queued) > 0 || !r.due(c.restUntil))
 }
 
 // checkpointsIdle reports whether a file may begin.
@@ -140,10 +149,12 @@ func (r *Replica) writeChunk(chunk store.Chunk) {
 	r.cfg.Effects.WriteChunk(write)
 }
 
-// ChunkWritten reports the outcome of the oldest chunk not yet reported.
-func (r *Replica) ChunkWritten(err error, now time.Duration) {
+// ChunkWritten reports the outcome of the oldest chunk not yet reported, and for how long the disk
+// should now be left to the log.
+func (r *Replica) ChunkWritten(err error, rest, now time.Duration) {
 	r.advance(now)
 	c := &r.checkpoints
+	c.diskBusy, c.restUntil = rest > 0, now+rest
 	done := c.queued[0]
 	c.queued[0], c.queued = Chunk{}, c.queued[1:]
 	if c.exporting && cap(done.Data) >= r.limits.BatchBytes && len(c.spare) < chunksInFlight {

@@ -246,6 +246,9 @@ func (p *process) prepareSegments() {
 	})
 }
 
+// busyDiskSync is the sync time above which a disk asks for rests between chunks.
+const busyDiskSync = 10 * time.Millisecond
+
 func (p *process) writeChunk() {
 	chunk, takes := p.chunks[0], p.Fsync/8
 	if chunk.Commit != nil {
@@ -257,7 +260,11 @@ func (p *process) writeChunk() {
 			p.exit(disk.ErrCrashed)
 			return
 		}
-		p.post(input{do: func(now time.Duration) { p.replica.ChunkWritten(err, now) }})
+		var rest time.Duration
+		if p.Fsync > busyDiskSync {
+			rest = p.Fsync
+		}
+		p.post(input{do: func(now time.Duration) { p.replica.ChunkWritten(err, rest, now) }})
 		if p.chunks = p.chunks[1:]; len(p.chunks) > 0 {
 			p.writeChunk()
 		}
