@@ -40,7 +40,6 @@ type checkpoints struct {
 	pacer     pacer
 	// While the disk is busy, one chunk goes at a time, and none before restUntil.
 	diskBusy  bool
-	lateAt    time.Duration // when the log was last slow to sync
 	restUntil time.Duration
 }
 
@@ -89,7 +88,7 @@ func (r *Replica) stepCheckpoints() {
 		}
 		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
 	}
-	if len(c.queued) >= chunksInFlight || !r.checkpointUrgent() && (r.checkpointGivesWay() || r.checkpointRests() || !r.mayCopy(&c.pacer)) {
+	if len(c.queued) >= chunksInFlight || !r.checkpointUrgent() && (r.checkpointRests() || !r.mayCopy(&c.pacer)) {
 		return
 	}
 	var buffer []byte
@@ -116,31 +115,6 @@ func (r *Replica) stepCheckpoints() {
 func (r *Replica) checkpointRests() bool {
 	c := &r.checkpoints
 	return c.diskBusy && (len(c.queued) > 0 || !r.due(c.restUntil))
-}
-
-func (r *Replica) checkpointingFrom() uint64 {
-	if !r.checkpoints.exporting {
-		return 0
-	}
-	return r.checkpoints.latest.Index + 1
-}
-
-// checkpointGivesWay leaves a disk that may be shared to the replica whose checkpoint is oldest.
-func (r *Replica) checkpointGivesWay() bool {
-	c, mine := &r.checkpoints, r.checkpointingFrom()
-	if r.diskDelay() > 5*time.Millisecond {
-		c.lateAt = r.now
-	}
-	if r.now-c.lateAt > 250*time.Millisecond {
-		return false
-	}
-	for _, p := range r.peers {
-		theirs := p.report.GetCheckpointingFrom()
-		if p.attends(r.now) && theirs != 0 && !r.health.Slow(p.ID) && (theirs < mine || theirs == mine && p.ID < r.cfg.ID) {
-			return true
-		}
-	}
-	return false
 }
 
 // checkpointsIdle reports whether a file may begin.

@@ -102,10 +102,9 @@ func (r *Replica) report() *wire.Report {
 		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.standing.level, Whole: r.journal.state.Whole,
 		Importing: r.puller.importing(), Unfit: r.unfit(),
-		RiskAccepted:      r.election.riskUntil != 0 && r.now < r.election.riskUntil,
-		WantsChange:       r.replacement.wantsIn,
-		CheckpointingFrom: r.checkpointingFrom(),
-		DiskDelay:         int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
+		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil,
+		WantsChange:  r.replacement.wantsIn,
+		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Offered: r.door.offered, Overloaded: r.door.admission.overloaded(r.now), Spreading: r.spreading(),
 	}

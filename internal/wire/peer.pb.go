@@ -820,8 +820,6 @@ type Report struct {
 	Fenced      uint64 `protobuf:"varint,17,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	DiskDelay   int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
 	LoopDelay   int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
-	// While it writes a checkpoint, the first index that its last one does not cover.
-	CheckpointingFrom uint64 `protobuf:"varint,27,opt,name=checkpointing_from,json=checkpointingFrom,proto3" json:"checkpointing_from,omitempty"`
 	// On the sender's log connections to the recipient, in this run.
 	PacketsSent   uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
 	PacketsLost   uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
@@ -1012,13 +1010,6 @@ func (x *Report) GetDiskDelay() int64 {
 func (x *Report) GetLoopDelay() int64 {
 	if x != nil {
 		return x.LoopDelay
-	}
-	return 0
-}
-
-func (x *Report) GetCheckpointingFrom() uint64 {
-	if x != nil {
-		return x.CheckpointingFrom
 	}
 	return 0
 }
@@ -1531,7 +1522,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe1\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1558,8 +1549,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12\x1d\n" +
 	"\n" +
-	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12-\n" +
-	"\x12checkpointing_from\x18\x1b \x01(\x04R\x11checkpointingFrom\x12!\n" +
+	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12!\n" +
 	"\fpackets_sent\x18< \x01(\x04R\vpacketsSent\x12!\n" +
 	"\fpackets_lost\x18= \x01(\x04R\vpacketsLost\x12=\n" +
 	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +

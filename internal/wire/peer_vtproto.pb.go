@@ -754,13 +754,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.CheckpointingFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointingFrom))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd8
-	}
 	if m.Spreading {
 		i--
 		if m.Spreading {
@@ -1618,9 +1611,6 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Spreading {
 		n += 3
-	}
-	if m.CheckpointingFrom != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointingFrom))
 	}
 	if len(m.Convicts) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Convicts)*8)) + len(m.Convicts)*8
@@ -3963,25 +3953,6 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Spreading = bool(v != 0)
-		case 27:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointingFrom", wireType)
-			}
-			m.CheckpointingFrom = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CheckpointingFrom |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 30:
 			if wireType == 1 {
 				var v uint64
