@@ -38,7 +38,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [log-format](log-format.md): recycled segments, one sync for a group commit, and a torn end told from damage.
 - [export-by-revision](export-by-revision.md): state is copied in the order in which it was written, with nothing pinned.
 - [small-state](small-state.md): leases, sessions and results are exported in parts, by setting aside what is about to change.
-- [checkpoint-chain](checkpoint-chain.md): checkpoints are a chain of increments, with no manifest, flushed a megabyte at a time.
+- [checkpoint-chain](checkpoint-chain.md): checkpoints are a chain of increments, with no manifest.
+- [busy-disk](busy-disk.md): a checkpoint gets only what the log leaves of the disk, and segments are not zeroed.
 - [restart](restart.md): loading is spread over several goroutines, and a replica that has caught up takes etcd's clients back at once.
 - [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
 

@@ -95,3 +95,5 @@ A log sync waits for whatever else is queued, so smaller steps should still help
 The disk's own state differed more than the builds did, so these rank nothing. The smallest steps had a clear cost: the checkpoints fell so far behind the loading that every replica wrote a whole 3 GB instead of a 1 GB increment.
 **Nothing was changed.** What is left to try is writing fewer bytes: new log segments are zeroed before use, which doubles the log's traffic until the pool of them has grown. A fair trial needs a disk of steady speed.
 Two later runs of the unchanged code were worse still: a p99 of 1,105 ms with 11,818 commands failed, and then 256,248 failed, with five changes of leader.
+
+Zeroing, the size of a flush and the freeing of old files have all [changed since](busy-disk.md).
