@@ -28,6 +28,8 @@ type FS interface {
 	// List returns the folder's names, sorted.
 	List() ([]string, error)
 	SyncDir() error
+	// Free returns how much the files could still grow, which is math.MaxInt64 if nobody can say.
+	Free() int64
 	// Salt returns a value that the folder has never held and that clients
 	// cannot guess. It lives here so that simulated disks are reproducible.
 	Salt() uint64

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -96,6 +97,14 @@ func (o *osFS) List() ([]string, error) {
 		names[i] = entry.Name()
 	}
 	return names, err
+}
+
+func (o *osFS) Free() int64 {
+	var s syscall.Statfs_t
+	if syscall.Statfs(o.dir, &s) != nil || s.Blocks == 0 { // some file systems have no size
+		return math.MaxInt64
+	}
+	return int64(min(float64(s.Bavail)*float64(s.Bsize), 1<<62))
 }
 
 func (o *osFS) Salt() uint64 {

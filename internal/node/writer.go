@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
@@ -27,6 +28,7 @@ type writer struct {
 	files   *storage.Storage
 	records *queue.Queue[logWork]
 	chunks  *queue.Queue[replica.Chunk]
+	room    atomic.Int64
 	failed  chan error // the log cannot be trusted any more
 }
 
@@ -37,7 +39,9 @@ type logWork struct {
 }
 
 func newWriter(files *storage.Storage, n *node) *writer {
-	return &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[replica.Chunk](0), failed: make(chan error, 1)}
+	w := &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[replica.Chunk](0), failed: make(chan error, 1)}
+	w.room.Store(files.Log.Room())
+	return w
 }
 
 func (w *writer) WriteLog(number uint64, r wal.Record) {
@@ -45,6 +49,7 @@ func (w *writer) WriteLog(number uint64, r wal.Record) {
 }
 func (w *writer) ReleaseLog(index uint64)    { w.records.Force(logWork{release: index}) }
 func (w *writer) WriteChunk(c replica.Chunk) { w.chunks.Force(c) }
+func (w *writer) DiskRoom() int64            { return w.room.Load() }
 
 // run works until ctx ends, and then closes the files.
 func (w *writer) run(ctx context.Context) {
@@ -126,6 +131,7 @@ func (w *writer) prepareSegments(ctx context.Context) {
 		if w.files.Log.Prepare() != nil { // if it matters, the log's next write fails too
 			pause = fullDiskRetry
 		}
+		w.room.Store(w.files.Log.Room())
 		select {
 		case <-ctx.Done():
 			return
@@ -153,6 +159,7 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 		}
 		chunks = w.chunks.Take(chunks)
 		for _, chunk := range chunks {
+			w.files.Log.Yield(int64(len(chunk.Data)))
 			err := chunk.WriteTo(chain)
 			if began := time.Now(); err == nil && steps.due(chain.Unflushed(), chunk.Urgent, began) {
 				err = chain.Flush()

@@ -60,13 +60,28 @@ func (r *Replica) noteLogGrowth(bytes int) { r.checkpoints.logBytes += int64(byt
 // checkpointOverdue is false when no checkpoint could help, because nothing new is applied.
 func (r *Replica) checkpointOverdue() bool {
 	c := &r.checkpoints
-	return c.logBytes > overdueFactor*r.limits.MaxLogBytes && r.applied() > c.latest.Index
+	return (c.logBytes > overdueFactor*r.limits.MaxLogBytes || r.logCrowdsCheckpoint()) && r.applied() > c.latest.Index
+}
+
+// wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
+func (r *Replica) wholeFileBytes() int64 { return r.store.Footprint() + r.store.HistoryBytes() }
+
+// diskHolds reports whether there is room for so many bases, beside the entries on their way to the log.
+func (r *Replica) diskHolds(files int64) bool {
+	return r.cfg.Effects.DiskRoom() >= files*r.wholeFileBytes()+int64(2*r.limits.BacklogBytes+r.limits.WindowBytes)
+}
+
+// logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
+// A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is
+// quite full there is nothing to keep, and the log goes on to the end of its segment.
+func (r *Replica) logCrowdsCheckpoint() bool {
+	return r.checkpoints.logBytes > r.limits.MinLogBytes && !r.diskHolds(1) && r.cfg.Effects.DiskRoom() > 0
 }
 
 // checkpointUrgent reports whether clients had better feel the checkpoint than have it become
 // overdue on every replica.
 func (r *Replica) checkpointUrgent() bool {
-	return r.checkpoints.logBytes > urgentFactor*r.limits.MaxLogBytes
+	return r.checkpoints.logBytes > urgentFactor*r.limits.MaxLogBytes || !r.diskHolds(2)
 }
 
 // checkpointDue staggers the replicas, so that a quorum is seldom busy with them at once.
@@ -74,7 +89,18 @@ func (r *Replica) checkpointDue() bool {
 	c := &r.checkpoints
 	limit := min(max(r.store.Bytes()/2, r.limits.MinLogBytes), r.limits.MaxLogBytes)
 	limit -= limit * int64(r.rank(r.cfg.ID)) / int64(2*max(len(r.roster.Members), 1))
+	if !r.diskHolds(2) {
+		limit = min(limit, r.limits.MinLogBytes)
+	}
 	return c.logBytes >= limit && r.applied() > c.latest.Index
+}
+
+// baseDue reports whether the chain should start again: it is long, or room is short and one more
+// increment might leave none for a base.
+func (r *Replica) baseDue() bool {
+	chain, whole := r.checkpoints.chainBytes, r.wholeFileBytes()
+	return chain > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)) ||
+		chain > whole && !r.diskHolds(2) && r.cfg.Effects.DiskRoom() > whole
 }
 
 func (r *Replica) stepCheckpoints() {
@@ -86,7 +112,11 @@ func (r *Replica) stepCheckpoints() {
 		if r.puller.importing() || r.gossip.diverged || !r.checkpointDue() || !r.checkpointsIdle() {
 			return
 		}
-		c.exporting, c.cursor = true, r.beginFile(c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)))
+		c.exporting, c.cursor = true, r.beginFile(r.baseDue())
+		if !r.diskHolds(2) {
+			r.log.Warn("the disk is short of room, so checkpoints are frequent and writes may wait for them",
+				"free_bytes", r.cfg.Effects.DiskRoom(), "state_bytes", r.wholeFileBytes())
+		}
 	}
 	if len(c.queued) >= chunksInFlight || !r.checkpointUrgent() && (r.checkpointRests() || !r.mayCopy(&c.pacer)) {
 		return

@@ -54,6 +54,8 @@ type Effects interface {
 	// WriteChunk queues part of a checkpoint. Chunks are written in order, and each is
 	// reported to ChunkWritten.
 	WriteChunk(Chunk)
+	// DiskRoom returns the latest measure of the space that the log and the checkpoints could still take.
+	DiskRoom() int64
 }
 
 // Packets counts those sent, and those of them that had to be sent again.

@@ -385,3 +385,25 @@ func TestUniformlyDreadfulDisksStillElect(t *testing.T) {
 	c.Leader().Kill()
 	within(t, c, time.Minute, "an election", func() bool { return c.Leader() != nil })
 }
+
+// Only a checkpoint frees the log, so a log that took the checkpoint's room would be there for good.
+func TestTheLogLeavesRoomForItsCheckpoint(t *testing.T) {
+	const capacity = 2 << 20
+	cfg := tight()
+	cfg.Limits.MaxLogBytes = capacity // so no limit but the disk's is ever reached
+	c := founded(t, cfg)
+	for _, m := range c.Machines {
+		m.Disk.SetCapacity(capacity)
+	}
+	for range 3 {
+		for _, m := range c.Machines {
+			m.filesHungUntil = c.now + 10*time.Second
+		}
+		c.Run(15 * time.Second)
+		mustPut(t, c, c.Leader(), 1)
+	}
+	if written := c.ledger.committed[len(c.ledger.committed)-1].total; written < 3*capacity {
+		t.Errorf("only %d bytes of log were written", written)
+	}
+	c.Finish()
+}

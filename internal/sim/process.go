@@ -181,6 +181,9 @@ func (p *process) WriteChunk(chunk replica.Chunk) {
 	p.c.ledger.chunkQueued(p)
 }
 
+// DiskRoom implements replica.Effects.
+func (p *process) DiskRoom() int64 { return p.files.Log.Room() }
+
 // onDisk runs f after d, or once the process and the disk can go on, if the process lasts.
 func (p *process) onDisk(d time.Duration, hungUntil *time.Duration, f func()) {
 	p.c.After(d, func() {
@@ -255,6 +258,7 @@ func (p *process) writeChunk() {
 		takes = 2 * p.Fsync
 	}
 	p.onDisk(p.c.around(takes), &p.filesHungUntil, func() {
+		p.files.Log.Yield(int64(len(chunk.Data)))
 		err := chunk.WriteTo(p.files.Checkpoints)
 		if p.Disk.Crashed() {
 			p.exit(disk.ErrCrashed)

@@ -21,6 +21,9 @@ func (s *Store) Footprint() int64 {
 // HistoryLimit is how much history is kept.
 func (s *Store) HistoryLimit() int64 { return s.historyLimit }
 
+// HistoryBytes is how much of it there is now.
+func (s *Store) HistoryBytes() int64 { return max(0, s.spent-s.compactedSpent) }
+
 // checkReach refuses an operation whose ranges, in all its branches, cover too many keys. A
 // write is atomic and every later one waits for it, so slicing it would spare nobody.
 func (s *Store) checkReach(o *operation) error {

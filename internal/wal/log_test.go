@@ -301,3 +301,26 @@ func TestPrepareRunsBesideTheWriterOnARealDisk(t *testing.T) {
 		t.Errorf("last %d, damage %q", last, damage)
 	}
 }
+
+func TestSparesAreRoomAndYieldToOtherFiles(t *testing.T) {
+	const segmentBytes, capacity = 32 << 10, 1 << 20
+	mem := disk.NewMem()
+	mem.SetCapacity(capacity)
+	w := newWriter(t, mem, segmentBytes, 1000)
+	for range 600 {
+		must(t, w.Prepare())
+		w.commit(t, 1)
+	}
+	must(t, w.Release(w.index))
+	must(t, w.Prepare())
+	free := mem.Free()
+	if room := w.Room(); free > capacity/2 || room < capacity-4*segmentBytes {
+		t.Fatalf("%d bytes are free, and the room is %d", free, room)
+	}
+	if w.Yield(segmentBytes); mem.Free() != free {
+		t.Error("spares were given up with room to spare")
+	}
+	if w.Yield(capacity / 2); mem.Free() < capacity/2 {
+		t.Errorf("only %d bytes are free after yielding", mem.Free())
+	}
+}

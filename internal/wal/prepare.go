@@ -113,6 +113,28 @@ func (l *Log) trimPool() error {
 	return nil
 }
 
+// Room returns the folder's free space, counting what Yield would give up. It may wait for Prepare.
+func (l *Log) Room() int64 {
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	free := l.fs.Free()
+	return max(free, free+l.pool.bytes()) // the sum may overflow
+}
+
+// Yield gives up spare segments until the folder has room for another file to grow by bytes, and
+// for the log's next segment, or until none is left. Any goroutine may call it.
+func (l *Log) Yield(bytes int64) {
+	short := func() bool { return l.fs.Free() < bytes+2*l.segmentBytes }
+	if !short() {
+		return
+	}
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	for len(l.pool.spares) > 0 && short() && l.fs.Remove(l.pool.spares[0].name) == nil {
+		l.pool.spares = l.pool.spares[1:]
+	}
+}
+
 func (l *Log) retire(s segment) error {
 	name := l.pool.newName()
 	if err := l.fs.Rename(segmentName(s.number), name); err != nil {
