@@ -212,6 +212,16 @@ func TestAlikeWatchesAreMerged(t *testing.T) {
 
 	_, err := writer.Compact(ctx, last)
 	must(t, err)
+	// A watch is only as far along as its replica, which may not be the one that answered.
+	after := put("unwatched", "")
+	for _, endpoint := range c.Endpoints() {
+		direct := connect(t, clientv3.New, endpoint, "")
+		for revision := int64(0); revision < after; {
+			status, err := direct.Status(ctx, endpoint)
+			must(t, err)
+			revision = status.Header.Revision
+		}
+	}
 	for name, dial := range libraries {
 		if resp := <-connect(t, dial, url, "").Watch(ctx, "config", clientv3.WithRev(first)); resp.CompactRevision != last {
 			t.Errorf("%s: a watch from before a compaction got %d events, and %v", name, len(resp.Events), resp.Err())
