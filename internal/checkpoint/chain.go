@@ -68,7 +68,7 @@ func (c *Chain) Begin(base bool) error {
 		return ErrNoBase
 	}
 	if base {
-		c.sweepAll()
+		c.SweepAll()
 	}
 	file, err := c.fs.Create(unfinishedName)
 	if err != nil {
@@ -181,7 +181,8 @@ func (c *Chain) Sweep() {
 	}
 }
 
-func (c *Chain) sweepAll() {
+// SweepAll frees the rest.
+func (c *Chain) SweepAll() {
 	for c.Unswept() {
 		c.Sweep()
 	}
@@ -215,7 +216,7 @@ func (c *Chain) Abort() {
 		c.unfinished.file.Close()
 		c.unfinished = nil
 		_ = c.remove(unfinishedName) // or else the next Begin replaces it
-		c.sweepAll()
+		c.SweepAll()
 	}
 }
 

@@ -29,13 +29,13 @@ type writer struct {
 	records *queue.Queue[logWork]
 	chunks  *queue.Queue[replica.Chunk]
 	room    atomic.Int64
-	failed  chan error // the log cannot be trusted any more
+	release atomic.Uint64 // kept apart from the records, which may be waiting for the room that it frees
+	failed  chan error    // the log cannot be trusted any more
 }
 
 type logWork struct {
-	number  uint64 // zero if there is no record
-	record  wal.Record
-	release uint64
+	number uint64 // zero if there is no record, and the writer is only being woken
+	record wal.Record
 }
 
 func newWriter(files *storage.Storage, n *node) *writer {
@@ -47,7 +47,10 @@ func newWriter(files *storage.Storage, n *node) *writer {
 func (w *writer) WriteLog(number uint64, r wal.Record) {
 	w.records.Force(logWork{number: number, record: r})
 }
-func (w *writer) ReleaseLog(index uint64)    { w.records.Force(logWork{release: index}) }
+func (w *writer) ReleaseLog(index uint64) {
+	w.release.Store(index)
+	w.records.Force(logWork{})
+}
 func (w *writer) WriteChunk(c replica.Chunk) { w.chunks.Force(c) }
 func (w *writer) DiskRoom() int64            { return w.room.Load() }
 
@@ -74,17 +77,15 @@ func (w *writer) writeLog(ctx context.Context) error {
 			return nil
 		case <-w.records.Ready():
 		}
-		var last, release uint64
+		var last uint64
 		work = w.records.Take(work)
 		for _, item := range work {
-			if release = max(release, item.release); item.number != 0 {
+			if item.number != 0 {
 				records, last = append(records, item.record), item.number
 			}
 		}
-		if release != 0 {
-			if err := w.files.Log.Release(release); err != nil {
-				return err
-			}
+		if err := w.releaseLog(); err != nil {
+			return err
 		}
 		if last == 0 {
 			continue
@@ -106,6 +107,13 @@ func (w *writer) writeLog(ctx context.Context) error {
 	}
 }
 
+func (w *writer) releaseLog() error {
+	if index := w.release.Swap(0); index != 0 {
+		return w.files.Log.Release(index)
+	}
+	return nil
+}
+
 // writeWhenRoom makes a full disk look like a hung one, which the cluster already does without.
 func (w *writer) writeWhenRoom(ctx context.Context, records []wal.Record) error {
 	err := w.files.Log.Write(records)
@@ -119,7 +127,9 @@ func (w *writer) writeWhenRoom(ctx context.Context, records []wal.Record) error 
 			return err
 		case <-time.After(fullDiskRetry):
 		}
-		err = w.files.Log.Write(records)
+		if err = w.releaseLog(); err == nil {
+			err = w.files.Log.Write(records)
+		}
 	}
 	w.node.log.Info("the disk has room again")
 	return err
@@ -164,6 +174,9 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 			if began := time.Now(); err == nil && steps.due(chain.Unflushed(), chunk.Urgent, began) {
 				err = chain.Flush()
 				steps.flushed(began, time.Since(began))
+			}
+			if chunk.Commit != nil {
+				w.room.Store(w.files.Log.Room()) // the next file is chosen by it
 			}
 			rest := steps.rest
 			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, rest, now) }})

@@ -66,22 +66,26 @@ func (r *Replica) checkpointOverdue() bool {
 // wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
 func (r *Replica) wholeFileBytes() int64 { return r.store.Footprint() + r.store.HistoryBytes() }
 
-// diskHolds reports whether there is room for so many bases, beside the entries on their way to the log.
-func (r *Replica) diskHolds(files int64) bool {
-	return r.cfg.Effects.DiskRoom() >= files*r.wholeFileBytes()+int64(2*r.limits.BacklogBytes+r.limits.WindowBytes)
+// roomBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to
+// the log. Only a base shortens the chain, so a replica that lets this fall far below zero is full for good.
+func (r *Replica) roomBesideBase() int64 {
+	return r.cfg.Effects.DiskRoom() - r.wholeFileBytes() - int64(2*r.limits.BacklogBytes+r.limits.WindowBytes)
 }
+
+// roomShort reports whether the disk is too small for checkpoints to take their time.
+func (r *Replica) roomShort() bool { return r.roomBesideBase() < r.wholeFileBytes() }
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
 // A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is
 // quite full there is nothing to keep, and the log goes on to the end of its segment.
 func (r *Replica) logCrowdsCheckpoint() bool {
-	return r.checkpoints.logBytes > r.limits.MinLogBytes && !r.diskHolds(1) && r.cfg.Effects.DiskRoom() > 0
+	return r.checkpoints.logBytes > r.limits.MinLogBytes && r.roomBesideBase() < 0 && r.cfg.Effects.DiskRoom() > 0
 }
 
 // checkpointUrgent reports whether clients had better feel the checkpoint than have it become
 // overdue on every replica.
 func (r *Replica) checkpointUrgent() bool {
-	return r.checkpoints.logBytes > urgentFactor*r.limits.MaxLogBytes || !r.diskHolds(2)
+	return r.checkpoints.logBytes > urgentFactor*r.limits.MaxLogBytes || r.roomShort()
 }
 
 // checkpointDue staggers the replicas, so that a quorum is seldom busy with them at once.
@@ -89,18 +93,18 @@ func (r *Replica) checkpointDue() bool {
 	c := &r.checkpoints
 	limit := min(max(r.store.Bytes()/2, r.limits.MinLogBytes), r.limits.MaxLogBytes)
 	limit -= limit * int64(r.rank(r.cfg.ID)) / int64(2*max(len(r.roster.Members), 1))
-	if !r.diskHolds(2) {
+	if r.roomShort() {
 		limit = min(limit, r.limits.MinLogBytes)
 	}
 	return c.logBytes >= limit && r.applied() > c.latest.Index
 }
 
-// baseDue reports whether the chain should start again: it is long, or room is short and one more
-// increment might leave none for a base.
+// baseDue reports whether the chain should start again: it is long, or an increment, which is about as
+// large as its log, would take the base's room. Where a base surely cannot fit, an increment may.
 func (r *Replica) baseDue() bool {
-	chain, whole := r.checkpoints.chainBytes, r.wholeFileBytes()
-	return chain > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)) ||
-		chain > whole && !r.diskHolds(2) && r.cfg.Effects.DiskRoom() > whole
+	c := &r.checkpoints
+	return c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)) ||
+		r.roomBesideBase() < c.logBytes && r.cfg.Effects.DiskRoom() > r.store.Bytes()
 }
 
 func (r *Replica) stepCheckpoints() {
@@ -113,7 +117,7 @@ func (r *Replica) stepCheckpoints() {
 			return
 		}
 		c.exporting, c.cursor = true, r.beginFile(r.baseDue())
-		if !r.diskHolds(2) {
+		if r.roomShort() {
 			r.log.Warn("the disk is short of room, so checkpoints are frequent and writes may wait for them",
 				"free_bytes", r.cfg.Effects.DiskRoom(), "state_bytes", r.wholeFileBytes())
 		}

@@ -80,7 +80,11 @@ func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
 	if err := chain.Append(c.Data); err != nil || c.Commit == nil {
 		return err
 	}
-	return chain.Commit(*c.Commit)
+	err := chain.Commit(*c.Commit)
+	if c.Urgent {
+		chain.SweepAll() // the room may be needed at once
+	}
+	return err
 }
 
 // Limits bounds every queue of a replica, and sets its pace.

@@ -95,6 +95,10 @@ func (r *Replica) stepPuller() {
 		r.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", r.checkpoints.file.bytes)
 		r.restartImport(true)
 	}
+	if p.phase == copyingState && !r.checkpoints.file.base && r.roomBesideBase() < 0 {
+		r.log.Warn("the disk is short of room; copying everything, which replaces the checkpoints")
+		r.restartImport(true)
+	}
 	switch p.phase {
 	case pullingEntries:
 		leader := r.reportedLeader()

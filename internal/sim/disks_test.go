@@ -407,3 +407,35 @@ func TestTheLogLeavesRoomForItsCheckpoint(t *testing.T) {
 	}
 	c.Finish()
 }
+
+// Increments and copies from a peer add to the chain, and only a base shortens it again.
+func TestTheChainLeavesRoomForABase(t *testing.T) {
+	for spare := int64(1 << 20); spare <= 4<<20; spare *= 2 {
+		t.Run(fmt.Sprint(spare), func(t *testing.T) { rewriteOnSmallDisks(t, spare) })
+	}
+}
+
+// rewriteOnSmallDisks writes every key again and again, on disks that hold the data twice and spare bytes more.
+func rewriteOnSmallDisks(t *testing.T, spare int64) {
+	const keys, valueBytes = 250, 6400
+	cfg := tight()
+	cfg.Load.Every, cfg.Load.ValueBytes = 100*ms, valueBytes
+	c := founded(t, cfg)
+	for _, m := range c.Machines {
+		m.Disk.SetCapacity(2*keys*valueBytes + spare)
+	}
+	write := func() {
+		for key := range uint8(keys) {
+			mustPut(t, c, c.Machines[0], key)
+		}
+	}
+	write()
+	for _, m := range c.Machines[1:4] {
+		m.Pause(3 * time.Second)
+		write()
+		c.Run(3 * time.Second)
+		within(t, c, 20*time.Second, "the return", c.Whole)
+	}
+	write()
+	c.Finish()
+}
