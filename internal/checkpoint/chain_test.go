@@ -72,7 +72,7 @@ func replace(fs disk.FS, number uint64, b []byte) {
 func TestBaseReplacesTheChain(t *testing.T) {
 	mem, c := threeFiles(t)
 	must(t, errors.Join(add(c, true, "xy"), add(c, false, "z")))
-	c.sweepAll()
+	c.SweepAll()
 	if _, bytes := c.Latest(); bytes != mem.Used() {
 		t.Errorf("the chain has %d bytes and the folder %d", bytes, mem.Used())
 	}

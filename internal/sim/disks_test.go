@@ -410,7 +410,7 @@ func TestTheLogLeavesRoomForItsCheckpoint(t *testing.T) {
 
 // Increments and copies from a peer add to the chain, and only a base shortens it again.
 func TestTheChainLeavesRoomForABase(t *testing.T) {
-	for spare := int64(1 << 20); spare <= 4<<20; spare *= 2 {
+	for spare := int64(512 << 10); spare <= 2<<20; spare *= 2 {
 		t.Run(fmt.Sprint(spare), func(t *testing.T) { rewriteOnSmallDisks(t, spare) })
 	}
 }
@@ -418,11 +418,12 @@ func TestTheChainLeavesRoomForABase(t *testing.T) {
 // rewriteOnSmallDisks writes every key again and again, on disks that hold the data twice and spare bytes more.
 func rewriteOnSmallDisks(t *testing.T, spare int64) {
 	const keys, valueBytes = 250, 6400
+	const dataBytes = 2 << 20 // with the load's own keys
 	cfg := tight()
-	cfg.Load.Every, cfg.Load.ValueBytes = 100*ms, valueBytes
+	cfg.Load.Every, cfg.Load.ValueBytes = 100*ms, 2*valueBytes // the largest, so twice the mean
 	c := founded(t, cfg)
 	for _, m := range c.Machines {
-		m.Disk.SetCapacity(2*keys*valueBytes + spare)
+		m.Disk.SetCapacity(2*dataBytes + spare)
 	}
 	write := func() {
 		for key := range uint8(keys) {
@@ -437,5 +438,8 @@ func rewriteOnSmallDisks(t *testing.T, spare int64) {
 		within(t, c, 20*time.Second, "the return", c.Whole)
 	}
 	write()
+	if got := c.Machines[0].store.Bytes(); got > dataBytes || got < dataBytes*3/4 {
+		t.Errorf("the data is %d bytes, which is not what the disks were sized for", got)
+	}
 	c.Finish()
 }
