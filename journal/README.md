@@ -40,6 +40,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [small-state](small-state.md): leases, sessions and results are exported in parts, by setting aside what is about to change.
 - [checkpoint-chain](checkpoint-chain.md): checkpoints are a chain of increments, with no manifest.
 - [busy-disk](busy-disk.md): a checkpoint gets only what the log leaves of the disk, and segments are not zeroed.
+- [small-disks](small-disks.md): a replica keeps room for one whole checkpoint, since nothing else can free its disk.
 - [restart](restart.md): loading is spread over several goroutines, and a replica that has caught up takes etcd's clients back at once.
 - [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
 

@@ -3,8 +3,8 @@
 Somebody who wrote none of Steadyhand listed its promises from the brief, the README and `docs/`, recorded what clients sent and got
 while real replicas failed under load, and checked the record against each. The list and the checks were made without reading the server or the client.
 
-**One wrong answer was found, in the fourth round, and fixed. No crash, or replica that needed a hand, was found.** The other findings are about availability.
-The latest audit is [the fourth round](#fourth-round-users-who-come-and-go-and-crowds). The third leaves two misses of promise 3 unexplained.
+**One wrong answer was found, in the fourth round, and fixed. No crash was found.** The other findings are about availability. Replicas got stuck only on disks far below the documented size, and one such case remains (20).
+The latest audit is [the fifth round](#fifth-round-power-cuts-and-checkpoints-that-rest), last repeated [on the final server code](#the-fifth-round-after-the-second-fix). The third leaves two misses of promise 3 unexplained, and the last one late second.
 
 | Pass | Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
 |---|---|---|--:|---|--:|
@@ -266,3 +266,94 @@ Porcupine gave up on up to 10 keys a run, and the lab skipped one wipe.
     To see whether [the door's new rule](starved-machines.md) was to blame, a maintainer ran that scenario twice before it and twice with it, on an otherwise idle machine (850001, 850002). None of the four lost a lease, so they do not explain the loss.
 15. One new check was wrong, and fired in a trial (840003). It took every error but `UnknownOutcomeError` for "not applied", including `api.ErrResultDropped`, which is documented to mean that the write ran. It had.
     The check now requires such a write to be in the history. A [second reader](test-changes.md#ninth-reading) accepted that.
+
+## Fifth round: power cuts, and checkpoints that rest
+
+A seventh person, who had written none of the code, listed the promises afresh and wrote the checks before reading the server.
+**No wrong answer, lost write or crash was found. One cluster, on disks far below the documented size, stopped for good** (finding 16).
+
+| Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
+|---|---|--:|---|--:|
+| `b4fffca` | 11 (1605001 to 1605011) | 2.7 million | 16, one a trial (1606000 to 1606018) | 2.6 million |
+
+Two more recorder runs were controls. Two lab runs and a recorder run were of `9636eab`, for comparison. None was repeated at `b4fffca`, and no check was changed.
+
+**The lab** ran 3, 5 and 7 replicas, mostly with values of 48 KB: power cuts of all, and again during the restart; a pause and a power cut during replacements and a burst;
+old disks beside a lossy peer; a slow or full majority that heals into a power cut; random schedules. Two runs had `--secure`, and one etcd's client. They logged 241 new bases.
+
+**The recorder** is new. Its 1, 3 or 5 replicas have disks of its own making, on which a power cut keeps any subset of the unsynced sectors, lengths and names.
+It aims at single calls: a segment's first writes, a rename, a step in freeing a file, or the moment after a new base. 206 of 229 such aims hit.
+There were 566 power cuts of a replica and 251 kills, 391 of them during a start, with wipes, old disks, pauses, and slow and full disks. The replicas logged 573 new bases.
+One more of its runs had three replicas on a virtual machine's own disk, which lost power 19 times.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. Acknowledged writes survive | every key's versions are unbroken; large values match byte for byte; no power cut is reported as damage | Held, also with one replica |
+| 2. Linearizable, exactly once | every answer against revisions and real time; 140,000 unknown outcomes retried; 3,300 disowned writes never show | Held |
+| 3. Two slow | lab, alone, at 3,000 a second: 250 ms fsync, 4% of a CPU, 12% loss; recorder: slow disks, and frozen | Held: 0 to 150 ms in the lab, with a healthy p99 of 4.5 |
+| 4. A slow majority | the same checks, with most paused, slow or full | Held, but see finding 16 |
+| 5. Old and empty disks | no answer, even a serializable one, is older than its replica's start | Held |
+| 6. Leases | never gone within a TTL of an acknowledged renewal; abandoned ones of 3 s end | Held: within 4.1 s of a healthy quorum. etcd's client lost one, without a violation |
+| 7. Watches | 6.6 million events, in order and without a gap | Held; 12 ended as compacted |
+| Fencing; convergence | tokens never fall, and 607 old ones were refused; each replica's own copy | Held |
+
+**The checks can fail.** A run that misbehaves on purpose was caught on 16 counts, disowned writes among them. A server planted not to sync a new segment's header was caught in 32 s.
+Nothing exercised the recorder's checks of promise 3, of crashes, or of a watch that falls silent.
+
+**Not checked:** the full size, and the README's figures; relays, backups and changing users; the 8 GiB limit with more than one replica; a cut aimed within a change of members;
+whether the documented disk is always enough; file systems other than ext4 and the recorder's. Porcupine gave up on 10 keys in one run, and the lab skipped one corruption.
+
+### Findings of the fifth round
+
+16. **A replica can fill its own disk with log, and then never free it.** Checkpoints rest without regard to free space, and only a checkpoint releases log. Three replicas had 150 MB of data on disks of 1,800 MiB,
+    and 30 ms more for each sync (1605011). All three filled, and were still stopped 165 s after the syncs were quick again, so nothing could be read back. The documents ask for 14 GB, and warn that full disks stop the cluster.
+    `9636eab` passed that scenario within about 1 GB, though with its default memory budget it stopped likewise. The comparison is rough: the failed run shared its processors with another cluster,
+    and ended no checkpoint even before the fault. Two recorder runs with small, slow disks did not fill them.
+17. **A restart with a long log can take over 10 s.** With about 6 GiB of log on a real disk, a follower replayed for 4.3 s, copied everything from a peer, and served after 12.1 s. On the recorder's disks, three that lost power
+    with 6 GiB served after 4.5 s. A sole replica whose checkpoints hung stopped taking writes with 8.7 GiB on its disk, and served 8.7 s after a power cut.
+18. A small state does not keep the log short. With about 110 MB of data and 70 MB of writes a second, on a disk that takes 110, the log twice passed 6 GiB before a checkpoint ended (1606003). That is as designed.
+
+### The fifth round, repeated
+
+An eighth person, who wrote none of the code, checked `dc5925d`. **No wrong answer, lost write or crash was found. Finding 16's scenario passes, but another cluster got stuck** (19).
+
+There were 14 lab runs (1605011; 1705001 to 1705009; 1705021 to 1705024) with 2.9 million records, and 5 recorder runs (1706001 to 1706006) with 610,000 operations.
+None was repeated. Two more were controls: `b4fffca` got stuck again on 1605011, and the misbehaving run (1706003) was caught on 16 counts.
+
+| Promise | Result |
+|---|---|
+| 1, 2, 5, 6, 7; fencing; convergence | Held. The stuck run's record has no violation, but it was cut short before its read-back |
+| 3 | Held: 0 to 50 ms, at 3,000 a second, with a healthy p99 of 9.9 |
+| 4 | Held, but see finding 19 |
+
+Small disks passed with 150 MB of data on 1,450 MiB and 440 MB on 2,200, under slow syncs, kills, wipes and power cuts. By mistake, 1705023 had no limit on its disks.
+
+**Not checked:** the full size; long logs; freeing a stuck cluster. Porcupine gave up on 10 keys in one run, and one kill was skipped.
+The list of promises omits the brief's two rules (wait only for a quorum; bound every queue). Neither round tests intermittent or moving slowness against promise 3.
+
+19. **Increments can take the room that the next base needs.** Three replicas had 2 GB of data on 5,400 MiB, about the documented least, with 55 MB of writes a second and one follower off for 65 s (1705024).
+    After a base, the old chain was freed slowly and not counted as room, so the other two wrote increments until no base could fit. Every checkpoint then failed.
+    Almost nothing was answered from 55 s on, and checkpoints still failed 170 s later, with the load gone.
+
+### The fifth round, after the second fix
+
+A ninth person, who wrote none of the code, checked `0e7de42`. **No wrong answer, lost write or crash was found. The scenarios of 16 and 19 pass, but one follower got stuck** (20).
+
+There were 13 lab runs (1605011, 1705024, 1805001 to 1805009, 1805021, 1805022) with 2.6 million records, 5 recorder runs (1806001 to 1806006) with 630,000 operations, and 2 aimed at 20 (1805031, 1805032).
+All finished, and none was repeated. The misbehaving control (1806003) was caught on 17 counts.
+
+| Promise | Result |
+|---|---|
+| 1, 2, 6, 7; fencing | Held. etcd's client lost two leases, without a violation |
+| 3 | Recovery took 0 to 150 ms, at 3,000 a second, with one fault intermittent. Healthy p99 was 4.6 ms. Under slow syncs it settled at 21, over the 2x limit, because one second had 49 (cause unknown) |
+| 4 | Held. In 19's scenario, 37% of commands failed, in stalls of seconds |
+| 5; convergence | Held, but see 20 |
+
+**Not checked:** the full size; long logs; moving slowness; freeing a stuck replica. Porcupine gave up on 10 keys, and one rollback was skipped.
+
+20. **A replica cannot catch up if the data outgrew its reserve while it was away.** It keeps room for its own state, and a whole copy must fit beside its old chain.
+    A follower with a chain of 4,154 MiB was down while the data grew from 1,900 to 2,700. Its disk had 6,936, the documented least (1805032).
+    With no load, its copy filled the disk four times in 110 s, and it never served. The others had every write. A smaller case just fitted (1805031).
+
+16 and 19 were [fixed](small-disks.md), and each has a test. **20 was not.** The "documented least" was a sentence written with the fix for 16, and it has been withdrawn:
+the size to have is three times the data plus 14 GB, as before, and all three findings were on disks of about a third of that or less.

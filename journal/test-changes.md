@@ -209,3 +209,28 @@ By a reader who wrote none of the code or checks concerned. No bugs were planted
 
 **The documents are narrower than the behaviour.** The comment on `ErrResultDropped` gives only a result's size as the cause, and [security.md](../docs/security.md) adds only a deleted user.
 Neither mentions a user who has yet to be added. The answer is true in that case too, but they should say so.
+
+## Tenth reading
+
+Of the changes from `9636eab` to `b4fffca`, by a reader who wrote none of them. No way to lose data was found: a base is synced, and its name too, before the old chain is touched,
+and a segment is retired durably before it is shrunk. For a way to stay full, see [finding 16](audit.md#findings-of-the-fifth-round).
+
+| Change | As strict? | Planted |
+|---|---|---|
+| `TestBaseReplacesTheChain` sweeps before it measures | **Accepted.** Freeing is now meant to come later, and the sizes must still be equal. | It caught all three: sweeping nothing, leaving a file, and sweeping the new base. `TestACrashWhileSweepingLeavesTheNewChain` caught a base whose name is not synced. |
+| `sim/process.go` sweeps, and rests on a slow disk | **Accepted.** No check, limit or seed changed. | None. It was read, and not run. |
+
+Three gaps remain, found by reading.
+
+- The old test showed that a commit frees the old chain. Now `node`'s writer must call `Sweep`, and no test seems to check that it does.
+- That writer sweeps only after 20 ms without a chunk, so a busy checkpoint puts it off, at worst until the next base or failure. The simulator sweeps regardless, and has its own rule for rests.
+- The files in `checkpoint`'s tests are smaller than one step, so none crashes with a file half freed. The audit's recorder did, without harm.
+
+## Eleventh reading
+
+Each by a reader who wrote neither the code nor the test, and who ran nothing.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| `relay.TestAlikeWatchesAreMerged` waits until every replica has applied the compaction. On a starved machine, a watch from before it had got seven true events | Yes: a watch is only as far along as its replica. That this was the cause is inferred | **Accepted.** The assertion is unchanged |
+| `sim.TestTheChainLeavesRoomForABase`, while it was being written. At `0e7de42` it could not fail, as its values were half the size intended. With that mended, its smallest disk filled on the fixed code too, and the disks were then sized from 2 MiB of data | Yes: the load added keys, so two copies of the data left 99 KB for a log that needs 262 | **Accepted.** It fails without the fix on two disks of three. The reader asked that the data be at least 7/8 of that size; it is 4,545 bytes short of that, so the test asks 5/6 |

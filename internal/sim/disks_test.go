@@ -438,7 +438,7 @@ func rewriteOnSmallDisks(t *testing.T, spare int64) {
 		within(t, c, 20*time.Second, "the return", c.Whole)
 	}
 	write()
-	if got := c.Machines[0].store.Bytes(); got > dataBytes || got < dataBytes*3/4 {
+	if got := c.Machines[0].store.Bytes(); got > dataBytes || got < dataBytes*5/6 {
 		t.Errorf("the data is %d bytes, which is not what the disks were sized for", got)
 	}
 	c.Finish()
