@@ -254,6 +254,59 @@ Ours had a watch p99 of 18 to 29 in `mixed`, and after `slow-majority` was healt
 
 **`writes -disk` missed in all three runs, and failed commands in two.** See [what the disk can take](checkpoint-chain.md#smaller-steps-and-what-the-disk-can-take). Two more runs of the older code, while the host was at its busiest, failed 1.1 and 0.9 million; in the first the disk was also nearly full.
 
+## Every workload three times, on the final code
+
+*Final* is `0e7de42`; only tests and documents have changed since. This is a new development machine, whose host took under one core on average in every run. **Every run of Steadyhand was clean**, and none is left out.
+The runs of `b4fffca` were meant to be the final ones, until the audit [changed the code](small-disks.md). So the baseline alternated partly with those, and partly with the final code.
+The baseline has only two runs of `laggard`. Some runs had a compiler or one test beside them, at idle priority.
+
+| Workload | Code | Healthy p99 | Whole-run p99 | Slowest recovery | Worst settled p99 | Stalled | Failed | Peak MiB |
+|---|---|---|---|---|---|---|---|--:|
+| `writes` | **final** | 5.4; 5.1; 5.1 | 5.4; 5.1; 5.1 |  |  | 200; 0; 0 | 0; 0; 0 | 3,751 |
+|  | `b4fffca` | 5.1; 5.0 | 5.1; 5.0 |  |  | 200; 0 | 0; 0 | 3,727 |
+|  | baseline | 4.9; 5.0; 5.0 | 4.9; 5.0; 5.0 |  |  | 0; 0; 200 | 0; 0; 0 | 3,628 |
+|  | etcd | never | never |  |  | 40,000 | 975,157 | 1,932 |
+| `mixed` | **final** | 5.0; 4.1; 4.5 | 5.0; 4.1; 4.5 |  |  | 0; 0; 0 | 0; 0; 0 | 3,690 |
+|  | `b4fffca` | 4.1; 4.4 | 4.1; 4.4 |  |  | 0; 0 | 0; 0 | 3,632 |
+|  | baseline | 4.4; 4.2; 4.5 | 4.4; 4.2; 4.5 |  |  | 200; 200; 0 | 0; 0; 0 | 3,552 |
+|  | etcd | never | never |  |  | 40,000 | 2,216,461 | 7,079 |
+| `slow-leader` | **final** | 5.3; 5.1; 5.8 | 6.5; 6.0; 7.0 | 50; 100; 200 | 6.2; 12.1; 6.6 | 300; 300; 400 | 0; 0; 0 | 3,982 |
+|  | `b4fffca` | 5.0; 5.0 | 6.3; 10.0 | 100; 1,200 | 8.0; 9.8 | 400; 400 | 0; 0 | 3,983 |
+|  | baseline | 5.0; 5.2; 6.3 | 7.9; 7.0; 8.0 | 100; 100; 100 | 11.8; 9.1; 26.3 | 900; 400; 400 | 0; 0; 0 | 3,924 |
+|  | etcd | never | never | never | never | 70,000 | 2,906,096 | 7,859 |
+| `slow-follower` | **final** | 9.0; 5.4; 6.0 | 6.4; 5.8; 6.3 | 0; 100; 50 | 7.4; 11.9; 6.7 | 200; 200; 100 | 0; 0; 0 | 3,896 |
+|  | `b4fffca` | 5.3 | 5.6 | 50 | 5.6 | 0 | 0 | 3,967 |
+|  | baseline | 4.9; 4.9; 7.1 | 5.5; 5.2; 6.6 | 50; 100; 0 | 6.5; 6.4; 16.2 | 100; 100; 100 | 0; 0; 0 | 3,859 |
+| `two-slow` | **final** | 4.8; 4.5; 4.4 | 7.6; 6.3; 5.1 | 800; 200; 150 | 13.3; 7.2; 12.3 | 500; 600; 500 | 0; 0; 0 | 3,983 |
+|  | `b4fffca` | 6.7; 4.2 | 6.7; 4.9 | 150; 150 | 8.2; 12.1 | 500; 400 | 0; 0 | 3,912 |
+|  | baseline | 6.3; 5.4; 4.6 | 7.0; 6.5; 6.9 | 200; 150; 200 | 7.5; 6.9; 9.0 | 500; 600; 300 | 0; 0; 0 | 3,876 |
+| `laggard` | **final** | 10.7; 5.5; 7.7 | 6.5; 5.2; 6.7 | 0; 0; 0 | 5.4; 5.2; 5.6 | 200; 100; 100 | 0; 0; 0 | 3,857 |
+|  | `b4fffca` | 4.8 | 5.3 | 0 | 5.0 | 0 | 0 | 3,852 |
+|  | baseline | 4.8; 5.4 | 5.5; 5.9 | 50; 50 | 5.6; 5.1 | 200; 200 | 0; 0 | 3,893 |
+| `rebuild` | **final** | 5.8; 5.0; 5.0 | 7.6; 5.4; 5.5 | 100; 50; 50 | 9.6; 6.7; 7.4 | 400; 400; 200 | 0; 0; 0 | 3,964 |
+|  | `b4fffca` | 5.2; 4.9 | 6.8; 5.8 | never; 50 | 13.2; 9.8 | 200; 200 | 0; 0 | 3,959 |
+|  | baseline | 5.2; 5.0; 6.6 | 8.1; 7.0; 6.5 | 10,800; 50; 50 | 13.4; 9.9; 9.6 | 200; 300; 200 | 0; 0; 0 | 3,934 |
+|  | etcd | never | never | never | never | 70,000 | 2,547,566 | 4,873 |
+| `slow-majority` | **final** | 4.5; 4.1; 6.5 | 592; 651; 648 | never; never; never | 596; 739; 730 | 12,100; 12,100; 12,200 | 0; 0; 0 | 3,667 |
+|  | `b4fffca` | 4.0 | 575 | never | 576 | 12,100 | 0 | 3,644 |
+|  | baseline | 4.0; 4.1; 4.7 | 580; 571; 568 | never; never; never | 588; 572; 569 | 12,100; 12,100; 12,200 | 0; 0; 0 | 3,579 |
+| `writes -disk` | **final** | 1,034; 4.8; 256 | 1,034; 4.8; 256 |  |  | 5,800; 0; 10,000 | 0; 0; 0 | 3,832 |
+|  | `b4fffca` | 11.0; 11.4; 273 | 11.0; 11.4; 273 |  |  | 700; 400; 11,900 | 0; 0; 0 | 3,723 |
+|  | baseline | 63.3; 75.6; 142 | 63.3; 75.6; 142 |  |  | 16,000; 18,000; 16,800 | 0; 0; 0 | 3,625 |
+|  | etcd | never | never |  |  | 40,000 | 1,073,017 | 1,924 |
+| `writes -rate 120000` | `b4fffca` | 6.4 | 6.4 |  |  | 0 | 0 | 3,675 |
+|  | baseline | 8.9 | 8.9 |  |  | 400 | 0 | 3,618 |
+| `mixed -stock-client -rate 30000` | `b4fffca` | 5.2 | 5.2 |  |  | 200 | 0 | 3,664 |
+|  | baseline | 9.2 | 9.2 |  |  | 600 | 0 | 3,651 |
+
+- **Every recovery from a minority's fault took under 5 s** on the final code. Once each, `b4fffca` and the baseline missed it for `rebuild`'s closing kill, through one second of 17 to 18 ms while two replicas came back. Nothing was changed for that, so it can recur.
+- Some settled figures are over twice the healthy one although the recovery is short. Those that we looked at hold one or two seconds of 21 to 48 ms. Their cause is not known. The baseline has such figures too.
+- `slow-majority`'s "never" is expected. It was healthy in the second second after the disks were.
+- **etcd ran once, and not three times**: it answers well under the load offered even without a fault. It gave no result on `slow-majority`, where it did not answer a minute after the load. One of its replicas died in `rebuild`, and two in `mixed`.
+  Its `mixed` and `slow-leader` shared the machine with tests, the latter at normal priority. Its `slow-follower` and `two-slow` are [from the other machine](#every-workload-three-times-at-9794db4), where one `laggard` also failed 4,288,465 commands.
+- `writes -disk` follows [the disk](busy-disk.md#a-disk-with-nothing-else-on-it).
+- `rolling-restart` ran once, at `b4fffca`: no command failed, and the replicas served again in 1.9 to 5.3 s. **The fifteen-minute run has not been repeated** since `ec6337b`.
+
 ## Earlier commits, on the same kind of machine
 
 | Commit | Workload | Result |

@@ -42,3 +42,12 @@ for good is not cured: the clients feel it after 6 GiB, which is a minute and a 
 **What it cannot do.** In the run with 230 the checkpoints had all but stopped, and the disk gave less than the logs alone need, pausing for 100 to 300 ms at a time. Every write is on five disks, and here those are one.
 
 **Wrong guesses.** That fresh pages of the cache were the cost: direct I/O made no difference to five bare writers (p99 2.6 ms against 2.9). And that a checkpoint which is behind should try harder: every rule of that kind made things worse.
+
+## A disk with nothing else on it
+
+More runs of `351b234`, alternating with the baseline: p99 198 against 303, and 38.5 against never (110,117 failed). On [another machine of the same kind](baseline.md#every-workload-three-times-on-the-final-code) it had 11.0, 11.4 and 273,
+against 63, 76 and 142, and the final code had 1,034, 4.8, 256. None of ours failed a command.
+
+To learn what any design could do, we ran five bare logs there: no network, no store, and no checkpoint during the load. Each wrote 4.5 GB, as storing the keys does, and then appended and synced 66 MB a second for 43 s.
+A write counted when three had synced it. **In both runs that missed 25 ms: p99 was 264 and 67 ms**, with medians of 1.3 and 1.4. So this disk cannot be relied on for five logs, and the figure needs a disk for each replica.
+The probe does not show that all of our misses were the disk's: the run with 1,034 was late in its first seconds, while a large checkpoint was still being written.
