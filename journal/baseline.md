@@ -258,7 +258,7 @@ Ours had a watch p99 of 18 to 29 in `mixed`, and after `slow-majority` was healt
 
 *Final* is `0e7de42`; only tests and documents have changed since. This is a new development machine, whose host took under one core on average in every run. **Every run of Steadyhand was clean**, and none is left out.
 The runs of `b4fffca` were meant to be the final ones, until the audit [changed the code](small-disks.md). So the baseline alternated partly with those, and partly with the final code.
-The baseline has only two runs of `laggard`. Some runs had a compiler or one test beside them, at idle priority.
+Some runs had a compiler or one test beside them, at idle priority.
 
 | Workload | Code | Healthy p99 | Whole-run p99 | Slowest recovery | Worst settled p99 | Stalled | Failed | Peak MiB |
 |---|---|---|---|---|---|---|---|--:|
@@ -282,7 +282,7 @@ The baseline has only two runs of `laggard`. Some runs had a compiler or one tes
 |  | baseline | 6.3; 5.4; 4.6 | 7.0; 6.5; 6.9 | 200; 150; 200 | 7.5; 6.9; 9.0 | 500; 600; 300 | 0; 0; 0 | 3,876 |
 | `laggard` | **final** | 10.7; 5.5; 7.7 | 6.5; 5.2; 6.7 | 0; 0; 0 | 5.4; 5.2; 5.6 | 200; 100; 100 | 0; 0; 0 | 3,857 |
 |  | `b4fffca` | 4.8 | 5.3 | 0 | 5.0 | 0 | 0 | 3,852 |
-|  | baseline | 4.8; 5.4 | 5.5; 5.9 | 50; 50 | 5.6; 5.1 | 200; 200 | 0; 0 | 3,893 |
+|  | baseline | 4.8; 5.4; 7.5 | 5.5; 5.9; 7.8 | 50; 50; 0 | 5.6; 5.1; 8.3 | 200; 200; 200 | 0; 0; 0 | 3,893 |
 | `rebuild` | **final** | 5.8; 5.0; 5.0 | 7.6; 5.4; 5.5 | 100; 50; 50 | 9.6; 6.7; 7.4 | 400; 400; 200 | 0; 0; 0 | 3,964 |
 |  | `b4fffca` | 5.2; 4.9 | 6.8; 5.8 | never; 50 | 13.2; 9.8 | 200; 200 | 0; 0 | 3,959 |
 |  | baseline | 5.2; 5.0; 6.6 | 8.1; 7.0; 6.5 | 10,800; 50; 50 | 13.4; 9.9; 9.6 | 200; 300; 200 | 0; 0; 0 | 3,934 |
