@@ -233,3 +233,38 @@ func TestAFailedFlushAbandonsTheFile(t *testing.T) {
 		t.Errorf("the chain holds %q, with damage %v", state, damage)
 	}
 }
+
+// A large file is freed in steps, so a crash may leave it cut short. That is not damage while the new
+// base stands. Without the base, what is left of the old chain must not pass for the whole of it.
+func TestAHalfFreedFileIsNeverLoaded(t *testing.T) {
+	const chunks = 5
+	halfFreed := 0
+	for seed := range uint64(24) {
+		mem := disk.NewMem()
+		c, _, _ := load(t, mem)
+		must(t, c.Begin(true))
+		for range chunks {
+			must(t, c.Append(make([]byte, 1<<20)))
+		}
+		must(t, errors.Join(c.Commit(Meta{Index: 1}), add(c, false, "cd"), add(c, true, "xy")))
+		for range 1 + seed%2 {
+			c.Sweep()
+		}
+		mem.Crash(rand.New(rand.NewPCG(seed, 0)))
+		if mem.Used() < chunks<<20 {
+			halfFreed++
+			spoilt := mem.Clone()
+			replace(spoilt, 3, nil)
+			if _, state, report := load(t, spoilt); state != "" || report == nil {
+				t.Fatalf("seed %d, without the base: a state of %d bytes, report %q", seed, len(state), report)
+			}
+		}
+		c, state, report := load(t, mem)
+		if _, bytes := c.Latest(); state != "xy" || report != nil || bytes != mem.Used() {
+			t.Fatalf("seed %d: a state of %d bytes, report %q, %d bytes in a folder of %d", seed, len(state), report, bytes, mem.Used())
+		}
+	}
+	if halfFreed == 0 {
+		t.Error("no crash left a file cut short")
+	}
+}
