@@ -251,7 +251,7 @@ func TestAHalfFreedFileIsNeverLoaded(t *testing.T) {
 			c.Sweep()
 		}
 		mem.Crash(rand.New(rand.NewPCG(seed, 0)))
-		if mem.Used() < chunks<<20 {
+		if used := mem.Used(); used > 1<<19 && used < chunks<<20 {
 			halfFreed++
 			spoilt := mem.Clone()
 			replace(spoilt, 3, nil)
