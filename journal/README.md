@@ -56,6 +56,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
 - [baseline](baseline.md): the runs against which later versions are measured.
+- [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
 - [fan-out](fan-out.md): doors spread their batches when the leader's link is narrow; why catch-up was slow on shared machines.

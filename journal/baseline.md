@@ -300,12 +300,48 @@ Some runs had a compiler or one test beside them, at idle priority.
 |  | baseline | 9.2 | 9.2 |  |  | 600 | 0 | 3,651 |
 
 - **Every recovery from a minority's fault took under 5 s** on the final code. Once each, `b4fffca` and the baseline missed it for `rebuild`'s closing kill, through one second of 17 to 18 ms while two replicas came back. Nothing was changed for that, so it can recur.
-- Some settled figures are over twice the healthy one although the recovery is short. Those that we looked at hold one or two seconds of 21 to 48 ms. Their cause is not known. The baseline has such figures too.
+- Some settled figures are over twice the healthy one although the recovery is short. Those that we looked at hold one or two seconds of 21 to 48 ms. The baseline has such figures too. The late seconds [proved to be the machine's](two-minute-stall.md).
 - `slow-majority`'s "never" is expected. It was healthy in the second second after the disks were.
 - **etcd ran once, and not three times**: it answers well under the load offered even without a fault. It gave no result on `slow-majority`, where it did not answer a minute after the load. One of its replicas died in `rebuild`, and two in `mixed`.
   Its `mixed` and `slow-leader` shared the machine with tests, the latter at normal priority. Its `slow-follower` and `two-slow` are [from the other machine](#every-workload-three-times-at-9794db4), where one `laggard` also failed 4,288,465 commands.
 - `writes -disk` follows [the disk](busy-disk.md#a-disk-with-nothing-else-on-it).
-- `rolling-restart` ran once, at `b4fffca`: no command failed, and the replicas served again in 1.9 to 5.3 s. **The fifteen-minute run has not been repeated** since `ec6337b`.
+- `rolling-restart` ran once, at `b4fffca`: no command failed, and the replicas served again in 1.9 to 5.3 s. The final code's runs are [below](#the-long-run-restarts-and-higher-loads-on-the-final-code).
+
+## The long run, restarts and higher loads, on the final code
+
+Still `0e7de42`, on the same machine, with [sleeping threads](two-minute-stall.md) beside nearly every run. No run had a wrong answer, and none is left out.
+
+**The machine changed part of the way through.** It was paused for 6, 17 and 191 s, and afterwards was slow to supply memory: 2 GiB came at once, but 16 GiB at 214 MiB/s. The lab's start, which touches its heap, went from 6 or 7 s to a minute.
+Runs marked † came after that, and several of them are **not clean**.
+
+`lab run long-writes`, once, with its disks in memory: no command failed and the leader stayed. It was over 25 ms for 9.2 s in all, mostly at the generator's collections. The baseline and etcd were not run.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p99, ms | 5.6 | 6.9 | 8.5 | 12.1 | 6.1 | 8.1 | 6.9 | 6.9 | 7.7 | 6.5 | 11.2 | 7.5 | 8.6 | 7.4 | 5.7 |
+| Most memory, MiB | 3,715 | 3,715 | 3,715 | 3,715 | 3,715 | 3,715 | 3,715 | 3,715 | 3,715 | 3,715 | 3,715 | 3,744 | 3,744 | 3,744 | 3,744 |
+| Most disk, GiB | 5.1 | 8.8 | 9.0 | 8.8 | 8.9 | 8.8 | 8.9 | 8.9 | 8.9 | 8.9 | 9.0 | 8.8 | 9.0 | 8.8 | 9.0 |
+
+| `rolling-restart` | Commands failed | Slowest to serve again, s |
+|---|---|---|
+| Final | 0; 0; **5,034**†; **252,529**† (39 leases lost) | 4.8; 8.8; 24.5†; 20.6† |
+| Baseline | 0; 0; 809,276† (7 leases lost) | 11.8; 11.1; 67.4† |
+
+Our third run was storing its keys when the long pause came. It failed 1,496 commands before the first restart, and the rest during the restarts. In the fourth, loading a folder took up to 12.6 s where it had taken 5.5, and the failures began when the lab's own process fell silent for 12 s. The replicas' logs
+show nothing amiss in that time, beyond the one that was restarting. Failures went on for another 12 s, in which two more replicas were judged slow. We suspect the same wait for memory as below, but did not watch these.
+**Both stand as failures, with the cause unproven.** etcd was not run.
+
+| p99, ms (commands failed) | Final | Baseline | etcd |
+|---|---|---|---|
+| `writes -rate 120000` | 8.2; **53.8**†; 9.7†; 19.1† | never† in all three (558,294 to 752,822) | never† in all three (3.8 to 3.9 million) |
+| `mixed -stock-client -rate 30000` | **never**† in all three (132,789 to 168,853; 15,669 to 17,689 leases lost) | never† in all three (165,674 to 186,413; 12,559 to 16,523 leases lost) | never† in all three (90,525 to 124,897; a replica died in each) |
+| The same, with the referee keeping its memory | 10.0†; 10.0†; 5.4†, all clean | 31.6†; 25.2†, both clean | not run |
+
+The baseline had 8.9 at 120,000 before the machine changed, so the first row is no measure of the gain.
+
+With etcd's client, ours and the baseline's all stopped for about 18 s, some 34 s into the run. We watched our third from outside, and **there it was the referee itself that stopped**. The referee's resident memory fell from 34 GB to 9 as the load began, [as it does](#two-things-to-know-about-the-referee).
+It later grew again, and after eight seconds of that it spent next to no time in user code, and grew by 150 MB a second. A linearizable read of one key on one replica, from another process, took 1 to 3 ms all the while. The leases last 12 s, and nobody was renewing them. One watcher was also left behind in that run, and two in the baseline's first.
+The last row is the same referee, workload and seed, with `GODEBUG=madvdontneed=0` for the referee alone, so that it keeps the memory that it has touched. It tests that explanation, and does not replace the row above. An independent reader found it as strict on the server.
 
 ## Earlier commits, on the same kind of machine
 

@@ -49,5 +49,36 @@ More runs of `351b234`, alternating with the baseline: p99 198 against 303, and 
 against 63, 76 and 142, and the final code had 1,034, 4.8, 256. None of ours failed a command.
 
 To learn what any design could do, we ran five bare logs there: no network, no store, and no checkpoint during the load. Each wrote 4.5 GB, as storing the keys does, and then appended and synced 66 MB a second for 43 s.
-A write counted when three had synced it. **In both runs that missed 25 ms: p99 was 264 and 67 ms**, with medians of 1.3 and 1.4. So this disk cannot be relied on for five logs, and the figure needs a disk for each replica.
+A write counted when three had synced it. **In both runs that missed 25 ms: p99 was 264 and 67 ms**, with medians of 1.3 and 1.4. We concluded that this disk cannot be relied on for five logs, which was [too sweeping](#fresh-blocks-cost-more-than-reused-ones).
 The probe does not show that all of our misses were the disk's: the run with 1,034 was late in its first seconds, while a large checkpoint was still being written.
+
+## Fresh blocks cost more than reused ones
+
+Three more runs of the final code, alternating with the baseline, all missed: **244, 80 and 403 ms** against 216, 206 and 236. Neither failed a command. etcd, run twice, failed 1.3 million each time.
+So the final code has met 25 ms on this disk in one run of six, and in these three it was no better than the baseline.
+
+Five writers going flat out got 2,000 MB/s or more for 14 GB, and then 240 to 600 for most of the next 21. Writing the same 35 GB again, the slow part was 500 to 760. We then varied the bare logs, to bound designs before building them:
+
+| Bare logs, 66 MB/s each | Written first, GiB each | p99 of each run, ms |
+|---|--:|---|
+| Five, appending for 43 s (above) | 4.2 | 264, 67 |
+| The same, as if the keys were written once, with no checkpoint ever | 2.1 | 3.7, **179**, 2.5 |
+| The same, on three replicas only | 2.1 | 4.9, 1.9, 1.9 |
+| Five, **overwriting** what was written first, for three minutes | 2.1 | 1.8, 1.8 |
+| The same | 4.3 | 8.0, 9.8 (worst half minutes 18 and 28) |
+
+**The disk carried five logs far better when they reused their blocks.** That suggests a flaw in resting: a checkpoint that rests frees no segment, so the log goes on to fresh blocks, its dearest kind of write, and the flushes stay late.
+We tried to keep the log in recycled segments, with one-line changes that were not committed. All but the first two runs came after [the machine had become slower](baseline.md#the-long-run-restarts-and-higher-loads-on-the-final-code), and the final code was not run between them.
+
+| Checkpoint due at; urgent at; entries stop at, GiB of log | p99, ms (commands failed) |
+|---|---|
+| 1; 6; 8, as it is | 244; 80; 403 |
+| 0.25; 1.5; 2 | **11.6**; 937 (163; the whole machine was paused for 17 s); never (99,064); never (69,724) |
+| 0.25; 6; 8 | never (132,776); 66 |
+| 1; 1.5; 8 | 108; 165 |
+
+**None was kept.** A short log gave the one good run, with the disk taking 600 MB/s on average. But each increment must hold the recent history, so frequent ones are as large as the log that they replace. That moves the fresh
+writes from the log to the checkpoints, and doubles the total. When the disk fell to 230 to 400 MB/s, commands failed.
+
+**Not built.** Skipping checkpoints until the log holds garbage is the probe's second row at best, and would pass a 43 s run chiefly by putting the checkpoint after its end. Logging on only three replicas gives up the slack that the other two are for, and
+helps only where a disk is shared. **Still worth trying:** recycling checkpoint files as segments are, and taking the history out of the increments. Neither spares a new cluster its first 12 GB or more of fresh blocks.
