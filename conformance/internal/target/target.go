@@ -3,9 +3,11 @@
 package target
 
 import (
+	"errors"
 	"flag"
 	"net"
 	"net/url"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,10 +68,8 @@ func Etcd(t *testing.T, opts Options) []string {
 	cfg.ListenClientUrls, cfg.AdvertiseClientUrls = anyPort, anyPort
 	cfg.ListenPeerUrls, cfg.AdvertisePeerUrls = anyPort, anyPort
 	cfg.InitialCluster = cfg.InitialClusterFromName(cfg.Name)
-	if cfg.EnableGRPCGateway = opts.Gateway; opts.Gateway {
-		cfg.ListenClientUrls = []url.URL{{Scheme: "http", Host: freeAddress(t)}} // which the gateway dials
-	}
-	server, err := embed.StartEtcd(cfg)
+	cfg.EnableGRPCGateway = opts.Gateway
+	server, err := startEtcd(t, cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,6 +80,20 @@ func Etcd(t *testing.T, opts Options) []string {
 		t.Fatal("etcd did not start")
 	}
 	return []string{server.Clients[0].Addr().String()}
+}
+
+// startEtcd gives a gateway a port that is known beforehand, since it dials its own server.
+// Another test may take that port before etcd does, and then a new one is tried.
+func startEtcd(t *testing.T, cfg *embed.Config) (server *embed.Etcd, err error) {
+	for range 10 {
+		if cfg.EnableGRPCGateway {
+			cfg.ListenClientUrls = []url.URL{{Scheme: "http", Host: freeAddress(t)}}
+		}
+		if server, err = embed.StartEtcd(cfg); !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	return server, err
 }
 
 func freeAddress(t *testing.T) string {
