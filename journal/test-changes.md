@@ -234,3 +234,15 @@ Each by a reader who wrote neither the code nor the test, and who ran nothing.
 |---|---|---|
 | `relay.TestAlikeWatchesAreMerged` waits until every replica has applied the compaction. On a starved machine, a watch from before it had got seven true events | Yes: a watch is only as far along as its replica. That this was the cause is inferred | **Accepted.** The assertion is unchanged |
 | `sim.TestTheChainLeavesRoomForABase`, while it was being written. At `0e7de42` it could not fail, as its values were half the size intended. With that mended, its smallest disk filled on the fixed code too, and the disks were then sized from 2 MiB of data | Yes: the load added keys, so two copies of the data left 99 KB for a log that needs 262 | **Accepted.** It fails without the fix on two disks of three. The reader asked that the data be at least 7/8 of that size; it is 4,545 bytes short of that, so the test asks 5/6 |
+
+## Twelfth reading
+
+Each by a reader who wrote neither the code nor the test, and who ran nothing.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| The reference etcd of `differential.TestGateway` tries another port if its own was taken before it could listen | Yes: it failed before Steadyhand had started | Yes |
+| **Not kept:** `tools.TestEtcdctlReplacesAMember` asking again after "unhealthy cluster"; or first waiting for `status` to succeed | Probably: that refusal is documented when a replica is out of touch | No, neither. The second also still failed, once in eight |
+
+That test is unchanged, and **failed two runs of six on a host that was stalling**. In those two and the one above, a replica was judged slow, by 79 to 466 ms. Only the longest is past the 300 ms that puts one out of touch,
+so the others are not explained. Next, log which replica the leader counted as inactive, and why.
