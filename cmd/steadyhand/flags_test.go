@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"flag"
 	"fmt"
 	"net"
@@ -60,4 +61,33 @@ func TestStandingInForEtcd(t *testing.T) {
 	mustRefuse(t, "--force-new-cluster is refused", "serve", "--force-new-cluster")
 	must(t, os.MkdirAll(filepath.Join(dir, "member", "snap"), 0o700))
 	mustRefuse(t, "holds etcd's data", "serve", fmt.Sprint("--data-dir=", dir))
+}
+
+// Scripts and test harnesses written for etcd read its version, and wait for one line of its log.
+func TestAnsweringScriptsWrittenForEtcd(t *testing.T) {
+	dir := t.TempDir()
+	etcd := filepath.Join(dir, "etcd")
+	must(t, os.Symlink(localtest.Binary(t), etcd))
+	out, err := exec.CommandContext(patient(t), etcd, "--version").Output()
+	must(t, err)
+	if !regexp.MustCompile(`^etcd Version: 3\.\d+\.\d+\nsteadyhand version `).Match(out) {
+		t.Errorf("etcd --version printed %q", out)
+	}
+
+	cmd := exec.CommandContext(patient(t), etcd, "--data-dir", filepath.Join(dir, "data"),
+		"--listen-client-urls=http://127.0.0.1:0", "--listen-peer-urls=http://127.0.0.1:0")
+	log, err := cmd.StderrPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	ready := false
+	for lines := bufio.NewScanner(log); lines.Scan(); {
+		if strings.Contains(lines.Text(), "ready to serve client requests") {
+			ready = true
+			must(t, cmd.Process.Signal(os.Interrupt))
+		}
+	}
+	err = cmd.Wait()
+	if !ready || err != nil {
+		t.Errorf("logged its readiness: %t; exit: %v", ready, err)
+	}
 }

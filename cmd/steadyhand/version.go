@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,10 @@ import (
 
 func init() {
 	root.Version = version.String()
+	if filepath.Base(os.Args[0]) == "etcd" {
+		// Scripts written for etcd choose their flags by this line.
+		root.SetVersionTemplate("etcd Version: " + etcdapi.Version + "\nsteadyhand version {{.Version}}\n")
+	}
 	root.AddCommand(&cobra.Command{
 		Use:   "version",
 		Short: "Show this build, and the formats that it stores and sends",

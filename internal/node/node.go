@@ -143,6 +143,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	defer stop()
 	defer n.inbox.Close()
 	others.Go(func() { n.notifySystemd(running) })
+	others.Go(func() { n.logReadiness(running) })
 	others.Go(func() { n.serveClients(running, clientListeners) })
 
 	st := store.New()

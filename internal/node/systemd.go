@@ -27,3 +27,19 @@ func (n *node) notifySystemd(ctx context.Context) {
 		}
 	}
 }
+
+// logReadiness logs when the replica first serves. The words are etcd's, since scripts wait for them.
+func (n *node) logReadiness(ctx context.Context) {
+	for {
+		status, changed := n.Status()
+		if status.Serving {
+			n.log.Info("ready to serve client requests")
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
