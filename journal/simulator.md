@@ -6,8 +6,9 @@ The driver's rules are protocol, and their bugs need several faults within milli
 Real processes meet such moments rarely, and never twice. `internal/sim` runs the real replica, store,
 watch hub, log and checkpoints in one goroutine, with a modelled clock, network, disk, processor and clients.
 
-    go test ./internal/sim                                       # 150 seeds a core, the scripts, the fuzz corpus
-    go test ./internal/sim -run TestSeeds -v -first 1 -seeds 100000 -timeout 0
+    go test ./internal/sim                                       # at least 400 fixed seeds of each kind, the scripts, the fuzz corpus
+    go test ./internal/sim -run TestSeeds -fresh                 # seeds from a random start, as in every run of scripts/test
+    scripts/seeds 7000001 100000                                 # so many of each kind, from that one on
     go test ./internal/sim -run TestSeeds -replay 1471           # add -messages for all traffic
     go test ./internal/sim -run TestSlowness -logs -script-seed 30
     scripts/planted-bugs

@@ -20,11 +20,7 @@ var rareChanges = []string{
 }
 
 func TestSeedsWithChangingMembers(t *testing.T) {
-	count := seedsToRun()
-	if *seedCount == 0 {
-		count /= 3
-	}
-	testSeeds(t, SeedWithChanges, count, rareChanges)
+	testSeeds(t, SeedWithChanges, seedsToRun(50), rareChanges)
 }
 
 // answer runs until the operator's request is answered.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,6 +19,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 	seedCount = flag.Uint64("seeds", 0, "how many seeds to run; 0 suits the machine")
+	fresh     = flag.Bool("fresh", false, "start from a random seed, in place of -first")
 	replay    = flag.Uint64("replay", 0, "run only this seed, and print its faults and logs")
 	messages  = flag.Bool("messages", false, "with -replay, print every message too")
 	maxFailed = flag.Int("failures", 5, "stop after so many seeds have failed")
@@ -25,10 +27,16 @@ var (
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // the heap is small, and nearly all garbage
+	flag.Parse()
+	if *fresh {
+		*firstSeed = 1<<32 + rand.Uint64N(1<<48)
+		fmt.Printf("fresh seeds start at %d\n", *firstSeed) // now, in case the run never ends
+	}
 	os.Exit(m.Run())
 }
 
 // enoughToReachAll is the number of seeds from which every rare path must have been taken.
+// The smallest machine runs so many of each kind.
 const enoughToReachAll = 400
 
 var rarePaths = []string{
@@ -50,18 +58,21 @@ var rarePaths = []string{
 	"write acknowledged", "watch event checked", "watch resumed", "watch compacted", "lease expiry checked",
 }
 
-func seedsToRun() uint64 {
-	n := 150 * uint64(runtime.GOMAXPROCS(0))
+// seedsToRun returns how many seeds to run of a kind that gets so many for each core.
+func seedsToRun(perCore uint64) uint64 {
+	n := perCore * uint64(runtime.GOMAXPROCS(0))
 	switch {
 	case *seedCount != 0:
 		return *seedCount
 	case testing.Short() || raceDetector:
-		return n / 20
+		return max(n/20, 1)
+	case *fresh:
+		return n / 2
 	}
-	return n
+	return max(n, enoughToReachAll)
 }
 
-func TestSeeds(t *testing.T) { testSeeds(t, Seed, seedsToRun(), rarePaths) }
+func TestSeeds(t *testing.T) { testSeeds(t, Seed, seedsToRun(150), rarePaths) }
 
 func testSeeds(t *testing.T, run func(uint64, io.Writer, bool) Result, count uint64, rarePaths []string) {
 	if *replay != 0 {
@@ -106,14 +117,20 @@ func testSeeds(t *testing.T, run func(uint64, io.Writer, bool) Result, count uin
 		fmt.Fprintf(&table, "\n%10d times in %7d seeds: %s", times[path], seeds[path], path)
 	}
 	for _, seed := range slices.Sorted(maps.Keys(failed)) {
-		t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run %s$ -replay %d", seed, failed[seed], t.Name(), seed)
+		t.Errorf("seed %d: %v\nreplay, on this commit: go test ./internal/sim -run '^%s$' -replay %d",
+			seed, failed[seed], t.Name(), seed)
 	}
 	if t.Failed() {
 		t.Fatalf("%d of %d seeds failed", len(failed), ran)
 	}
 	t.Logf("%d seeds from %d, no violation%s", ran, *firstSeed, &table)
+	if *fresh || ran < enoughToReachAll {
+		// Whether a few random seeds reach a path is luck, and says nothing about the code.
+		t.Logf("the rare paths are required only of %d or more fixed seeds", enoughToReachAll)
+		return
+	}
 	for _, path := range rarePaths {
-		if times[path] == 0 && ran >= enoughToReachAll {
+		if times[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
 	}

@@ -24,11 +24,7 @@ var rareAccess = []string{
 }
 
 func TestSeedsWithUsers(t *testing.T) {
-	count := seedsToRun()
-	if *seedCount == 0 {
-		count /= 3
-	}
-	testSeeds(t, SeedWithUsers, count, rareAccess)
+	testSeeds(t, SeedWithUsers, seedsToRun(50), rareAccess)
 }
 
 // writeThrough makes one call, and returns its answer.
