@@ -143,7 +143,7 @@ func (p *pair) normalize(resp proto.Message) {
 	}
 }
 
-// mayBeStale reports whether etcd lets a follower answer from a state that is a little old.
+// mayBeStale reports whether a follower may answer from a state that is a little old.
 func mayBeStale(req proto.Message) bool {
 	switch r := req.(type) {
 	case *pb.RangeRequest:
@@ -151,7 +151,8 @@ func mayBeStale(req proto.Message) bool {
 	case *rangeStream:
 		return r.Serializable
 	case *pb.TxnRequest:
-		return !slices.ContainsFunc(slices.Concat(r.Success, r.Failure), func(op *pb.RequestOp) bool {
+		ops := slices.Concat(r.Success, r.Failure)
+		return len(ops) > 0 && !slices.ContainsFunc(ops, func(op *pb.RequestOp) bool {
 			return !op.GetRequestRange().GetSerializable()
 		})
 	}

@@ -167,10 +167,11 @@ func needsNoQuorum(op api.Op, body []byte) bool {
 	if op != api.Op_OP_TXN || proto.Unmarshal(body, &txn) != nil {
 		return false
 	}
-	for _, request := range append(txn.Success, txn.Failure...) {
+	requests := append(txn.Success, txn.Failure...)
+	for _, request := range requests {
 		if !request.GetRequestRange().GetSerializable() {
 			return false
 		}
 	}
-	return true
+	return len(requests) > 0 // Comparisons alone cannot ask to be serializable.
 }

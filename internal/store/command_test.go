@@ -39,6 +39,7 @@ func txnOf(requests ...proto.Message) *pb.TxnRequest {
 func TestCheck(t *testing.T) {
 	k := []byte("k")
 	get, put := &pb.RangeRequest{Key: k}, putOf(k, 1)
+	stale := &pb.RangeRequest{Key: k, Serializable: true}
 	gets := func(n int) []proto.Message { return slices.Repeat([]proto.Message{get}, n) }
 	for name, c := range map[string]struct {
 		command *api.Command
@@ -48,7 +49,12 @@ func TestCheck(t *testing.T) {
 		"get":               {command(get), Read, nil},
 		"stale get":         {command(&pb.RangeRequest{Key: k, Serializable: true}), StaleRead, nil},
 		"128 gets":          {command(txnOf(gets(128)...)), Read, nil},
-		"empty txn":         {command(txnOf()), StaleRead, nil},
+		"empty txn":         {command(txnOf()), Read, nil},
+		"only a compare":    {command(&pb.TxnRequest{Compare: []*pb.Compare{{Key: k}}}), Read, nil},
+		"stale txn":         {command(txnOf(stale)), StaleRead, nil},
+		"partly stale txn":  {command(&pb.TxnRequest{Success: ops(stale), Failure: ops(get)}), Read, nil},
+		"nested stale get":  {command(txnOf(txnOf(stale))), Write, nil},
+		"time to live":      {command(&pb.LeaseTimeToLiveRequest{ID: 1}), Read, nil},
 		"nested get":        {command(txnOf(txnOf(get))), Write, nil},
 		"either put":        {command(txnOf(&pb.TxnRequest{Success: ops(put), Failure: ops(put)})), Write, nil},
 		"leases":            {command(&pb.LeaseLeasesRequest{}), Read, nil},

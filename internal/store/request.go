@@ -364,7 +364,12 @@ func (t *txn) validate(maxOps int) error {
 	return nil
 }
 
+// kind allows a stale answer only if the transaction asks for one: it has a range, and all its ranges
+// are serializable. Comparisons alone cannot ask, and locks are checked with just those.
 func (t *txn) kind() Kind {
+	if len(t.success)+len(t.failure) == 0 {
+		return Read
+	}
 	kind := StaleRead
 	for _, ops := range [][]operation{t.success, t.failure} {
 		for i := range ops {
