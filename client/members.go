@@ -32,7 +32,7 @@ func (s clusterStub) MemberPromote(ctx context.Context, in *pb.MemberPromoteRequ
 	return command[pb.MemberPromoteResponse](ctx, s.r, api.Op_OP_MEMBER_PROMOTE, write, in)
 }
 
-// MemberList leaves a serializable request to gRPC, where even a replica that is not serving answers it.
+// MemberList leaves a serializable request to gRPC, where even a replica that is cut off answers it.
 func (s clusterStub) MemberList(ctx context.Context, in *pb.MemberListRequest, opts ...grpc.CallOption) (*pb.MemberListResponse, error) {
 	if !in.Linearizable {
 		return s.stock.MemberList(ctx, in, opts...)

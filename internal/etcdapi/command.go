@@ -44,7 +44,12 @@ func (s *Server) submit(ctx context.Context, command *api.Command) <-chan servic
 }
 
 func isRead(op api.Op) bool {
-	return op == api.Op_OP_RANGE || op == api.Op_OP_LEASE_TIME_TO_LIVE || op == api.Op_OP_LEASE_LIST || op == api.Op_OP_MEMBER_LIST
+	switch op {
+	case api.Op_OP_RANGE, api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST, api.Op_OP_MEMBER_LIST, api.Op_OP_AUTH_STATUS:
+		return true
+	default:
+		return false
+	}
 }
 
 // repeatable reports whether a command need not wait out a slow replica. A write must, since it

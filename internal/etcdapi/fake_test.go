@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -54,6 +55,14 @@ func (b *fakeBackend) Submit(c *service.Call) {
 }
 
 func (b *fakeBackend) AcceptRisk(context.Context) error { return nil }
+
+func (b *fakeBackend) Snapshot(context.Context, io.Writer) error { return nil }
+func (b *fakeBackend) MoveLeader(context.Context, uint64) error  { return nil }
+
+func (b *fakeBackend) FreshStatus(context.Context) *service.Status {
+	st, _ := b.Status()
+	return st
+}
 
 func (b *fakeBackend) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
 	w := &fakeWatch{sink, make(chan *pb.WatchRequest, 10), make(chan struct{}, 1000), make(chan struct{})}

@@ -40,7 +40,7 @@ func (g *generation) moveLeader(ctx context.Context, req *pb.MoveLeaderRequest) 
 		return nil, errNotAReplica
 	}
 	err := m.MoveLeader(ctx, req.TargetID)
-	st, _ := g.backend.Status()
+	st := m.FreshStatus(ctx)
 	return &pb.MoveLeaderResponse{Header: header(st, st.Revision)}, err
 }
 

@@ -283,13 +283,38 @@ func TestStatusReportsTroubleOnlyWhenItCannotAnswer(t *testing.T) {
 		t.Errorf("health = %v, %v", resp, err)
 	}
 
-	f.update(func(s *service.Status) { s.Serving, s.Waiting = false, "catching up" })
+	f.update(func(s *service.Status) { s.Leader, s.Waiting = 0, "electing" })
 	resp, err := pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})
-	if text := strings.Join(resp.GetErrors(), "\n"); !strings.Contains(text, "catching up") || !strings.Contains(text, "r2 is slow") {
+	if text := strings.Join(resp.GetErrors(), "\n"); !strings.Contains(text, "electing") || !strings.Contains(text, "r2 is slow") {
+		t.Errorf("Status = %v, %v", resp, err)
+	}
+
+	f.update(func(s *service.Status) { s.Serving, s.Waiting = false, "catching up" })
+	resp, err = pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})
+	if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "catching up") {
 		t.Errorf("Status = %v, %v", resp, err)
 	}
 	if resp, err := health.Recv(); resp.GetStatus() != healthpb.HealthCheckResponse_NOT_SERVING {
 		t.Errorf("health = %v, %v", resp, err)
+	}
+}
+
+func TestAMemberListIsCurrentIfAQuorumAnswersAndLocalIfNot(t *testing.T) {
+	f := start(t)
+	cluster := pb.NewClusterClient(f.dial(t))
+	go func() {
+		select {
+		case read := <-f.calls:
+			f.update(func(s *service.Status) { s.Members = []service.Member{{Name: "just added"}} })
+			read.Done(service.Answer{})
+		case <-t.Context().Done():
+		}
+	}()
+	for _, quorum := range []string{"answers", "is silent"} {
+		resp, err := cluster.MemberList(t.Context(), &pb.MemberListRequest{})
+		if len(resp.GetMembers()) != 1 {
+			t.Errorf("when the quorum %s, MemberList = %v, %v", quorum, resp, err)
+		}
 	}
 }
 

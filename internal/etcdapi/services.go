@@ -41,9 +41,9 @@ func (g *generation) register() {
 	}, {
 		ServiceName: "etcdserverpb.Maintenance",
 		Methods: []grpc.MethodDesc{
-			query(g, "Status", g.status),
+			operation(g, "Status", g.status),
 			g.command("Alarm", api.Op_OP_ALARM),
-			query(g, "Defragment", g.defragment),
+			operation(g, "Defragment", g.defragment),
 			g.command("Hash", api.Op_OP_HASH),
 			g.command("HashKV", api.Op_OP_HASH_KV),
 			operation(g, "MoveLeader", g.moveLeader),
@@ -57,7 +57,7 @@ func (g *generation) register() {
 			g.command("MemberRemove", api.Op_OP_MEMBER_REMOVE),
 			g.command("MemberUpdate", api.Op_OP_MEMBER_UPDATE),
 			g.command("MemberPromote", api.Op_OP_MEMBER_PROMOTE),
-			g.listMembers(query(g, "MemberList", g.memberList)),
+			g.listMembers(operation(g, "MemberList", g.memberList)),
 		},
 	}, {
 		ServiceName: "grpc.health.v1.Health",

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,6 +11,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -20,8 +22,52 @@ const Version = "3.7.4"
 // StorageVersion is what that release reports for its cluster and its files.
 const StorageVersion = "3.7.0"
 
-func (s *Server) status(*pb.StatusRequest) (*pb.StatusResponse, error) {
-	st, _ := s.backend.Status()
+// servingStatus returns the status from which a call may be answered. A replica that is not serving
+// may have only an old or empty disk to go by, so the call is refused, with the reason.
+func (g *generation) servingStatus(ctx context.Context) (*service.Status, error) {
+	st, _ := g.backend.Status()
+	replica, isReplica := g.backend.(service.Maintainer)
+	if isReplica && st.Serving {
+		st = replica.FreshStatus(ctx)
+	}
+	if !st.Serving {
+		return nil, status.Errorf(codes.Unavailable, "%s: %s", status.Convert(api.ErrNotServing).Message(), st.Waiting)
+	}
+	return st, nil
+}
+
+// statusWithRevision is servingStatus for a response that has a revision. A relay has none of its
+// own, and asks the cluster.
+func (g *generation) statusWithRevision(ctx context.Context) (*service.Status, error) {
+	st, err := g.servingStatus(ctx)
+	_, isReplica := g.backend.(service.Maintainer)
+	if err != nil || isReplica {
+		return st, err
+	}
+	if st.Leader == 0 {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	current := *st
+	current.Revision, err = g.currentRevision(ctx)
+	return &current, err
+}
+
+// currentRevision makes the cheapest linearizable read that needs no permission.
+func (g *generation) currentRevision(ctx context.Context) (int64, error) {
+	body, err := g.run(ctx, api.Op_OP_AUTH_STATUS, nil)
+	if err != nil {
+		return 0, err
+	}
+	var resp pb.AuthStatusResponse
+	err = unmarshal(body, &resp)
+	return resp.Header.GetRevision(), err
+}
+
+func (g *generation) status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	st, err := g.statusWithRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return &pb.StatusResponse{
 		Header:           header(st, st.Revision),
 		Version:          Version,
@@ -39,19 +85,13 @@ func (s *Server) status(*pb.StatusRequest) (*pb.StatusResponse, error) {
 	}, nil
 }
 
-// troubles explains why a replica cannot answer. Tools take any entry to mean that the
+// troubles explains why a replica has no leader. Tools take any entry to mean that the
 // endpoint is unhealthy, so a replica that can answer reports nothing, not even slow peers.
 func troubles(st *service.Status) []string {
-	if st.Serving && st.Leader != 0 {
+	if st.Leader != 0 {
 		return nil
 	}
-	var lines []string
-	if st.Leader == 0 {
-		lines = append(lines, rpctypes.ErrNoLeader.Error())
-	}
-	if !st.Serving {
-		lines = append(lines, "steadyhand: this replica is not serving")
-	}
+	lines := []string{rpctypes.ErrNoLeader.Error()}
 	if st.Waiting != "" {
 		lines = append(lines, "steadyhand: "+st.Waiting)
 	}
@@ -64,18 +104,12 @@ func troubles(st *service.Status) []string {
 }
 
 // defragment succeeds for the sake of existing scripts. There is no file to defragment.
-func (s *Server) defragment(*pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	st, _ := s.backend.Status()
-	return &pb.DefragmentResponse{Header: header(st, st.Revision)}, nil
-}
-
-func (s *Server) memberList(*pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	st, _ := s.backend.Status()
-	resp := &pb.MemberListResponse{Header: header(st, 0)}
-	for _, m := range st.Members {
-		resp.Members = append(resp.Members, &pb.Member{ID: m.ID, Name: m.Name, PeerURLs: m.PeerURLs, ClientURLs: m.ClientURLs, IsLearner: m.Learner})
+func (g *generation) defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	st, err := g.statusWithRevision(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return resp, nil
+	return &pb.DefragmentResponse{Header: header(st, st.Revision)}, nil
 }
 
 func (s *Server) checkHealth(req *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {

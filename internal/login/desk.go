@@ -193,6 +193,12 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 		fail(call, errMalformed, true)
 		return
 	}
+	known, _ := d.replica.Status()
+	if !known.Serving && known.Leader != 0 {
+		// The cluster is not stuck, so nobody need be judged by this replica's old or empty disk.
+		fail(call, api.ErrNotServing, false)
+		return
+	}
 	state, current, err := d.state(ctx, call.Client)
 	user := state.User(request.Name)
 	switch {
@@ -213,9 +219,13 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 	// Rounding up gives the clients of one user the same token, so a relay can share their watches.
 	grain := max(d.tokenLife/4, time.Second)
 	expiry := time.Now().Add(d.tokenLife + grain).Truncate(grain)
-	known, _ := d.replica.Status()
+	known, _ = d.replica.Status()
+	header := new(pb.ResponseHeader)
+	if known.Serving {
+		header.Revision = known.Revision
+	}
 	body, _ := proto.Marshal(&pb.AuthenticateResponse{ // A token is ASCII.
-		Header: &pb.ResponseHeader{Revision: known.Revision}, Token: state.Token(user, expiry.Unix()).String(),
+		Header: header, Token: state.Token(user, expiry.Unix()).String(),
 	})
 	call.Done(service.Answer{Body: body, Index: known.Applied})
 }

@@ -55,6 +55,23 @@ func (n *node) Status() (*service.Status, <-chan struct{}) {
 	return s.Status, s.changed
 }
 
+// FreshStatus has the loop publish a status at the end of its next step. Left alone, it does so only
+// every statusEvery.
+func (n *node) FreshStatus(ctx context.Context) *service.Status {
+	ctx, cancel := context.WithTimeout(ctx, freshStatusWait)
+	defer cancel()
+	published := make(chan struct{})
+	ask := func(time.Duration) { n.statusWaiters = append(n.statusWaiters, published) }
+	asked := n.inbox.Offer(event{do: ask}, eventOverhead)
+	if asked {
+		select {
+		case <-published:
+		case <-ctx.Done():
+		}
+	}
+	return n.status.Load().Status
+}
+
 func (n *node) Submit(call *service.Call) {
 	n.received.Add(1)
 	n.logins.Submit(call)

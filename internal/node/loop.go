@@ -15,6 +15,8 @@ const (
 	// handOverTime is the longest that a stopping replica stays to finish calls and hand over.
 	handOverTime = time.Second
 	statusEvery  = 10 * time.Millisecond
+	// freshStatusWait is how long a caller waits for the loop before it makes do with the last status.
+	freshStatusWait = 250 * time.Millisecond
 )
 
 // An event is a peer's message, a client's call, or anything else that the loop should do.
@@ -51,11 +53,16 @@ func (n *node) loop(ctx context.Context) error {
 		}
 		next := n.replica.Step(n.now())
 		n.publishAuth()
-		if changed := n.replica.StatusChanged(); changed || now-publishedAt >= statusEvery {
+		changed := n.replica.StatusChanged()
+		if changed || len(n.statusWaiters) > 0 || now-publishedAt >= statusEvery {
 			n.publish(n.replica.Status(), changed)
 			n.takeFigures(now)
 			publishedAt = now
 		}
+		for _, published := range n.statusWaiters {
+			close(published)
+		}
+		n.statusWaiters = nil
 		if stop == nil && (n.replica.Idle() || now >= stopBy) {
 			return nil
 		}

@@ -55,7 +55,11 @@ type node struct {
 	backups atomic.Int32 // being sent to clients
 	moving  atomic.Bool  // a client is moving the leader
 
-	replica *replica.Replica // the loop's alone
+	readiness *readiness
+
+	// The loop's alone.
+	replica       *replica.Replica
+	statusWaiters []chan struct{} // see FreshStatus
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early, with the
@@ -73,6 +77,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](cfg.Budget.InboxBytes)}
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
+	n.readiness = newReadiness(n.log)
 	defer n.logins.Close()
 	if n.keys, err = cfg.loadKeys(cluster); err != nil {
 		return err
@@ -143,7 +148,6 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	defer stop()
 	defer n.inbox.Close()
 	others.Go(func() { n.notifySystemd(running) })
-	others.Go(func() { n.logReadiness(running) })
 	others.Go(func() { n.serveClients(running, clientListeners) })
 
 	st := store.New()

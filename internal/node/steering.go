@@ -21,13 +21,10 @@ const (
 )
 
 // steerStockClients keeps etcd's own clients, which go on using any replica that accepts their
-// connections, away from this one while it is slow, cut off or catching up.
+// connections, away from this one while it is slow, cut off or catching up. Having the last word
+// on who is let in, it also says when the replica is ready.
 func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 	const lookEvery = 20 * time.Millisecond
-	if n.cfg.KeepStockClients {
-		<-ctx.Done()
-		return
-	}
 	var ledAt time.Time
 	var stance etcdapi.Stance
 	for ctx.Err() == nil {
@@ -35,6 +32,10 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		time.Sleep(lookEvery)
 		now := time.Now()
 		status, _ := n.Status()
+		if n.cfg.KeepStockClients {
+			n.readiness.observe(status, etcdapi.Welcoming)
+			continue
+		}
 		if status.Leader != 0 {
 			ledAt = now
 		}
@@ -46,6 +47,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 			n.goodbyes.Store(&goodbyes)
 		}
 		stance = next
+		n.readiness.observe(status, stance)
 	}
 }
 

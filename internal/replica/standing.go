@@ -73,7 +73,7 @@ func (r *Replica) stepStanding() {
 		s.level, r.gossip.urgent = wire.Standing_STANDING_CONFIRMED, true
 		r.election.heardLeaderAt, s.confirmedAt = r.now, r.now
 		r.repeatAck()
-		r.log.Info("caught up and confirmed", "index", r.applied())
+		r.log.Info("confirmed by the cluster", "index", r.applied())
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 // A Maintainer is a Backend that has the state itself, and a part in elections. Its methods
 // block, and return gRPC status errors. They check nobody's permissions.
 type Maintainer interface {
+	// FreshStatus is like Status, but no older than any answer that this replica has given. It needs
+	// no quorum. If the replica's loop is stuck it soon gives up, and returns what Status would.
+	FreshStatus(ctx context.Context) *Status
 	// Snapshot writes a backup, at a pace that clients do not feel and no faster than w takes it.
 	// The backup has every write that was acknowledged before the call, or says that it may not.
 	Snapshot(ctx context.Context, w io.Writer) error
