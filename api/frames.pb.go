@@ -160,7 +160,7 @@ type Request struct {
 	// An earlier copy may have run. If the replica has its result, this one need not cross the log.
 	Repeat bool `protobuf:"varint,43,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// From a relay: which of its clients this is, so that an overload is shared out among them, and
-	// does not fall on the relay as on one greedy client.
+	// does not fall on the relay as on one greedy client. It is ignored from anyone else.
 	Origin        uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

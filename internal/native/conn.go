@@ -253,7 +253,7 @@ func (c *conn) submit(message []byte) error {
 	}
 	call.Call = service.Call{
 		Command: &call.command,
-		Client:  c.number + uint64(c.request.Origin)<<32,
+		Client:  c.clientFor(c.request.Origin),
 		Repeat:  c.request.Repeat,
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		Done:    call.done,
@@ -267,6 +267,15 @@ func (c *conn) submit(message []byte) error {
 	}
 	c.server.backend.Submit(&call.Call)
 	return nil
+}
+
+// clientFor names the client that a request counts against. Only a relay is believed about its
+// origin, or one connection could claim the shares of any number of clients.
+func (c *conn) clientFor(origin uint32) uint64 {
+	if c.caller == nil || !c.caller.Proxy {
+		return c.number
+	}
+	return c.number + uint64(origin)<<32
 }
 
 // done runs on the replica's loop. The reader, if it waits, is woken by the writer.
