@@ -59,7 +59,7 @@ func Share(w Wishes) (Plan, error) {
 	}
 	shrink := func(bytes int) int { return int(float64(bytes) * min(1, float64(p.Total)/full)) }
 	l := &p.Limits
-	for _, limit := range []*int{&l.DoorBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes} {
+	for _, limit := range []*int{&l.DoorBytes, &l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes} {
 		*limit = shrink(*limit)
 	}
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
@@ -83,7 +83,7 @@ func (p Plan) reserved() int64 {
 	if l.LinkBytesASecond > 0 {
 		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
 	}
-	calls := l.DoorBytes + 2*p.InboxBytes + 2*p.UnsentBytes
+	calls := l.DoorBytes + 2*l.RenewalBytes + 2*p.InboxBytes + 2*p.UnsentBytes
 	// Deletion markers outlive the history, within a quarter of its limit.
 	return fixedBytes + int64(p.GarbageBytes+log+calls) + int64(l.ResponseBytes) + l.HistoryBytes + l.HistoryBytes/4
 }

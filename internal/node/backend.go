@@ -87,10 +87,21 @@ func (n *node) Pass(call *service.Call) {
 		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge, Index: status.Applied})
 	case !status.Serving:
 		call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused, Index: status.Applied})
-	case !n.inbox.Offer(event{call: call, kind: kind}, len(call.Command.Body)+eventOverhead):
+	case !n.offerCall(call, kind):
 		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused,
 			RetryAfter: 100 * time.Millisecond, Index: status.Applied})
 	}
+}
+
+// offerCall queues a call for the loop, and reports whether there was room. Renewals have their
+// own, since other calls and peers' messages can fill the inbox while the loop is held up.
+func (n *node) offerCall(call *service.Call, kind store.Kind) bool {
+	e := event{call: call, kind: kind}
+	bytes := len(call.Command.Body) + eventOverhead
+	if service.IsRenewal(call.Command) {
+		return n.inbox.OfferReserved(e, bytes, n.cfg.Budget.Limits.RenewalBytes/2)
+	}
+	return n.inbox.Offer(e, bytes)
 }
 
 func (n *node) AcceptRisk(ctx context.Context) error {

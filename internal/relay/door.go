@@ -43,7 +43,7 @@ func callBytes(c *service.Call) int { return len(c.Command.Body) + overheadBytes
 
 func (r *Relay) take(request *service.Call) {
 	limit, command := doorBytes, request.Command
-	if command.Op != api.Op_OP_LEASE_RENEW {
+	if !service.IsRenewal(command) {
 		limit -= limit / 4
 	}
 	if r.bytes >= limit {

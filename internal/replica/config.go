@@ -89,9 +89,11 @@ func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
 
 // Limits bounds every queue of a replica, and sets its pace.
 type Limits struct {
-	// DoorBytes bounds the calls that a replica has taken and not answered. Beyond it they
-	// are refused.
+	// DoorBytes bounds the calls that a replica has taken and not answered, lease renewals aside.
+	// Beyond it they are refused.
 	DoorBytes int
+	// RenewalBytes is the same for renewals. No other call can take their room.
+	RenewalBytes int
 	// BatchBytes is the size of a batch, a piece of catch-up or a chunk of a checkpoint,
 	// unless one command or record is larger.
 	BatchBytes int
@@ -135,6 +137,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		DoorBytes:        24 << 20,
+		RenewalBytes:     24 << 20,
 		BatchBytes:       256 << 10,
 		WindowBytes:      64 << 20,
 		BacklogBytes:     128 << 20,
@@ -158,7 +161,7 @@ func (c *Config) check() error {
 	switch {
 	case c.Roster != nil && !members.WellFormed(c.Roster):
 		return errors.New("the roster is malformed")
-	case min(l.DoorBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
+	case min(l.DoorBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")

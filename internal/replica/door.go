@@ -33,9 +33,10 @@ const (
 // Only a window of writes is on its way at a time. The rest wait here, where they can still be
 // dropped and overtaken, and not in the leader's queues, ahead of heartbeats and renewals.
 type door struct {
-	bytes     int    // of all unanswered calls, reads included
-	offered   uint64 // bytes of all calls but repeats, taken or not
-	admission admission
+	bytes        int    // of all unanswered calls, reads included
+	renewalBytes int    // the part of that which is lease renewals
+	offered      uint64 // bytes of all calls but repeats, taken or not
+	admission    admission
 
 	calls     map[identity]*call // the unanswered writes
 	waiting   []*call            // for the next batch
@@ -93,13 +94,29 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 		timeout = min(timeout, request.Timeout)
 	}
 	c := &call{Call: request, write: kind == store.Write, takenAt: now, deadline: now + timeout}
-	r.door.bytes += callBytes(request)
-	r.door.admission.took(request.Client, callBytes(request))
+	r.door.hold(request)
 	if kind == store.Write {
 		r.takeWrite(c)
 	} else {
 		r.takeRead(c, kind)
 	}
+}
+
+// hold counts a call against the limits, until release.
+func (d *door) hold(c *service.Call) {
+	d.bytes += callBytes(c)
+	if service.IsRenewal(c.Command) {
+		d.renewalBytes += callBytes(c)
+	}
+	d.admission.took(c.Client, callBytes(c))
+}
+
+func (d *door) release(c *service.Call) {
+	d.bytes -= callBytes(c)
+	if service.IsRenewal(c.Command) {
+		d.renewalBytes -= callBytes(c)
+	}
+	d.admission.released(c.Client, callBytes(c))
 }
 
 // answerRepeat answers a copy of a write that has already been applied here, if it is one.
@@ -136,17 +153,20 @@ func (r *Replica) reviewAdmission() {
 	}
 }
 
-// admit returns why a call is refused, if it is. Renewals have room kept for them: they
-// are small, and the cost of refusing one is a lost lease.
+// admit returns why a call is refused, if it is. Renewals have a limit of their own, which no
+// other load counts against: they are small, and the cost of refusing one can be a lost lease.
 func (r *Replica) admit(c *service.Call) error {
-	d, limit, renewal := &r.door, r.limits.DoorBytes, c.Command.Op == api.Op_OP_LEASE_RENEW
-	if !renewal {
-		limit -= limit / 4
-	}
-	switch {
-	case !r.serving:
+	if !r.serving {
 		return api.ErrNotServing
-	case d.bytes >= limit, !renewal && !d.admission.allows(c.Client, d.bytes, r.now):
+	}
+	d := &r.door
+	var room bool
+	if service.IsRenewal(c.Command) {
+		room = d.renewalBytes < r.limits.RenewalBytes
+	} else {
+		room = d.bytes-d.renewalBytes < r.limits.DoorBytes && d.admission.allows(c.Client, d.bytes, r.now)
+	}
+	if !room {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return nil
@@ -169,7 +189,7 @@ func (r *Replica) takeWrite(c *call) {
 		return
 	} else if first != nil {
 		// The first copy is still on its way, so this one need not cross the log.
-		c.twin, first.twin, first.deadline = first.twin, c, max(first.deadline, c.deadline)
+		c.twin, first.twin = first.twin, c
 		r.tally.twins++
 		return
 	}
@@ -180,7 +200,7 @@ func (r *Replica) takeWrite(c *call) {
 	}
 }
 
-func (c *call) isRenewal() bool { return c.Command.Op == api.Op_OP_LEASE_RENEW }
+func (c *call) isRenewal() bool { return service.IsRenewal(c.Command) }
 
 // sameSender reports whether two copies of a write may share an answer. Otherwise each must cross
 // the log for itself, where the store checks that the session is its user's.
@@ -188,14 +208,19 @@ func sameSender(a, b *api.Command) bool { return bytes.Equal(a.Credential, b.Cre
 
 // answer ends a call, and its twins.
 func (r *Replica) answer(c *call, a service.Answer) {
-	a.Index = r.applied()
 	for ; c != nil; c = c.twin {
-		request := c.Call
-		c.Call, r.door.bytes = nil, r.door.bytes-callBytes(request)
-		r.door.admission.released(request.Client, callBytes(request))
-		r.countAnswer(c, a.Outcome)
-		request.Done(a)
+		r.answerCopy(c, a)
 	}
+}
+
+// answerCopy ends a call, but not its twins.
+func (r *Replica) answerCopy(c *call, a service.Answer) {
+	a.Index = r.applied()
+	request := c.Call
+	c.Call = nil
+	r.door.release(request)
+	r.countAnswer(c, a.Outcome)
+	request.Done(a)
 }
 
 // answerWrite is called for every command applied, whichever door it came through.
@@ -331,18 +356,42 @@ func (r *Replica) forward() {
 	}
 }
 
-// expireWrite ends a write that has passed its deadline, and reports whether it is now answered.
+// expireWrite ends each copy of a write that has passed its own deadline, and reports whether
+// none is left. The write keeps its place in the queues for as long as any copy waits.
 func (r *Replica) expireWrite(c *call) bool {
-	if !answered(c) && r.now >= c.deadline {
-		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
-		a := service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
-		if !c.forwarded {
-			a = service.Answer{Err: rpctypes.ErrGRPCNoLeader, Outcome: service.Refused}
+	if answered(c) {
+		return true
+	}
+	unknown := service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
+	for previous := c; previous.twin != nil; {
+		twin := previous.twin
+		if r.now < twin.deadline {
+			previous = twin
+			continue
 		}
-		r.answer(c, a)
+		previous.twin = twin.twin
+		r.answerCopy(twin, unknown)
 		r.tally.timedOut++
 	}
-	return answered(c)
+	if r.now < c.deadline {
+		return false
+	}
+	r.tally.timedOut++
+	if next := c.twin; next != nil {
+		r.answerCopy(c, unknown)
+		c.Call, c.takenAt, c.deadline, c.twin = next.Call, next.takenAt, next.deadline, next.twin
+		return false
+	}
+	delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
+	switch {
+	case c.forwarded:
+		r.answerCopy(c, unknown)
+	case r.leader == raft.None:
+		r.answerCopy(c, service.Answer{Err: rpctypes.ErrGRPCNoLeader, Outcome: service.Refused})
+	default: // It waited behind other writes.
+		r.answerCopy(c, service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused})
+	}
+	return true
 }
 
 func (r *Replica) expireWrites() {

@@ -233,19 +233,26 @@ func (cs *clients) send(r *request, m *Machine) {
 // submit hands the replica a call, and holds it to the contract of one.
 func (p *process) submit(command *api.Command, kind store.Kind, repeat bool, now time.Duration, reply func(service.Answer)) {
 	c, size, answered := p.c, len(command.Body)+callOverhead, false
-	before := p.callBytes
-	p.calls, p.callBytes = p.calls+1, p.callBytes+size
+	held, limit := &p.callBytes, c.cfg.Limits.DoorBytes
+	if command.Op == api.Op_OP_LEASE_RENEW {
+		held, limit = &p.renewalBytes, c.cfg.Limits.RenewalBytes
+	}
+	before := *held
+	p.calls++
+	*held += size
 	p.replica.Submit(&service.Call{Command: command, Repeat: repeat, Done: func(a service.Answer) {
 		if answered {
 			c.fail("one answer to each call", "%s answered a %v twice", p.name, command.Op)
 		}
-		answered, p.calls, p.callBytes = true, p.calls-1, p.callBytes-size
+		answered = true
+		p.calls--
+		*held -= size
 		if a.Outcome == service.Final {
 			c.ledger.requireCurrent(p, "answers")
 		}
 		reply(a)
 	}}, kind, now)
-	if !answered && before >= c.cfg.Limits.DoorBytes {
+	if !answered && before >= limit {
 		c.fail("bounded queues", "%s took a call with %d bytes of them unanswered", p.name, before)
 	}
 }

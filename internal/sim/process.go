@@ -55,7 +55,7 @@ type process struct {
 	logging    bool
 	chunks     []replica.Chunk
 
-	calls, callBytes int // taken and not answered
+	calls, callBytes, renewalBytes int // taken and not answered
 }
 
 // An input is a peer's message, or anything else that the loop should do.
