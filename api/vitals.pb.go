@@ -144,7 +144,8 @@ func (x *Vitals) GetCopiedBytes() int64 {
 type RoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
-	P99           int64                  `protobuf:"varint,2,opt,name=p99,proto3" json:"p99,omitempty"` // zero if none was answered
+	P99           int64                  `protobuf:"varint,2,opt,name=p99,proto3" json:"p99,omitempty"`  // zero if none was answered
+	Via           uint64                 `protobuf:"fixed64,3,opt,name=via,proto3" json:"via,omitempty"` // the member that carries its messages, while the direct link is down
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +190,13 @@ func (x *RoundTrip) GetTo() uint64 {
 func (x *RoundTrip) GetP99() int64 {
 	if x != nil {
 		return x.P99
+	}
+	return 0
+}
+
+func (x *RoundTrip) GetVia() uint64 {
+	if x != nil {
+		return x.Via
 	}
 	return 0
 }
@@ -297,10 +305,11 @@ const file_api_vitals_proto_rawDesc = "" +
 	"roundTrips\x12\x18\n" +
 	"\acopying\x18\t \x01(\bR\acopying\x12!\n" +
 	"\fcopied_bytes\x18\n" +
-	" \x01(\x03R\vcopiedBytes\"-\n" +
+	" \x01(\x03R\vcopiedBytes\"?\n" +
 	"\tRoundTrip\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x10\n" +
-	"\x03p99\x18\x02 \x01(\x03R\x03p99\"\xc8\x01\n" +
+	"\x03p99\x18\x02 \x01(\x03R\x03p99\x12\x10\n" +
+	"\x03via\x18\x03 \x01(\x06R\x03via\"\xc8\x01\n" +
 	"\vObservation\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12.\n" +
 	"\x06vitals\x18\x02 \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12\x1d\n" +

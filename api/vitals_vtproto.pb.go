@@ -162,6 +162,12 @@ func (m *RoundTrip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Via != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Via))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.P99 != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.P99))
 		i--
@@ -308,6 +314,9 @@ func (m *RoundTrip) SizeVT() (n int) {
 	}
 	if m.P99 != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.P99))
+	}
+	if m.Via != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -731,6 +740,16 @@ func (m *RoundTrip) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			m.Via = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Via = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

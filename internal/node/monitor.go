@@ -123,11 +123,22 @@ func (n *node) shareFigures(ctx context.Context) {
 		if v.Window = int64(now - recent[0].at); !status.Serving {
 			v.Waiting = status.Waiting
 		}
+		noteDetours(v, status.Members)
 		m.heard(status.MemberID, v, now)
 		for _, p := range f.Peers {
 			n.transport.Send(p.ID, wire.Control, &wire.Message{Vitals: v})
 		}
 		recent = append(recent[max(0, len(recent)+1-vitalsWindow):], snapshot{f, now})
+	}
+}
+
+func noteDetours(v *api.Vitals, members []service.Member) {
+	for _, trip := range v.RoundTrips {
+		for _, m := range members {
+			if m.ID == trip.To {
+				trip.Via = m.Via
+			}
+		}
 	}
 }
 

@@ -46,7 +46,8 @@ func (r *Replica) queues() []service.Queue {
 		chunks.Limit = int64(2 * l.FetchBytes / l.BatchBytes)
 	}
 	queues := []service.Queue{
-		service.Bytes("door", r.door.bytes, l.DoorBytes),
+		service.Bytes("door", r.door.bytes-r.door.renewalBytes, l.DoorBytes),
+		service.Bytes("renewals", r.door.renewalBytes, l.RenewalBytes),
 		service.Bytes("proposals", r.office.batchBytes+r.tail.bytesAfter(applied), l.WindowBytes),
 		service.Bytes("unapplied", r.tail.total(r.commit)-r.tail.total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.journal.backlog, l.BacklogBytes),
@@ -76,6 +77,7 @@ func (r *Replica) queues() []service.Queue {
 func (r *Replica) observe(m *service.Member) {
 	if p := r.peer(m.ID); p != nil {
 		m.Applied = p.report.Applied
+		m.Via = r.routes.Via(m.ID)
 	} else {
 		m.Applied = r.applied()
 	}

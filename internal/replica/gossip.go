@@ -107,6 +107,7 @@ func (r *Replica) report() *wire.Report {
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Offered: r.door.offered, Overloaded: r.door.admission.overloaded(r.now), Spreading: r.spreading(),
+		Unheard: r.routes.Unheard(r.now),
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term
@@ -156,6 +157,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		report.PacketsSent, report.PacketsLost = p.packetsOut.Sent, p.packetsOut.Lost
 		if report.Probe {
 			r.health.Probed(p.ID, g.reportedAt)
+			r.probeDirectLink(p)
 		}
 		report.YouAreLeaving = r.asksToLeave(p.ID)
 		m := &wire.Message{Report: report}
@@ -201,6 +203,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
 	r.countPackets(p, &p.packetsIn, packets)
+	r.routes.Reported(p.ID, report.Unheard, r.now)
 
 	testimony := health.Testimony{DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay), Convicts: report.Convicts}
 	for _, a := range report.Accusations {

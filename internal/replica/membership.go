@@ -104,6 +104,7 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 // meetPeers makes the peers those of the roster, and keeps what is known of those who stay.
 func (r *Replica) meetPeers() {
 	var peers []*peer
+	var ids []uint64
 	for _, m := range r.roster.Members {
 		if r.self == nil || m == r.self {
 			continue
@@ -111,6 +112,7 @@ func (r *Replica) meetPeers() {
 		p := cmp.Or(r.peer(m.Id), &peer{ID: m.Id, report: new(wire.Report), heardAt: longAgo})
 		p.Name, p.Learner = r.name(m.Id), m.Learner
 		peers = append(peers, p)
+		ids = append(ids, p.ID)
 	}
 	for _, p := range r.peers {
 		if !slices.Contains(peers, p) {
@@ -118,6 +120,7 @@ func (r *Replica) meetPeers() {
 		}
 	}
 	r.peers = peers
+	r.routes.SetPeers(ids, r.now)
 }
 
 // configureRaft takes raft from one roster to the present one. They may be many changes apart,

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/detour"
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/storage"
@@ -43,6 +44,7 @@ type Replica struct {
 	store   *store.Store
 	watches *watch.Hub
 	health  *health.Detector
+	routes  *detour.Table
 
 	consensus
 	membership
@@ -81,6 +83,7 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	}
 	st.LimitResponses(cmp.Or(r.limits.ResponseBytes, math.MaxInt32))
 	r.health = health.NewDetector(cfg.ID, nil, now)
+	r.routes = detour.NewTable(cfg.ID, health.Freshness)
 	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
 	if cfg.WatchProgressEvery > 0 {
 		r.watches.ProgressEvery = cfg.WatchProgressEvery
@@ -100,6 +103,16 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 // Receive handles a message from a peer. It ignores one that makes no sense.
 func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.advance(now)
+	r.routes.Heard(from, r.now)
+	if m.Detour == nil {
+		r.receive(from, m)
+	} else if r.peer(from) != nil {
+		r.receiveDetour(m.Detour)
+	}
+}
+
+// receive handles a message that from wrote, by whichever way it came.
+func (r *Replica) receive(from uint64, m *wire.Message) {
 	if !wellFormed(m) {
 		return
 	}
@@ -131,8 +144,8 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	case m.ReadReply != nil && forMe:
 		r.confirmReads(m.ReadReply.Number, m.ReadReply.Index)
 	case m.Echo != nil && forMe:
-		r.health.Echoed(from, time.Duration(m.Echo.SentAt), now)
-		p.roundTrips.Add(now - time.Duration(m.Echo.SentAt))
+		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
+		p.roundTrips.Add(r.now - time.Duration(m.Echo.SentAt))
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)
 	case m.Invitation != nil && forMe:
@@ -148,6 +161,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.drainRaft()
 
 	r.assessHealth()
+	r.stepRoutes()
 	r.stepReplacement()
 	r.stepElection()
 	r.stepSpread()
@@ -208,13 +222,6 @@ func (r *Replica) again() { r.wakeAt = r.now }
 
 func (r *Replica) jitter(upTo time.Duration) time.Duration {
 	return time.Duration(r.cfg.Rand.Int64N(int64(upTo) + 1))
-}
-
-func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
-	if m.Boot = r.boot; m.ToBoot == 0 {
-		m.ToBoot = p.boot
-	}
-	r.cfg.Effects.Send(p.ID, lane, m)
 }
 
 // Machine returns the adapter through which storage.Open recovers into st.

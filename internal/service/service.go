@@ -144,6 +144,9 @@ type Member struct {
 	// Lasting says that the slowness has gone on for too long to be a passing hiccup.
 	Lasting bool
 
+	// Via is the member that carries messages to this one while the direct link is down, or 0.
+	Via uint64
+
 	// The rest is for operators, and is as in api.Observation.
 	Applied                      uint64
 	Vitals                       *api.Vitals

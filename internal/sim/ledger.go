@@ -234,6 +234,9 @@ func (l *ledger) commit(last *entry) {
 }
 
 func (l *ledger) received(p *process, m *wire.Message) {
+	if m.Detour.GetMessage() != nil && m.Detour.To == p.id {
+		m = m.Detour.Message
+	}
 	if m.Raft.GetUnanimous() {
 		p.witness.invitedIn = append(p.witness.invitedIn, m.Raft.Term)
 	}
@@ -242,6 +245,9 @@ func (l *ledger) received(p *process, m *wire.Message) {
 func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 	switch w := &p.witness; {
 	case l.closed:
+	case m.Detour != nil && m.Detour.From == p.id:
+		l.c.Reached["message sent by a detour"]++
+		l.sent(p, m.Detour.To, m.Detour.Message)
 	case m.Raft != nil:
 		l.sentRaft(p, to, m.Raft)
 	case m.Report != nil:

@@ -54,7 +54,7 @@ var rarePaths = []string{
 	"call refused by a full door", "door nudges the leader", "outcome unknown", "second copy got the first's result",
 	"batch copied to a follower", "append with gaps", "missing batch sent by the leader",
 	"a batch that the leader left out never came; it will send the entry whole",
-	"request hedged", "client moved by a verdict",
+	"message sent by a detour", "request hedged", "client moved by a verdict",
 	"write acknowledged", "watch event checked", "watch resumed", "watch compacted", "lease expiry checked",
 }
 

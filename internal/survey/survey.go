@@ -171,11 +171,33 @@ func Summarize(answers []Answer) *Report {
 		r.Findings = append(r.Findings, "There is no leader, so writes and linearizable reads must wait.")
 	}
 	r.explainMembers()
+	r.Findings = append(r.Findings, brokenLinks(witness.GetMembers())...)
 	for _, a := range unexplained {
 		r.Findings = append(r.Findings, unanswered(a))
 	}
 	r.Healthy = len(r.Findings) == 0
 	return r
+}
+
+// brokenLinks names each link that is being bypassed, once, although both its ends report it.
+func brokenLinks(members []*api.Member) (findings []string) {
+	names := map[uint64]string{}
+	for _, m := range members {
+		names[m.Id] = m.Name
+	}
+	named := map[[2]uint64]bool{}
+	for _, m := range members {
+		for _, trip := range freshVitals(m).GetRoundTrips() {
+			link := [2]uint64{min(m.Id, trip.To), max(m.Id, trip.To)}
+			if trip.Via == 0 || named[link] {
+				continue
+			}
+			named[link] = true
+			findings = append(findings, fmt.Sprintf("The link between %s and %s is down, and %s carries their messages.",
+				m.Name, names[trip.To], names[trip.Via]))
+		}
+	}
+	return findings
 }
 
 // isMember is false for a relay, and for a replica that has been removed or has yet to join.

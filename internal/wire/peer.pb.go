@@ -126,7 +126,7 @@ func (x Piece_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_End.Descriptor instead.
 func (Piece_End) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Hello opens a peer connection, and is answered with a Hello.
@@ -232,6 +232,7 @@ type Message struct {
 	Invitation    *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
 	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
+	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
 	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
 	unknownFields protoimpl.UnknownFields
@@ -366,6 +367,13 @@ func (x *Message) GetWant() *Want {
 	return nil
 }
 
+func (x *Message) GetDetour() *Detour {
+	if x != nil {
+		return x.Detour
+	}
+	return nil
+}
+
 func (x *Message) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
@@ -376,6 +384,75 @@ func (x *Message) GetRoster() *Roster {
 func (x *Message) GetHolders() []uint64 {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+// A Detour carries a message between two replicas whose own link is down, by way of a third.
+type Detour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	Lane          uint32                 `protobuf:"varint,3,opt,name=lane,proto3" json:"lane,omitempty"`
+	Message       *Message               `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Detour) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Detour) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Detour) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Detour) GetMessage() *Message {
+	if x != nil {
+		return x.Message
 	}
 	return nil
 }
@@ -399,7 +476,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +488,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +501,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Raft) GetType() int32 {
@@ -509,7 +586,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +598,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +611,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -577,7 +654,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +666,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +679,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gap) GetAt() uint32 {
@@ -638,7 +715,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +727,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +740,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Copy) GetBoot() uint64 {
@@ -698,7 +775,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +787,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +800,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Want) GetIndex() uint64 {
@@ -751,7 +828,7 @@ type ReadRound struct {
 
 func (x *ReadRound) Reset() {
 	*x = ReadRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +840,7 @@ func (x *ReadRound) String() string {
 func (*ReadRound) ProtoMessage() {}
 
 func (x *ReadRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +853,7 @@ func (x *ReadRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
 func (*ReadRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRound) GetNumber() uint64 {
@@ -823,6 +900,7 @@ type Report struct {
 	// On the sender's log connections to the recipient, in this run.
 	PacketsSent   uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
 	PacketsLost   uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
+	Unheard       []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"` // the peers whose direct link to the sender is silent
 	Accusations   []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	Convicts      []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	Offered       uint64        `protobuf:"varint,43,opt,name=offered,proto3" json:"offered,omitempty"`       // bytes of calls that this run has been sent, leaving out repeats
@@ -839,7 +917,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +929,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +942,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetSentAt() int64 {
@@ -1028,6 +1106,13 @@ func (x *Report) GetPacketsLost() uint64 {
 	return 0
 }
 
+func (x *Report) GetUnheard() []uint64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 func (x *Report) GetAccusations() []*Accusation {
 	if x != nil {
 		return x.Accusations
@@ -1112,7 +1197,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1209,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1222,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Accusation) GetMember() uint64 {
@@ -1193,7 +1278,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1290,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1303,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Invitation) GetTerm() uint64 {
@@ -1244,7 +1329,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1341,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1354,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -1293,7 +1378,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1390,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1403,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1372,7 +1457,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1469,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1482,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Piece) GetFetch() uint64 {
@@ -1469,7 +1554,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
-	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xd3\x05\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\x84\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1489,8 +1574,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"invitation\x12)\n" +
 	"\x04copy\x18\v \x01(\v2\x15.steadyhand.wire.CopyR\x04copy\x12)\n" +
 	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
+	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
-	"\aholders\x18\r \x03(\x06R\aholders\"\x9d\x02\n" +
+	"\aholders\x18\r \x03(\x06R\aholders\"t\n" +
+	"\x06Detour\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\x122\n" +
+	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\x9d\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1522,7 +1613,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb2\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcc\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1551,7 +1642,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12!\n" +
 	"\fpackets_sent\x18< \x01(\x04R\vpacketsSent\x12!\n" +
-	"\fpackets_lost\x18= \x01(\x04R\vpacketsLost\x12=\n" +
+	"\fpackets_lost\x18= \x01(\x04R\vpacketsLost\x12\x18\n" +
+	"\aunheard\x18> \x03(\x06R\aunheard\x12=\n" +
 	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
 	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x18\n" +
 	"\aoffered\x18+ \x01(\x04R\aoffered\x12\x1e\n" +
@@ -1623,57 +1715,60 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(Standing)(0),      // 0: steadyhand.wire.Standing
 	(Piece_End)(0),     // 1: steadyhand.wire.Piece.End
 	(*Hello)(nil),      // 2: steadyhand.wire.Hello
 	(*Message)(nil),    // 3: steadyhand.wire.Message
-	(*Raft)(nil),       // 4: steadyhand.wire.Raft
-	(*LogEntry)(nil),   // 5: steadyhand.wire.LogEntry
-	(*Gap)(nil),        // 6: steadyhand.wire.Gap
-	(*Copy)(nil),       // 7: steadyhand.wire.Copy
-	(*Want)(nil),       // 8: steadyhand.wire.Want
-	(*ReadRound)(nil),  // 9: steadyhand.wire.ReadRound
-	(*Report)(nil),     // 10: steadyhand.wire.Report
-	(*Accusation)(nil), // 11: steadyhand.wire.Accusation
-	(*Invitation)(nil), // 12: steadyhand.wire.Invitation
-	(*Echo)(nil),       // 13: steadyhand.wire.Echo
-	(*Fetch)(nil),      // 14: steadyhand.wire.Fetch
-	(*Piece)(nil),      // 15: steadyhand.wire.Piece
-	(*Roster)(nil),     // 16: steadyhand.wire.Roster
-	(*Batch)(nil),      // 17: steadyhand.wire.Batch
-	(*api.Vitals)(nil), // 18: steadyhand.api.Vitals
-	(*Member)(nil),     // 19: steadyhand.wire.Member
+	(*Detour)(nil),     // 4: steadyhand.wire.Detour
+	(*Raft)(nil),       // 5: steadyhand.wire.Raft
+	(*LogEntry)(nil),   // 6: steadyhand.wire.LogEntry
+	(*Gap)(nil),        // 7: steadyhand.wire.Gap
+	(*Copy)(nil),       // 8: steadyhand.wire.Copy
+	(*Want)(nil),       // 9: steadyhand.wire.Want
+	(*ReadRound)(nil),  // 10: steadyhand.wire.ReadRound
+	(*Report)(nil),     // 11: steadyhand.wire.Report
+	(*Accusation)(nil), // 12: steadyhand.wire.Accusation
+	(*Invitation)(nil), // 13: steadyhand.wire.Invitation
+	(*Echo)(nil),       // 14: steadyhand.wire.Echo
+	(*Fetch)(nil),      // 15: steadyhand.wire.Fetch
+	(*Piece)(nil),      // 16: steadyhand.wire.Piece
+	(*Roster)(nil),     // 17: steadyhand.wire.Roster
+	(*Batch)(nil),      // 18: steadyhand.wire.Batch
+	(*api.Vitals)(nil), // 19: steadyhand.api.Vitals
+	(*Member)(nil),     // 20: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	16, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
-	4,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	17, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	9,  // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	9,  // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	10, // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	13, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	14, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	15, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	18, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	12, // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	7,  // 11: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	8,  // 12: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	16, // 13: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	5,  // 14: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	6,  // 15: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	6,  // 16: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 17: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	11, // 18: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	19, // 19: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 20: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	5,  // 21: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	5,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
+	18, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	10, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	10, // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	11, // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	14, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	15, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	16, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	19, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	13, // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	8,  // 11: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	9,  // 12: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	4,  // 13: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	17, // 14: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	3,  // 15: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	6,  // 16: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	7,  // 17: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	7,  // 18: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 19: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	12, // 20: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	20, // 21: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 22: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	6,  // 23: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1688,7 +1783,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

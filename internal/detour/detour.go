@@ -1,0 +1,178 @@
+// Package detour finds a way round a broken link between two replicas.
+//
+// When two replicas cannot reach each other but both reach a third, each sends its messages for
+// the other to that third one, which passes them on. The protocol already tolerates loss,
+// duplication and reordering, so this needs no safety argument, and everything that depends on the
+// link (appends, forwarded writes, read rounds, votes) carries on unchanged.
+//
+// The evidence is silence, never delay: a backlog makes a link slow, and moving the backlog to
+// another replica would only spread it.
+//
+// The package does no I/O and reads no clock.
+package detour
+
+import (
+	"slices"
+	"time"
+)
+
+// holdFactor times the silence timeout is how long a detour outlasts the evidence for it. A link
+// that loses most of its packets delivers now and then, and each return to it would stall calls.
+const holdFactor = 16
+
+// A Table holds one replica's routes to its peers.
+type Table struct {
+	self    uint64
+	timeout time.Duration
+	peers   []*peer
+}
+
+type peer struct {
+	id      uint64
+	heardAt time.Duration // the latest message that came over the direct link
+
+	unheard    []uint64 // those from whom it says that it has no direct message
+	reportedAt time.Duration
+
+	// broken is true while the direct link is silent and some other peer could stand in for it.
+	broken      bool
+	brokenSince time.Duration
+	holdUntil   time.Duration
+	via         uint64
+}
+
+// NewTable returns a table without peers. A link counts as silent after the timeout, so replicas
+// must send each other something directly well within it, even while they use a detour.
+func NewTable(self uint64, timeout time.Duration) *Table {
+	return &Table{self: self, timeout: timeout}
+}
+
+// SetPeers replaces the peers, and keeps what is known of those that stay.
+func (t *Table) SetPeers(ids []uint64, now time.Duration) {
+	var peers []*peer
+	for _, id := range ids {
+		p := t.find(id)
+		if p == nil {
+			p = &peer{id: id, heardAt: now - t.timeout, reportedAt: now - t.timeout, holdUntil: now}
+		}
+		if !slices.Contains(ids, p.via) {
+			p.via = 0
+		}
+		peers = append(peers, p)
+	}
+	t.peers = peers
+}
+
+func (t *Table) find(id uint64) *peer {
+	for _, p := range t.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// Heard records a message that came from a peer over the direct link.
+func (t *Table) Heard(id uint64, now time.Duration) {
+	if p := t.find(id); p != nil {
+		p.heardAt = now
+	}
+}
+
+// Reported records a peer's own Unheard, by whichever way it came. The table keeps the slice.
+func (t *Table) Reported(id uint64, unheard []uint64, now time.Duration) {
+	if p := t.find(id); p != nil {
+		p.unheard = unheard
+		p.reportedAt = now
+	}
+}
+
+// Unheard lists the peers whose direct link to this replica is silent, for the others to be told.
+func (t *Table) Unheard(now time.Duration) []uint64 {
+	var ids []uint64
+	for _, p := range t.peers {
+		if now-p.heardAt >= t.timeout {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// Via returns the peer that should be given messages for id, or 0 if they go directly.
+func (t *Table) Via(id uint64) uint64 {
+	if p := t.find(id); p != nil {
+		return p.via
+	}
+	return 0
+}
+
+// Update chooses the routes, and returns the peers whose route has changed. It prefers an
+// intermediary that is not to be avoided.
+func (t *Table) Update(now time.Duration, avoid func(id uint64) bool) (changed []uint64) {
+	for _, p := range t.peers {
+		via := t.route(p, now, avoid)
+		if via != p.via {
+			p.via = via
+			changed = append(changed, p.id)
+		}
+	}
+	return changed
+}
+
+func (t *Table) route(to *peer, now time.Duration, avoid func(id uint64) bool) uint64 {
+	direct := t.works(to, now)
+	if direct && now >= to.holdUntil {
+		to.broken = false
+		return 0
+	}
+	via := t.intermediary(to, now, avoid)
+	broken := !direct && via != 0
+	if broken && !to.broken {
+		to.brokenSince = now
+	}
+	to.broken = broken
+	// A peer that stops or resumes does so on all its links, but each replica notices at a slightly
+	// different time. Only a difference that lasts shows that the link itself is at fault.
+	if broken && now-to.brokenSince >= t.timeout {
+		to.holdUntil = now + holdFactor*t.timeout
+	}
+	if now >= to.holdUntil {
+		return 0
+	}
+	return via
+}
+
+// works reports whether the direct link to p carries messages both ways, as far as is known.
+func (t *Table) works(p *peer, now time.Duration) bool {
+	return now-p.heardAt < t.timeout && !t.saysUnheard(p, t.self, now)
+}
+
+func (t *Table) saysUnheard(p *peer, id uint64, now time.Duration) bool {
+	return now-p.reportedAt < t.timeout && slices.Contains(p.unheard, id)
+}
+
+// intermediary returns a peer with working links to both ends, or 0. Among equals it keeps the
+// present one, since each change reorders messages.
+func (t *Table) intermediary(to *peer, now time.Duration, avoid func(id uint64) bool) uint64 {
+	var best uint64
+	bestRank := -1
+	for _, p := range t.peers {
+		if p == to || now-p.reportedAt >= t.timeout || !t.works(p, now) {
+			continue
+		}
+		if t.saysUnheard(p, to.id, now) || t.saysUnheard(to, p.id, now) {
+			continue
+		}
+		rank := 0
+		if !avoid(p.id) {
+			rank += 2
+		}
+		if p.id == to.via {
+			rank++
+		}
+		if rank > bestRank {
+			best, bestRank = p.id, rank
+		}
+	}
+	return best
+}

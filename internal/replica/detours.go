@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// This file connects package detour, which chooses the routes, to the sending and receiving of messages.
+
+// send stamps a message, and sends it to p directly or by way of another peer.
+func (r *Replica) send(p *peer, lane wire.Lane, m *wire.Message) {
+	m.Boot = r.boot
+	if m.ToBoot == 0 {
+		m.ToBoot = p.boot
+	}
+	via := r.routes.Via(p.ID)
+	if via == 0 {
+		r.cfg.Effects.Send(p.ID, lane, m)
+		return
+	}
+	wrapped := &wire.Detour{From: r.cfg.ID, To: p.ID, Lane: uint32(lane), Message: m}
+	r.cfg.Effects.Send(via, lane, &wire.Message{Boot: r.boot, Detour: wrapped})
+}
+
+// probeDirectLink sends an empty message over a link that is being bypassed, so that its repair is noticed.
+func (r *Replica) probeDirectLink(p *peer) {
+	if r.routes.Via(p.ID) != 0 {
+		r.cfg.Effects.Send(p.ID, wire.Log, &wire.Message{Boot: r.boot})
+	}
+}
+
+// receiveDetour takes a wrapped message that is for this replica, or passes it on. It goes on
+// only over the direct link, so it cannot circulate.
+func (r *Replica) receiveDetour(d *wire.Detour) {
+	switch {
+	case d.Lane >= uint32(wire.Lanes) || d.Message == nil:
+	case d.To == r.cfg.ID:
+		r.receive(d.From, d.Message)
+	case r.peer(d.To) != nil:
+		r.cfg.Effects.Send(d.To, wire.Lane(d.Lane), &wire.Message{Boot: r.boot, Detour: d})
+	}
+}
+
+// stepRoutes keeps detours off the leader, which is the busiest, and off any replica that is slow.
+func (r *Replica) stepRoutes() {
+	changed := r.routes.Update(r.now, func(id uint64) bool { return id == r.leader || r.health.Slow(id) })
+	for _, id := range changed {
+		r.gossip.urgent = true
+		if via := r.routes.Via(id); via != 0 {
+			r.log.Warn("a link is down, and messages take a detour", "peer", r.name(id), "via", r.name(via))
+		} else {
+			r.log.Info("messages go directly again", "peer", r.name(id))
+		}
+	}
+}
