@@ -9,6 +9,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
+- [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
 
 ## Slowness and load
@@ -60,6 +61,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
 - [fan-out](fan-out.md): doors spread their batches when the leader's link is narrow; why catch-up was slow on shared machines.
-- [audit](audit.md): each promise, its check and the result, by people who wrote none of the code.
+- [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
+- [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
-- [test-changes](test-changes.md): every changed test, reviewed by somebody else.
+- [test-changes](test-changes.md): every changed test, and its separate review.

@@ -1,7 +1,9 @@
 # Audit
 
-Somebody who wrote none of Steadyhand listed its promises from the brief, the README and `docs/`, recorded what clients sent and got
-while real replicas failed under load, and checked the record against each. The list and the checks were made without reading the server or the client.
+Each audit listed the promises from the brief, the README and `docs/`, recorded what clients sent and got while real replicas
+failed under load, and checked the record against each. These were the project's own audits, not outside ones. What kept them apart from
+the code is that each began without knowledge of the implementation, and made its list and its checks before reading the server or the client.
+Their recorders were not kept, so their runs cannot be repeated. **They missed wrong answers** that [other clients and checks found later](right-answers.md).
 
 **One wrong answer was found, in the fourth round, and fixed. No crash was found.** The other findings are about availability. Replicas got stuck only on disks far below the documented size, and one such case remains (20).
 The latest audit is [the fifth round](#fifth-round-power-cuts-and-checkpoints-that-rest), last repeated [on the final server code](#the-fifth-round-after-the-second-fix). The third leaves two misses of promise 3 unexplained, and the last one late second.
@@ -13,7 +15,7 @@ The latest audit is [the fifth round](#fifth-round-power-cuts-and-checkpoints-th
 | Short repeat, of restarts and `--trust-disk` | `222ab12` | 2 (9301, 9302) | 0.7 million | 3 (91 to 93) | 0.29 million |
 | Spot check | `84104dd` | 1 (9402) | 0.3 million | 1 (95) | 0.1 million |
 
-Commits after `84104dd` are not covered. A run of two slow replicas there (9401) gave no result; [a second reader](#repeated-after-the-last-fix) has since checked promise 3 there.
+Commits after `84104dd` are not covered. A run of two slow replicas there (9401) gave no result; [a repeat](#repeated-after-the-last-fix) has since checked promise 3 there.
 
 After `4043fa3`, a change to admission, four more lab runs of 60 s (a slow majority, old disks with loss, two wipes, and random faults; seeds 9901 to 9904)
 had no violation, crash or stuck replica. They did not measure promise 3.
@@ -71,7 +73,7 @@ faults during founding; a cluster of one; several machines. "Does not vote" is s
 
 ## Repeated after the last fix
 
-A second person who wrote none of the code ran the scenarios and the recorder above, and `random`, with fresh seeds, each run alone on an 8-core virtual machine.
+A separate pass ran the scenarios and the recorder above, and `random`, with fresh seeds, each run alone on an 8-core virtual machine.
 The detector changed meanwhile, so they were run again. **There was no violation, crash or stuck replica.**
 
 | Commit | Lab runs (seeds) | Lab records | Recorder runs | Recorder operations |
@@ -93,9 +95,9 @@ Not run: the checks made by hand, and all under "Not checked". The lab again ski
 
 ## Second round: members, users, backups, locks, relays
 
-A third person, who had written none of the code, listed the promises afresh from the brief, the README and `docs/`, and wrote new scenarios and a new
+A new audit listed the promises afresh from the brief, the README and `docs/`, and wrote new scenarios and a new
 recorder before reading the server. **No wrong answer or crash was found, and no replica needed a hand. A relay did** ([finding 5](#findings-of-the-second-round)).
-The auditor wrote that fix, and a second reader [found it incomplete](#the-second-round-repeated).
+That fix came from the audit itself, and a separate review [found it incomplete](#the-second-round-repeated).
 
 | Commits | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
 |---|---|--:|---|--:|
@@ -145,7 +147,7 @@ Six earlier recorder runs are not counted. The recorder had stopped replicas whi
 
 ### The second round, repeated
 
-A fourth person, who had written none of the code, read the list against the brief and the README, and ran it all once more at `6149d0f`, after the last fixes.
+A separate pass read the list against the brief and the README, and ran it all once more at `6149d0f`, after the last fixes.
 **There was no violation, crash or stuck replica.** Nothing was run twice.
 
 | Commit | Lab runs | Lab records | Recorder runs | Recorder operations | Seeds |
@@ -159,11 +161,11 @@ A fourth person, who had written none of the code, read the list against the bri
 - **etcd's own clients lost 13 leases** of 3 s under pauses of up to 6 s, none within its TTL of an acknowledged renewal. That scenario had lost 7 and 8 in the second round. Our client lost none.
 
 9. **Finding 5's fix was incomplete**, which reading found and these runs do not show. After a restore, our client behind a single relay could read, but its writes failed. `5916d22` fixes that, and is in the
-   commit above. This reader wrote it, and it has had no other. [test-changes.md](test-changes.md#fourth-reading) has the cause.
+   commit above. It came from this pass, and has had no separate review. [test-changes.md](test-changes.md#fourth-reading) has the cause.
 
 ## Third round: copies under churn, and spreading
 
-A fifth person, who had written none of the code, listed the promises afresh and wrote new scenarios and checks before reading the server.
+A new audit listed the promises afresh and wrote new scenarios and checks before reading the server.
 **No wrong answer, crash or stuck replica was found. Promise 3 was missed for two faults of nine**, on a shared machine ([finding 10](#findings-of-the-third-round)).
 
 | Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
@@ -211,7 +213,7 @@ and all that it left unchecked, except promise 3. Porcupine gave up on up to 10 
     Nothing was fixed for them, so the misses stand, and that the healthy three were starved too remains an inference.
 11. `TimeToLive` can be a second lower than the client's own clock suggests, in about 1% of answers: it rounds down, and [leaves out the slack](lease-clock.md). The first run (70201) reported that 31 times.
     Nothing promises otherwise, so the check was wrong. It now allows one `MaxTickMillis`, of which under 300 ms was used, and the check in a lease's last 20 ms was added in its place. That seed was then clean.
-    **A [second reader](test-changes.md#sixth-reading) accepts the change, but not all of its reason.** None of the seven promises was broken, and the error is on the holder's safe side. But the old check
+    **A [separate review](test-changes.md#sixth-reading) accepts the change, but not all of its reason.** None of the seven promises was broken, and the error is on the holder's safe side. But the old check
     already allowed for rounding, and [etcd.md](../docs/etcd.md) called this answer the same as etcd's, so it had found a real difference. That is now documented, not removed.
 
 ## Fourth round: users who come and go, and crowds
@@ -223,7 +225,7 @@ and all that it left unchecked, except promise 3. Porcupine gave up on up to 10 
 - A door refused a token for good although it had forwarded the write twice, and the second copy ran with authentication off.
 - The same, when the network duplicated the batch.
 
-A sixth person, who had written none of the code, then listed what the documents had newly promised since `5cd460c`, and wrote the checks before reading the server.
+A new audit then listed what the documents had newly promised since `5cd460c`, and wrote the checks before reading the server.
 **Reading then found a fifth wrong answer** (finding 12). **After its fix, no run found a wrong answer, a crash or a stuck replica.** One control run missed a count (13), and leases were lost under overload (14).
 
 | Commit `9636eab` | Lab runs | Lab records | Recorder runs | Recorder operations | Seeds |
@@ -257,7 +259,7 @@ Porcupine gave up on up to 10 keys a run, and the lab skipped one wipe.
 12. **Our client reported a write as denied that had been applied, and was then denied for good.** It takes a password, a certificate that names no user, and a login while authentication is off, such as the timed renewal of a token.
     The client then kept no token, and passed for its certificate once authentication was on. A staged run (840008) showed both at `9794db4`; a random one (840007) showed only the second.
     `9636eab` keeps a token that is sure to be refused, so the client logs in. The staged run passes, with its own seed and with a new one, and `steadyhand.TestALoginWhileAuthenticationIsOffIsRepeatedOnceItIsOn` fails without the fix.
-    That test holds the login, not the retry's answer. The auditor wrote both, and a maintainer applied them.
+    That test holds the login, not the retry's answer. Both came from the audit itself.
 13. **The repeat's verdict was "not clean".** The third round's run that misbehaves on purpose (1969816) was caught on 15 counts, but not for disowned writes. It disowns them only during a flood, and on the overloaded machine
     its time ran out before the flood began. It was not run again. The same check fired in both new control runs.
 14. **Leases were lost under deep overload, though none within its TTL of an acknowledged renewal.** In the lab, on a quarter of a core a replica and with the leader lost three times, 1,500 of our clients lost 354 leases of 8 s,
@@ -265,11 +267,11 @@ Porcupine gave up on up to 10 keys a run, and the lab skipped one wipe.
     The load generator was short of CPU too, and the cause was not looked into. etcd's clients also lost 5 leases under long pauses, as before.
     To see whether [the door's new rule](starved-machines.md) was to blame, a maintainer ran that scenario twice before it and twice with it, on an otherwise idle machine (850001, 850002). None of the four lost a lease, so they do not explain the loss.
 15. One new check was wrong, and fired in a trial (840003). It took every error but `UnknownOutcomeError` for "not applied", including `api.ErrResultDropped`, which is documented to mean that the write ran. It had.
-    The check now requires such a write to be in the history. A [second reader](test-changes.md#ninth-reading) accepted that.
+    The check now requires such a write to be in the history. A [separate review](test-changes.md#ninth-reading) accepted that.
 
 ## Fifth round: power cuts, and checkpoints that rest
 
-A seventh person, who had written none of the code, listed the promises afresh and wrote the checks before reading the server.
+A new audit listed the promises afresh and wrote the checks before reading the server.
 **No wrong answer, lost write or crash was found. One cluster, on disks far below the documented size, stopped for good** (finding 16).
 
 | Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
@@ -315,7 +317,7 @@ whether the documented disk is always enough; file systems other than ext4 and t
 
 ### The fifth round, repeated
 
-An eighth person, who wrote none of the code, checked `dc5925d`. **No wrong answer, lost write or crash was found. Finding 16's scenario passes, but another cluster got stuck** (19).
+A separate pass checked `dc5925d`. **No wrong answer, lost write or crash was found. Finding 16's scenario passes, but another cluster got stuck** (19).
 
 There were 14 lab runs (1605011; 1705001 to 1705009; 1705021 to 1705024) with 2.9 million records, and 5 recorder runs (1706001 to 1706006) with 610,000 operations.
 None was repeated. Two more were controls: `b4fffca` got stuck again on 1605011, and the misbehaving run (1706003) was caught on 16 counts.
@@ -337,7 +339,7 @@ The list of promises omits the brief's two rules (wait only for a quorum; bound 
 
 ### The fifth round, after the second fix
 
-A ninth person, who wrote none of the code, checked `0e7de42`. **No wrong answer, lost write or crash was found. The scenarios of 16 and 19 pass, but one follower got stuck** (20).
+A separate pass checked `0e7de42`. **No wrong answer, lost write or crash was found. The scenarios of 16 and 19 pass, but one follower got stuck** (20).
 
 There were 13 lab runs (1605011, 1705024, 1805001 to 1805009, 1805021, 1805022) with 2.6 million records, 5 recorder runs (1806001 to 1806006) with 630,000 operations, and 2 aimed at 20 (1805031, 1805032).
 All finished, and none was repeated. The misbehaving control (1806003) was caught on 17 counts.

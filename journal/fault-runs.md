@@ -27,7 +27,7 @@ not all examined; those that were had one fault following another before the clu
   the fix, `697d968`. The same seeds were then run again.
 - **611 s: the lab's fault, by all the signs.** Power was cut 1 s after a `full` fault ended on r2. The removal of the filler had not been synced. r2 later reported a full
   disk with no such fault in force, until the moment its next `full` fault ended. Meanwhile three others restarted, which left no confirmed majority, so the cluster
-  waited for r2, as designed. The lab now syncs the removal (a second reader found that this weakens no check). **Seed 3 has not been run since**, and the filler's return was inferred, not seen.
+  waited for r2, as designed. The lab now syncs the removal (a separate review found that this weakens no check). **Seed 3 has not been run since**, and the filler's return was inferred, not seen.
   It does show the price of the rule for restarts: in that state, one full disk stops the cluster.
 
 ## Power loss on five machines

@@ -1,5 +1,7 @@
 # The native protocol and its client
 
+*Parts of this entry are out of date: native connections now [carry credentials](security.md), and [one timer](client-backlog.md) sends all of a client's hedges.*
+
 ## Problem
 
 Thousands of clients must not notice a slow replica, must not add to an overload, and must cost

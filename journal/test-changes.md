@@ -1,7 +1,7 @@
 # Changed tests, reviewed
 
 A fault test that fails means that the system is fixed. If the test itself was wrong, it is replaced by one as strict, and
-somebody who did not write the change checks it. This is that check, of every commit up to `d7a8b01` that removed or altered a
+it is reviewed apart from the work that made the change. This is that check, of every commit up to `d7a8b01` that removed or altered a
 line in a test, in `internal/history`, or in the simulator's or the lab's checks. "Planted" means that the reviewer put the bug in,
 and saw the test fail.
 
@@ -36,7 +36,7 @@ and saw the test fail.
 
 ## Second reading
 
-The tests and the fix in the first table were written by the reviewer, in `fd30cff` and `a90a9a8`. The [auditor](audit.md) then read them.
+The tests and the fix in the first table came from this review, in `fd30cff` and `a90a9a8`. The [audit](audit.md) then read them.
 **Every edit is at least as strict as what it replaced**, and the edited tests passed.
 
 - `TestRequireLeader` has an exact time for a range. `TestNotices`, Kubernetes' `checkStored` and `TestSlownessIsCaught` keep their conditions and add more.
@@ -47,7 +47,7 @@ The tests and the fix in the first table were written by the reviewer, in `fd30c
 - Planted: `recurringAfter` at 30 s fails `TestOnlyPausesThatKeepComingAreLasting` and `TestSlownessIsCaught`. `lastingAfter` at 12 ms fails the
   former and `TestOnlySlownessThatGoesOnIsLasting`. The other edits were only read and run.
 
-The auditor also read `dccca94`, in which the lab syncs a volume after it removes the filler. Accepted: no check changes, and the filler's return was the lab's own doing.
+The audit also read `dccca94`, in which the lab syncs a volume after it removes the filler. Accepted: no check changes, and the filler's return was the lab's own doing.
 The sync also saves what the replica has not yet synced at that instant, but nothing after it.
 
 ## Third reading
@@ -88,7 +88,7 @@ A further reviewer read the changes that only their authors had read. **Two work
 | `6ac6cdb`: former members hear of their removal within 60 ms | **Yes.** The original's 13 ms was shorter than a probe. It fails when given 30 ms. The bound would lapse if the old disk took over 60 ms to return, and it would then be the original check. |
 | `2a24faa`: a restarted replica's stance holds for 3 s | **Not quite.** The hold is stricter. But `f2618cd` had also replaced the prompt restart with a slow one, and the verdict was no longer required at 1.2 s. The original was not wrong, and still passes. Both restarts now run, with both times and the hold. |
 
-**`d3ea277`, the auditor's fix to the relay, was incomplete.** It carries no call or watch over, but unlike a restart it keeps its clients' connections. Our client then went on dating
+**`d3ea277`, the audit's fix to the relay, was incomplete.** It carries no call or watch over, but unlike a restart it keeps its clients' connections. Our client then went on dating
 its writes by the old cluster's log, and each failed as "too old to be retried" while the new log was the shorter. The test only read, and the recorder's client had two relays.
 The test now writes, and failed; the client now drops a connection whose cluster changes. Also, every relay test passed with the conditions for moving removed, so they now have a test (planted, three ways).
 One risk stays: if most of a relay's configured addresses are given to an unrelated cluster, an election in its own is enough to move it there.
@@ -107,7 +107,7 @@ now turn it on, so those seeds run differently; its fuzzer skips the one field o
 
 ## Fifth reading
 
-The third round's auditor read these once its own scenarios were fixed. **No load, limit, seed or check was made easier.** Two gaps in the tests are below.
+The third round's audit read these once its own scenarios were fixed. **No load, limit, seed or check was made easier.** Two gaps in the tests are below.
 
 | Change | As strict? |
 |---|---|
@@ -134,7 +134,7 @@ A copy is known by its door's boot and number, with a CRC-32C behind that. Witho
 
 ## Sixth reading
 
-By a reader who wrote none of the code or checks concerned. The three tests added here remove no check, and have had no other reader.
+A review apart from the work concerned. The three tests added here remove no check, and have had no separate review.
 
 **The audit's check of `TimeToLive` ([finding 11](audit.md#findings-of-the-third-round)): accepted, and a document was wrong.** The check was loosened by 500 ms after it fired.
 Its first version and that run's report were not kept, so this is from the present check and its counters. The recorder was not run again.
@@ -158,7 +158,7 @@ That slightly widens the risk in the fourth reading, and still needs most of the
 
 ## Seventh reading
 
-By a reader who wrote none of the code or tests concerned. Of 23 bugs planted, 19 were caught. The two tests added here remove no check, and have had no other reader.
+A review apart from the work concerned. Of 23 bugs planted, 19 were caught. The two tests added here remove no check, and have had no separate review.
 
 | Change | As strict? | Planted |
 |---|---|---|
@@ -177,7 +177,7 @@ By a reader who wrote none of the code or tests concerned. Of 23 bugs planted, 1
 
 ## Eighth reading
 
-By a reader who wrote none of the code or tests concerned. Of 12 bugs planted, 8 were caught, and one more is now.
+A review apart from the work concerned. Of 12 bugs planted, 8 were caught, and one more is now.
 
 | Change | As strict? | Planted |
 |---|---|---|
@@ -189,11 +189,11 @@ By a reader who wrote none of the code or tests concerned. Of 12 bugs planted, 8
 **The simulator's check.** The first version was never committed, so it was rebuilt from its description: the user must have been deleted. In 120 seeds that would have fired twice,
 each time on a true answer to a certificate whose user had yet to be added. The replacement asked only that some policy deny the caller, which also excuses a user who exists and has merely lost a right.
 A store planted to withhold such a user's result passed it on all 120 seeds, and would have failed the first version. The check now requires a certificate that named no user under some policy that the request could have met.
-That catches the planted bug at seed 19, and passes seeds 1 to 400. It allows nothing that the replacement refused, and has had no other reader.
+That catches the planted bug at seed 19, and passes seeds 1 to 400. It allows nothing that the replacement refused, and has had no separate review.
 
 ## Ninth reading
 
-By a reader who wrote none of the code or checks concerned. No bugs were planted. `sim.TestSeedsWithUsers` was run once, and passed; the recorder was read with its reports, and not run again.
+A review apart from the work concerned. No bugs were planted. `sim.TestSeedsWithUsers` was run once, and passed; the recorder was read with its reports, and not run again.
 
 **The simulator's check as tightened in `0f7b6d9`: accepted.**
 
@@ -212,7 +212,7 @@ Neither mentions a user who has yet to be added. The answer is true in that case
 
 ## Tenth reading
 
-Of the changes from `9636eab` to `b4fffca`, by a reader who wrote none of them. No way to lose data was found: a base is synced, and its name too, before the old chain is touched,
+Of the changes from `9636eab` to `b4fffca`, reviewed apart from the work on them. No way to lose data was found: a base is synced, and its name too, before the old chain is touched,
 and a segment is retired durably before it is shrunk. For a way to stay full, see [finding 16](audit.md#findings-of-the-fifth-round).
 
 | Change | As strict? | Planted |
@@ -228,7 +228,7 @@ Three gaps remain, found by reading.
 
 ## Eleventh reading
 
-Each by a reader who wrote neither the code nor the test, and who ran nothing.
+Each was reviewed apart from the work on the code and the test, by reading only.
 
 | Change | Was the test wrong? | As strict? |
 |---|---|---|
@@ -237,7 +237,7 @@ Each by a reader who wrote neither the code nor the test, and who ran nothing.
 
 ## Twelfth reading
 
-Each by a reader who wrote neither the code nor the test, and who ran nothing.
+Each was reviewed apart from the work on the code and the test, by reading only.
 
 | Change | Was the test wrong? | As strict? |
 |---|---|---|

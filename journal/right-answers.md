@@ -1,0 +1,3 @@
+# The wrong answers that five audits missed
+
+To be completed.
