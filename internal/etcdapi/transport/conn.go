@@ -54,6 +54,7 @@ type conn struct {
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn
+	ending       []*Stream // those with only trailers to send, which need no window
 	window       int       // what the client lets us send in all
 	streamWindow int       // and on a new stream
 	flushing     bool      // a writer will look at control and ready
@@ -173,7 +174,7 @@ func (c *conn) close() {
 		c.mu.Unlock()
 		return
 	}
-	c.closed, c.final, c.control, c.ready = true, true, nil, nil
+	c.closed, c.final, c.control, c.ready, c.ending = true, true, nil, nil, nil
 	for _, s := range c.streams {
 		s.scheduled = false
 		s.shut()

@@ -310,6 +310,31 @@ func TestAClientThatTakesNothingCostsLittle(t *testing.T) {
 	}
 }
 
+func TestAnErrorNeedsNoWindow(t *testing.T) {
+	f := start(t, testLimits, true)
+	s := script(appendSettings(opening(), http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxWindow}))
+	c := f.play(t, s.call(1, "/t/Hold", nil).call(3, "/t/Hold", nil))
+	(<-f.held).Reply(pattern(2 * defaultWindow))
+	for received := 0; received < defaultWindow; {
+		received += len(next[*http2.DataFrame](t, c).Data())
+	}
+
+	// The connection's window is now zero. A ping's answer goes first in a write, so only the second
+	// is certain to come after the error.
+	(<-f.held).Finish(status.Error(codes.NotFound, "no"))
+	for range 2 {
+		_, _ = c.Write(script{}.ping("are you?"))
+		frame, err := c.ReadFrame()
+		must(t, err)
+		if frame.Header().Type == http2.FrameHeaders && frame.Header().StreamID == 3 {
+			_, _ = c.Write(appendWords(nil, http2.FrameWindowUpdate, 0, defaultWindow))
+			next[*http2.DataFrame](t, c) // The first call has kept its place.
+			return
+		}
+	}
+	t.Error("the error waits for the connection's window")
+}
+
 func TestAClientThatStopsReadingIsDropped(t *testing.T) {
 	limits := testLimits
 	limits.WriteStall = 50 * time.Millisecond

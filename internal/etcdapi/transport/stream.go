@@ -48,7 +48,7 @@ type Stream struct {
 	window      int
 	trailers    []byte // not nil once the call has an outcome
 	headersSent bool
-	scheduled   bool // it is in conn.ready
+	scheduled   bool // it is in conn.ready or conn.ending
 	closed      bool // nothing more is sent or received
 
 	firstHead  [messageHeadBytes]byte // these spare a call with one response two allocations
@@ -283,8 +283,17 @@ func (s *Stream) queue(parts [][]byte) (ok bool) {
 
 // schedule gives the stream a turn with the writer, if it can use one.
 func (s *Stream) schedule() {
-	if !s.scheduled && !s.closed && (s.unsentBytes > 0 && s.window > 0 || s.unsentBytes == 0 && s.trailers != nil) {
-		s.scheduled, s.conn.ready = true, append(s.conn.ready, s)
-		s.conn.wakeLocked()
+	c := s.conn
+	switch {
+	case s.scheduled || s.closed:
+		return
+	case s.unsentBytes > 0 && s.window > 0:
+		c.ready = append(c.ready, s)
+	case s.unsentBytes == 0 && s.trailers != nil:
+		c.ending = append(c.ending, s)
+	default:
+		return
 	}
+	s.scheduled = true
+	c.wakeLocked()
 }

@@ -73,7 +73,7 @@ func (c *conn) drain(data []byte) {
 // wrote follows each write, and reports whether the writer has more to do.
 func (c *conn) wrote() (more bool) {
 	c.mu.Lock()
-	more = !c.closed && (len(c.control) > 0 || len(c.ready) > 0 && c.window > 0)
+	more = !c.closed && (len(c.control) > 0 || len(c.ending) > 0 || len(c.ready) > 0 && c.window > 0)
 	closing := c.closing && len(c.control) == 0
 	c.flushing = more
 	c.mu.Unlock()
@@ -90,19 +90,8 @@ func (c *conn) fill(b *batch) []byte {
 	if c.control = c.control[:0]; cap(c.control) > smallMessageBytes {
 		c.control = nil
 	}
-	turns := 0
-	for ; turns < len(c.ready) && len(frames) < writeBytes && c.window > 0; turns++ {
-		s := c.ready[turns]
-		frames = s.takeTurn(frames)
-		s.scheduled = false
-		s.schedule()
-		s.forgetIfDone()
-	}
-	if clear(c.ready[:turns]); turns == len(c.ready) {
-		c.ready = c.ready[:0]
-	} else {
-		c.ready = c.ready[turns:]
-	}
+	frames = giveTurns(frames, &c.ending, func() bool { return true })
+	frames = giveTurns(frames, &c.ready, func() bool { return c.window > 0 })
 	if c.probeOwed && c.sinceProbe >= probeBytes {
 		frames = appendFrame(frames, http2.FramePing, http2.FlagPingAck, 0, []byte(bandwidthProbe))
 		c.probeOwed, c.sinceProbe = false, 0
@@ -113,6 +102,26 @@ func (c *conn) fill(b *batch) []byte {
 	}
 	b.sealed = c.secure.Seal(b.sealed[:0], frames)
 	return b.sealed
+}
+
+// giveTurns lets the streams in a queue append their frames, while it may and there is room. A stream
+// with more to send joins the queue again. It needs the connection's mutex.
+func giveTurns(frames []byte, queue *[]*Stream, may func() bool) []byte {
+	turns := 0
+	for ; turns < len(*queue) && len(frames) < writeBytes && may(); turns++ {
+		s := (*queue)[turns]
+		frames = s.takeTurn(frames)
+		s.scheduled = false
+		s.schedule()
+		s.forgetIfDone()
+	}
+	clear((*queue)[:turns])
+	if turns == len(*queue) {
+		*queue = (*queue)[:0]
+	} else {
+		*queue = (*queue)[turns:]
+	}
+	return frames
 }
 
 // takeTurn appends one DATA frame at most, with the headers and trailers if they are due. It needs
