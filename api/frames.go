@@ -60,17 +60,25 @@ func AppendFrame(buf []byte, kind Kind, m Message) []byte {
 	return appendFrameStart(buf, kind, m, 0)
 }
 
-// AppendFrameHead appends the start of a frame that holds m and bodyBytes more, which the caller
-// sends next. They become Answer.Body or WatchData.Response, which m must leave empty. This
-// spares a sender from copying a large or shared body.
-func AppendFrameHead(buf []byte, kind Kind, m Message, bodyBytes int) []byte {
+// AppendFrameAround appends all of a frame but the bodyBytes that its caller sends between head and tail.
+// They become Answer.Body or WatchData.Response, which m must leave empty. This spares a sender from
+// copying a large or shared body, and keeps the fields in order. Head begins with buf, and tail follows
+// it in the same array.
+func AppendFrameAround(buf []byte, kind Kind, m Message, bodyBytes int) (head, tail []byte) {
 	const bodyField = 2
 	if bodyBytes == 0 {
-		return AppendFrame(buf, kind, m)
+		return AppendFrame(buf, kind, m), nil
 	}
-	buf = appendFrameStart(buf, kind, m, protowire.SizeTag(bodyField)+protowire.SizeBytes(bodyBytes))
-	buf = protowire.AppendTag(buf, bodyField, protowire.BytesType)
-	return protowire.AppendVarint(buf, uint64(bodyBytes))
+	var scratch [1 + binary.MaxVarintLen64]byte
+	prefix := protowire.AppendVarint(protowire.AppendTag(scratch[:0], bodyField, protowire.BytesType), uint64(bodyBytes))
+	at := len(buf) + headerBytes
+	buf = appendFrameStart(buf, kind, m, len(prefix)+bodyBytes)
+	number, _, size := protowire.ConsumeField(buf[at:])
+	if size > 0 && number < bodyField {
+		at += size
+	}
+	buf = slices.Insert(buf, at, prefix...)
+	return buf[:at+len(prefix)], buf[at+len(prefix):]
 }
 
 func appendFrameStart(buf []byte, kind Kind, m Message, moreBytes int) []byte {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 	"testing/iotest"
 
@@ -15,8 +16,8 @@ func TestFramesSurviveAnySplitting(t *testing.T) {
 	sizes := []int{0, 1, readBufferBytes - 5, readBufferBytes - 4, firstChunkBytes, 1 << 20, 3}
 	var stream []byte
 	for i, size := range sizes {
-		stream = AppendFrameHead(stream, Kind_KIND_ANSWER, &Answer{Id: uint64(i + 1)}, size)
-		stream = append(stream, bytes.Repeat([]byte{byte(i)}, size)...)
+		head, tail := AppendFrameAround(stream, Kind_KIND_ANSWER, &Answer{Id: uint64(i + 1), Index: 7}, size)
+		stream = slices.Concat(head, bytes.Repeat([]byte{byte(i)}, size), tail)
 	}
 	for _, split := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader, iotest.DataErrReader} {
 		frames := NewFrameReader(split(bytes.NewReader(stream)), MaxClientFrameBytes)

@@ -178,6 +178,8 @@ type encoder struct {
 	out    *bufio.Writer
 	answer api.Answer
 	data   api.WatchData
+	// scratch holds a frame without its body, unless that has a long error.
+	scratch [256]byte
 }
 
 var encoders = sync.Pool{New: func() any { return &encoder{out: bufio.NewWriterSize(nil, writeBytes)} }}
@@ -196,7 +198,8 @@ func (b batch) writeTo(socket io.Writer) error {
 	e.write(b.fullNotice, b.briefNotice)
 	for i := range b.frames {
 		o := &b.frames[i]
-		e.write(e.head(o), o.body, o.tail)
+		before, after := e.around(o)
+		e.write(before, o.body, o.tail, after)
 	}
 	return e.out.Flush()
 }
@@ -207,8 +210,8 @@ func (e *encoder) write(parts ...[]byte) {
 	}
 }
 
-// head encodes all of a frame but its body.
-func (e *encoder) head(o *outgoing) []byte {
+// around encodes what goes before and after a frame's body. Both are valid until the next call.
+func (e *encoder) around(o *outgoing) (before, after []byte) {
 	failure := api.NewFailure(o.err)
 	var m api.Message = failure
 	switch o.kind {
@@ -222,7 +225,7 @@ func (e *encoder) head(o *outgoing) []byte {
 		e.data = api.WatchData{Stream: o.id, End: failure}
 		m = &e.data
 	}
-	return api.AppendFrameHead(e.out.AvailableBuffer(), o.kind, m, len(o.body)+len(o.tail))
+	return api.AppendFrameAround(e.scratch[:0], o.kind, m, len(o.body)+len(o.tail))
 }
 
 // An impatientWriter fails once its connection has accepted nothing for between stall and half as
