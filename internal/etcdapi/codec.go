@@ -1,8 +1,8 @@
 package etcdapi
 
 import (
+	"encoding/binary"
 	"fmt"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -42,37 +42,71 @@ func unmarshal(data []byte, into any) error {
 	return fmt.Errorf("cannot decode a %T", into)
 }
 
-// withHeader completes a response whose header has only the revision. Protobuf merges the
-// occurrences of a message field, so it is enough to append a second header.
-func (s *Server) withHeader(parts ...[]byte) encoded { return append(parts, s.encodedHeader()) }
-
-func (s *Server) encodedHeader() []byte {
+// withHeader completes a response, which is body followed by rest.
+func (s *Server) withHeader(body, rest []byte) encoded {
 	st, _ := s.backend.Status()
-	return s.headers.encoded(st)
+	head, body := replaceHeader(make([]byte, 0, maxHeaderBytes), st, body)
+	return encoded{head, body, rest}
 }
 
 func header(st *service.Status, revision int64) *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: st.ClusterID, MemberId: st.MemberID, RaftTerm: st.Term, Revision: revision}
 }
 
-// A headerCache holds the latest header without a revision, encoded as field 1, which is
-// where every etcd response has it.
-type headerCache struct {
-	latest atomic.Pointer[cachedHeader]
+// The header is field 1 of every etcd response. The rest are its own fields.
+const (
+	headerField = 1
+
+	clusterField  = 1
+	memberField   = 2
+	revisionField = 3
+	termField     = 4
+
+	// maxHeaderBytes allows for a tag and a length, and four numbers with their tags.
+	maxHeaderBytes = 2 + 4*(1+binary.MaxVarintLen64)
+)
+
+// replaceHeader cuts the header from the front of a response that the backend has encoded, and appends to
+// the empty buffer a full one with the same revision. Head and then rest make a canonical response, and
+// rest is not copied. A second header would not do: protobuf says to merge the two, but protobuf.js keeps the last.
+func replaceHeader(buffer []byte, st *service.Status, response []byte) (head, rest []byte) {
+	revision, rest := cutHeader(response)
+	head = append(protowire.AppendTag(buffer, headerField, protowire.BytesType), 0)
+	head = appendNumber(head, clusterField, st.ClusterID)
+	head = appendNumber(head, memberField, st.MemberID)
+	head = appendNumber(head, revisionField, revision)
+	head = appendNumber(head, termField, st.Term)
+	head[1] = byte(len(head) - 2)
+	return head, rest
 }
 
-type cachedHeader struct {
-	cluster, member, term uint64
-	field                 []byte
-}
-
-func (c *headerCache) encoded(st *service.Status) []byte {
-	h := c.latest.Load()
-	if h == nil || h.term != st.Term || h.cluster != st.ClusterID || h.member != st.MemberID {
-		body, _ := proto.Marshal(header(st, 0)) // Integers always encode.
-		field := protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), body)
-		h = &cachedHeader{st.ClusterID, st.MemberID, st.Term, field}
-		c.latest.Store(h)
+// cutHeader returns the revision in a canonical response's header, if it has one, and what follows that.
+func cutHeader(response []byte) (revision uint64, rest []byte) {
+	if len(response) == 0 || uint64(response[0]) != protowire.EncodeTag(headerField, protowire.BytesType) {
+		return 0, response
 	}
-	return h.field
+	fields, size := protowire.ConsumeBytes(response[1:])
+	if size < 0 {
+		return 0, response
+	}
+	// Each of a header's fields is a one-byte tag and a varint.
+	for len(fields) > 0 {
+		value, n := protowire.ConsumeVarint(fields[1:])
+		if n < 0 {
+			break
+		}
+		if fields[0]>>3 == revisionField {
+			revision = value
+		}
+		fields = fields[1+n:]
+	}
+	return revision, response[1+size:]
+}
+
+// appendNumber leaves out a zero, as protobuf does.
+func appendNumber(b []byte, field protowire.Number, v uint64) []byte {
+	if v == 0 {
+		return b
+	}
+	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), v)
 }

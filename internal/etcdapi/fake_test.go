@@ -85,7 +85,7 @@ func (b *fakeBackend) update(change func(*service.Status)) {
 }
 
 // answerAll gives every call the same answer until the test ends.
-func (b *fakeBackend) answerAll(t *testing.T, a service.Answer) {
+func (b *fakeBackend) answerAll(t testing.TB, a service.Answer) {
 	go func() {
 		for {
 			select {
@@ -108,7 +108,7 @@ type fixture struct {
 	address string
 }
 
-func start(t *testing.T) *fixture {
+func start(t testing.TB) *fixture {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -131,7 +131,7 @@ func start(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) dial(t *testing.T) *grpc.ClientConn {
+func (f *fixture) dial(t testing.TB) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+f.address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(64<<10))
 	if err != nil {

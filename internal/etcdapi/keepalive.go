@@ -54,7 +54,7 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 			if err := clientError(a); err != nil {
 				return err
 			}
-			if err := stream.SendMsg(g.withHeader(a.Body)); err != nil {
+			if err := stream.SendMsg(g.withHeader(a.Body, nil)); err != nil {
 				return err
 			}
 			next, oldest = pipeline, nil

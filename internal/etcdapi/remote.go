@@ -154,7 +154,9 @@ func (c *remoteCommand) done(a service.Answer) {
 		c.stream.Finish(clientError(a))
 		return
 	}
-	c.stream.Reply(a.Body, c.generation.encodedHeader())
+	st, _ := c.generation.backend.Status()
+	head, rest := replaceHeader(make([]byte, 0, maxHeaderBytes), st, a.Body)
+	c.stream.Reply(head, rest)
 }
 
 // needsNoQuorum reports whether a command is made only of serializable reads.

@@ -39,7 +39,6 @@ var errTryElsewhere = status.Error(codes.Unavailable, "there is no connection av
 type Server struct {
 	backend service.Backend
 	log     *slog.Logger
-	headers headerCache
 	leader  *leaderMonitor
 	usher   *usher
 	// inquiries never retires, and has no connections. It answers a local call for the status.

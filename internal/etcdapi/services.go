@@ -98,7 +98,7 @@ func (g *generation) command(name string, op api.Op) grpc.MethodDesc {
 		if err != nil {
 			return nil, err
 		}
-		return g.withHeader(body), nil
+		return g.withHeader(body, nil), nil
 	}
 	return grpc.MethodDesc{MethodName: name, Handler: handler}
 }

@@ -62,7 +62,7 @@ type Call struct {
 
 // An Answer is the outcome of a call.
 type Answer struct {
-	// Body is the encoded etcd response, with only the revision set in its header. It is
+	// Body is the etcd response in canonical form, with only the revision set in its header. It is
 	// shared and must not be modified, but stays valid.
 	Body []byte
 	// Err is nil or a gRPC status error, from package rpctypes or package api.

@@ -1,0 +1,26 @@
+package etcdapi
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// BenchmarkPut measures a whole call, client included, to a backend that answers at once.
+func BenchmarkPut(b *testing.B) {
+	f := start(b)
+	f.answerAll(b, service.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 1 << 30}})})
+	kv := pb.NewKVClient(f.dial(b))
+	b.ReportAllocs()
+	b.SetParallelism(16)
+	b.RunParallel(func(calls *testing.PB) {
+		for calls.Next() {
+			_, err := kv.Put(b.Context(), &pb.PutRequest{Key: []byte("k")})
+			if err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}
