@@ -57,6 +57,7 @@ func (r *request) parseAlarm(body []byte) (Kind, error) {
 	if err := r.parseNumbers(body); err != nil {
 		return Write, err
 	}
+	r.first, r.third = int64(int32(r.first)), int64(int32(r.third)) // Protobuf reads 32 bits of an enum.
 	switch {
 	case uint64(r.first) > uint64(pb.AlarmRequest_DEACTIVATE), uint64(r.third) > uint64(pb.AlarmType_CORRUPT):
 		return Write, errBadAlarm

@@ -297,3 +297,19 @@ func BenchmarkTinyStore(b *testing.B) {
 		s.Close()
 	}
 }
+
+func BenchmarkCheck(b *testing.B) {
+	key := []byte("/registry/pods/default/web-0")
+	txn := command(&pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: 1 << 30}}},
+		Success: ops(putOf(key, 1024)),
+		Failure: ops(&pb.RangeRequest{Key: key}),
+	})
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := Check(txn.Op, txn.Body)
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+}

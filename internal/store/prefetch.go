@@ -155,7 +155,7 @@ func (x *hashIndex) prefetchSplits() {
 
 // likelyKey returns the key of a put or deletion, or of a transaction's first comparison.
 func likelyKey(c *api.Command) []byte {
-	f := fields{rest: c.GetBody()}
+	f := fields{rest: c.GetBody(), delimited: keyAndSecond}
 	if !f.next() || f.number != 1 {
 		return nil
 	}
@@ -163,7 +163,7 @@ func likelyKey(c *api.Command) []byte {
 	case api.Op_OP_PUT, api.Op_OP_DELETE_RANGE:
 		return f.data
 	case api.Op_OP_TXN:
-		for f = (fields{rest: f.data}); f.next(); {
+		for f = (fields{rest: f.data, delimited: compareFields}); f.next(); {
 			if f.number == 3 {
 				return f.data
 			}

@@ -10,9 +10,22 @@ import (
 // Requests and responses are coded by hand, with the field numbers of etcd's rpc.proto:
 // its generated types would copy every value and allocate a dozen times for a transaction.
 
+// A fieldSet holds field numbers from 1 to 64.
+type fieldSet uint64
+
+func fieldSetOf(numbers ...protowire.Number) (set fieldSet) {
+	for _, n := range numbers {
+		set |= 1 << (n - 1)
+	}
+	return set
+}
+
+func (s fieldSet) has(n protowire.Number) bool { return s>>uint(n-1)&1 != 0 }
+
 // fields steps through a protobuf message without copying it.
 type fields struct {
 	rest      []byte
+	delimited fieldSet // the message's other fields are varints
 	malformed bool
 
 	number protowire.Number
@@ -20,30 +33,37 @@ type fields struct {
 	data   []byte // of a length-delimited field
 }
 
+// next moves to the next field. As etcd's decoder does, it skips one that has the wrong wire type.
 func (f *fields) next() bool {
-	if len(f.rest) == 0 {
-		return false
-	}
-	number, kind, n := protowire.ConsumeTag(f.rest)
-	if n >= 0 {
+	for len(f.rest) > 0 {
+		number, kind, n := protowire.ConsumeTag(f.rest)
+		if n < 0 || number > protowire.MaxValidNumber {
+			f.malformed = true
+			return false
+		}
 		f.number, f.value, f.data, f.rest = number, 0, nil, f.rest[n:]
-		switch kind {
-		case protowire.VarintType:
+		wanted := true
+		switch delimited := f.delimited.has(number); {
+		case kind == protowire.VarintType && !delimited:
 			var v uint64
 			v, n = protowire.ConsumeVarint(f.rest)
 			f.value = int64(v)
-		case protowire.BytesType:
+		case kind == protowire.BytesType && delimited:
 			f.data, n = protowire.ConsumeBytes(f.rest)
 		default:
 			n = protowire.ConsumeFieldValue(number, kind, f.rest)
+			wanted = false
+		}
+		if n < 0 {
+			f.malformed = true
+			return false
+		}
+		f.rest = f.rest[n:]
+		if wanted {
+			return true
 		}
 	}
-	if n < 0 {
-		f.malformed = true
-		return false
-	}
-	f.rest = f.rest[n:]
-	return true
+	return false
 }
 
 func (f *fields) err() error {

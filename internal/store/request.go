@@ -108,6 +108,14 @@ type comparison struct {
 	value    []byte
 }
 
+// These are the length-delimited fields of the requests.
+var (
+	keyAndSecond    = fieldSetOf(1, 2) // a key, and then a range's end or a value
+	requestOpFields = fieldSetOf(1, 2, 3, 4)
+	compareFields   = fieldSetOf(3, 7, 64)
+	txnFields       = fieldSetOf(1, 2, 3)
+)
+
 // clear lets go of the body, but keeps the lists' memory.
 func (r *request) clear() {
 	t := &r.txn
@@ -188,7 +196,7 @@ func (r *request) parseNumbers(body []byte) error {
 
 func (o *operation) parseRange(body []byte) error {
 	o.kind = opRange
-	f := fields{rest: body}
+	f := fields{rest: body, delimited: keyAndSecond}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -224,7 +232,7 @@ func (o *operation) parseRange(body []byte) error {
 
 func (o *operation) parsePut(body []byte) error {
 	o.kind = opPut
-	f := fields{rest: body}
+	f := fields{rest: body, delimited: keyAndSecond}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -246,7 +254,7 @@ func (o *operation) parsePut(body []byte) error {
 
 func (o *operation) parseDelete(body []byte) error {
 	o.kind = opDelete
-	f := fields{rest: body}
+	f := fields{rest: body, delimited: keyAndSecond}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -261,12 +269,15 @@ func (o *operation) parseDelete(body []byte) error {
 }
 
 func (o *operation) parse(body []byte, room *int) (err error) {
-	f := fields{rest: body}
+	f := fields{rest: body, delimited: requestOpFields}
 	for err == nil && f.next() {
 		if f.number > 4 {
 			continue
 		}
-		*o = operation{}
+		// As in any oneof, another member replaces the last, and the same member is merged with it.
+		if opKind(f.number) != o.kind {
+			*o = operation{}
+		}
 		switch opKind(f.number) {
 		case opRange:
 			err = o.parseRange(f.data)
@@ -275,7 +286,9 @@ func (o *operation) parse(body []byte, room *int) (err error) {
 		case opDelete:
 			err = o.parseDelete(f.data)
 		case opTxn:
-			o.kind, o.txn = opTxn, new(txn)
+			if o.kind != opTxn {
+				o.kind, o.txn = opTxn, new(txn)
+			}
 			err = o.txn.parse(f.data, room)
 		}
 	}
@@ -284,7 +297,7 @@ func (o *operation) parse(body []byte, room *int) (err error) {
 
 func (c *comparison) parse(body []byte) error {
 	var operand fields
-	f := fields{rest: body}
+	f := fields{rest: body, delimited: compareFields}
 	for f.next() {
 		switch f.number {
 		case 1:
@@ -306,7 +319,7 @@ func (c *comparison) parse(body []byte) error {
 }
 
 func (t *txn) parse(body []byte, room *int) (err error) {
-	f := fields{rest: body}
+	f := fields{rest: body, delimited: txnFields}
 	for err == nil && f.next() {
 		if *room--; *room < 0 {
 			return rpctypes.ErrGRPCTooManyOps
