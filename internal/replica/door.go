@@ -64,6 +64,7 @@ type call struct {
 	takenAt       time.Duration
 	deadline      time.Duration
 	write         bool
+	stale         bool // a read that has skipped the wait for a quorum
 	forwarded     bool
 	doubted       bool  // a copy may run unseen: the state has jumped past it, or it comes after the answer
 	twin          *call // a later copy of the same write, which waits for the same result

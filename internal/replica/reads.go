@@ -66,6 +66,7 @@ func (r *Replica) takeRead(c *call, kind store.Kind) {
 	// A credential may be newer than this replica's state, so only a current state refuses it.
 	// The lack of one needs no quorum: that is how probes come.
 	if kind == store.StaleRead && r.knows(c.Command.Credential) {
+		c.stale = true
 		r.reads.ready = append(r.reads.ready, c)
 	} else {
 		r.reads.waiting = append(r.reads.waiting, c)
@@ -209,6 +210,14 @@ func (r *Replica) startQueuedReads() {
 
 func (r *Replica) continueRead(read longRead, budget int) (done bool) {
 	result, done := read.reading.Step(budget)
+	if done && read.stale && result.Err == rpctypes.ErrGRPCFutureRev {
+		// The client may have had the revision from another replica, by way of the same relay or
+		// connection pool. So only a current state says that it does not exist yet.
+		read.stale = false
+		r.reads.waiting = append(r.reads.waiting, read.call)
+		r.again()
+		return true
+	}
 	if done {
 		if read.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil {
 			result.Body = members.ListResponse(r.roster)
