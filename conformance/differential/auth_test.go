@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/conformance/internal/encodings"
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
 )
 
@@ -26,7 +27,8 @@ type authSide struct {
 }
 
 func newAuthSide(t *testing.T, endpoints []string) *authSide {
-	conn, err := grpc.NewClient("passthrough:///"+endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := grpc.NewClient("passthrough:///"+endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()),
+		encodings.Strict())
 	if err != nil {
 		t.Fatal(err)
 	}

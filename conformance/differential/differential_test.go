@@ -51,19 +51,21 @@ func TestRandomSequences(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			eachWay(t, func(t *testing.T, p *pair, way target.Client) {
-				stream := uint64(slices.Index(ways, way))
-				g := &generator{Rand: rand.New(rand.NewPCG(seed, stream)), raw: way == plainGRPC}
-				p.createWatch(everything()) // Watch 0 stays open, and keeps the stream so.
-				for range *steps {
-					g.revision = p.revision
-					step(p, g)
-				}
-				p.compareWatches()
-				t.Logf("%d revisions, %d errors and %d watch responses agreed", p.revision, p.refused, p.events)
-			})
+			eachWay(t, func(_ *testing.T, p *pair, way target.Client) { runSequence(p, seed, way) })
 		})
 	}
+}
+
+func runSequence(p *pair, seed uint64, way target.Client) {
+	stream := uint64(slices.Index(ways, way))
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, stream)), raw: way != target.Stock && way != target.Native}
+	p.createWatch(everything()) // Watch 0 stays open, and keeps the stream so.
+	for range *steps {
+		g.revision = p.revision
+		step(p, g)
+	}
+	p.compareWatches()
+	p.t.Logf("%d revisions, %d errors and %d watch responses agreed", p.revision, p.refused, p.events)
 }
 
 // step makes one request. What a watch gets before a cancellation or a compaction depends on

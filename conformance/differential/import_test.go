@@ -12,7 +12,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
+	"github.com/quarrystone/steadyhand/conformance/internal/encodings"
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
@@ -79,7 +81,10 @@ func TestAnImportKeepsUsersAndRefusesDamage(t *testing.T) {
 		}
 	}
 	as := func(user string, endpoints []string) *clientv3.Client {
-		cli, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Username: user, Password: user + "'s", DialTimeout: patience, Logger: zap.NewNop()})
+		cli, err := clientv3.New(clientv3.Config{
+			Endpoints: endpoints, Username: user, Password: user + "'s", DialTimeout: patience, Logger: zap.NewNop(),
+			DialOptions: []grpc.DialOption{encodings.Strict()},
+		})
 		must(nil, err)
 		t.Cleanup(func() { cli.Close() })
 		return cli

@@ -24,8 +24,13 @@ import (
 // patience is how long any one answer may take. It only turns a hang into a failure.
 const patience = time.Minute
 
-// plainGRPC is the third way of connecting, beside the two clients.
-const plainGRPC target.Client = "grpc"
+const (
+	// plainGRPC is the third way of connecting, beside the two clients.
+	plainGRPC target.Client = "grpc"
+	// These two variants of it have a test each.
+	scrambledGRPC target.Client = "scrambled"
+	relayedGRPC   target.Client = "relayed"
+)
 
 var ways = []target.Client{plainGRPC, target.Stock, target.Native}
 
@@ -51,8 +56,11 @@ type pair struct {
 
 func newPair(t *testing.T, way target.Client) *pair {
 	etcdWay := way
-	if way == target.Native {
+	switch way {
+	case target.Native:
 		etcdWay = target.Stock
+	case relayedGRPC:
+		etcdWay = plainGRPC
 	}
 	return &pair{
 		t:             t,
@@ -66,9 +74,7 @@ func newPair(t *testing.T, way target.Client) *pair {
 
 func newSide(t *testing.T, name string, way target.Client, endpoints []string) *side {
 	s := &side{name: name, raw: newRawDriver(t, endpoints)}
-	if s.driver = s.raw; way != plainGRPC {
-		s.driver = clientDriver{way.Connect(t, endpoints), s.raw}
-	}
+	s.driver = newDriver(t, way, endpoints, s.raw)
 	s.watcher = &watcher{
 		responses: make(chan *pb.WatchResponse, 1024),
 		open:      map[int64]*watchState{},

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/conformance/internal/encodings"
 )
 
 // A driver is one way of talking to a server.
@@ -30,11 +32,14 @@ type rawDriver struct {
 	turn  int
 }
 
-func newRawDriver(t *testing.T, endpoints []string) *rawDriver {
+func newRawDriver(t *testing.T, endpoints []string, options ...grpc.DialOption) *rawDriver {
 	d := new(rawDriver)
+	options = append([]grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()), encodings.Strict(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.WaitForReady(true)),
+	}, options...)
 	for _, endpoint := range endpoints {
-		conn, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.WaitForReady(true)))
+		conn, err := grpc.NewClient("passthrough:///"+endpoint, options...)
 		if err != nil {
 			t.Fatal(err)
 		}

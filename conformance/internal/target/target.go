@@ -14,8 +14,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/conformance/internal/encodings"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
 
@@ -113,14 +115,17 @@ const (
 	Native Client = "native" // Steadyhand's
 )
 
-// Connect returns a client that is closed when the test ends.
+// Connect returns a client that is closed when the test ends. Over gRPC it accepts only canonical responses.
 func (c Client) Connect(t *testing.T, endpoints []string) *clientv3.Client {
 	t.Helper()
 	connect := clientv3.New
 	if c == Native && !*control {
 		connect = client.New
 	}
-	cli, err := connect(clientv3.Config{Endpoints: endpoints, DialTimeout: time.Minute, Logger: zap.NewNop()})
+	cli, err := connect(clientv3.Config{
+		Endpoints: endpoints, DialTimeout: time.Minute, Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{encodings.Strict()},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
