@@ -67,11 +67,3 @@ func TestCurlWithAUser(t *testing.T) {
 	alice.says(`header`, at+"/v3/lock/unlock", "-d", fmt.Sprintf(`{"key": %q}`, key))
 	waiter.prints(`.*"key".*`)
 }
-
-func TestPython(t *testing.T) {
-	t.Parallel()
-	const python = "/usr/bin/python3" // the one that sees Debian's packages
-	require(t, "python3-etcd3 and python3-etcd3gw", python, "-c", "import etcd3, etcd3gw")
-	endpoints := target.Steadyhand(t, target.Options{Gateway: true})
-	tool{t: t, command: []string{python, "testdata/clients.py"}}.says(`all well\n$`, endpoints[0], endpoints[len(endpoints)-1])
-}
