@@ -200,6 +200,11 @@ func (c *conductor) summarizeUsage(elapsed time.Duration) {
 			}
 			r.MemoryMiB, r.DiskMiB = append(r.MemoryMiB, memory), append(r.DiskMiB, disk)
 		}
+		var checkpoints []int
+		for _, second := range c.usage {
+			checkpoints = append(checkpoints, second[i].Checkpoints)
+		}
+		r.CheckpointsAt = checkpointTimes(checkpoints)
 		c.result.Replicas = append(c.result.Replicas, r)
 	}
 }

@@ -51,6 +51,7 @@ type Result struct {
 	Replicas      []ReplicaUsage `json:"replicas,omitempty"`
 	Windows       []Window       `json:"windows,omitempty"`
 	MustNotFail   bool           `json:"must_not_fail,omitempty"`
+	ServeWithin   float64        `json:"serve_within,omitempty"`
 
 	Course *Course `json:"course,omitempty"`
 
@@ -72,7 +73,7 @@ type Disturbance struct {
 	LeaderChanges int      `json:"leader_changes,omitempty"`
 	RecoveryAfter float64  `json:"recovery_after"` // like Recovery, from its end to the next disturbance
 
-	ServingAgain []float64 `json:"serving_again,omitempty"` // of each replica that was restarted in turn
+	ServingAgain []float64 `json:"serving_again,omitempty"` // of each replica, as in cluster.Injection
 }
 
 // ReplicaUsage is what one replica took.
@@ -80,12 +81,14 @@ type ReplicaUsage struct {
 	Cores     float64 `json:"cores"`
 	MemoryMiB []int   `json:"memory_mib"`
 	DiskMiB   []int   `json:"disk_mib"`
+	// CheckpointsAt has the second in which each checkpoint ended, if the scenario has ServeWithin.
+	CheckpointsAt []int `json:"checkpoints_at_s,omitempty"`
 }
 
 // Err says why the run failed, if it did. Slowness and failed commands are figures, not failures,
 // unless the scenario says otherwise.
 func (r *Result) Err() error {
-	var reasons []string
+	reasons := r.late()
 	if r.Verdict != nil && r.Violations > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d violations %v", r.Violations, r.ByPromise))
 	}
@@ -171,7 +174,7 @@ func (r *Result) measure(s *scenario.Scenario, latencies *meter.Meter, stats loa
 	}
 	healthy, all := m.Between(warmUp, m.next(-1)), m.Between(warmUp, m.length)
 	m.baseline = healthy.P99
-	r.MustNotFail = s.MustNotFail
+	r.MustNotFail, r.ServeWithin = s.MustNotFail, meter.Millis(s.ServeWithin.Duration())
 	r.Scenario, r.Seed, r.Stats = s.Name, s.Seed, stats
 	r.Offered, r.Goodput = perSecond(all.Answered+all.Failed, m.length-warmUp), m.Goodput(warmUp, m.length)
 	r.Failed = all.Failed + m.Between(0, warmUp).Failed
@@ -243,6 +246,9 @@ func (r *Result) printFigures(w io.Writer) {
 		}
 	}
 	printWindows(w, r.Windows)
+	if r.ServeWithin > 0 {
+		printCheckpoints(w, r.Replicas)
+	}
 	if r.Received > 0 {
 		fmt.Fprintf(w, "the replicas received %.3f commands for each one offered\n", r.Received)
 	}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/lab/network"
 	"github.com/quarrystone/steadyhand/internal/lab/scenario"
 	"github.com/quarrystone/steadyhand/internal/lab/supervise"
@@ -25,6 +26,7 @@ type Injection struct {
 	Replicas []string
 	Skipped  string // why it was not injected
 	// ServingAgain is how long each replica of a rolling restart took, from its start to a read.
+	// In a scenario with ServeWithin, it is also how long each took from the end of any other fault.
 	ServingAgain []time.Duration
 }
 
@@ -75,7 +77,30 @@ func (c *Cluster) Inject(ctx context.Context, f scenario.Fault, start time.Time)
 		}
 		again = f.On > 0 && time.Until(end) > f.Off.Duration() && wait(ctx, f.Off.Duration())
 	}
+	if limit := c.Scenario.ServeWithin.Duration(); limit > 0 {
+		in.ServingAgain = timeToServe(ctx, targets, limit)
+	}
 	return in, nil
+}
+
+// timeToServe returns how long each replica takes from now to serve a linearizable read, or
+// meter.Never if that is over the limit.
+func timeToServe(ctx context.Context, replicas []*replica, limit time.Duration) []time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	began := time.Now()
+	took := make([]time.Duration, len(replicas))
+	var wg sync.WaitGroup
+	for i, r := range replicas {
+		wg.Go(func() {
+			took[i] = meter.Never
+			if r.await(ctx) == nil {
+				took[i] = time.Since(began)
+			}
+		})
+	}
+	wg.Wait()
+	return took
 }
 
 func wait(ctx context.Context, d time.Duration) bool {

@@ -174,12 +174,17 @@ func (r *replica) setDisk(d supervise.Disk) {
 type Usage struct {
 	MemoryMiB, DiskMiB int
 	CPU                time.Duration // so far
+	Checkpoints        int           // likewise, if the scenario has ServeWithin
 }
 
 // usage takes no lock, so that a slow restart or a disk being copied does not hold up the sampling.
 // Only one goroutine may call it.
 func (r *replica) usage() Usage {
 	u := Usage{DiskMiB: int(r.volume.Used() >> 20)}
+	if r.cluster.Scenario.ServeWithin > 0 {
+		log, _ := os.ReadFile(filepath.Join(r.cluster.Logs, r.name+".log")) // a replica that has not started has none
+		u.Checkpoints = bytes.Count(log, []byte("checkpoint written"))
+	}
 	if pid := r.pid.Load(); pid != r.sampledPID {
 		r.sampledPID, r.earlierCPU, r.sampledCPU = pid, r.earlierCPU+r.sampledCPU, 0
 	}

@@ -63,6 +63,8 @@ func (c caller) command(j job) (err error) {
 		err = c.conditional(j.key, history.Op{Kind: history.Swap, Key: j.key, Modified: expect, Value: c.newID()})
 	case "delete":
 		err = c.delete(j.key)
+	case "job":
+		err = c.stepJobs()
 	case "counter":
 		err = c.increment(counterKeys + j.key%counters)
 	case "lock":

@@ -17,7 +17,7 @@ var digestTable = crc64.MakeTable(crc64.ECMA)
 // Compare asks each replica directly, by name, for its own copy of every key, and records
 // digests of the answers. It asks again until they agree, or differ at one and the same revision.
 func (g *Generator) Compare(ctx context.Context, replicas map[string]*clientv3.Client) error {
-	pages := g.pages()
+	pages := append(g.pages(), g.jobPages()...)
 	return g.each(ctx, len(pages), 4, func(c caller, i int) error {
 		var wg sync.WaitGroup
 		digests, errs, n := make([]history.Op, len(replicas)), make([]error, len(replicas)), 0

@@ -22,6 +22,7 @@ const (
 	lockKeys
 	witnessKeys // attached to leases that are abandoned at once
 	meetingKeys // by which the generators of one experiment wait for each other
+	jobKeys     // each is created once and deleted once
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 	listLength = 20
 
 	idBytes    = 8
-	smallValue = 32 // the size of every value outside dataKeys
+	smallValue = 32 // the size of every value outside dataKeys and jobKeys
 	noiseBytes = 8 << 20
 )
 
@@ -55,7 +56,7 @@ func newNoise() []byte {
 
 func (g *Generator) filler(key history.Key, id uint64) []byte {
 	size := smallValue
-	if key < counterKeys {
+	if key < counterKeys || key >= jobKeys {
 		size = g.Scenario.ValueBytes
 	}
 	return g.noise[id*0x9e3779b97f4a7c15>>32%noiseBytes:][:size-idBytes]

@@ -55,6 +55,7 @@ type Generator struct {
 	watching   sync.WaitGroup
 
 	lastID, nextLease   atomic.Uint64
+	jobSteps            atomic.Uint64
 	retries, leasesLost atomic.Int64
 	hogged              atomic.Int64
 

@@ -97,12 +97,13 @@ func (g *Generator) Finish(ctx context.Context) error {
 	if err := g.finishWatchers(ctx); err != nil {
 		return fmt.Errorf("the last write: %w", err)
 	}
-	pages := g.pages()
-	pages = append(pages, page{lockKeys, locks})
-	if err := g.each(ctx, len(pages), max(1, 8/g.Parts), func(c caller, i int) error {
-		if i%g.Parts != g.Part-1 {
-			return nil
+	pages := g.jobPages()
+	for i, p := range append(g.pages(), page{lockKeys, locks}) {
+		if i%g.Parts == g.Part-1 {
+			pages = append(pages, p)
 		}
+	}
+	if err := g.each(ctx, len(pages), max(1, 8/g.Parts), func(c caller, i int) error {
 		_, err := c.read(pages[i].from, pages[i].n)
 		return err
 	}); err != nil {
@@ -116,9 +117,14 @@ type page struct{ from, n history.Key }
 // pages covers the keys that no lease can take away.
 func (g *Generator) pages() []page {
 	pages := []page{{counterKeys, counters}, {resourceKeys, locks}, {watchedKeys, watched}}
-	keys, size := history.Key(g.Scenario.Keys), history.Key(max(1, min(500, 1<<19/g.Scenario.ValueBytes)))
-	for from := dataKeys; from < keys; from += size {
-		pages = append(pages, page{from, min(size, keys-from)})
+	return append(pages, g.pagesOf(dataKeys, history.Key(g.Scenario.Keys))...)
+}
+
+// pagesOf divides n keys with full-sized values into reads of a modest size.
+func (g *Generator) pagesOf(first, n history.Key) (pages []page) {
+	size := history.Key(max(1, min(500, 1<<19/g.Scenario.ValueBytes)))
+	for done := history.Key(0); done < n; done += size {
+		pages = append(pages, page{first + done, min(size, n-done)})
 	}
 	return pages
 }

@@ -42,6 +42,7 @@ type Scenario struct {
 	Clients    int                `json:"clients"`
 	Rate       float64            `json:"rate"`
 	Keys       int                `json:"keys"`
+	Jobs       int                `json:"jobs"` // how many of the keys that "job" creates exist at once
 	ValueBytes int                `json:"value_bytes"`
 	Zipf       float64            `json:"zipf"`
 	Mix        map[string]float64 `json:"mix"`
@@ -59,6 +60,8 @@ type Scenario struct {
 	Window      Seconds   `json:"window_s"` // if not 0, figures are also given for each stretch this long
 	Ramp        []float64 `json:"ramp"`     // for each window, the share of Rate that is offered
 	MustNotFail bool      `json:"must_not_fail"`
+	// ServeWithin, if not 0, is how soon after the end of a fault its replicas must serve again.
+	ServeWithin Seconds `json:"serve_within_s"`
 
 	Faults []Fault `json:"faults"`
 	Random bool    `json:"random"` // Plan adds faults drawn from Seed
@@ -90,7 +93,7 @@ type Hog struct {
 }
 
 // Commands are the names that Mix may use.
-var Commands = []string{"put", "get", "cas", "delete", "list", "counter", "lock", "renew"}
+var Commands = []string{"put", "get", "cas", "delete", "list", "counter", "lock", "renew", "job"}
 
 // MaxKeys bounds Keys.
 const MaxKeys = 1 << 27
@@ -119,14 +122,15 @@ func Find(name string) (*Scenario, error) {
 		return nil, err
 	}
 	s := &Scenario{Name: name, Seconds: 30, Seed: 1, Replicas: 5, DiskMiB: 16 << 10, Clients: 100, Rate: 2000, Keys: 20000,
-		ValueBytes: 256, Zipf: 1.1, Leases: 40000, LeaseTTL: 12, Watchers: 20, Updates: 20, Timeout: 5000}
+		Jobs: 200, ValueBytes: 256, Zipf: 1.1, Leases: 40000, LeaseTTL: 12, Watchers: 20, Updates: 20, Timeout: 5000}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(s); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", name, err)
 	}
 	if s.Mix == nil {
-		s.Mix = map[string]float64{"get": 30, "put": 20, "cas": 15, "renew": 15, "counter": 8, "lock": 7, "delete": 3, "list": 2}
+		s.Mix = map[string]float64{"get": 30, "put": 20, "cas": 15, "renew": 15, "counter": 8, "lock": 7, "delete": 3, "list": 2,
+			"job": 10}
 	}
 	return s, nil
 }
@@ -147,6 +151,8 @@ func (s *Scenario) Validate() error {
 		return errors.New("seconds, rate, timeout_ms, clients, lease_ttl_s and disk_mib must be positive")
 	case s.Leases < 0 || s.Watchers < 0 || s.Updates < 0 || s.Retries < 0 || s.CPULimit < 0:
 		return errors.New("leases, watchers, watched_updates_per_s, retries and cpu_limit must not be negative")
+	case s.Jobs < 0 || s.ServeWithin < 0:
+		return errors.New("jobs and serve_within_s must not be negative")
 	case s.Replicas < 1 || s.Replicas > 9:
 		return errors.New("replicas must be from 1 to 9")
 	case s.Keys < 1 || s.Keys > MaxKeys:
@@ -190,6 +196,7 @@ func (s *Scenario) Share(part, parts int) *Scenario {
 	share := *s
 	share.Clients, share.Watchers = divide(s.Clients), divide(s.Watchers)
 	share.Rate *= float64(share.Clients) / float64(s.Clients)
+	share.Jobs = divide(s.Jobs)
 	share.Leases = min(s.Leases, max(1, divide(s.Leases)))
 	if part > 1 {
 		share.Updates, share.Hogs = 0, nil
