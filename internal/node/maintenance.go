@@ -33,7 +33,6 @@ const (
 
 var (
 	errTooManyBackups = status.Error(codes.ResourceExhausted, "steadyhand: this replica is already sending backups; wait, or ask another")
-	errBackupTooSlow  = status.Error(codes.Aborted, "steadyhand: the backup fell too far behind the deletions; it needs a faster disk or network")
 	errMoveTimeout    = status.Error(codes.Unavailable, "etcdserver: request timed out, leader transfer took too long")
 )
 
@@ -82,10 +81,7 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool) error {
 			}
 			done <- err
 		}}
-		switch err := n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done); {
-		case errors.Is(err, store.ErrCursorTooOld):
-			return errBackupTooSlow
-		case err != nil:
+		if err := n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done); err != nil {
 			return err
 		}
 		if err := out.Append(chunk.Data); err != nil {

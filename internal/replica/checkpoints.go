@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/checkpoint"
@@ -132,13 +131,10 @@ func (r *Replica) stepCheckpoints() {
 		buffer = make([]byte, 0, r.limits.BatchBytes)
 	}
 	chunk, err := r.store.Export(c.cursor, buffer)
-	switch {
-	case errors.Is(err, store.ErrCursorTooOld):
-		c.exporting, c.latest.Cursor = false, nil // the next file is a base
-	case err != nil:
+	if err != nil {
 		r.log.Error("the state cannot be exported", "error", err)
 		r.diverge()
-	default:
+	} else {
 		c.cursor, c.exporting = chunk.Next, !chunk.Final
 		c.pacer.credit = max(c.pacer.credit, 0) - len(chunk.Data)
 		r.writeChunk(chunk)

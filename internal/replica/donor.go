@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -88,8 +87,6 @@ func (r *Replica) giveEntries(g *gift, piece *wire.Piece) {
 func (r *Replica) giveState(g *gift, piece *wire.Piece) {
 	chunk, err := r.store.Export(g.cursor, make([]byte, 0, r.limits.BatchBytes))
 	switch {
-	case errors.Is(err, store.ErrCursorTooOld):
-		piece.End = wire.Piece_END_TOO_OLD
 	case err != nil:
 		piece.End = wire.Piece_END_UNABLE
 	case chunk.Final:

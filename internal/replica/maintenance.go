@@ -17,15 +17,12 @@ const (
 	// handOverLasts bounds what a failed move of the leader costs, beyond the network's own delay.
 	handOverLasts = 60 * time.Millisecond
 	inviteEvery   = 2 * time.Millisecond
-	// holdMarkersFor is how long after a backup's latest chunk deletions are kept for its next.
-	holdMarkersFor = 10 * time.Second
 )
 
 // maintenance is the work that operators ask for.
 type maintenance struct {
-	exports    []Export // at most one for each backup, served in turn
-	pacer      pacer
-	holdsUntil time.Duration
+	exports []Export // at most one for each backup, served in turn
+	pacer   pacer
 
 	heir          uint64
 	handOverIn    uint64 // the term that is being given up
@@ -47,7 +44,6 @@ func (r *Replica) Export(e Export) { r.maintenance.exports = append(r.maintenanc
 
 func (r *Replica) stepExports() {
 	m := &r.maintenance
-	r.store.HoldMarkers(m.holdsUntil != 0 && r.now < m.holdsUntil)
 	if len(m.exports) == 0 || !r.mayCopy(&m.pacer) {
 		return
 	}
@@ -61,7 +57,6 @@ func (r *Replica) stepExports() {
 	chunk, err := r.store.Export(e.Cursor, e.Buffer)
 	// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
 	m.pacer.credit -= max(len(chunk.Data), r.limits.BatchBytes/4) / (len(m.exports) + 1)
-	m.holdsUntil = r.now + holdMarkersFor
 	e.Done(chunk, r.store, err)
 }
 

@@ -25,6 +25,8 @@ const (
 	hopelessFactor = 4
 	// fetchTakes, and a few round trips, is how long one window should take to arrive.
 	fetchTakes = 40 * time.Millisecond
+	// sweepBudget is how many records one step may look at, and remove, when a copy ends.
+	sweepBudget = 4096
 )
 
 type pullPhase uint8
@@ -33,19 +35,23 @@ const (
 	pullingEntries pullPhase = iota // whenever the leader cannot, or may not, send them
 	awaitingDisk                    // state is needed; the checkpoint in progress must drain first
 	copyingState
-	savingState // it is all in memory, but may not be vouched for until it is on disk
+	sweepingState // it has all come, and the keys that were deleted meanwhile are being removed
+	savingState   // it is all in memory, but may not be vouched for until it is on disk
 )
 
 // A puller catches this replica up, from a follower if it can, so that the leader does no
 // extra work. It asks for committed entries; if the donor no longer has them, for the
 // records that changed since this replica's last checkpoint; failing that, for all. State
 // goes to the store and to a checkpoint file as it arrives, and the copy carries on from
-// any donor at the same cursor. Only the small state, at its end, must come from one.
+// any donor at the same cursor. Only the small state, at its end, must come from one. The store is brought
+// up to date in place, however old it is, and emptied only if it cannot be trusted.
 type puller struct {
 	phase  pullPhase
 	leftAt uint64 // the applied index when copying began
 	cursor store.Cursor
-	afresh bool // copy everything
+	afresh bool        // empty the store, and copy everything
+	rebase bool        // copy everything, for a new base file, but keep the store
+	final  store.Chunk // while sweeping; it is written once the state has been checked
 	// stateTerm is the term that the donor of the latest chunk was in.
 	stateTerm  uint64
 	importedAt time.Duration
@@ -88,16 +94,16 @@ func (p *puller) importing() bool { return p.phase != pullingEntries }
 
 func (r *Replica) stepPuller() {
 	p := &r.puller
-	if (p.phase == copyingState || p.phase == savingState) && r.checkpoints.failed {
-		r.restartImport(true)
+	if p.importing() && p.phase != awaitingDisk && r.checkpoints.failed {
+		r.restartFile()
 	}
 	if p.phase == copyingState && r.checkpoints.file.bytes > hopelessFactor*(r.store.Footprint()+r.store.HistoryLimit())+r.limits.MaxLogBytes {
 		r.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", r.checkpoints.file.bytes)
-		r.restartImport(true)
+		r.restartFile()
 	}
 	if p.phase == copyingState && !r.checkpoints.file.base && r.roomBesideBase() < 0 {
 		r.log.Warn("the disk is short of room; copying everything, which replaces the checkpoints")
-		r.restartImport(true)
+		r.restartFile()
 	}
 	switch p.phase {
 	case pullingEntries:
@@ -109,11 +115,15 @@ func (r *Replica) stepPuller() {
 		}
 	case awaitingDisk:
 		if r.checkpointsIdle() {
-			if p.cursor = r.beginFile(p.afresh); len(p.cursor) == 0 {
+			if p.afresh {
 				r.store.Reset()
 			}
+			p.cursor = r.beginFile(p.afresh || p.rebase)
+			if r.checkpoints.file.base {
+				p.cursor = r.store.Rewind()
+			}
 			p.phase, p.trial, p.course = copyingState, trial{}, copyCourse{began: r.now, steppedAt: r.now}
-			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", len(p.cursor) == 0)
+			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", r.checkpoints.file.base)
 			r.again()
 		}
 	case copyingState:
@@ -123,6 +133,8 @@ func (r *Replica) stepPuller() {
 			p.course.diskWait += r.now - p.course.steppedAt
 		}
 		p.course.steppedAt = r.now
+	case sweepingState:
+		r.finishImport()
 	case savingState:
 		if len(r.checkpoints.queued) == 0 {
 			r.installState()
@@ -261,7 +273,9 @@ func (r *Replica) resizeWindow() {
 // orphaned reports whether the copy has long been ahead of a donor that is level with the leader.
 func (r *Replica) orphaned(donor *peer) bool {
 	leader := r.reportedLeader()
-	return !r.store.Whole() && leader != nil && !donor.report.Importing && donor.report.Applied >= leader.report.Applied &&
+	index, _ := r.store.Applied()
+	copied := !r.store.Whole() || r.puller.importing() && index > r.puller.leftAt
+	return copied && leader != nil && !donor.report.Importing && donor.report.Applied >= leader.report.Applied &&
 		r.now-r.puller.importedAt > orphanedAfter
 }
 
@@ -275,6 +289,13 @@ func (r *Replica) leaderCanSend() bool {
 func (r *Replica) restartImport(afresh bool) {
 	p := &r.puller
 	p.phase, p.afresh, p.fetching, p.askAt, r.gossip.urgent = awaitingDisk, afresh, false, r.now, true
+	p.rebase, p.final = false, store.Chunk{}
+}
+
+// restartFile gives up the checkpoint file for a new base, but not what the store has received.
+func (r *Replica) restartFile() {
+	r.restartImport(false)
+	r.puller.rebase = true
 }
 
 // appendFetched hands raft committed entries as if the leader had sent them. That leader's
@@ -308,16 +329,40 @@ func (r *Replica) repeatAck() {
 }
 
 func (r *Replica) importChunk(data []byte) {
-	next, final, err := r.store.Import(data)
+	p := &r.puller
+	next, final, err := r.store.Receive(data)
 	if err != nil {
-		r.log.Warn("copied state does not fit; starting again from nothing", "error", err)
-		r.restartImport(true)
+		r.rejectImport(err)
 		return
 	}
-	r.writeChunk(store.Chunk{Data: data, Next: next, Current: final, Final: final})
-	if r.puller.cursor = next; final {
-		r.puller.phase, r.puller.fetching, r.puller.tiedTimeout = savingState, false, 0
+	p.cursor = next
+	chunk := store.Chunk{Data: data, Next: next, Current: final, Final: final}
+	if !final {
+		r.writeChunk(chunk)
+		return
 	}
+	p.phase, p.final, p.fetching, p.tiedTimeout = sweepingState, chunk, false, 0
+	r.finishImport()
+}
+
+// finishImport does a slice of the work that follows the final chunk.
+func (r *Replica) finishImport() {
+	p := &r.puller
+	done, err := r.store.FinishImport(sweepBudget)
+	switch {
+	case err != nil:
+		r.rejectImport(err)
+	case done:
+		r.writeChunk(p.final)
+		p.phase, p.final = savingState, store.Chunk{}
+	default:
+		r.again()
+	}
+}
+
+func (r *Replica) rejectImport(err error) {
+	r.log.Warn("copied state does not fit; starting again from nothing", "error", err)
+	r.restartImport(true)
 }
 
 // installState moves raft's log up to the state that is now in the store and on the disk.

@@ -28,6 +28,8 @@ type Load struct {
 	// Stock is the share of requests that have no identity, stay with their replica whatever
 	// the verdicts, and are never sent again.
 	Stock float64
+	// Jobs is the share of requests that create and delete keys whose names are never used again.
+	Jobs float64
 	// HedgeAfter is how long a native client waits before it asks a second replica as well.
 	HedgeAfter time.Duration
 	// FollowsMembers makes a native client move only to the founders and the voters that it has been told of, as a real one does.

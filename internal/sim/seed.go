@@ -91,5 +91,6 @@ func randomConfig(seed uint64) Config {
 		},
 	}
 	cfg.Limits.LinkBytesASecond = pick[int64](r, 0, 0, 0, 1, 1, 200*kb) // never spread, always, or in bursts
+	cfg.Load.Jobs = pick(r, 0, 0.2, 0.6)
 	return cfg
 }

@@ -26,15 +26,20 @@ const (
 	counterKeys  = 4
 	watchedKeys  = 200
 
+	// Jobs come after all of those, and each has a new name.
+	jobs     history.Key = 1 << 24
+	liveJobs             = 30
+
 	leaseSeconds = 2
 )
 
 // A workload makes up the requests.
 type workload struct {
-	lastValue uint64
-	modified  map[history.Key]int64 // as last read, for swaps
-	leases    int64
-	leasedAs  map[history.Key]history.Op // the put of each leased key
+	lastValue                uint64
+	modified                 map[history.Key]int64 // as last read, for swaps
+	leases                   int64
+	jobsCreated, jobsDeleted history.Key
+	leasedAs                 map[history.Key]history.Op // the put of each leased key
 }
 
 func keyBytes(k history.Key) []byte { return binary.BigEndian.AppendUint32(nil, uint32(k)) }
@@ -94,6 +99,9 @@ func (cs *clients) requestOf(s *session) *request {
 }
 
 func (cs *clients) anyRequest() *request {
+	if cs.c.chance(cs.load.Jobs) {
+		return cs.jobRequest()
+	}
 	among := func(first history.Key, n int) history.Key { return first + history.Key(cs.c.rand.IntN(n)) }
 	switch n := cs.c.rand.IntN(100); {
 	case n < 30:
@@ -112,6 +120,20 @@ func (cs *clients) anyRequest() *request {
 		return cs.get(among(watched, watchedKeys/4), scripted)
 	}
 	return cs.get(among(registers, registerKeys), 0)
+}
+
+// jobRequest creates a key with a new name, deletes the oldest such key, or reads one of any age.
+func (cs *clients) jobRequest() *request {
+	w := &cs.workload
+	switch {
+	case w.jobsCreated > 0 && cs.c.chance(0.1):
+		return cs.get(jobs+history.Key(cs.c.rand.IntN(int(w.jobsCreated))), 0)
+	case w.jobsCreated-w.jobsDeleted < liveJobs:
+		w.jobsCreated++
+		return cs.put(history.Put, jobs+w.jobsCreated-1, 0)
+	}
+	w.jobsDeleted++
+	return cs.delete(jobs + w.jobsDeleted - 1)
 }
 
 // newValue returns a value that names its writer.

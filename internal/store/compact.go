@@ -13,8 +13,6 @@ const (
 	markerOverhead = recordBytes + entryBytes + 96
 	// minHeldBytes is the least that unfinished readings may hold back from Tidy.
 	minHeldBytes = 64 << 20
-	// heldMarkerBytes is the least that deletion markers may take while they are held.
-	heldMarkerBytes = 256 << 20
 )
 
 // Compacted is the oldest revision that can be read, or -1 if none has been compacted.
@@ -150,7 +148,7 @@ func (s *Store) settle(at ref) {
 		if old := s.record(r.prev); old.deleted() {
 			s.unlistMarker(old)
 		}
-		s.removeRecord(r.prev)
+		s.freeRecord(r.prev)
 		r.prev = 0
 	}
 	if r.deleted() && r.until == 0 {
@@ -166,14 +164,8 @@ func (s *Store) unlistMarker(r *record) {
 	}
 }
 
-// HoldMarkers keeps more deletions than usual, for an export that cannot start again.
-func (s *Store) HoldMarkers(on bool) { s.holdMarkers = on }
-
 func (s *Store) forgetMarkers(budget int) (more bool) {
 	limit := s.historyLimit / 4
-	if s.holdMarkers {
-		limit = max(limit, heldMarkerBytes)
-	}
 	for ; s.markerBytes > limit; budget-- {
 		_, at, _ := s.markers.Min()
 		r := s.record(at)
@@ -187,7 +179,7 @@ func (s *Store) forgetMarkers(budget int) (more bool) {
 		if r.until == 0 { // else the key was created again, and settle will free the marker
 			s.raiseForgotten(position{rev: r.rev, seq: r.seq})
 			s.removeEntry(r.entry)
-			s.removeRecord(at)
+			s.freeRecord(at)
 		}
 	}
 	return false

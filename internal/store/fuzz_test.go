@@ -63,6 +63,8 @@ func FuzzImport(f *testing.F) {
 	for _, size := range []int{200, 4096} {
 		chunk, _ := sampleStore(f).Export(nil, make([]byte, 0, size))
 		f.Add(chunk.Data[:len(chunk.Data)-crc32.Size])
+		chunk, _ = sampleStore(f).Export(sampleStore(f).Rewind(), make([]byte, 0, size))
+		f.Add(chunk.Data[:len(chunk.Data)-crc32.Size])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s := newStore(t)
@@ -133,7 +135,7 @@ func TestImportNoticesADeletionForgottenMidway(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := s.Import(rest.Data); !errors.Is(err, ErrCursorTooOld) {
+	if _, _, err := s.Import(rest.Data); !errors.Is(err, ErrNotEmpty) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -23,6 +23,27 @@ func (s *Store) Import(data []byte) (next Cursor, final bool, err error) {
 
 // ImportParsed is Import, for a chunk that another goroutine has made ready.
 func (s *Store) ImportParsed(chunk *Parsed) (next Cursor, final bool, err error) {
+	next, final, err = s.receive(chunk)
+	for done := !final; !done && err == nil; {
+		done, err = s.FinishImport(maxListedAtOnce)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return next, final, nil
+}
+
+// Receive is Import for a caller that must not be kept long. The final chunk can leave millions of
+// deleted keys to be removed, so after it the store is not Whole until FinishImport is done.
+func (s *Store) Receive(data []byte) (next Cursor, final bool, err error) {
+	defer s.parsed.forget()
+	if err := s.parsed.Parse(data); err != nil {
+		return nil, false, err
+	}
+	return s.receive(&s.parsed)
+}
+
+func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	h := chunk.header
 	held := s.imported
 	if !s.partial {
@@ -39,11 +60,11 @@ func (s *Store) ImportParsed(chunk *Parsed) (next Cursor, final bool, err error)
 		return nil, false, fmt.Errorf("%w: a part of the small state is out of order", ErrCorrupt)
 	case len(chunk.smallState) > 0 && (h.Next.Index < held.Index || h.Next.Seq < s.nextSeq):
 		return nil, false, ErrCursorAhead
-	case held.needs(position{rev: h.ForgottenRev, seq: h.ForgottenSeq}):
+	case h.Next.Horizon != overtaken && held.needs(position{rev: h.ForgottenRev, seq: h.ForgottenSeq}):
 		// The exporter checked only its own cursor, but this store may hold older keys.
-		return nil, false, ErrCursorTooOld
+		return nil, false, ErrNotEmpty
 	}
-	s.partial, s.readings, s.sessions.exports = true, nil, nil
+	s.partial, s.readings, s.sessions.exports, s.ending = true, nil, nil, nil
 	s.epoch++
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
@@ -55,16 +76,53 @@ func (s *Store) ImportParsed(chunk *Parsed) (next Cursor, final bool, err error)
 	s.nextSeq = max(s.nextSeq, h.Next.Seq)
 	s.imported = cursor{Seq: s.nextSeq, Horizon: min(held.Horizon, h.Next.Horizon), Index: max(held.Index, h.Next.Index)}
 	s.Tidy(2*added + extraTrimPerApply)
+	// A list that comes while another is being worked on can be dropped, since the lists go round.
+	if s.sweeping == nil && len(chunk.list) > 0 {
+		s.sweeping = newSweep(slices.Clone(chunk.list))
+	}
+	if s.sweeping != nil && s.sweepSome(s.sweeping, 4*len(chunk.list)+extraTrimPerApply) {
+		s.sweeping = nil
+	}
 	s.arriving, s.arrived = append(s.arriving[:chunk.before.Bytes], chunk.smallState...), chunk.before.after(chunk.smallState)
 	if h.Final {
-		small := s.arriving
-		s.arriving, s.arrived = nil, progress{}
-		if err := s.importSmallState(small); err != nil {
-			return nil, false, err
+		s.ending = &ending{smallState: s.arriving}
+		if h.Next.Horizon == overtaken {
+			s.ending.sweep = newSweep(s.arriving)
 		}
-		s.partial = false
+		s.arriving, s.arrived, s.sweeping = nil, progress{}, nil
 	}
-	return h.Next.encode(s.arrived), h.Final, nil
+	return h.cursorAfter(cursorDetail{small: s.arrived, listed: chunk.listed}), h.Final, nil
+}
+
+// An ending is what remains of an import once every chunk has come.
+type ending struct {
+	smallState []byte
+	sweep      *sweep // of the list that it begins with, if any
+}
+
+// FinishImport does about budget records' worth of the work that Receive left after a final
+// chunk. It reports whether that is done, and the store Whole.
+func (s *Store) FinishImport(budget int) (done bool, err error) {
+	e := s.ending
+	if e == nil {
+		return false, fmt.Errorf("%w: the final chunk has not come", ErrCorrupt)
+	}
+	if e.sweep != nil {
+		// Tidy goes first, so that every dead key is down to one record.
+		if s.Tidy(budget) {
+			return false, nil
+		}
+		if !s.sweepSome(e.sweep, max(budget, 1)) {
+			return false, nil
+		}
+		e.smallState = e.sweep.list.rest
+	}
+	s.ending = nil
+	if err := s.importSmallState(e.smallState); err != nil {
+		return false, err
+	}
+	s.partial = false
+	return true, nil
 }
 
 func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
@@ -95,6 +153,8 @@ type importedRecord struct {
 type Parsed struct {
 	header     chunkHeader
 	records    []importedRecord
+	list       []byte   // a short one, which may be empty
+	listed     uint64   // where the next starts
 	before     progress // of the small state
 	smallState []byte   // a part of it
 }
@@ -107,6 +167,14 @@ func (p *Parsed) Parse(data []byte) error {
 		return err
 	}
 	p.header, p.smallState = h, body[h.RecordBytes:]
+	if h.Next.Horizon == overtaken {
+		d := decoder{rest: p.smallState}
+		p.listed, p.list = d.uint(), d.blob()
+		if d.short {
+			return fmt.Errorf("%w: short chunk", ErrCorrupt)
+		}
+		p.smallState = d.rest
+	}
 	if h.Format > version.OldestState && len(p.smallState) > 0 {
 		n, err := binary.Decode(p.smallState, binary.LittleEndian, &p.before)
 		if err != nil {

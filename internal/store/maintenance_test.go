@@ -110,22 +110,3 @@ func TestRaisedAlarmsAreCopiedAndBounded(t *testing.T) {
 		t.Errorf("the copy has %d alarms, and a put gives %v", alarmCount(t, copied), err)
 	}
 }
-
-func TestHeldMarkersLetASlowExportFinish(t *testing.T) {
-	for _, hold := range []bool{false, true} {
-		s := newStore(t)
-		setLimits(s, 1000, 0)
-		for i := range 100 {
-			must[*pb.PutResponse](t, s, putOf(keyName(i), 10))
-		}
-		s.HoldMarkers(hold)
-		first, _ := s.Export(nil, make([]byte, 0, 500))
-		for i := range 100 {
-			must[*pb.DeleteRangeResponse](t, s, &pb.DeleteRangeRequest{Key: keyName(i)})
-			tidy(s)
-		}
-		if _, err := s.Export(first.Next, nil); errors.Is(err, ErrCursorTooOld) == hold {
-			t.Errorf("holding %v: %v", hold, err)
-		}
-	}
-}

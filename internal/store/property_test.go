@@ -152,7 +152,7 @@ func sameSurveys(t failer, s *Store, truth []position, keys []string) {
 }
 
 func TestTransferEndsWithTheExportersState(t *testing.T) {
-	var finals, restarts int
+	var finals, sweeps int
 	rapid.Check(t, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
 		for _, s := range c.replicas {
@@ -183,14 +183,11 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				at = nil
 			case n == 16 && importer.Whole():
 				at, unsafeStart = importer.Cursor(), false
+			case n == 17 && g.oneIn(8):
+				at, unsafeStart = importer.Rewind(), false
 			case donor.index >= importer.index:
 				chunk, err := donor.Export(at, make([]byte, 0, 100+g.pick(600)))
 				if errors.Is(err, ErrCursorAhead) {
-					continue
-				} else if errors.Is(err, ErrCursorTooOld) && at != nil {
-					importer.Reset()
-					at = nil
-					restarts++
 					continue
 				} else if err != nil {
 					t.Fatalf("Export: %v", err)
@@ -203,7 +200,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				}
 				next, final, err := importer.Import(chunk.Data)
 				// A refusal needs a reason: a forgotten deletion that the importer has not seen.
-				if errors.Is(err, ErrCursorTooOld) && unsafeStart && donor.forgotten.seq >= importer.nextSeq {
+				if errors.Is(err, ErrNotEmpty) && unsafeStart && donor.forgotten.seq >= importer.nextSeq {
 					importer.Reset()
 					at = nil
 					continue
@@ -213,6 +210,9 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				}
 				if at = next; final {
 					finals++
+					if importer.imported.Horizon == overtaken {
+						sweeps++
+					}
 					unsafeStart = false
 					if importer.index != current || current > 0 && importer.Hash() != c.hashes[current-1] {
 						t.Fatalf("the importer is at entry %d, and should be just as after entry %d", importer.index, current)
@@ -227,7 +227,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 		}
 		c.follow(c.replicas[2], len(c.log))
 	})
-	if finals == 0 || restarts == 0 {
-		t.Errorf("%d transfers finished and %d were too old; the test needs both", finals, restarts)
+	if finals == sweeps || sweeps == 0 {
+		t.Errorf("%d transfers finished, %d of them overtaken; the test needs both kinds", finals, sweeps)
 	}
 }

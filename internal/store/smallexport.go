@@ -28,6 +28,8 @@ type smallExport struct {
 	// stages are the sections that are left. Each appends until b is about limit bytes long.
 	stages []func(b []byte, limit int) (_ []byte, done bool)
 
+	list listWriter // of the records, if the export is overtaken
+
 	uses     uint64 // a session with a higher use number is new, or has been set aside
 	place    uint32 // the sweep's, in the session table
 	setAside map[uint64]bool
@@ -59,6 +61,10 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 	rest := s.alarms.export(s.exportRoster(nil))
 	if s.auth != nil {
 		rest = appendBlob(rest, s.auth.Encode())
+	}
+	if h.Next.Horizon == overtaken {
+		e.list = listWriter{end: s.nextSeq, compacted: s.compacted}
+		e.stages = append(e.stages, e.list.stage(&s.table))
 	}
 	e.stages = append(e.stages, bytesStage(&head), leasesStage(s.leases.byDeadline.Copy()),
 		bytesStage(&sessionsHead), e.sweep(&ss.table), bytesStage(&e.sessions),

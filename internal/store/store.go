@@ -48,7 +48,6 @@ type Store struct {
 	tidiedSeq   uint64                 // records before this one have lost their predecessors
 	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
 	markerBytes int64
-	holdMarkers bool
 	forgotten   position   // the newest marker that has been dropped
 	readings    []*Reading // those under way, which hold Tidy back
 	epoch       uint64     // changes when readings lose their ground
@@ -56,6 +55,8 @@ type Store struct {
 	imported    cursor // what the store holds while it is partial
 	arriving    []byte // the parts of the small state, likewise
 	arrived     progress
+	sweeping    *sweep  // of a short list
+	ending      *ending // of an import whose final chunk has come
 
 	responses responses
 

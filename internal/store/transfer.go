@@ -4,15 +4,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 )
 
 // This file has what the two ends of a transfer of state share: cursors, and the form of a chunk.
 
 // Errors from Export and Import. Test for them with errors.Is.
 var (
-	// ErrCursorTooOld means that deletions the importer needs have been forgotten. It must
-	// Reset, and start from an empty cursor.
-	ErrCursorTooOld = errors.New("store: the cursor is older than the deletions remembered")
+	// ErrNotEmpty means that an export from the empty cursor went to a store that held keys, and
+	// does not say which of those have been deleted. It should have started from Rewind.
+	ErrNotEmpty = errors.New("store: the export was meant for an empty store")
 	// ErrCursorAhead means that the exporter has applied less than the importer holds.
 	ErrCursorAhead = errors.New("store: the cursor is ahead of the exporting store")
 	// ErrCorrupt means that a chunk or cursor is damaged or out of order. After it, Reset a
@@ -27,8 +28,8 @@ type Cursor = []byte
 // Tied reports whether a cursor lies within the small state, which any exporter but the one that
 // gave it would begin again.
 func Tied(c Cursor) bool {
-	_, small, _ := decodeCursor(c)
-	return small.Bytes > 0
+	_, detail, _ := decodeCursor(c)
+	return detail.small.Bytes > 0
 }
 
 // A Chunk is one piece of an export.
@@ -46,34 +47,55 @@ type Chunk struct {
 type cursor struct {
 	Seq uint64 // the first record not yet sent
 	// The importer holds no key that was deleted before this revision, so it can do without
-	// older markers.
+	// older markers. It is overtaken if the importer may hold any deleted key.
 	Horizon int64
 	Index   uint64 // applied by the exporter
 }
 
-// needs reports whether the importer may lack a deletion at or before a position.
-func (c cursor) needs(p position) bool { return p.seq >= c.Seq && p.rev >= c.Horizon }
+// overtaken is the Horizon of a cursor that may have missed a deletion, as sweep.go explains.
+// It is below every revision, and stays until the transfer ends.
+const overtaken = math.MinInt64
 
-// encode adds how much of the small state the importer holds, if any.
-func (c cursor) encode(small progress) Cursor {
+// needs reports whether the importer may lack a deletion at or before a position.
+func (c cursor) needs(p position) bool {
+	return c.Horizon == overtaken || p.seq >= c.Seq && p.rev >= c.Horizon
+}
+
+// A cursorDetail is the rest of a Cursor. At most one of its fields is set.
+type cursorDetail struct {
+	small  progress // how much of the small state the importer holds
+	listed uint64   // the record after which the next short list starts
+}
+
+func (c cursor) encode(detail cursorDetail) Cursor {
 	b, _ := binary.Append(nil, binary.LittleEndian, c) // cannot fail: the sizes are fixed
-	if small.Bytes > 0 {
-		b, _ = binary.Append(b, binary.LittleEndian, small)
+	switch {
+	case detail.small.Bytes > 0:
+		b, _ = binary.Append(b, binary.LittleEndian, detail.small)
+	case detail.listed > 0:
+		b = binary.LittleEndian.AppendUint64(b, detail.listed)
 	}
 	return b
 }
 
-func decodeCursor(b Cursor) (c cursor, small progress, ok bool) {
+func decodeCursor(b Cursor) (c cursor, detail cursorDetail, ok bool) {
 	n, err := binary.Decode(b, binary.LittleEndian, &c)
-	if err == nil && len(b) == n+progressBytes {
-		_, err = binary.Decode(b[n:], binary.LittleEndian, &small)
-		n += progressBytes
+	switch {
+	case err != nil || len(b) == n:
+	case len(b) == n+progressBytes:
+		_, err = binary.Decode(b[n:], binary.LittleEndian, &detail.small)
+	case len(b) == n+binary.Size(detail.listed):
+		detail.listed = binary.LittleEndian.Uint64(b[n:])
+	default:
+		return c, detail, false
 	}
-	return c, small, err == nil && n == len(b)
+	return c, detail, err == nil
 }
 
 // A chunk is a chunkHeader, records, perhaps a part of the small state, and a CRC-32C. A part
 // begins with the progress before it. In version.OldestState there is none, and only one part.
+// If Next is overtaken, the records are followed by where the next short list starts, and by this
+// chunk's own as a blob, which may be empty.
 type chunkHeader struct {
 	Format       uint8
 	Final        bool
@@ -84,6 +106,15 @@ type chunkHeader struct {
 	ForgottenSeq uint64
 	HistoryLimit int64
 	RecordBytes  uint64
+}
+
+// cursorAfter is where to go on from once the chunk has been imported.
+func (h *chunkHeader) cursorAfter(detail cursorDetail) Cursor {
+	next := h.Next
+	if h.Final && next.Horizon == overtaken {
+		next.Horizon = 0 // the importer has swept
+	}
+	return next.encode(detail)
 }
 
 const (
@@ -108,5 +139,14 @@ func (s *Store) Cursor() Cursor {
 	if s.partial {
 		return nil
 	}
-	return cursor{Seq: s.nextSeq, Index: s.index}.encode(progress{})
+	return cursor{Seq: s.nextSeq, Index: s.index}.encode(cursorDetail{})
+}
+
+// Rewind returns the cursor from which another store's export holds the whole state, as a base
+// checkpoint must, and also brings this store up to date in place, whether it is Whole or not.
+func (s *Store) Rewind() Cursor {
+	if s.nextSeq == 1 && !s.partial {
+		return nil
+	}
+	return cursor{Seq: 1, Horizon: overtaken, Index: max(s.index, s.imported.Index)}.encode(cursorDetail{})
 }
