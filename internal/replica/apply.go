@@ -56,14 +56,16 @@ func (r *Replica) stepApply() {
 		return
 	}
 	before, commands := r.applied(), 0
+	logBytes, written := 0, r.store.Written()
 	for budget := r.limits.BatchBytes; budget > 0 && r.applied() < r.commit; {
 		e := r.tail.at(r.applied() + 1)
 		commands += r.apply(e)
 		budget -= entryBytes(e)
-		r.noteWrites(entryBytes(e))
+		logBytes += entryBytes(e)
 		r.noteFanOut(len(e.Data))
 	}
 	if r.applied() > before {
+		r.noteWrites(max(logBytes, int(r.store.Written()-written)))
 		r.tally.applied += commands
 		r.markProgress()
 		r.tail.trim(r.applied(), r.limits.TailBytes)

@@ -13,14 +13,17 @@ type pacer struct {
 // batchesAnEntry, and also while it waits for the next fetch.
 const donorSaves = 2 * batchesAnEntry
 
-// noteWrites pays the copies half again as much as was applied, so that they always gain.
+// noteWrites pays the copies half again as much as one step added to the log or to the records, so
+// that they always gain. They keep all of that, even if it is more than they could otherwise save.
 func (r *Replica) noteWrites(bytes int) {
-	r.checkpoints.pacer.earn(bytes+bytes/2, r.limits.BatchBytes)
-	r.donor.pacer.earn(bytes+bytes/2, donorSaves*r.limits.BatchBytes)
-	r.maintenance.pacer.earn(bytes+bytes/2, r.limits.BatchBytes)
+	pay := bytes + bytes/2
+	r.checkpoints.pacer.earn(pay, max(pay, r.limits.BatchBytes))
+	r.donor.pacer.earn(pay, max(pay, donorSaves*r.limits.BatchBytes))
+	r.maintenance.pacer.earn(pay, max(pay, r.limits.BatchBytes))
 }
 
-func (p *pacer) earn(bytes, most int) { p.credit = min(p.credit+bytes, most) }
+// earn adds to the credit, until that has reached most.
+func (p *pacer) earn(bytes, most int) { p.credit = max(p.credit, min(p.credit+bytes, most)) }
 
 // mayCopy reports whether the next piece of a checkpoint or a backup may go. It yields as this
 // replica's loop, and so its clients, are kept waiting.

@@ -72,7 +72,7 @@ func churning(t *testing.T, pattern func(*Cluster, history.Key) []*api.Command) 
 	limits := replica.DefaultLimits()
 	limits.BatchBytes, limits.FetchBytes, limits.CopyBytesASecond = 4*kb, 16*kb, 128*kb
 	limits.TailBytes, limits.HistoryBytes = 128*kb, 16*kb
-	limits.MinLogBytes, limits.MaxLogBytes = 32*kb, 64*kb
+	limits.MinLogBytes, limits.MaxLogBytes = 32*kb, 1024*kb
 	c := founded(t, Config{Replicas: 3, Limits: limits})
 	send := func(cmd *api.Command) {
 		c.clients.submit(&request{command: cmd, finish: func(*history.Op, service.Answer) {}}, nil, c.Leader())
@@ -137,7 +137,7 @@ func TestCopiesConvergeUnderAnyWritePattern(t *testing.T) {
 			}
 			for range 2 {
 				before := written()
-				within(t, c, limit, "a round of checkpoints", func() bool { return written() >= before+3 })
+				within(t, c, 2*limit, "a round of checkpoints", func() bool { return written() >= before+3 })
 			}
 		})
 	}

@@ -120,6 +120,7 @@ func (h *chunkHeader) cursorAfter(detail cursorDetail) Cursor {
 const (
 	defaultChunkBytes  = 1 << 20
 	maxSmallStateBytes = 1 << 30 // far more than its limits allow, unless there are tens of millions of leases
+	usualRecordPrefix  = 24
 	maxRecordPrefix    = 9 * binary.MaxVarintLen64
 )
 
@@ -128,6 +129,10 @@ var (
 	progressBytes    = binary.Size(progress{})
 	castagnoli       = crc32.MakeTable(crc32.Castagnoli)
 )
+
+// Written grows with each write by about what it adds to an export. That can be far more than the
+// command's own size, as for a put that keeps its value or the deletion of a range.
+func (s *Store) Written() int64 { return s.written }
 
 // Whole is false from an Import that is not final until one that is. Meanwhile the store can
 // only be imported into, tidied or reset.

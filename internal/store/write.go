@@ -88,6 +88,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 		r.prevRev, cost = old.rev, max(cost, old.size())
 	}
 	s.nextSeq++
+	s.written += usualRecordPrefix + s.entry(e).size() + int64(len(value))
 	s.spent += recordBytes + s.entry(e).size() + cost
 	r.spent = s.spent
 	s.addRecord(&r, value)
