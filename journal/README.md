@@ -38,6 +38,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [quiet-watches](quiet-watches.md): a watch resumes from before the trimmed history by proving that it missed nothing.
 - [log-format](log-format.md): recycled segments, one sync for a group commit, and a torn end told from damage.
 - [export-by-revision](export-by-revision.md): state is copied in the order in which it was written, with nothing pinned.
+- [churn](churn.md): an export that has missed deletions lists the records that are left, so no copy or checkpoint starts again.
 - [small-state](small-state.md): leases, sessions and results are exported in parts, by setting aside what is about to change.
 - [checkpoint-chain](checkpoint-chain.md): checkpoints are a chain of increments, with no manifest.
 - [busy-disk](busy-disk.md): a checkpoint gets only what the log leaves of the disk, and segments are not zeroed.

@@ -6,7 +6,7 @@ four of them. The alternatives below were reasoned about, and not built.
 **The backup is an export,** as for [a checkpoint](export-by-revision.md), so its moment is its end and it pins no revision.
 Copying the checkpoint files would cost the loop nothing, but they can be a gigabyte behind, and it would read the log's own disk.
 The price is size: what is rewritten meanwhile is in the file twice. A catch-up that outlasts the remembered deletions starts
-again, which a stream to `etcdctl` cannot, so more of them are kept while a backup runs.
+again, which a stream to `etcdctl` cannot, so more of them are kept while a backup runs. ([Neither is so any longer](churn.md).)
 
 **Measured** with five replicas of four cores on one machine, their data in memory with no delay added to a sync, and the file on a disk.
 3,000 clients made 60,000 writes of 1 KB a second on 2.1 GB. One run each; no command failed.

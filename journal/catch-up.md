@@ -20,7 +20,7 @@ bytes are exact, and the receiver's times are good only to a factor of several.
 
 The changed keys are never much more than either of the others, and the donor keeps nothing for them. The log is as small for the first
 seconds, and the receiver goes on serving while it applies it. So: the log while it is in memory, then the changed keys, and everything only
-for an empty disk or a forgotten deletion. The benchmark flatters the changed keys a little: a replica asks from its last checkpoint, not from where it stopped.
+for an empty disk or a forgotten deletion ([no longer that](churn.md)). The benchmark flatters the changed keys a little: a replica asks from its last checkpoint, not from where it stopped.
 
 ## A fixed window filled the link with waste
 

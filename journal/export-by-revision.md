@@ -18,7 +18,7 @@ it runs faster than the writes.
 
 **Deletions** have no successor, so their markers are kept after the history, within a quarter of its
 limit. A cursor is too old if a forgotten marker is both ahead of it and no older than the compacted
-revision at which the transfer began.
+revision at which the transfer began. Such a transfer had to start again, until [it learned to sweep](churn.md).
 
 While designing it I first took the exporter's tidying position as that horizon. But replicas tidy at
 different times, so a second donor could send a value whose deletion the cursor had been told it did

@@ -75,6 +75,7 @@ type puller struct {
 // A copyCourse tells an operator what held up a copy of state.
 type copyCourse struct {
 	began, steppedAt, diskWait time.Duration
+	sweptBefore                int64
 	fetches, abandoned         int
 }
 
@@ -123,6 +124,7 @@ func (r *Replica) stepPuller() {
 				p.cursor = r.store.Rewind()
 			}
 			p.phase, p.trial, p.course = copyingState, trial{}, copyCourse{began: r.now, steppedAt: r.now}
+			p.course.sweptBefore = r.store.Swept()
 			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", r.checkpoints.file.base)
 			r.again()
 		}
@@ -242,8 +244,8 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		r.restartImport(true)
 	case piece.End == wire.Piece_END_UNABLE:
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
-	case piece.End == wire.Piece_END_TOO_OLD && p.importing():
-		r.restartImport(true)
+	case piece.End == wire.Piece_END_TOO_OLD && p.importing(): // only entries can be too old
+		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD && r.leaderCanSend():
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD:
@@ -353,6 +355,9 @@ func (r *Replica) finishImport() {
 	case err != nil:
 		r.rejectImport(err)
 	case done:
+		if swept := r.store.Swept() - p.course.sweptBefore; swept > 0 {
+			r.log.Info("removed keys whose deletions the donor had forgotten", "keys", swept)
+		}
 		r.writeChunk(p.final)
 		p.phase, p.final = savingState, store.Chunk{}
 	default:

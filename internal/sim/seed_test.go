@@ -48,6 +48,7 @@ var rarePaths = []string{
 	"follower beyond the leader's tail", "piece END_WINDOW", "piece END_TOO_OLD", "piece END_UNABLE",
 	"copying state from a peer, everything=true", "copying state from a peer, everything=false",
 	"state copy goes on from another donor", "log reset to copied state",
+	"removed keys whose deletions the donor had forgotten",
 	"replacing the leader, resource=disk", "replacing the leader, resource=cpu", "replacing the leader, resource=network",
 	"replacing the leader, resource=", // it had called itself unfit
 	"replica is slow, resource=behind", "replica is slow, resource=silent", "replica is healthy again",

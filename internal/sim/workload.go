@@ -20,15 +20,14 @@ const (
 	counters                                   // only put, so their versions count the puts
 	watched                                    // only put
 	scripted                                   // for Put and Get
-	leased                                     // one for each lease
+	jobs                                       // each has a new name
+
+	leased history.Key = 1 << 24 // one for each lease
 
 	registerKeys = 12
 	counterKeys  = 4
 	watchedKeys  = 200
-
-	// Jobs come after all of those, and each has a new name.
-	jobs     history.Key = 1 << 24
-	liveJobs             = 30
+	liveJobs     = 30
 
 	leaseSeconds = 2
 )

@@ -49,6 +49,7 @@ type Store struct {
 	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
 	markerBytes int64
 	written     int64      // about the size of an export of every record that this store has made
+	swept       int64      // keys removed by sweeps
 	forgotten   position   // the newest marker that has been dropped
 	readings    []*Reading // those under way, which hold Tidy back
 	epoch       uint64     // changes when readings lose their ground

@@ -121,6 +121,9 @@ func (s *Store) freeRecord(at ref) {
 	s.removeRecord(at)
 }
 
+// Swept counts the keys that imports have removed without a marker, since the last Reset.
+func (s *Store) Swept() int64 { return s.swept }
+
 // A sweep acts on a list, a slice at a time.
 type sweep struct {
 	list   decoder
@@ -201,6 +204,7 @@ func (s *Store) removeKey(at ref) {
 	if r.deleted() {
 		s.unlistMarker(r)
 	} else {
+		s.swept++
 		s.liveKeys--
 		s.liveBytes -= s.entry(r.entry).size() + r.size()
 		s.liveHash -= r.hash
