@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -91,7 +93,7 @@ func (t *tail) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 		end++
 	}
 	from, to := lo-t.base.Index-1, end-t.base.Index-1
-	return t.entries[from:to:to], nil
+	return slices.Clone(t.entries[from:to]), nil // the caller keeps it, while append and trim clear the original
 }
 
 func (t *tail) Term(index uint64) (uint64, error) {

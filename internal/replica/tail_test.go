@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func entriesOfTerm(term, first, last uint64) (entries []*raftpb.Entry) {
+	for index := first; index <= last; index++ {
+		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(term)})
+	}
+	return entries
+}
+
+// Raft's Storage gives the slice to its caller, which keeps it in messages that are yet to be sent.
+func TestEntriesBelongToTheCaller(t *testing.T) {
+	changes := map[string]func(*tail){
+		"a new leader's entries": func(log *tail) { log.append(entriesOfTerm(2, 2, 2)) },
+		"trimming":               func(log *tail) { log.trim(3, 0) },
+	}
+	for name, change := range changes {
+		log, want := new(tail), entriesOfTerm(1, 1, 3)
+		log.append(want)
+		got, err := log.Entries(1, 4, math.MaxUint64)
+		if err != nil {
+			t.Fatal(err)
+		}
+		change(log)
+		if !slices.Equal(got, want) {
+			t.Errorf("after %s, the entries already handed out are %v", name, got)
+		}
+	}
+}
