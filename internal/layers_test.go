@@ -32,7 +32,7 @@ var layers = []string{
 	"store wal checkpoint",
 	"members auth detour",
 	"service wire disk queue poll",
-	"api latency chart version",
+	"api latency chart version invariant",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.

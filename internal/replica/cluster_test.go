@@ -225,7 +225,7 @@ func (n *node) start() {
 // crash ends the run. Records that it had not synced never reach the disk.
 func (n *node) crash() {
 	n.replica, n.status, n.records, n.chunks = nil, new(service.Status), nil, nil
-	n.clockStopped, n.diskHung = false, false
+	n.clockStopped = false
 	n.disk.Kill()
 }
 
@@ -284,6 +284,9 @@ func (n *node) Write(line []byte) (int, error) {
 
 func (n *node) Send(to uint64, _ wire.Lane, m *wire.Message) {
 	c := n.c
+	if d := m.Detour; d != nil {
+		to, m = d.To, d.Message // what the script says of two replicas holds for every route between them
+	}
 	c.safety.sent(n, m)
 	i := slices.IndexFunc(c.nodes, func(other *node) bool { return other.id == to })
 	if i < 0 {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/invariant"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/wal"
 )
@@ -46,6 +47,9 @@ func (r *Replica) startJournal(from storage.Recovered) {
 // writeLog queues a record. A new commit index alone is not worth a sync, since it can be
 // learnt again, so it waits for the next record.
 func (r *Replica) writeLog(record wal.Record, state wal.State) {
+	if invariant.Enabled {
+		r.assertLoggable(record, state)
+	}
 	j := &r.journal
 	j.state.Commit = state.Commit
 	if state == j.state && record.Reset == nil && len(record.Entries) == 0 {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/detour"
 	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/invariant"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -182,6 +183,9 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.updateServing()
 	r.stepGossip()
 	r.stepTally()
+	if invariant.Enabled {
+		r.assertStepped()
+	}
 	return r.wakeAt
 }
 

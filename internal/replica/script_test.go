@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/invariant"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -29,6 +30,7 @@ import (
 
 var (
 	traced     = flag.Bool("messages", false, "print the scripts' messages, and the replicas' logs")
+	assertions = flag.Bool("assertions", true, "check the core's invariants in scripts")
 	scriptSeed = flag.Uint64("script-seed", 0, "vary the scripts' boot numbers and timeouts")
 )
 
@@ -38,6 +40,8 @@ const patience = 20 * time.Second
 // TestScripts runs the files of testdata. Each block of a file is commands, a line of dashes, and all
 // that those commands print. docs/raft.md describes the commands, and says what each script is for.
 func TestScripts(t *testing.T) {
+	invariant.Enabled = *assertions
+	t.Cleanup(func() { invariant.Enabled = true })
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := newScript(t)
 		datadriven.RunTest(t, path, func(_ *testing.T, block *datadriven.TestData) string {
@@ -110,6 +114,7 @@ func (s *script) runBlock(text string) (output string) {
 var commands = map[string]func(*script, arguments){
 	"cluster":    (*script).startCluster,
 	"add-member": (*script).addMember,
+	"promote":    (*script).promote,
 
 	"hold":    func(s *script, a arguments) { s.rules = append(s.rules, rule{a.filter(), hold}) },
 	"drop":    func(s *script, a arguments) { s.rules = append(s.rules, rule{a.filter(), drop}) },
@@ -222,6 +227,7 @@ func (s *script) startCluster(a arguments) {
 func (s *script) addMember(a arguments) {
 	n := s.addNode()
 	request := &pb.MemberAddRequest{PeerURLs: []string{"http://" + n.name + ":2380"}}
+	request.IsLearner = slices.Contains(a.words(), "learner")
 	s.submit(s.node(a.words()[0]), api.Op_OP_MEMBER_ADD, request, store.Write, func(answer service.Answer) {
 		must(answer.Err)
 		response := new(pb.MemberAddResponse)
@@ -230,6 +236,15 @@ func (s *script) addMember(a arguments) {
 	})
 	s.waitFor("the new member", func() bool { return n.id != 0 })
 	n.start()
+}
+
+// promote asks the first named replica to give the second its vote.
+func (s *script) promote(a arguments) {
+	asked, learner := s.node(a.words()[0]), s.node(a.words()[1])
+	request := &pb.MemberPromoteRequest{ID: learner.id}
+	s.submit(asked, api.Op_OP_MEMBER_PROMOTE, request, store.Write, func(answer service.Answer) {
+		s.print("%s: promote %s: %s", asked.name, learner.name, describe(answer, "acknowledged"))
+	})
 }
 
 // isolate cuts the named replicas off from the rest, though not from each other.

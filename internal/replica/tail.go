@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/invariant"
 	"github.com/quarrystone/steadyhand/internal/wal"
 )
 
@@ -52,6 +53,9 @@ func (t *tail) bytesAfter(index uint64) int { return t.total(t.last().Index) - t
 func (t *tail) append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
+	}
+	if invariant.Enabled {
+		t.assertFollows(entries)
 	}
 	keep := entries[0].GetIndex() - t.base.Index - 1
 	t.recovered = min(t.recovered, t.base.Index+keep)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/invariant"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -132,6 +133,9 @@ func (s *Store) Close() {
 func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch, i int, r Result)) {
 	if s.partial {
 		panic("store: Apply during an import")
+	}
+	if invariant.Enabled {
+		defer s.assertApplied(s.counters)
 	}
 	s.index, s.term = index, term
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
