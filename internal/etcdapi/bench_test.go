@@ -24,3 +24,16 @@ func BenchmarkPut(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkReplaceHeader measures what each response costs the replica's loop.
+func BenchmarkReplaceHeader(b *testing.B) {
+	st := &service.Status{ClusterID: 1 << 63, MemberID: 1 << 62, Term: 9}
+	body := encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 1 << 30}})
+	b.ReportAllocs()
+	for b.Loop() {
+		sentHead, _ = replaceHeader(make([]byte, 0, maxHeaderBytes), st, body)
+	}
+}
+
+// sentHead makes the buffer escape, as it does when it is sent.
+var sentHead []byte

@@ -45,7 +45,8 @@ func (s *Server) submit(ctx context.Context, command *api.Command) <-chan servic
 
 func isRead(op api.Op) bool {
 	switch op {
-	case api.Op_OP_RANGE, api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST, api.Op_OP_MEMBER_LIST, api.Op_OP_AUTH_STATUS:
+	case api.Op_OP_RANGE, api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST,
+		api.Op_OP_MEMBER_LIST, api.Op_OP_AUTH_STATUS:
 		return true
 	default:
 		return false

@@ -285,7 +285,8 @@ func TestStatusReportsTroubleOnlyWhenItCannotAnswer(t *testing.T) {
 
 	f.update(func(s *service.Status) { s.Leader, s.Waiting = 0, "electing" })
 	resp, err := pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})
-	if text := strings.Join(resp.GetErrors(), "\n"); !strings.Contains(text, "electing") || !strings.Contains(text, "r2 is slow") {
+	text := strings.Join(resp.GetErrors(), "\n")
+	if !strings.Contains(text, "electing") || !strings.Contains(text, "r2 is slow") {
 		t.Errorf("Status = %v, %v", resp, err)
 	}
 

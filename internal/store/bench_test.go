@@ -300,8 +300,9 @@ func BenchmarkTinyStore(b *testing.B) {
 
 func BenchmarkCheck(b *testing.B) {
 	key := []byte("/registry/pods/default/web-0")
+	revision := &pb.Compare_ModRevision{ModRevision: 1 << 30}
 	txn := command(&pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: 1 << 30}}},
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: revision}},
 		Success: ops(putOf(key, 1024)),
 		Failure: ops(&pb.RangeRequest{Key: key}),
 	})
