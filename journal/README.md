@@ -49,6 +49,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 ## etcd's API, and operators
 
 - [etcd-compatibility](etcd-compatibility.md): compare with a real etcd, and run Kubernetes' storage tests.
+- [canonical-answers](canonical-answers.md): one header and not two, and no answer from a disk that has not caught up.
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
 - [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.

@@ -65,7 +65,7 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 These choices were reasoned from grpc-go's source, and not measured against their alternatives.
 
 - **Bytes pass through.** The store parses requests and encodes responses anyway, so the server does neither.
-  It completes a header by appending a second one, which protobuf merges. That was wrong, and it now replaces the header.
+  It completes a header by appending a second one, which protobuf merges. That was wrong, and it [now replaces the header](canonical-answers.md).
 - **One gRPC server between two sheddings,** since stopping a server is grpc-go's only way to send GOAWAY. [Our own transport](stock-clients.md) has since replaced it.
   It waits for unfinished handshakes first, so those are cut off after 20 ms. Reads, renewals and watches end
   at once, because clients repeat them. Writes get 3 s, because a client cannot.
