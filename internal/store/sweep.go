@@ -22,8 +22,9 @@ import (
 // A list is a series of varints. The first is the number after which it starts. Each of the rest is
 // twice the distance to a further record, plus 1 if that one is needed; none in between is. A 0 ends it.
 
-// maxListedAtOnce bounds the work of one call of Export, since a record takes only a byte or so of a list.
-const maxListedAtOnce = 16 << 10
+// maxListedAtOnce keeps a part of a list to about the work of a chunk of records. The chunk's size
+// would not, since a record takes only a byte or so of a list.
+const maxListedAtOnce = 8 << 10
 
 // A listWriter makes a list, a part at a time.
 type listWriter struct {

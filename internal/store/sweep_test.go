@@ -2,7 +2,10 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -49,7 +52,7 @@ const churnKeys = 2000
 // Ten steps of churn come between any two chunks, which is more than the smallest history holds.
 func TestATransferConvergesHoweverFewDeletionsAreRemembered(t *testing.T) {
 	for name, churn := range churns {
-		for _, history := range []int64{1, 20_000} {
+		for _, history := range []int64{1, 4000} {
 			for _, start := range []string{"empty", "stale"} {
 				t.Run(fmt.Sprintf("%s/%d/%s", name, history, start), func(t *testing.T) {
 					testConvergence(t, churn, history, start == "stale")
@@ -112,9 +115,9 @@ func testConvergence(t *testing.T, churn func(failer, *Store, int), history int6
 func TestTheEndOfAnImportIsSliced(t *testing.T) {
 	const keys, budget = 50_000, 500
 	from, to := newStore(t), newStore(t)
-	setLimits(from, 1, 0)
 	fill(from, keys, 1)
-	at := transfer(t, from, to, nil, 0)
+	at := transfer(t, from, to, nil, 0) // all of it is history still, which the importer must tidy first
+	setLimits(from, 1, 0)
 	must[proto.Message](t, from, &pb.DeleteRangeRequest{Key: keyName(1), RangeEnd: keyName(keys)})
 	must[proto.Message](t, from, putOf(keyName(0), 1))
 	for from.Compacted() < from.Revision() {
@@ -158,5 +161,47 @@ func TestASweptKeyIsAGapForAQuietWatch(t *testing.T) {
 		if changes, _, ok := survey.Result(nil); ok {
 			t.Errorf("deleted before: %v. The survey found %d changes of 2, and no gap", deletedBefore, len(changes))
 		}
+	}
+}
+
+// BenchmarkSweep times the slices of the largest list and sweep of a full-sized state, of which half
+// has been deleted and forgotten. Run it with -benchtime 1x.
+func BenchmarkSweep(b *testing.B) {
+	const keys = 2_000_000
+	from, to := newStore(b), newStore(b)
+	setLimits(from, 1, 0)
+	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(keys) {
+		apply(from, entryOf(command(putOf(keyName(i), 1024))))
+	}
+	at := transfer(b, from, to, nil, 0)
+	for i := 0; i < keys; i += 2 {
+		apply(from, entryOf(command(&pb.DeleteRangeRequest{Key: keyName(i)})))
+		tidy(from)
+	}
+	var listing, sweeping []time.Duration
+	bytes := 0
+	for final := false; !final; {
+		began := time.Now()
+		chunk, err := from.Export(at, make([]byte, 0, 256<<10))
+		listing, bytes = append(listing, time.Since(began)), bytes+len(chunk.Data)
+		if err == nil {
+			at, final, err = to.Receive(chunk.Data)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	for !to.Whole() {
+		began := time.Now()
+		if _, err := to.FinishImport(4096); err != nil {
+			b.Fatal(err)
+		}
+		sweeping = append(sweeping, time.Since(began))
+	}
+	b.ReportMetric(float64(bytes)/1e6, "MB")
+	for name, times := range map[string][]time.Duration{"list": listing, "sweep": sweeping} {
+		slices.Sort(times)
+		b.ReportMetric(float64(len(times)), name+"-slices")
+		b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-median-ms")
 	}
 }
