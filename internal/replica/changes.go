@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/grpc/status"
@@ -18,6 +20,9 @@ const (
 	drainTime = time.Second
 	// leaverKept outlasts a client's pauses between retries, so that they do not restart that wait.
 	leaverKept = 10 * time.Second
+	// quorumPatience is how long a change that would cost the quorum waits for absent members before
+	// it is refused. A pause of 300 ms, the leader's or a member's, is enough to make one look absent.
+	quorumPatience = 2 * time.Second
 	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion.
 	inStepWithin = 100 * time.Millisecond
 	tendEvery    = 20 * time.Millisecond
@@ -30,6 +35,18 @@ type changes struct {
 	index   uint64 // of the latest proposed
 	tendAt  time.Duration
 	leavers []leaver
+	// shortSince and shortUntil bound the latest spell in which changes were asked for that would cost
+	// the quorum. It goes on for as long as they keep coming.
+	shortSince, shortUntil time.Duration
+}
+
+// awaitsQuorum is told of a change that would cost the quorum, and reports whether it is too soon to refuse it.
+func (c *changes) awaitsQuorum(now time.Duration) bool {
+	if now >= c.shortUntil {
+		c.shortSince = now
+	}
+	c.shortUntil = now + quorumPatience
+	return now-c.shortSince < quorumPatience
 }
 
 // A leaver is a member whose removal waits for it to drain.
@@ -59,6 +76,12 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 
 func (r *Replica) decide(c *api.Command, door uint64) {
 	d, err := members.Decide(r.roster, c.Op, c.Body, r.view())
+	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
+		tooSoon := r.office.changes.awaitsQuorum(r.now)
+		if tooSoon {
+			return
+		}
+	}
 	// The store will refuse anyone but root, who alone may make a member leave meanwhile.
 	user, unknown := r.store.Auth().Identify(c.Credential)
 	if d.Removes != 0 && unknown == nil && user.Unlimited() && !r.hasLeft(d.Removes) {
