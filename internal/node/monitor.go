@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/latency"
@@ -105,11 +107,29 @@ func (n *node) shareFigures(ctx context.Context) {
 	}
 	m := n.monitor
 	recent := []snapshot{{new(service.Figures), n.now()}}
+	var shared *api.Vitals
+	share := func(v *api.Vitals, status *service.Status) {
+		v.Waiting = waitingFor(status)
+		m.heard(status.MemberID, v, n.now())
+		for _, member := range status.Members {
+			if member.ID != status.MemberID {
+				n.transport.Send(member.ID, wire.Control, &wire.Message{Vitals: v})
+			}
+		}
+		shared = v
+	}
 	for {
+		status, changed := n.Status()
+		if shared != nil && shared.Waiting != waitingFor(status) {
+			// The others would go on telling operators that this replica is not ready.
+			share(proto.CloneOf(shared), status)
+		}
 		var f *service.Figures
 		select {
 		case <-ctx.Done():
 			return
+		case <-changed:
+			continue
 		case f = <-m.snapshots:
 		}
 		if s := m.servers.Load(); s != nil {
@@ -118,16 +138,11 @@ func (n *node) shareFigures(ctx context.Context) {
 		m.latest.Store(f)
 
 		now := n.now()
-		status, _ := n.Status()
 		v := vitalsBetween(recent[0].Figures, f)
-		if v.Window = int64(now - recent[0].at); !status.Serving {
-			v.Waiting = status.Waiting
-		}
+		v.Window = int64(now - recent[0].at)
+		status, _ = n.Status()
 		noteDetours(v, status.Members)
-		m.heard(status.MemberID, v, now)
-		for _, p := range f.Peers {
-			n.transport.Send(p.ID, wire.Control, &wire.Message{Vitals: v})
-		}
+		share(v, status)
 		recent = append(recent[max(0, len(recent)+1-vitalsWindow):], snapshot{f, now})
 	}
 }
@@ -140,6 +155,13 @@ func noteDetours(v *api.Vitals, members []service.Member) {
 			}
 		}
 	}
+}
+
+func waitingFor(status *service.Status) string {
+	if status.Serving {
+		return ""
+	}
+	return status.Waiting
 }
 
 func vitalsBetween(from, to *service.Figures) *api.Vitals {
