@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// CheckRangeStream refuses, in etcd's words, requests that cannot be read a page at a time.
+// CheckRangeStream refuses, in etcd's words, the requests that etcd refuses.
 // RangeStream is not a command of its own: it is served as one or more ranges.
 func CheckRangeStream(r *pb.RangeRequest) error {
 	if len(r.Key) == 0 {
@@ -16,7 +16,8 @@ func CheckRangeStream(r *pb.RangeRequest) error {
 	if pb.RangeRequest_SortTarget_name[int32(r.SortTarget)] == "" || pb.RangeRequest_SortOrder_name[int32(r.SortOrder)] == "" {
 		return rpctypes.ErrGRPCInvalidSortOption
 	}
-	if r.SortTarget != pb.RangeRequest_KEY || r.SortOrder == pb.RangeRequest_DESCEND {
+	// etcd accepts any target without an order, which means ascending.
+	if r.SortOrder == pb.RangeRequest_DESCEND || r.SortOrder == pb.RangeRequest_ASCEND && r.SortTarget != pb.RangeRequest_KEY {
 		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	}
 	if r.MinModRevision|r.MaxModRevision|r.MinCreateRevision|r.MaxCreateRevision != 0 {

@@ -53,7 +53,7 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 | `Status.version` | its own | "3.7.4", by which Kubernetes chooses features |
 | `MemberAdd` | a voter at once, unless asked for a learner | a learner, promoted when it has caught up |
 | `MemberUpdate` with a malformed URL | accepted | refused |
-| `RangeStream` with a sort target but no order | sorts each chunk on its own | refused like other sorts |
+| `RangeStream` with a sort target but no order | sorts each chunk on its own | sorted as a whole, in one chunk |
 | `GetStream` through our client | chunks | one chunk |
 | A malformed command | `Internal` | `InvalidArgument` |
 | Pings | at most one in 5 s, and only with a stream | one a second, with or without |

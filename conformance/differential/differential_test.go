@@ -97,7 +97,7 @@ func step(p *pair, g *generator) {
 				g.compacted = r.Revision
 			}
 		case *rangeStream:
-			// Deliberately different: etcd accepts this and then sorts each chunk on its own.
+			// Deliberately different: etcd sorts each chunk on its own, and Steadyhand the whole.
 			if r.SortOrder == pb.RangeRequest_NONE {
 				r.SortTarget = pb.RangeRequest_KEY
 			}
@@ -262,4 +262,17 @@ func TestSurvivesDeleteThenPut(t *testing.T) {
 	if resp, err := cli.Get(ctx, "b"); err != nil || len(resp.Kvs) != 1 || string(resp.Kvs[0].Value) != "new" {
 		t.Errorf("Get after compaction = %v, %v", resp, err)
 	}
+}
+
+// A sort target with no order means ascending. etcd sorts only its first ten keys together, so this
+// has fewer.
+func TestARangeStreamWithASortTarget(t *testing.T) {
+	eachWay(t, func(_ *testing.T, p *pair, _ target.Client) {
+		for i := range 9 {
+			p.do(&pb.PutRequest{Key: fmt.Appendf(nil, "k%d", i*4%9), Value: fmt.Append(nil, i*7%9)})
+		}
+		for _, by := range []pb.RangeRequest_SortTarget{pb.RangeRequest_CREATE, pb.RangeRequest_VALUE} {
+			p.do(&rangeStream{&pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), SortTarget: by}})
+		}
+	})
 }

@@ -33,6 +33,9 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 			return err
 		}
 	}
+	if req.SortTarget != pb.RangeRequest_KEY {
+		return g.sendWhole(stream, req)
+	}
 	var first *pb.RangeResponse
 	limit, sent := req.Limit, int64(0)
 	for chunkKeys := int64(firstChunkKeys); ; {
@@ -73,6 +76,17 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 		req.Key = append(page.Kvs[n-1].Key, 0)
 		chunkKeys = max(1, min(8*n, n*chunkBytes/size))
 	}
+}
+
+// sendWhole answers with one chunk, since only a range in the order of its keys can be read in pages.
+func (g *generation) sendWhole(stream grpc.ServerStream, req *pb.RangeRequest) error {
+	whole, _, err := g.readPage(stream, req)
+	if err != nil {
+		return err
+	}
+	st, _ := g.backend.Status()
+	whole.Header = header(st, whole.GetHeader().GetRevision())
+	return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: whole})
 }
 
 func (g *generation) readPage(stream grpc.ServerStream, req *pb.RangeRequest) (page *pb.RangeResponse, size int64, err error) {
