@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"flag"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/etcdflags"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/node"
 )
 
 var updateFlagTable = flag.Bool("update-flags", false, "rewrite the table of flags in docs/etcd.md")
@@ -29,6 +31,19 @@ func TestTheFlagTableIsTrue(t *testing.T) {
 		must(t, os.WriteFile(path, []byte(strings.Replace(string(text), documented, actual, 1)), 0o644))
 	} else if documented != actual {
 		t.Error("docs/etcd.md is out of date; run: go test ./cmd/steadyhand -run FlagTable -update-flags")
+	}
+}
+
+func TestSizesTakeUnits(t *testing.T) {
+	var got node.Config
+	cmd := serveCommand(func(_ context.Context, cfg node.Config) error {
+		got = cfg
+		return nil
+	})
+	cmd.SetArgs([]string{"--memory-budget=16GiB", "--history-bytes=1GiB", "--quota-backend-bytes=2GiB"})
+	must(t, cmd.ExecuteContext(t.Context()))
+	if l := got.Budget.Limits; l.HistoryBytes != 1<<30 || l.QuotaBytes != 2<<30 {
+		t.Errorf("the history has %d bytes, and the quota %d", l.HistoryBytes, l.QuotaBytes)
 	}
 }
 

@@ -51,7 +51,7 @@ var rules = []rule{
 // differences says how flags that the program defines differ from etcd's: mostly not at all. A flag
 // that is taken out of rules belongs here.
 var differences = map[string]string{
-	"name": "", "listen-client-urls": "", "listen-peer-urls": "", "initial-advertise-peer-urls": "",
+	"name": "", "listen-client-urls": "", "initial-advertise-peer-urls": "",
 	"initial-cluster-token": "", "watch-progress-notify-interval": "", "enable-pprof": "", "enable-grpc-gateway": "",
 	"cert-file": "", "key-file": "", "trusted-ca-file": "", "client-cert-auth": "", "client-crl-file": "", "client-cert-allowed-hostname": "",
 	"peer-cert-file": "", "peer-key-file": "", "peer-trusted-ca-file": "", "peer-client-cert-file": "", "peer-client-key-file": "",
@@ -72,6 +72,7 @@ var differences = map[string]string{
 	"host-whitelist":                    "applies to the JSON API, with TLS as well as without",
 	"initial-cluster":                   "founds a cluster of 1, 3, 5 or 7",
 	"listen-client-http-urls":           "these and --listen-client-urls all speak every protocol",
+	"listen-peer-urls":                  "no Unix sockets, which only clients can use",
 	"listen-metrics-urls":               "also serves the console",
 	"log-format":                        "text by default, and the messages are our own",
 	"quota-backend-bytes":               "counts keys and values, not a file's size",

@@ -71,8 +71,14 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	for _, advertised := range cfg.AdvertiseClientURLs {
 		// One that is also listened on may be only the default, and is checked under that flag.
-		if _, err := ports.HostPort(advertised); err != nil && !slices.Contains(cfg.ListenClientURLs, advertised) {
+		if err := ports.CheckClientURL(advertised); err != nil && !slices.Contains(cfg.ListenClientURLs, advertised) {
 			return fmt.Errorf("--advertise-client-urls: %w", err)
+		}
+	}
+	for _, listened := range cfg.ListenPeerURLs {
+		// Replicas watch the TCP statistics of their links, so no Unix socket will do.
+		if _, err := ports.HostPort(listened); err != nil {
+			return fmt.Errorf("--listen-peer-urls: %w", err)
 		}
 	}
 	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](cfg.Budget.InboxBytes)}

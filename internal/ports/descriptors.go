@@ -26,7 +26,7 @@ func clientDescriptors() uint64 {
 // beyond reports whether conn's descriptor is at or past limit. The system hands out the
 // lowest free number, so that needs no count of the connections.
 func beyond(conn net.Conn, limit uint64) (past bool) {
-	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { past = uint64(fd) >= limit })
 	}
 	return past

@@ -31,21 +31,29 @@ func HostPort(rawURL string) (string, error) {
 }
 
 // IsHTTPS reports whether a URL asks for TLS.
-func IsHTTPS(url string) bool { return strings.HasPrefix(strings.ToLower(url), "https:") }
+func IsHTTPS(url string) bool {
+	scheme, _, _ := strings.Cut(strings.ToLower(url), ":")
+	return scheme == "https" || scheme == "unixs"
+}
+
+// CheckClientURL returns an error unless a URL names a TCP port or a Unix socket.
+func CheckClientURL(rawURL string) error {
+	if _, ok := socketPath(rawURL); ok {
+		return nil
+	}
+	_, err := HostPort(rawURL)
+	return err
+}
 
 // Listen opens the URLs that were given with flag. Even after an error, what it returns must be closed.
 func Listen(flag string, urls []string, keys *secure.Keys) (listeners []net.Listener, err error) {
 	for _, u := range urls {
-		address, err := HostPort(u)
-		if err != nil {
-			return listeners, fmt.Errorf("%s: %w", flag, err)
-		}
-		l, err := net.Listen("tcp", address)
+		l, err := listen(u)
 		if err != nil {
 			return listeners, fmt.Errorf("%s: %w", flag, err)
 		}
 		if IsHTTPS(u) {
-			l = secureListener{l.(*net.TCPListener), keys}
+			l = secureListener{l, keys}
 		}
 		listeners = append(listeners, l)
 	}
@@ -53,6 +61,17 @@ func Listen(flag string, urls []string, keys *secure.Keys) (listeners []net.List
 		return nil, fmt.Errorf("%s is empty", flag)
 	}
 	return listeners, nil
+}
+
+func listen(rawURL string) (net.Listener, error) {
+	if path, ok := socketPath(rawURL); ok {
+		return listenUnix(path)
+	}
+	address, err := HostPort(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", address)
 }
 
 // CloseAll closes listeners.
@@ -92,7 +111,7 @@ func Accept(ctx context.Context, listeners []net.Listener, limit uint64, busy fu
 
 // A secureListener's connections must go through Handshake.
 type secureListener struct {
-	*net.TCPListener
+	net.Listener
 	keys *secure.Keys
 }
 
@@ -119,4 +138,7 @@ func IsSecure(l net.Listener) bool {
 }
 
 // IsLoopback reports whether only this host can reach l.
-func IsLoopback(l net.Listener) bool { return l.Addr().(*net.TCPAddr).IP.IsLoopback() }
+func IsLoopback(l net.Listener) bool {
+	address, isTCP := l.Addr().(*net.TCPAddr)
+	return !isTCP || address.IP.IsLoopback()
+}
