@@ -43,8 +43,14 @@ func (s *Store) Alarms() []service.Alarm {
 	return append(slices.Clip(s.alarms.raised), service.Alarm{Type: pb.AlarmType_NOSPACE})
 }
 
-// noteFull raises the store's own alarm. A write too large for any store does not keep it up.
-func (s *Store) noteFull(growth int64) { s.alarms.wanted = min(growth, s.quotaLimit/10+1) }
+// noteFull raises the store's own alarm, until the refused write would fit. Growth that no store
+// could take, or that is more than one request's, keeps it up only until a tenth of the quota is free.
+func (s *Store) noteFull(growth int64) {
+	if growth > min(s.quotaLimit, service.MaxRequestBytes) {
+		growth = min(growth, s.quotaLimit/10+1)
+	}
+	s.alarms.wanted = growth
+}
 
 func (s *Store) noteRoom() {
 	if !s.noSpace && s.liveBytes+s.alarms.wanted <= s.quotaLimit {

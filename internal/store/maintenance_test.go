@@ -91,6 +91,21 @@ func TestTheQuotaRaisesAnAlarmUntilThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestASmallQuotasAlarmLastsOnlyIfTheWriteCouldEverFit(t *testing.T) {
+	for size, want := range map[int]int{3000: 1, 11_000: 0} {
+		s := newStore(t)
+		setLimits(s, 0, 10_000)
+		must[*pb.PutResponse](t, s, putOf(keyName(1), 8000))
+		if _, err := run(t, s, putOf(keyName(2), size)); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+			t.Fatal(err)
+		}
+		elapse(s, 1000)
+		if got := alarmCount(t, s); got != want {
+			t.Errorf("a second after %d bytes were refused there are %d alarms, want %d", size, got, want)
+		}
+	}
+}
+
 func TestRaisedAlarmsAreCopiedAndBounded(t *testing.T) {
 	s, copied := newStore(t), newStore(t)
 	raise := func(member uint64) error {
