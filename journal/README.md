@@ -9,6 +9,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
+- [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
 - [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
 
@@ -50,6 +51,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 
 - [etcd-compatibility](etcd-compatibility.md): compare with a real etcd, and run Kubernetes' storage tests.
 - [canonical-answers](canonical-answers.md): one header and not two, and no answer from a disk that has not caught up.
+- [etcd-common-suite](etcd-common-suite.md): etcd's own tests run against a record of what etcd does, and each difference has a reason.
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
 - [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.

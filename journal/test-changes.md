@@ -245,4 +245,4 @@ Each was reviewed apart from the work on the code and the test, by reading only.
 | **Not kept:** `tools.TestEtcdctlReplacesAMember` asking again after "unhealthy cluster"; or first waiting for `status` to succeed | Probably: that refusal is documented when a replica is out of touch | No, neither. The second also still failed, once in eight |
 
 That test is unchanged, and **failed two runs of six on a host that was stalling**. In those two and the one above, a replica was judged slow, by 79 to 466 ms. Only the longest is past the 300 ms that puts one out of touch,
-so the others are not explained. Next, log which replica the leader counted as inactive, and why.
+so the others are not explained. [absent-voters.md](absent-voters.md) has since explained them, and the system was changed.
