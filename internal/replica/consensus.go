@@ -73,6 +73,7 @@ func (r *Replica) startConsensus(from storage.Recovered) (err error) {
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, // it still panics
 	})
 	r.election.retryAt = r.now + r.jitter(campaignRetry)
+	r.election.askedUnanimouslyIn = state.Term // for all that this run knows
 	return err
 }
 
@@ -228,12 +229,14 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 		}
 		return
 	}
-	lane, unanimous := wire.Log, false
+	lane, unanimous, warning := wire.Log, false, uint64(0)
 	switch m.GetType() {
 	case raftpb.MsgVote:
 		lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term
-	case raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgPreVote:
 		lane = wire.Control
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		lane, warning = wire.Control, r.warningForCandidates()
 	case raftpb.MsgApp:
 		if !r.wantsEntries(p) || p.link.repeatsAppend(m, r.now) {
 			return
@@ -246,7 +249,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	r.send(p, lane, &wire.Message{ToBoot: toBoot, Raft: &wire.Raft{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
 		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
-		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous,
+		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous, Warning: warning,
 	}})
 }
 

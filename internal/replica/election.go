@@ -39,7 +39,9 @@ type election struct {
 	asker         uint64 // the run whose vote request is being answered
 	riskUntil     time.Duration
 
-	unanimous unanimousVote
+	unanimous          unanimousVote
+	askedUnanimouslyIn uint64 // the term of the latest such election that asked for this replica's vote
+	unanimousRequests  uint64 // how many have
 }
 
 // A unanimousVote is an election for when fewer than a quorum are confirmed, as after a
@@ -255,6 +257,31 @@ func (r *Replica) electors() []uint64 {
 	return nil
 }
 
+// A voterWarning is a voter's word that it may have helped to elect a leader unanimously. That leader counts
+// acknowledgements from lost disks at once, which is safe only if no campaign can still use their forgotten
+// votes. Those who were asked have no such campaign, but a learner whose promotion they had not heard of
+// may. So a candidate counts this voter only in a campaign that began after the warning. By then the runs
+// that cast any forgotten vote had ended.
+type voterWarning struct {
+	number  uint64
+	heardIn uint64 // the candidate's term when it first heard that number
+}
+
+func (w *voterWarning) note(number, term uint64) {
+	if number != 0 && number != w.number {
+		w.number, w.heardIn = number, term
+	}
+}
+
+// warningForCandidates returns the number of this voter's warning, or 0. Once the log has an entry of
+// the unanimous election's term, Raft itself refuses a campaign from before it.
+func (r *Replica) warningForCandidates() uint64 {
+	if r.election.askedUnanimouslyIn > r.tail.last().Term {
+		return r.boot + r.election.unanimousRequests
+	}
+	return 0
+}
+
 func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	m := envelope.Raft
 	unanimous := m.Unanimous && envelope.ToBoot == r.boot && raftpb.MessageType(m.Type) == raftpb.MsgVote
@@ -264,6 +291,10 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	r.drainRaft()
 	if unanimous && m.Index == 0 && r.tail.last() == (wal.Position{}) {
 		r.markWhole(true)
+	}
+	if unanimous {
+		r.election.askedUnanimouslyIn = max(r.election.askedUnanimouslyIn, m.Term)
+		r.election.unanimousRequests++
 	}
 	r.election.asker = envelope.Boot
 	r.stepRaft(r.fromWire(p.ID, m))
@@ -277,7 +308,10 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 	}
 	m, u := r.fromWire(p.ID, envelope.Raft), &r.election.unanimous
 	if m.GetType() != raftpb.MsgVoteResp || m.GetTerm() != u.term || m.GetReject() {
-		r.stepRaft(m)
+		p.warning.note(envelope.Raft.Warning, r.term)
+		if m.GetReject() || m.GetTerm() > p.warning.heardIn {
+			r.stepRaft(m)
+		}
 		return
 	}
 	for _, grant := range u.grants {

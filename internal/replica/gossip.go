@@ -37,6 +37,7 @@ type peer struct {
 	knowsMe bool // the report was made after this run began
 	differs bool // its state's hash was not ours when last compared
 
+	warning    voterWarning
 	link       link
 	roundTrips latency.Histogram
 	// The latest counts of packets to it, and from it in its present run.

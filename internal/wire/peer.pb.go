@@ -459,17 +459,20 @@ func (x *Detour) GetMessage() *Message {
 
 // Raft is the part of raftpb.Message that crosses the network.
 type Raft struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`       // they follow index
-	Unanimous     bool                   `protobuf:"varint,10,opt,name=unanimous,proto3" json:"unanimous,omitempty"` // a vote request in an election that needs every member
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Commit     uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
+	Entries    []*LogEntry            `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`       // they follow index
+	Unanimous  bool                   `protobuf:"varint,10,opt,name=unanimous,proto3" json:"unanimous,omitempty"` // a vote request in an election that needs every member
+	// In the answer to a request for a vote: the voter may have helped to elect a leader unanimously, and
+	// has no entry of that leader's yet. The number differs for each such election.
+	Warning       uint64 `protobuf:"fixed64,11,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +575,13 @@ func (x *Raft) GetUnanimous() bool {
 		return x.Unanimous
 	}
 	return false
+}
+
+func (x *Raft) GetWarning() uint64 {
+	if x != nil {
+		return x.Warning
+	}
+	return 0
 }
 
 type LogEntry struct {
@@ -1581,7 +1591,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04lane\x18\x03 \x01(\rR\x04lane\x122\n" +
-	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\x9d\x02\n" +
+	"\amessage\x18\x04 \x01(\v2\x18.steadyhand.wire.MessageR\amessage\"\xb7\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1594,7 +1604,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x123\n" +
 	"\aentries\x18\t \x03(\v2\x19.steadyhand.wire.LogEntryR\aentries\x12\x1c\n" +
 	"\tunanimous\x18\n" +
-	" \x01(\bR\tunanimous\"x\n" +
+	" \x01(\bR\tunanimous\x12\x18\n" +
+	"\awarning\x18\v \x01(\x06R\awarning\"x\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +

@@ -403,6 +403,12 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Warning != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Warning))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.Unanimous {
 		i--
 		if m.Unanimous {
@@ -1527,6 +1533,9 @@ func (m *Raft) SizeVT() (n int) {
 	}
 	if m.Unanimous {
 		n += 2
+	}
+	if m.Warning != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3067,6 +3076,16 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unanimous = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warning", wireType)
+			}
+			m.Warning = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Warning = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
