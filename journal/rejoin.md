@@ -35,6 +35,7 @@ heartbeats or clients, nor votes in ordinary elections. It may fetch committed e
    from voters who remember voting for it.
 5. **The electors are admitted**: they acknowledge, but do not vote, since their logs may still be short. An entry of
    that term or later, committed and on disk, confirms them.
+   A learner whose promotion the electors have not heard of needs [one more rule](scripted-tests.md#the-bug-a-campaign-that-a-unanimous-election-did-not-end).
 6. **Founding** is a unanimous election of an empty log, so it needs every log to be empty. A disk is marked *whole* by
    founding or by being confirmed. If most disks are not whole the cluster waits for an operator, rather than guess.
 

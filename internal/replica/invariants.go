@@ -13,7 +13,8 @@ import (
 // assertStepped checks what is true at the end of every Step.
 func (r *Replica) assertStepped() {
 	last, j, status := r.tail.last(), &r.journal, r.raft.BasicStatus()
-	invariant.Ordered("tail's base <= applied <= commit <= last index", r.tail.base.Index, r.applied(), r.commit, last.Index)
+	invariant.Ordered("tail's base <= applied <= commit <= last index",
+		r.tail.base.Index, r.applied(), r.commit, last.Index)
 	invariant.Ordered("last entry's term <= term", last.Term, r.term)
 	invariant.Holds("the term, commit index, role and leader are Raft's", r.term == status.GetTerm() &&
 		r.commit == status.GetCommit() && r.role == status.RaftState && r.leader == status.Lead)
@@ -27,14 +28,16 @@ func (r *Replica) assertStepped() {
 		invariant.Holds("a leader is a voter", r.votes())
 		invariant.Holds("a leader's log ends in its own term", last.Term == r.term)
 	}
-	invariant.Holds("only a confirmed replica with a whole store serves", !r.serving || r.standing.confirmed() && r.store.Whole())
+	invariant.Holds("only a confirmed replica with a whole store serves",
+		!r.serving || r.standing.confirmed() && r.store.Whole())
 	invariant.Holds("a confirmed replica's disk is marked whole", !r.standing.confirmed() || j.state.Whole)
 	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.door.bytes)
 
 	invariant.Holds("each unsynced record is counted", j.synced+uint64(len(j.unsynced)) == j.written)
 	invariant.Holds("the backlog is the unsynced records", (j.backlog == 0) == (len(j.unsynced) == 0))
 	if n := len(j.held); n > 0 {
-		invariant.Ordered("held messages wait for unsynced records", j.synced+1, j.held[0].after, j.held[n-1].after, j.written)
+		invariant.Ordered("held messages wait for unsynced records",
+			j.synced+1, j.held[0].after, j.held[n-1].after, j.written)
 	}
 }
 
@@ -43,7 +46,8 @@ func (r *Replica) assertLoggable(record wal.Record, state wal.State) {
 	before := r.journal.state
 	invariant.Ordered("the term never falls", before.Term, state.Term)
 	invariant.Ordered("the commit index never falls", before.Commit, state.Commit)
-	invariant.Holds("a term has one vote", state.Term > before.Term || before.Vote == raft.None || state.Vote == before.Vote)
+	invariant.Holds("a term has one vote",
+		state.Term > before.Term || before.Vote == raft.None || state.Vote == before.Vote)
 	if len(record.Entries) > 0 {
 		invariant.Ordered("no committed entry is replaced", before.Commit+1, record.Entries[0].GetIndex())
 	}

@@ -67,7 +67,8 @@ func newScript(t *testing.T) *script {
 	s.limits = replica.DefaultLimits()
 	s.limits.BatchSpacing = 0 // so that a replica whose clock is stopped still takes calls
 	s.limits.BusyProbeEvery = s.limits.IdleProbeEvery
-	s.safety = safety{leaders: map[uint64]run{}, applied: map[uint64]commit{}, broken: map[string]bool{}, report: s.print}
+	s.safety = safety{leaders: map[uint64]run{}, applied: map[uint64]commit{}, broken: map[string]bool{}}
+	s.safety.report = s.print
 	s.trace = func(format string, args ...any) {
 		if *traced {
 			t.Logf(format, args...)
@@ -146,7 +147,7 @@ var commands = map[string]func(*script, arguments){
 	"serving": func(s *script, _ arguments) { s.list("serving", func(n *node) bool { return n.status.Serving }) },
 	"applied": (*script).printApplied,
 	"held":    func(s *script, a arguments) { s.print("held: %d", s.countHeld(a.filter())) },
-	"voters":  each(func(n *node) { n.c.safety.report("%s counts %d voters", n.name, len(members.Voters(n.roster))) }),
+	"voters":  (*script).printVoters,
 }
 
 // arguments are bare words, and options of the form key=value or key=(one,two).
@@ -282,7 +283,7 @@ func (s *script) deliverHeld(a arguments) {
 }
 
 // inject delivers a Raft message that no replica sent, in the recipient's term. It has the envelope of
-// the sender's latest message, and the fields given as set=(name:value,...).
+// the sender's latest Raft message, and the fields given as set=(name:value,...).
 func (s *script) inject(a arguments) {
 	f := a.filter()
 	from, to := s.node(f.from[0]), s.node(f.to[0])
@@ -319,7 +320,8 @@ func (s *script) waitFor(what string, done func() bool) {
 	panic("waited in vain for " + what)
 }
 
-// await lets time pass until a message is held, every call is answered, or each named replica serves or votes.
+// await lets time pass until a message is held or every call is answered, or until
+// each named replica serves, leads or votes.
 func (s *script) await(a arguments) {
 	words := a.words()
 	all := func(such func(*node) bool) bool {
@@ -329,7 +331,7 @@ func (s *script) await(a arguments) {
 		"held":    func() bool { return s.countHeld(a.filter()) >= a.number("count", 1) },
 		"answers": func() bool { return !s.awaitsAnswer(words[1:]) },
 		"serving": func() bool { return all(func(n *node) bool { return n.status.Serving }) },
-		"leader":  func() bool { return slices.ContainsFunc(words[1:], func(n string) bool { return s.node(n).leads() }) },
+		"leader":  func() bool { return all((*node).leads) },
 		"voter": func() bool {
 			return all(func(n *node) bool { return slices.Contains(members.Voters(n.roster), n.id) })
 		},
@@ -426,6 +428,12 @@ func (s *script) printApplied(arguments) {
 		line += " " + n.name + "=" + valueIn(result.Body)
 	}
 	s.print("%s", line)
+}
+
+func (s *script) printVoters(a arguments) {
+	for _, name := range a.words() {
+		s.print("%s counts %d voters", name, len(members.Voters(s.node(name).roster)))
+	}
 }
 
 func (s *script) list(title string, such func(*node) bool) {
