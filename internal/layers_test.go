@@ -30,7 +30,7 @@ var layers = []string{
 	"replica etcdapi native peer login secure",
 	"watch storage health snapshot etcdimport",
 	"store wal checkpoint",
-	"members auth detour",
+	"members auth detour lineage",
 	"service wire disk queue poll",
 	"api latency chart version invariant",
 }
@@ -45,7 +45,7 @@ var onlyImports = map[string]string{
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"replica", "health", "store", "watch", "latency", "auth", "detour"}
+var pure = []string{"replica", "health", "store", "watch", "latency", "auth", "detour", "lineage"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/lineage"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -97,6 +98,7 @@ func (r *Replica) decide(c *api.Command, door uint64) {
 func (r *Replica) proposeChange(c *wire.Change) {
 	if c.From = r.roster.Version; c.Roster != nil {
 		c.Roster.Version = max(c.Roster.Version, r.era())
+		c.Roster.Lineage = r.lineage().Encode()
 	}
 	r.propose(&wire.Entry{Change: c})
 	r.drainRaft()
@@ -105,7 +107,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 
 // era is the first term since an operator last accepted a risk. Rosters are numbered on from
 // it, so that they outrank whatever the members left behind may have made.
-func (r *Replica) era() uint64 { return r.term - r.term%termsAnEra }
+func (r *Replica) era() uint64 { return lineage.Era(r.term) }
 
 func (r *Replica) view() members.View {
 	active := func(id uint64) bool {

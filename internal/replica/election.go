@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/lineage"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -25,9 +26,6 @@ const (
 
 	// riskLasts is how long an operator's acceptance of risk waits for an election.
 	riskLasts = 30 * time.Second
-	// An election at the operator's risk skips to a new era of this many terms, since the
-	// missing members may have used the next few for other entries.
-	termsAnEra = 1 << 32
 )
 
 // election is the timers of elections, and the gate on who may vote in them. Raft's own
@@ -167,10 +165,13 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		risk = risk || report.RiskAccepted
 	}
 	count(r.name(r.cfg.ID), r.report())
+	census := r.takeRestoreCensus()
 	for _, p := range r.peers {
 		if p.attends(r.now) {
 			voters = append(voters, p)
 			count(p.Name, p.report)
+		} else if !p.Learner && p.conflictsNow(r.now) && census.founding() {
+			emptied = append(emptied, p.Name)
 		} else if !p.Learner {
 			missing = append(missing, p.Name)
 		}
@@ -188,6 +189,10 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 			strings.Join(missing, ", "), confirmed, len(r.voters), riskAdvice)
 	case !founding && len(emptied) > len(r.voters)-r.quorum:
 		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
+	case len(census.started) > 0 && len(emptied)+len(census.restored) > len(r.voters)-r.quorum:
+		obstacle = fmt.Sprintf("waiting for an operator: %s have just been restored, but the longer history of %s would "+
+			"replace theirs; to prevent that, move the latter's data folders aside%s",
+			strings.Join(census.restored, ", "), strings.Join(census.started, ", "), riskAdvice)
 	}
 	return voters, obstacle
 }
@@ -222,7 +227,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 		term, risk = max(term, p.report.Term), risk || p.report.RiskAccepted
 	}
 	if risk {
-		term += termsAnEra - term%termsAnEra
+		term = lineage.NextEra(term, r.cfg.Rand) // the missing members may have used the next few terms
 	}
 	r.election.failures++
 	if mine.LastIndex == 0 {

@@ -36,6 +36,7 @@ type peer struct {
 	heardAt time.Duration
 	knowsMe bool // the report was made after this run began
 	differs bool // its state's hash was not ours when last compared
+	history peerHistory
 
 	warning    voterWarning
 	link       link

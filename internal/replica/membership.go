@@ -69,9 +69,10 @@ func (r *Replica) noteChangeApplied() {
 	}
 }
 
-// adoptRoster moves to a committed roster, if it is newer.
+// adoptRoster moves to a committed roster, if it is newer. The version of one from another history, which
+// an empty replica can have been shown, counts for nothing.
 func (r *Replica) adoptRoster(next *wire.Roster) {
-	if next.GetVersion() <= r.roster.Version || !members.WellFormed(next) {
+	if next.GetVersion() <= r.roster.Version && !r.isForeign(r.roster) || !members.WellFormed(next) {
 		return
 	}
 	r.drainRaft() // those who are leaving should still hear of the commit

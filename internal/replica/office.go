@@ -192,10 +192,14 @@ func (r *Replica) nextTick() *wire.Tick {
 	}
 	elapsed := (r.now - since).Milliseconds()
 	r.office.tickedAt = since + time.Duration(elapsed)*time.Millisecond
-	return &wire.Tick{
+	tick := &wire.Tick{
 		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
 		HistoryBytes: r.limits.HistoryBytes, QuotaBytes: r.limits.QuotaBytes,
 	}
+	if !r.store.Lineage().Named() {
+		tick.HistoryName = r.boot
+	}
+	return tick
 }
 
 func (r *Replica) startReadRound() {

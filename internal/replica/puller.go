@@ -98,6 +98,10 @@ func (r *Replica) stepPuller() {
 	if p.importing() && p.phase != awaitingDisk && r.checkpoints.failed {
 		r.restartFile()
 	}
+	if p.importing() && p.phase != awaitingDisk && r.copyIsOutdated() {
+		r.log.Info("the leader is in another era; copying everything")
+		r.restartImport(true)
+	}
 	if p.phase == copyingState && r.checkpoints.file.bytes > hopelessFactor*(r.store.Footprint()+r.store.HistoryLimit())+r.limits.MaxLogBytes {
 		r.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", r.checkpoints.file.bytes)
 		r.restartFile()
@@ -117,7 +121,7 @@ func (r *Replica) stepPuller() {
 	case awaitingDisk:
 		if r.checkpointsIdle() {
 			if p.afresh {
-				r.store.Reset()
+				r.emptyStore()
 			}
 			p.cursor = r.beginFile(p.afresh || p.rebase)
 			if r.checkpoints.file.base {
@@ -249,9 +253,11 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	case piece.End == wire.Piece_END_TOO_OLD && r.leaderCanSend():
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD:
-		p.leftAt = r.applied()
+		p.leftAt, r.histories.copied = r.applied(), r.lineage()
 		r.restartImport(false)
 		r.updateServing()
+	case p.importing() && !r.mayAddToCopy(from):
+		r.restartImport(true)
 	case p.importing():
 		p.stateTerm, p.importedAt = piece.Term, r.now
 		r.importChunk(piece.Chunk)

@@ -51,6 +51,7 @@ type Replica struct {
 	membership
 	journal     journal
 	standing    standing
+	histories   histories
 	election    election
 	replacement replacement
 	office      office
@@ -114,10 +115,10 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 
 // receive handles a message that from wrote, by whichever way it came.
 func (r *Replica) receive(from uint64, m *wire.Message) {
-	if !wellFormed(m) {
+	if !wellFormed(m) || !r.screen(r.peer(from), m) {
 		return
 	}
-	if m.Roster != nil {
+	if m.Roster != nil && !r.isForeign(m.Roster) {
 		r.adoptRoster(m.Roster)
 	}
 	p := r.peer(from)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -31,9 +32,6 @@ func (s *standing) admitted() bool  { return s.level != wire.Standing_STANDING_U
 func (s *standing) confirmed() bool { return s.level == wire.Standing_STANDING_CONFIRMED }
 
 func (r *Replica) startStanding(from storage.Recovered) {
-	if from.State.Provisional && r.applied() > 0 {
-		r.noteHash(r.applied()) // the others may have been restored from another backup
-	}
 	// A founding vote is not enough: the founding may have been cut short, or have come too late.
 	if r.cfg.TrustDisk && from.State.Whole && !from.State.Provisional && from.Base.Index+uint64(len(from.Entries)) > 0 {
 		r.standing.level = wire.Standing_STANDING_CONFIRMED
@@ -41,9 +39,9 @@ func (r *Replica) startStanding(from storage.Recovered) {
 }
 
 // noteTerm ends the trust in this run if others have gone on without it, on an operator's
-// word. Its history may conflict with theirs, which catching up will show.
+// word. Until their first entry is logged, their lineage does not show whether its history conflicts.
 func (r *Replica) noteTerm(term uint64) {
-	if r.standing.admitted() && term/termsAnEra > r.term/termsAnEra {
+	if r.standing.admitted() && lineage.Era(term) > lineage.Era(r.term) {
 		r.standing, r.gossip.urgent = standing{}, true
 		r.updateServing()
 	}

@@ -22,9 +22,11 @@ func (r *Replica) whyNotServing() string {
 		return "leaving: this replica is about to be removed"
 	case r.gossip.diverged:
 		return divergedAdvice
+	case r.mayBeAbandoned():
+		return r.describeConflict()
 	case r.puller.importing():
 		return "catching up: copying state from a peer"
-	case !r.standing.confirmed():
+	case !r.standing.confirmed() || !r.store.Lineage().Named():
 		return "restarted: waiting to catch up and be confirmed by the others"
 	case leader != nil && leader.report.FirstIndex > r.tail.last().Index+1:
 		return "catching up: too far behind the leader"
@@ -78,8 +80,11 @@ func (r *Replica) Status() *service.Status {
 	if r.cutOff {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
 	}
-	if s.Leader == raft.None && r.self != nil && !r.stopping && !r.gossip.diverged {
-		if _, obstacle := r.unanimousVoters(); obstacle != "" {
+	if s.Leader == raft.None && r.self != nil && !r.stopping && !r.gossip.diverged && !r.mayBeAbandoned() {
+		_, obstacle := r.unanimousVoters()
+		if obstacle != "" && r.conflictingVoters() > 0 {
+			s.Waiting = r.describeConflict() + "; meanwhile " + obstacle
+		} else if obstacle != "" {
 			s.Waiting = obstacle
 		} else if r.cutOff {
 			s.Waiting = "cut off from the majority"

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/quarrystone/steadyhand/internal/lineage"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -15,8 +16,7 @@ import (
 const (
 	// maxFoundingRevision leaves room to count on.
 	maxFoundingRevision = 1 << 62
-	// A new cluster's log begins at a multiple of foundingIndex. Members that were given different
-	// states then begin at the same index, where they compare their hashes.
+	// A new cluster's log begins at a multiple of foundingIndex.
 	foundingIndex = 1 << 32
 )
 
@@ -73,5 +73,6 @@ func (s *Store) CompactAt(rev int64) error {
 func (s *Store) Refound() (index, term uint64) {
 	s.index, s.term, s.alarms = s.index-s.index%foundingIndex+foundingIndex, 1, alarms{}
 	s.ForgetRoster()
+	s.lineage = lineage.Restored(s.digest(), s.index, s.term)
 	return s.index, s.term
 }

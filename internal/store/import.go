@@ -85,7 +85,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	}
 	s.arriving, s.arrived = append(s.arriving[:chunk.before.Bytes], chunk.smallState...), chunk.before.after(chunk.smallState)
 	if h.Final {
-		s.ending = &ending{smallState: s.arriving}
+		s.ending = &ending{smallState: s.arriving, format: h.Format}
 		if h.Next.Horizon == overtaken {
 			s.ending.sweep = newSweep(s.arriving)
 		}
@@ -97,6 +97,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 // An ending is what remains of an import once every chunk has come.
 type ending struct {
 	smallState []byte
+	format     uint8
 	sweep      *sweep // of the list that it begins with, if any
 }
 
@@ -118,7 +119,7 @@ func (s *Store) FinishImport(budget int) (done bool, err error) {
 		e.smallState = e.sweep.list.rest
 	}
 	s.ending = nil
-	if err := s.importSmallState(e.smallState); err != nil {
+	if err := s.importSmallState(e.smallState, e.format); err != nil {
 		return false, err
 	}
 	s.partial = false

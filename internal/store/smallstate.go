@@ -13,7 +13,7 @@ import (
 // The small state is everything but the records. It ends an export, and replaces the
 // importer's own. This file reads it, and smallexport.go writes it.
 
-func (s *Store) importSmallState(data []byte) error {
+func (s *Store) importSmallState(data []byte, format uint8) error {
 	d := &decoder{rest: data}
 	hash, index, term, rev := d.uint(), d.uint(), d.uint(), d.int()
 	newest := s.rev
@@ -24,7 +24,7 @@ func (s *Store) importSmallState(data []byte) error {
 	for n := d.count(); n > 0 && !d.short; n-- {
 		s.leases.add(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
 	}
-	ok := s.sessions.restore(d) && s.importRoster(d)
+	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
 	if !ok || !s.importAccess(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
 		return fmt.Errorf("%w: malformed small state", ErrCorrupt)
@@ -33,6 +33,7 @@ func (s *Store) importSmallState(data []byte) error {
 		return fmt.Errorf("%w: the state's hash is %016x, but the exporter's was %016x", ErrCorrupt, got, hash)
 	}
 	s.index, s.term = index, term
+	s.lineage = s.lineage.Extend(index, term)
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/invariant"
+	"github.com/quarrystone/steadyhand/internal/lineage"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -43,6 +44,7 @@ type Store struct {
 	roster   *wire.Roster
 	auth     *auth.State
 	alarms   alarms
+	lineage  lineage.Lineage
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
@@ -138,6 +140,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		defer s.assertApplied(s.counters)
 	}
 	s.index, s.term = index, term
+	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	firstSeq := s.nextSeq
 	prefetched := 0

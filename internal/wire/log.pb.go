@@ -119,6 +119,7 @@ type Roster struct {
 	Version       uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`          // the founders by name, then the others as they were added
 	Removed       []uint64  `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"` // the latest to leave. An ID is never used again.
+	Lineage       *Lineage  `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`         // of the log in which it was made; absent for the founders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +175,151 @@ func (x *Roster) GetRemoved() []uint64 {
 	return nil
 }
 
+func (x *Roster) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// A Lineage identifies a history up to one entry. Package lineage explains it.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Name          uint64                 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`
+	Forks         []*Fork                `protobuf:"bytes,3,rep,name=forks,proto3" json:"forks,omitempty"`
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_wire_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lineage) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Lineage) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Lineage) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *Lineage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Lineage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// A Fork is the start of an era: the term of its first entry, and the entry before that.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_internal_wire_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Fork) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Fork) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Fork) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -188,7 +334,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +346,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +359,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetId() uint64 {
@@ -274,7 +420,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_wire_log_proto_msgTypes[3]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +432,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[3]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +445,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Change) GetBatch() *Batch {
@@ -356,7 +502,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_wire_log_proto_msgTypes[4]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +514,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[4]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +527,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetBoot() uint64 {
@@ -411,17 +557,18 @@ type Tick struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The clock that the leader measured from. A tick whose from_ms is not the present clock
 	// is ignored, so that no stretch of time counts twice.
-	FromMs        int64 `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	ElapsedMs     int64 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	HistoryBytes  int64 `protobuf:"varint,3,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
-	QuotaBytes    int64 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	FromMs        int64  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ElapsedMs     int64  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	HistoryBytes  int64  `protobuf:"varint,3,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	QuotaBytes    int64  `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	HistoryName   uint64 `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"` // a random name for the history, if it has none yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +580,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +593,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tick) GetFromMs() int64 {
@@ -477,6 +624,13 @@ func (x *Tick) GetQuotaBytes() int64 {
 	return 0
 }
 
+func (x *Tick) GetHistoryName() uint64 {
+	if x != nil {
+		return x.HistoryName
+	}
+	return 0
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
@@ -488,11 +642,23 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12/\n" +
 	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
-	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\"o\n" +
+	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\"\xa3\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\x06R\aremoved\"\xa3\x01\n" +
+	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
+	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\"\x8c\x01\n" +
+	"\aLineage\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
+	"\x05forks\x18\x03 \x03(\v2\x15.steadyhand.wire.ForkR\x05forks\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"V\n" +
+	"\x04Fork\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xa3\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -512,14 +678,15 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Batch\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
-	"\bcommands\x18\x03 \x03(\v2\x17.steadyhand.api.CommandR\bcommands\"\x84\x01\n" +
+	"\bcommands\x18\x03 \x03(\v2\x17.steadyhand.api.CommandR\bcommands\"\xa7\x01\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\x12#\n" +
 	"\rhistory_bytes\x18\x03 \x01(\x03R\fhistoryBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
-	"quotaBytesB1Z/github.com/quarrystone/steadyhand/internal/wireb\x06proto3"
+	"quotaBytes\x12!\n" +
+	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryNameB1Z/github.com/quarrystone/steadyhand/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -533,29 +700,33 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: steadyhand.wire.Entry
 	(*Roster)(nil),      // 1: steadyhand.wire.Roster
-	(*Member)(nil),      // 2: steadyhand.wire.Member
-	(*Change)(nil),      // 3: steadyhand.wire.Change
-	(*Batch)(nil),       // 4: steadyhand.wire.Batch
-	(*Tick)(nil),        // 5: steadyhand.wire.Tick
-	(*api.Command)(nil), // 6: steadyhand.api.Command
+	(*Lineage)(nil),     // 2: steadyhand.wire.Lineage
+	(*Fork)(nil),        // 3: steadyhand.wire.Fork
+	(*Member)(nil),      // 4: steadyhand.wire.Member
+	(*Change)(nil),      // 5: steadyhand.wire.Change
+	(*Batch)(nil),       // 6: steadyhand.wire.Batch
+	(*Tick)(nil),        // 7: steadyhand.wire.Tick
+	(*api.Command)(nil), // 8: steadyhand.api.Command
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
-	4, // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
-	5, // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
-	3, // 2: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
-	2, // 3: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
-	4, // 4: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
-	1, // 5: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
-	6, // 6: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
+	7, // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
+	5, // 2: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
+	4, // 3: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
+	2, // 4: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
+	3, // 5: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
+	6, // 6: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
+	1, // 7: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
+	8, // 8: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -569,7 +740,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

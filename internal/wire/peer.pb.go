@@ -220,6 +220,7 @@ type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
 	ToBoot        uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
+	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`              // of the sender's state and log
 	Raft          *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
 	Forward       *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // may come with holders
 	ReadRequest   *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
@@ -281,6 +282,13 @@ func (x *Message) GetToBoot() uint64 {
 		return x.ToBoot
 	}
 	return 0
+}
+
+func (x *Message) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 func (x *Message) GetRaft() *Raft {
@@ -1564,10 +1572,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
-	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\x84\x06\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xb8\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
-	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
+	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x122\n" +
+	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12)\n" +
 	"\x04raft\x18\x03 \x01(\v2\x15.steadyhand.wire.RaftR\x04raft\x120\n" +
 	"\aforward\x18\x04 \x01(\v2\x16.steadyhand.wire.BatchR\aforward\x12=\n" +
 	"\fread_request\x18\x05 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\vreadRequest\x129\n" +
@@ -1746,40 +1755,42 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Fetch)(nil),      // 15: steadyhand.wire.Fetch
 	(*Piece)(nil),      // 16: steadyhand.wire.Piece
 	(*Roster)(nil),     // 17: steadyhand.wire.Roster
-	(*Batch)(nil),      // 18: steadyhand.wire.Batch
-	(*api.Vitals)(nil), // 19: steadyhand.api.Vitals
-	(*Member)(nil),     // 20: steadyhand.wire.Member
+	(*Lineage)(nil),    // 18: steadyhand.wire.Lineage
+	(*Batch)(nil),      // 19: steadyhand.wire.Batch
+	(*api.Vitals)(nil), // 20: steadyhand.api.Vitals
+	(*Member)(nil),     // 21: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	17, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
-	5,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	18, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	10, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	10, // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	11, // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	14, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	15, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	16, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	19, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	13, // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	8,  // 11: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	9,  // 12: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	4,  // 13: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	17, // 14: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	3,  // 15: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	6,  // 16: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	7,  // 17: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	7,  // 18: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 19: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	12, // 20: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	20, // 21: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 22: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	6,  // 23: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 1: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	5,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
+	19, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	10, // 4: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	10, // 5: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	11, // 6: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	14, // 7: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	15, // 8: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	16, // 9: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	20, // 10: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	13, // 11: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	8,  // 12: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	9,  // 13: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	4,  // 14: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	17, // 15: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	3,  // 16: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	6,  // 17: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	7,  // 18: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	7,  // 19: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 20: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	12, // 21: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	21, // 22: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 23: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	6,  // 24: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/lineage"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// This file keeps replicas with different histories apart. Every message carries its sender's lineage,
+// and one that conflicts is dropped before it has any effect. Such a peer is then absent for every
+// purpose: it is no voter, leader or donor, and its terms and rosters are not taken. Nothing is
+// overwritten on either side, since each may hold the only copy of acknowledged writes.
+
+// histories is what a replica remembers of its own lineage while its store is being replaced.
+type histories struct {
+	own    lineage.Lineage // as last worked out
+	copied lineage.Lineage // that of the state that a copy is adding to
+}
+
+// A peerHistory is what a peer's messages have said of its lineage.
+type peerHistory struct {
+	lineage    lineage.Lineage
+	conflict   lineage.Conflict // with this replica's; it stands until a report shows otherwise
+	conflictAt time.Duration
+}
+
+// batchTag begins every entry that holds a batch.
+var batchTag = func() []byte {
+	empty, _ := (&wire.Entry{Batches: []*wire.Batch{{}}}).MarshalVT()
+	return empty[:len(empty)-1]
+}()
+
+// lineage identifies this replica's state and log. Entries that are not applied count too, because
+// they may have been acknowledged all the same. Those at the end that no client asked for do not.
+func (r *Replica) lineage() lineage.Lineage {
+	if r.puller.importing() {
+		return r.histories.own
+	}
+	l := r.store.Lineage()
+	applied, term := r.store.Applied()
+	last := r.tail.last()
+	for i := applied + 1; i <= last.Index && lineage.Era(term) != lineage.Era(last.Term); i++ {
+		term = r.tail.at(i).GetTerm()
+		l, applied = l.Extend(i, term), i
+	}
+	for i := last.Index; i > applied; i-- {
+		e := r.tail.at(i)
+		// The first entry always counts, so that only an empty log passes for one.
+		if i == 1 || bytes.HasPrefix(e.Data, batchTag) || bytes.HasPrefix(e.Data, changeTag) {
+			l = l.Extend(i, e.GetTerm())
+			break
+		}
+	}
+	r.histories.own = l
+	return l
+}
+
+// screen reports whether a message may be used. The sender is nil if it is not in the roster.
+func (r *Replica) screen(p *peer, m *wire.Message) bool {
+	theirs := lineage.Decode(m.Lineage)
+	if m.Lineage == nil { // it is from a greeting, which has only a roster
+		theirs = lineage.Decode(m.Roster.GetLineage())
+	}
+	conflict := lineage.Compare(r.lineage(), theirs)
+	if p == nil {
+		return conflict == lineage.None
+	}
+	if conflict != lineage.None || m.Report != nil {
+		r.noteConflict(p, conflict)
+	}
+	if conflict != lineage.None || r.opposesLeader(p, theirs, m.Report) {
+		p.knowsMe = false
+		return false
+	}
+	if m.Report != nil || m.Piece != nil {
+		p.history.lineage = theirs
+	}
+	return true
+}
+
+// opposesLeader reports whether a peer's history conflicts with the leader's. A replica that is empty, or
+// far behind, conflicts with neither, and must not catch up from the wrong one.
+func (r *Replica) opposesLeader(p *peer, theirs lineage.Lineage, report *wire.Report) bool {
+	leader := r.reportedLeader()
+	if leader == nil || leader == p || report.GetLeading() && report.Term > leader.report.Term {
+		return false
+	}
+	return lineage.Compare(leader.history.lineage, theirs) != lineage.None
+}
+
+func (r *Replica) noteConflict(p *peer, conflict lineage.Conflict) {
+	h := &p.history
+	h.conflictAt = r.now
+	if h.conflict == conflict {
+		return
+	}
+	h.conflict, r.statusChanged = conflict, true
+	if conflict == lineage.None {
+		r.log.Info("a peer's history no longer conflicts with this replica's", "peer", p.Name)
+		return
+	}
+	r.log.Error(r.describeConflict(), "peer", p.Name)
+	r.updateServing()
+}
+
+// conflictsNow reports whether p is running, with another history.
+func (p *peer) conflictsNow(now time.Duration) bool {
+	return p.history.conflict != lineage.None && now-p.history.conflictAt < health.Freshness
+}
+
+// conflictingVoters counts the voters that were last heard with another history.
+func (r *Replica) conflictingVoters() (n int) {
+	for _, p := range r.peers {
+		if p.history.conflict != lineage.None && !p.Learner {
+			n++
+		}
+	}
+	return n
+}
+
+// mayBeAbandoned reports whether this replica knows of another history, and of no majority for its own.
+// It then answers nothing, not even from its own state.
+func (r *Replica) mayBeAbandoned() bool { return r.conflictingVoters() > 0 && !r.hearsQuorum() }
+
+// describeConflict says who has another history and what to do, or returns "" if nobody has.
+func (r *Replica) describeConflict() string {
+	var names []string
+	var cause lineage.Conflict
+	for _, p := range r.peers {
+		if p.history.conflict != lineage.None {
+			names, cause = append(names, p.Name), p.history.conflict
+		}
+	}
+	switch {
+	case len(names) == 0:
+		return ""
+	case r.conflictingVoters() >= r.quorum:
+		return fmt.Sprintf("this replica's history differs from the majority's (%v): stop it, move its data folder "+
+			"aside, since that may hold writes that the others lack, and start it on an empty one", cause)
+	}
+	return fmt.Sprintf("this replica's history differs from that of %s (%v): stop the members whose history is "+
+		"not wanted, move their data folders aside, and start them on empty ones", strings.Join(names, ", "), cause)
+}
+
+// isForeign reports whether a roster was made in a history that conflicts with this replica's.
+func (r *Replica) isForeign(roster *wire.Roster) bool {
+	return lineage.Compare(r.lineage(), lineage.Decode(roster.GetLineage())) != lineage.None
+}
+
+// emptyStore forgets the state, so that a copy may come from any era.
+func (r *Replica) emptyStore() {
+	r.store.Reset()
+	r.histories.copied = lineage.Lineage{}
+}
+
+// mayAddToCopy reports whether a chunk from a donor can go on top of what the store holds.
+func (r *Replica) mayAddToCopy(donor *peer) bool {
+	h := &r.histories
+	if !h.copied.Empty() && !lineage.SameEra(h.copied, donor.history.lineage) {
+		return false
+	}
+	h.copied = donor.history.lineage
+	return true
+}
+
+// copyIsOutdated reports whether the leader has begun an era since the donor sent what the store holds.
+func (r *Replica) copyIsOutdated() bool {
+	leader, copied := r.reportedLeader(), r.histories.copied
+	return leader != nil && !copied.Empty() && !lineage.SameEra(copied, leader.history.lineage)
+}
+
+// A restoreCensus is what those present at a unanimous election hold, as far as restores are concerned.
+type restoreCensus struct {
+	restored []string // hold a restored state, and nothing more
+	started  []string // have been part of a working cluster
+	logged   bool     // some log has an entry
+}
+
+func (r *Replica) takeRestoreCensus() (c restoreCensus) {
+	count := func(name string, l lineage.Lineage, lastIndex uint64) {
+		switch {
+		case l.JustRestored():
+			c.restored = append(c.restored, name)
+		case l.Named():
+			c.started, c.logged = append(c.started, name), true
+		case lastIndex > 0:
+			c.logged = true
+		}
+	}
+	count(r.name(r.cfg.ID), r.lineage(), r.tail.last().Index)
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			count(p.Name, p.history.lineage, p.report.LastIndex)
+		}
+	}
+	return c
+}
+
+// founding reports whether the election would be a restored cluster's first. A member with another
+// history then holds nothing of this one, and need no more be waited for than if it had been emptied.
+func (c restoreCensus) founding() bool { return len(c.restored) > 0 && !c.logged }
