@@ -392,7 +392,9 @@ type Notice struct {
 	// The members that the cluster has judged slow.
 	Slow []uint64 `protobuf:"fixed64,8,rep,packed,name=slow,proto3" json:"slow,omitempty"`
 	// Left out unless the members or their URLs changed since the last notice.
-	Members       []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
+	// Changes when writes may have been undone, as by a restore. A replica gives it only while serving.
+	HistoryId     uint64 `protobuf:"fixed64,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *Notice) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Notice) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 type Member struct {
@@ -904,7 +913,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x84\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xa3\x02\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -915,7 +924,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\a \x01(\tR\awaiting\x12\x12\n" +
 	"\x04slow\x18\b \x03(\x06R\x04slow\x120\n" +
-	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\"\xed\x01\n" +
+	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x0f \x01(\x06R\thistoryId\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

@@ -46,7 +46,8 @@ type call struct {
 	class         class
 	requireLeader bool
 	command       api.Command
-	session       *session // nil for a read, for a borrowed identity, and until first sent
+	session       *session    // nil for a read, for a borrowed identity, and until first sent
+	history       api.History // in which it has its identity
 	out           response
 
 	began            time.Time
@@ -134,6 +135,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	c.command.Credential, c.logins = r.credential(now), r.account.logins
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
+		c.history = identity.history
 	}
 	for r.await(c); c.err != nil && refusesToken(c.err); r.await(c) {
 		if err := r.logInAgain(ctx, c); err != nil {
@@ -243,6 +245,8 @@ func (r *router) reasonToStop(c *call) error {
 		return c.ctx.Err()
 	case r.closed:
 		return errClosed
+	case c.history.Differs(r.history) && !r.bornAt.IsZero(): // without a leader, the client may yet move
+		return ErrHistoryChanged
 	case c.requireLeader && r.noLeader:
 		return rpctypes.ErrNoLeader
 	}
@@ -261,7 +265,7 @@ func (r *router) abandon(c *call, cause error) error {
 	if errors.Is(cause, errClosed) {
 		cause = context.Canceled // clientv3 would unwrap a gRPC cancellation, and hide the doubt.
 	}
-	id := Identity{c.command.Session, c.command.Sequence, c.command.Born, fingerprint(c.command.Op, c.command.Body)}
+	id := Identity{c.command.Session, c.command.Sequence, c.command.Born, fingerprint(c.command.Op, c.command.Body), c.history}
 	return &UnknownOutcomeError{Identity: id, Cause: cause}
 }
 

@@ -13,6 +13,8 @@
 //     loses its connections all at once comes back spread over a second or two.
 //   - A client that is given most of the members, under the URLs that they advertise, finds the
 //     rest and follows changes to them. Any other keeps to its endpoints; see [api.Directory].
+//   - A client follows its endpoints to a restored cluster, and never mixes the two histories:
+//     watches, and writes in doubt, end with [ErrHistoryChanged].
 //
 // One behaviour differs from etcd's client, which buffers an unread watch without limit. Here a
 // watch runs about a megabyte ahead of its reader and then waits; if the cluster trims what

@@ -93,7 +93,7 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		// The delay between dials limits how often this can happen, so it needs no budget.
 		c.mayRun, c.paid = true, len(c.copies) == 0
 	}
-	if c.class != read && c.command.Session == 0 && !r.bornIsFresh(now) {
+	if c.class != read && c.command.Session == 0 && !r.bornIsFresh(now) || c.history.Differs(r.history) {
 		return time.Time{}
 	}
 	if c.rush {
@@ -228,7 +228,7 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 		if r.session == nil {
 			r.session = newSession()
 		}
-		c.session = r.session
+		c.session, c.history = r.session, r.history
 		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.begin(), r.born
 	}
 	if c.session != nil {

@@ -18,7 +18,8 @@ type UnknownOutcomeError struct {
 	// Identity lets the write be retried safely; see WithIdentity.
 	Identity Identity
 	// Cause is why the client stopped trying: usually the context's error. If it is
-	// api.ErrForgotten, the cluster no longer knows the outcome either.
+	// api.ErrForgotten, the cluster no longer knows the outcome either. If it is ErrHistoryChanged,
+	// the write belongs to a history that has been replaced, and is never retried in the new one.
 	Cause error
 }
 
@@ -37,9 +38,13 @@ type Identity struct {
 	// The request's fingerprint. Without it, a context passed on by mistake would have later
 	// writes skipped, each answered with the first one's result.
 	fingerprint uint32
+	history     api.History // zero in the shorter text that earlier versions wrote
 }
 
-const identityBytes = 3*8 + 4
+const (
+	identityBytes = 3*8 + 4 + historyBytes
+	historyBytes  = 2 * 8
+)
 
 func fingerprint(op api.Op, body []byte) uint32 {
 	return crc32.Update(uint32(op), crc32.IEEETable, body)
@@ -47,7 +52,8 @@ func fingerprint(op api.Op, body []byte) uint32 {
 
 // String returns the text form.
 func (id Identity) String() string {
-	return fmt.Sprintf("%016x%016x%016x%08x", id.session, id.sequence, id.born, id.fingerprint)
+	return fmt.Sprintf("%016x%016x%016x%08x%016x%016x",
+		id.session, id.sequence, id.born, id.fingerprint, id.history.Cluster, id.history.ID)
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -56,11 +62,15 @@ func (id Identity) MarshalText() ([]byte, error) { return []byte(id.String()), n
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (id *Identity) UnmarshalText(text []byte) error {
 	raw, err := hex.DecodeString(string(text))
+	if len(raw) == identityBytes-historyBytes {
+		raw = append(raw, make([]byte, historyBytes)...)
+	}
 	if err != nil || len(raw) != identityBytes {
 		return fmt.Errorf("steadyhand: %q is not an identity", text)
 	}
 	be := binary.BigEndian
-	*id = Identity{be.Uint64(raw), be.Uint64(raw[8:]), be.Uint64(raw[16:]), be.Uint32(raw[24:])}
+	history := api.History{Cluster: be.Uint64(raw[28:]), ID: be.Uint64(raw[36:])}
+	*id = Identity{be.Uint64(raw), be.Uint64(raw[8:]), be.Uint64(raw[16:]), be.Uint32(raw[24:]), history}
 	return nil
 }
 

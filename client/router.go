@@ -38,9 +38,10 @@ type router struct {
 	unflushed []*link
 	request   api.Request // scratch space for encoding
 
-	born     uint64    // the newest log index heard of
-	bornAt   time.Time // by the wall clock, which goes on while the machine sleeps
-	revision int64     // of the latest result
+	history  api.History // zero until a replica has been heard serving
+	born     uint64      // the newest log index heard of
+	bornAt   time.Time   // by the wall clock, which goes on while the machine sleeps
+	revision int64       // of the latest result
 	session  *session
 	account  account
 
@@ -174,17 +175,11 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	}
 	now := time.Now()
 	defer r.reroute(now)
-	// A relay keeps its connections when it moves to a restored cluster. What was learnt on them must go.
-	if was := l.notice.GetClusterId(); was != 0 && n.ClusterId != 0 && was != n.ClusterId {
-		r.fail(l, now, fmt.Errorf("it has moved from cluster %x to %x", was, n.ClusterId))
-		return
+	if err := r.checkHistory(l, n, now); err != nil {
+		r.fail(l, now, err)
 	}
-	for _, other := range r.links {
-		// Hedging across two clusters would apply a write in both.
-		if id := other.notice.GetClusterId(); other != l && id != 0 && n.ClusterId != 0 && id != n.ClusterId {
-			r.fail(l, now, fmt.Errorf("it is in cluster %x, but %s is in %x", n.ClusterId, other.endpoint.name, id))
-			return
-		}
+	if l.closed {
+		return
 	}
 	if l.ready() && (l.notice.Leader == 0) != (n.Leader == 0) {
 		l.leaderNews = now

@@ -60,7 +60,8 @@ const (
 type endpoint struct {
 	name         string
 	address      address
-	member       uint64 // zero until known
+	member       uint64      // zero until known
+	history      api.History // that it was last heard serving
 	link         *link
 	failures     int
 	redialAt     time.Time
@@ -85,6 +86,7 @@ type routes struct {
 	driftAt      time.Time
 	driftTo      *endpoint // being dialled to become home
 
+	ledAt      time.Time // when a connected replica last knew a leader
 	leaderLost time.Time // since when no connected replica has known a leader
 	noLeader   bool      // and that is noLeaderAfter ago
 
@@ -384,7 +386,10 @@ func (r *router) candidate(toBeat grade, now time.Time) (best *endpoint) {
 
 // trackLeader decides whether, as far as the client can see, the cluster has no leader.
 func (r *router) trackLeader(now time.Time) {
-	led := slices.ContainsFunc(r.links, func(l *link) bool { return l.notice.GetLeader() != 0 && l.grade != silent })
+	led := slices.ContainsFunc(r.links, (*link).knowsLeader)
+	if led {
+		r.ledAt = now
+	}
 	if led || r.home == nil || r.home.grade == silent {
 		r.leaderLost, r.noLeader = time.Time{}, false
 		return

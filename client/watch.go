@@ -52,10 +52,11 @@ type watch struct {
 	logins, refusals int // as in a call
 
 	// Guarded by router.mu.
-	id    uint64
-	link  *link    // nil between streams
-	inbox [][]byte // the replica pauses the stream when this holds a window
-	ended error
+	id      uint64
+	history api.History // that its revisions are of
+	link    *link       // nil between streams
+	inbox   [][]byte    // the replica pauses the stream when this holds a window
+	ended   error
 }
 
 type unreadResponse struct {
@@ -92,7 +93,7 @@ func (w *watch) run(ctx context.Context) {
 	start := sync.OnceFunc(func() { close(w.started) })
 	defer close(w.out)
 	w.r.mu.Lock()
-	w.cursor.floor = w.r.revision
+	w.cursor.floor, w.history = w.r.revision, w.r.history
 	w.renumber()
 	w.r.mu.Unlock()
 
@@ -210,6 +211,8 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 func (w *watch) tend(now time.Time) error {
 	home := w.r.home
 	switch {
+	case w.history.Differs(w.r.history):
+		return ErrHistoryChanged
 	case w.requireLeader && w.r.noLeader:
 		return rpctypes.ErrNoLeader
 	case w.ended != nil && status.Code(w.ended) != codes.Unavailable:
@@ -237,6 +240,7 @@ func (w *watch) tend(now time.Time) error {
 
 func (w *watch) attach(l *link) error {
 	w.link, w.create.StartRevision = l, w.cursor.next
+	w.history = w.r.history
 	w.cursor.restart()
 	w.logins = w.r.account.logins
 	err := w.send(&api.WatchControl{Open: true, Credential: w.r.credential(time.Now())}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})

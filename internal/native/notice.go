@@ -47,7 +47,7 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 	before, audience := s.announced, s.turns[turn:turn+1]
 	withMembers := before == nil || !slices.EqualFunc(before.Members, status.Members, sameAddress)
 	if withMembers || before.Serving != status.Serving || (before.Leader == 0) != (status.Leader == 0) ||
-		!slices.EqualFunc(before.Members, status.Members, equallySlow) {
+		before.HistoryID != status.HistoryID || !slices.EqualFunc(before.Members, status.Members, equallySlow) {
 		audience, s.announced = s.turns[:], status
 	}
 	frame := noticeFrame(status, withMembers)
@@ -83,7 +83,7 @@ func equallySlow(a, b service.Member) bool { return (a.Slow == "") == (b.Slow ==
 func noticeFrame(s *service.Status, withMembers bool) []byte {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
-		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting,
+		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID,
 	}
 	for _, m := range s.Members {
 		if m.Slow != "" {

@@ -27,7 +27,7 @@ type voter struct {
 	link         *link       // nil between attempts
 	redialAt     time.Time
 	failing      bool
-	cluster      uint64 // the one that it last said it was in
+	history      api.History // that it was last heard serving
 }
 
 func newVoter(url string, config *tls.Config) (*voter, error) {
@@ -189,7 +189,7 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 		n := new(api.Notice)
 		if err = n.UnmarshalVTUnsafe(message); err == nil && l.main == nil {
 			err = r.noticed(l, n)
-		} else if err == nil && n.ClusterId != r.cluster { // it comes before any answer
+		} else if err == nil && r.history.Differs(n.History()) { // it comes before any answer
 			err = errOtherCluster
 		}
 	case api.Kind_KIND_GOODBYE:

@@ -154,13 +154,16 @@ func (r *Relay) Status() (*service.Status, <-chan struct{}) {
 }
 
 func (r *Relay) publish() {
-	s := &service.Status{ClusterID: r.cluster, MemberID: r.id, Waiting: "this relay reaches no replica that is serving"}
+	s := &service.Status{
+		ClusterID: r.history.Cluster, HistoryID: r.history.ID, MemberID: r.id,
+		Waiting: "this relay reaches no replica that is serving",
+	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice
 		s.Serving, s.Waiting, s.Leader, s.Term, s.Applied, s.Commit = true, n.Waiting, n.Leader, n.Term, l.applied, l.applied
 	}
 	old := r.published.Load()
-	if old != nil && old.Serving == s.Serving && old.Leader == s.Leader && old.Term == s.Term {
+	if old != nil && old.Serving == s.Serving && old.Leader == s.Leader && old.Term == s.Term && old.HistoryID == s.HistoryID {
 		r.published.Store(&publishedStatus{s, old.changed})
 		return
 	}

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,10 +36,11 @@ const (
 type routes struct {
 	voters    []*voter // those configured, and then those found
 	directory api.Directory
-	cluster   uint64
-	best      grade // of any link
-	moved     bool  // some link's grade has changed since calls and watches were last moved
-	chosen    *link // for the calls of this pass of the loop, which then share a packet
+	history   api.History // zero until a voter has been heard serving
+	ledAt     time.Time   // when a voter of that history last knew a leader
+	best      grade       // of any link
+	moved     bool        // some link's grade has changed since calls and watches were last moved
+	chosen    *link       // for the calls of this pass of the loop, which then share a packet
 	turn      int
 }
 
@@ -88,11 +88,18 @@ func (r *Relay) drop(v *voter, why error) {
 }
 
 func (r *Relay) noticed(l *link, n *api.Notice) error {
-	// A command sent again to another cluster would be applied in both.
-	if r.cluster = cmp.Or(r.cluster, n.ClusterId); n.ClusterId != 0 && n.ClusterId != r.cluster {
-		return r.meetStranger(l.voter, n.ClusterId)
+	// A command sent again in another history would be applied in both.
+	switch theirs := n.History(); {
+	case r.history.Differs(theirs) && n.Serving && n.Leader != 0:
+		return r.meetStranger(l.voter, theirs)
+	case r.history.Differs(theirs):
+		return fmt.Errorf("it is in %v, and this relay serves %v", theirs, r.history)
+	case n.Serving:
+		r.history, l.voter.history = r.history.Or(theirs), theirs
 	}
-	l.voter.cluster = n.ClusterId
+	if n.Leader != 0 {
+		r.ledAt = r.now
+	}
 	if l.notice == nil {
 		r.cfg.Log.Info("connected to a replica", "endpoint", l.voter.url)
 	}
@@ -107,27 +114,29 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 	return nil
 }
 
-// meetStranger returns the reason to leave a voter of another cluster. Once most of the configured
-// endpoints are in that one, and this relay's own has no leader, it has been restored or founded
-// again. Then the relay begins afresh, as if restarted: no call or watch is carried over.
-func (r *Relay) meetStranger(v *voter, cluster uint64) error {
-	if v.cluster != cluster {
-		v.cluster, v.failing = cluster, false // so that this reason is logged too
+// meetStranger returns the reason to leave a voter of another history, which has a leader. If that has
+// replaced the relay's own, the relay begins afresh instead, as if restarted: no call or watch is
+// carried over, and its clients are told of the change.
+func (r *Relay) meetStranger(v *voter, history api.History) error {
+	if v.history != history {
+		v.history, v.failing = history, false // so that this reason is logged too
 	}
-	strangers := 0
+	rival := api.Rival{History: history, Configured: len(r.cfg.Endpoints), Leaderless: r.now.Sub(r.ledAt)}
 	for _, configured := range r.voters[:len(r.cfg.Endpoints)] {
-		if configured.cluster == cluster {
-			strangers++
+		if configured.history == history {
+			rival.Serving++
 		}
 	}
-	if 2*strangers <= len(r.cfg.Endpoints) || slices.ContainsFunc(r.voters, mayKnowLeader) {
-		return fmt.Errorf("it is in cluster %x, and this relay serves %x", cluster, r.cluster)
+	led := slices.ContainsFunc(r.voters, func(other *voter) bool { return other != v && mayKnowLeader(other) })
+	if led || !rival.Replaces(r.history) {
+		return fmt.Errorf("it is in %v, and this relay serves %v", history, r.history)
 	}
-	r.cfg.Log.Warn("the endpoints are now another cluster; serving that", "was", fmt.Sprintf("%x", r.cluster), "now", fmt.Sprintf("%x", cluster))
+	r.cfg.Log.Warn("the endpoints now have another history; serving that", "was", r.history.String(), "now", history.String())
 	for _, each := range r.voters {
 		r.drop(each, nil)
 	}
-	r.voters, r.directory, r.cluster = r.voters[:len(r.cfg.Endpoints)], api.Directory{}, cluster
+	r.voters, r.directory = r.voters[:len(r.cfg.Endpoints)], api.Directory{}
+	r.history, r.ledAt = history, r.now
 	r.reroute()
 	return nil
 }

@@ -4,14 +4,17 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
+var own, other = api.History{Cluster: 1}, api.History{Cluster: 2}
+
 func TestARelayLeavesItsClusterOnlyForAMajorityAndWithoutALeader(t *testing.T) {
-	const own, other = 1, 2
 	for name, c := range map[string]struct {
 		strangers int
 		links     []grade // to its own cluster
-		want      uint64
+		want      api.History
 	}{
 		"half of the endpoints":        {2, []grade{unusable}, own},
 		"its own has a leader":         {3, []grade{fit}, own},
@@ -24,21 +27,20 @@ func TestARelayLeavesItsClusterOnlyForAMajorityAndWithoutALeader(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.cluster, r.best = own, slices.Min(c.links)
+		r.history, r.best = own, slices.Min(c.links)
 		for _, g := range c.links {
 			r.voters = append(r.voters, &voter{link: &link{grade: g, cancel: func() {}}})
 		}
 		for _, v := range r.voters[:c.strangers] {
 			err = r.meetStranger(v, other)
 		}
-		if r.cluster != c.want || (err == nil) != (c.want == other) {
-			t.Errorf("%s: it serves cluster %d, want %d; the error is %v", name, r.cluster, c.want, err)
+		if r.history != c.want || (err == nil) != (c.want == other) {
+			t.Errorf("%s: it serves %v, want %v; the error is %v", name, r.history, c.want, err)
 		}
 	}
 }
 
 func TestOnlyConfiguredEndpointsInOneClusterMoveARelay(t *testing.T) {
-	const own = 1
 	for name, clusters := range map[string][]uint64{ // of the three configured, and then of two found; 0 is not heard from
 		"they are in different clusters": {2, 3, 4, 0, 0},
 		"the others were only found":     {2, 0, 0, 2, 2},
@@ -47,25 +49,24 @@ func TestOnlyConfiguredEndpointsInOneClusterMoveARelay(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.cluster, r.best, r.voters = own, unusable, append(r.voters, new(voter), new(voter))
+		r.history, r.best, r.voters = own, unusable, append(r.voters, new(voter), new(voter))
 		for i, v := range r.voters {
-			if clusters[i] != 0 && r.meetStranger(v, clusters[i]) == nil {
-				t.Errorf("%s: voter %d moved it to cluster %d", name, i, r.cluster)
+			if clusters[i] != 0 && r.meetStranger(v, api.History{Cluster: clusters[i]}) == nil {
+				t.Errorf("%s: voter %d moved it to %v", name, i, r.history)
 			}
 		}
 	}
 }
 
 func TestOneConfiguredEndpointWithALeaderKeepsARelay(t *testing.T) {
-	const own, other = 1, 2
 	r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.cluster, r.best, r.voters[2].link = own, fit, &link{grade: fit, cancel: func() {}}
+	r.history, r.best, r.voters[2].link = own, fit, &link{grade: fit, cancel: func() {}}
 	for i, v := range r.voters[:2] {
 		if r.meetStranger(v, other) == nil {
-			t.Errorf("voter %d moved it to cluster %d", i, r.cluster)
+			t.Errorf("voter %d moved it to %v", i, r.history)
 		}
 	}
 }

@@ -76,6 +76,9 @@ func (r *Replica) Status() *service.Status {
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff,
 	}
+	if r.serving {
+		s.HistoryID = r.store.Lineage().ID()
+	}
 	s.Members = make([]service.Member, 0, len(r.roster.Members))
 	if r.cutOff {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere

@@ -111,6 +111,7 @@ type WatchStream interface {
 // Status is what one replica knows of itself and its cluster.
 type Status struct {
 	ClusterID, MemberID uint64
+	HistoryID           uint64 // as in api.Notice
 	Leader, Term        uint64 // Leader is 0 when none is known
 	Commit, Applied     uint64
 	Revision            int64

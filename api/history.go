@@ -1,0 +1,50 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// strandedAfter is far longer than an election, so a cluster without a leader for this long is broken.
+const strandedAfter = 10 * time.Second
+
+// A History names the sequence of writes that a replica serves. Revisions, log indexes and the results of
+// writes have a meaning only within one. A restore begins another, and so does an operator who accepts
+// the risk of losing writes. A part that is zero is not known.
+type History struct{ Cluster, ID uint64 }
+
+// History returns what the notice says of its sender's history.
+func (n *Notice) History() History { return History{n.GetClusterId(), n.GetHistoryId()} }
+
+// Differs reports whether two histories are known not to be the same.
+func (h History) Differs(other History) bool {
+	differ := func(a, b uint64) bool { return a != 0 && b != 0 && a != b }
+	return differ(h.Cluster, other.Cluster) || differ(h.ID, other.ID)
+}
+
+// Or fills in the unknown parts of h from a history that does not differ from it.
+func (h History) Or(other History) History {
+	return History{cmp.Or(h.Cluster, other.Cluster), cmp.Or(h.ID, other.ID)}
+}
+
+func (h History) String() string { return fmt.Sprintf("cluster %x, history %x", h.Cluster, h.ID) }
+
+// A Rival is another history, which has a leader, as seen by a client or a relay whose own has none.
+type Rival struct {
+	History History
+	// Of the Configured endpoints, so many were last heard Serving it.
+	Serving, Configured int
+	// Leaderless is the time since the client last knew of a leader in its own history.
+	Leaderless time.Duration
+}
+
+// Replaces reports whether to leave one's own history for the rival. One of the same cluster has
+// succeeded it. One of another cluster may be only a mistake in the list of endpoints, so it must have
+// most of them, or else have been the only one with a leader for a long time.
+func (r Rival) Replaces(own History) bool {
+	if r.History.Cluster == own.Cluster {
+		return true
+	}
+	return 2*r.Serving > r.Configured || r.Serving > 0 && r.Leaderless >= strandedAfter
+}

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.uber.org/zap"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// ErrHistoryChanged ends a watch, or a write whose outcome is unknown, that began before the cluster was
+// restored from a backup or made to go on at the risk of losing writes. What the client saw before may have
+// been undone, and revisions may be used again, so the application should read afresh whatever it keeps.
+var ErrHistoryChanged = errors.New("steadyhand: the cluster was restored, or went on after accept-risk; " +
+	"earlier revisions and results may no longer hold")
+
+// A client uses one history at a time, since a write sent to two would be applied in both, and a watch
+// that moved between them would skip or invent events.
+
+// checkHistory takes a notice, and returns an error if its link must be closed. If the link shows that
+// the client's history has been replaced, the client moves to the new one, and dials afresh.
+func (r *router) checkHistory(l *link, n *api.Notice, now time.Time) error {
+	theirs := n.History()
+	if n.Serving {
+		l.endpoint.history = theirs
+	}
+	if !r.history.Differs(theirs) {
+		if n.Serving {
+			r.history = r.history.Or(theirs)
+		}
+		return nil
+	}
+	led := slices.ContainsFunc(r.links, func(other *link) bool { return other != l && other.knowsLeader() })
+	if !led && n.Serving && n.Leader != 0 && r.rival(theirs, now).Replaces(r.history) {
+		r.changeHistory(theirs, now)
+		return nil
+	}
+	return fmt.Errorf("it is in %v, and this client uses %v", theirs, r.history)
+}
+
+func (l *link) knowsLeader() bool { return l.notice.GetLeader() != 0 && l.grade != silent }
+
+func (r *router) rival(history api.History, now time.Time) api.Rival {
+	rival := api.Rival{History: history, Configured: len(r.names), Leaderless: now.Sub(r.ledAt)}
+	for _, e := range r.endpoints {
+		if e.history == history && slices.Contains(r.names, e.name) {
+			rival.Serving++
+		}
+	}
+	return rival
+}
+
+// changeHistory forgets all that was learnt of the old history. Watches, and writes that may have run
+// there, keep its name, and so end with ErrHistoryChanged. Other calls start again.
+func (r *router) changeHistory(to api.History, now time.Time) {
+	r.cli.GetLogger().Warn("the cluster's history has changed", zap.Stringer("was", r.history), zap.Stringer("now", to))
+	for len(r.links) > 0 {
+		r.drop(r.links[0])
+	}
+	r.history, r.ledAt = to, now
+	r.session, r.directory, r.changed = nil, api.Directory{}, true
+	r.useEndpoints(r.names)
+	for _, e := range r.endpoints {
+		if e.history == to {
+			e.failures, e.redialAt = 0, time.Time{}
+		}
+	}
+	for _, c := range r.calls {
+		if !c.done && (c.class != write || !c.mayRun && len(c.copies) == 0) {
+			c.history, c.session, c.command.Session = api.History{}, nil, 0
+		}
+	}
+}
