@@ -266,6 +266,46 @@ func TestAMemberRestoredFromAnotherBackupNeverServes(t *testing.T) {
 	}
 }
 
+// The wrong file has the higher index, which would win an election.
+func TestABackupOfAnEarlierRestoreDoesNotTakeOver(t *testing.T) {
+	dir := t.TempDir()
+	right, wrong := filepath.Join(dir, "right"), filepath.Join(dir, "wrong")
+	save := func(c *local.Cluster, file string) {
+		_, err := connect(t, c.Endpoints()...).Put(patient(t), "file", file)
+		must(t, err)
+		snapshotJSON(t, "save", file, endpointsFlag(c))
+	}
+	save(localtest.Start(t, 1), right)
+	save(localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", right} }), wrong)
+
+	files := []string{wrong, right, right}
+	c, err := local.Start(local.Config{Binary: localtest.Binary(t), Replicas: 3, Flags: []string{"--keep-stock-clients"},
+		Prepare: func(i int, identity []string) error {
+			snapshotJSON(t, append([]string{"restore", files[i]}, identity...)...)
+			return nil
+		}})
+	must(t, err)
+	t.Cleanup(func() { c.Stop() })
+	requireRight := func(members ...int) {
+		must(t, c.WaitServing(patient(t), members...))
+		for _, i := range members {
+			resp, err := connect(t, c.Endpoints()[i]).Get(patient(t), "file")
+			if err != nil || string(resp.Kvs[0].Value) != right {
+				t.Fatalf("%s answered %v, %v", c.Name(i), resp, err)
+			}
+		}
+	}
+	requireRight(1, 2)
+	awaitStatus(t, c, 1, "r1 says: this replica's history differs from the majority's", "the same file", "folder aside")
+	if log := c.Log(1); !strings.Contains(log, "history differs from that of r1") {
+		t.Errorf("the others do not say so:\n%s", log)
+	}
+
+	must(t, c.Wipe(0))
+	must(t, c.Restart(0))
+	requireRight(0, 1, 2)
+}
+
 func TestABackupWithoutAQuorumSaysSo(t *testing.T) {
 	c := localtest.Start(t, 3, "--keep-stock-clients")
 	plant(t, c)()

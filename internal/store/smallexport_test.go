@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -155,6 +156,8 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	from, to := fleetStore(t, 100, 50), newStore(t)
 	chunk, _ := from.Export(nil, nil)
 	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes)
+	at := bytes.LastIndex(old, from.exportLineage(nil)) // that format had none
+	old = slices.Delete(old, at, at+len(from.exportLineage(nil)))
 	old[0] = version.OldestState
 	_, final, err := to.Import(binary.LittleEndian.AppendUint32(old, crc32.Checksum(old, castagnoli)))
 	if err != nil || !final || to.Hash() != from.Hash() {
