@@ -351,3 +351,28 @@ func TestAHugeResponseOnItsWayHoldsUpNoWrite(t *testing.T) {
 	release()
 	must(t, <-read)
 }
+
+// One of its two endpoints is a forgotten member of the old cluster, so the new one never has most of them.
+func TestARelayLeavesAForgottenMemberAndTellsItsClients(t *testing.T) {
+	c := localtest.Start(t, 3)
+	restored := localtest.Start(t, 1)
+	restored.Kill(0)
+	url, _ := startRelayTo(t, []string{c.Endpoints()[0], restored.Endpoints()[0]})
+	ctx, cli := patient(t), connect(t, client.New, url, "")
+	watch := cli.Watch(ctx, "k", clientv3.WithRev(1))
+	before, err := cli.Put(ctx, "k", "old")
+	must(t, err)
+	<-watch
+
+	c.Kill(1)
+	c.Kill(2)
+	must(t, restored.Restart(0))
+	after, err := cli.Get(ctx, "k")
+	must(t, err)
+	if len(after.Kvs) != 0 || after.Header.ClusterId == before.Header.ClusterId {
+		t.Errorf("the answer is from the old cluster: %v", after)
+	}
+	if resp := <-watch; resp.Err() == nil || !strings.Contains(resp.Err().Error(), "was restored") {
+		t.Errorf("the watch got %v and %v", resp.Events, resp.Err())
+	}
+}
