@@ -220,7 +220,6 @@ type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
 	ToBoot        uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
-	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`              // of the sender's state and log
 	Raft          *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
 	Forward       *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // may come with holders
 	ReadRequest   *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
@@ -236,6 +235,7 @@ type Message struct {
 	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
 	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
+	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,13 +282,6 @@ func (x *Message) GetToBoot() uint64 {
 		return x.ToBoot
 	}
 	return 0
-}
-
-func (x *Message) GetLineage() *Lineage {
-	if x != nil {
-		return x.Lineage
-	}
-	return nil
 }
 
 func (x *Message) GetRaft() *Raft {
@@ -392,6 +385,13 @@ func (x *Message) GetRoster() *Roster {
 func (x *Message) GetHolders() []uint64 {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *Message) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -1575,8 +1575,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xb8\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
-	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x122\n" +
-	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12)\n" +
+	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
 	"\x04raft\x18\x03 \x01(\v2\x15.steadyhand.wire.RaftR\x04raft\x120\n" +
 	"\aforward\x18\x04 \x01(\v2\x16.steadyhand.wire.BatchR\aforward\x12=\n" +
 	"\fread_request\x18\x05 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\vreadRequest\x129\n" +
@@ -1595,7 +1594,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
 	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
-	"\aholders\x18\r \x03(\x06R\aholders\"t\n" +
+	"\aholders\x18\r \x03(\x06R\aholders\x122\n" +
+	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\"t\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1755,28 +1755,28 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Fetch)(nil),      // 15: steadyhand.wire.Fetch
 	(*Piece)(nil),      // 16: steadyhand.wire.Piece
 	(*Roster)(nil),     // 17: steadyhand.wire.Roster
-	(*Lineage)(nil),    // 18: steadyhand.wire.Lineage
-	(*Batch)(nil),      // 19: steadyhand.wire.Batch
-	(*api.Vitals)(nil), // 20: steadyhand.api.Vitals
+	(*Batch)(nil),      // 18: steadyhand.wire.Batch
+	(*api.Vitals)(nil), // 19: steadyhand.api.Vitals
+	(*Lineage)(nil),    // 20: steadyhand.wire.Lineage
 	(*Member)(nil),     // 21: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	17, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
-	18, // 1: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	5,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	19, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	10, // 4: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	10, // 5: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	11, // 6: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	14, // 7: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	15, // 8: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	16, // 9: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	20, // 10: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	13, // 11: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	8,  // 12: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	9,  // 13: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	4,  // 14: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	17, // 15: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	5,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
+	18, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	10, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	10, // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	11, // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	14, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	15, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	16, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	19, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	13, // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	8,  // 11: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	9,  // 12: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	4,  // 13: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	17, // 14: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	20, // 15: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
 	3,  // 16: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
 	6,  // 17: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
 	7,  // 18: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
