@@ -265,7 +265,8 @@ func (r *router) abandon(c *call, cause error) error {
 	if errors.Is(cause, errClosed) {
 		cause = context.Canceled // clientv3 would unwrap a gRPC cancellation, and hide the doubt.
 	}
-	id := Identity{c.command.Session, c.command.Sequence, c.command.Born, fingerprint(c.command.Op, c.command.Body), c.history}
+	sent := &c.command
+	id := Identity{sent.Session, sent.Sequence, sent.Born, fingerprint(sent.Op, sent.Body), c.history}
 	return &UnknownOutcomeError{Identity: id, Cause: cause}
 }
 

@@ -45,6 +45,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [busy-disk](busy-disk.md): a checkpoint gets only what the log leaves of the disk, and segments are not zeroed.
 - [small-disks](small-disks.md): a replica keeps room for one whole checkpoint, since nothing else can free its disk.
 - [restart](restart.md): loading is spread over several goroutines, and a replica that has caught up takes etcd's clients back at once.
+- [lineage](lineage.md): histories have identities, so that those parted by a restore or by `accept-risk` are never merged or served as one.
 - [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
 
 ## etcd's API, and operators

@@ -32,6 +32,7 @@ replica could not derive the ID from its flags, and with the old flags it would 
 
 My first restore went on from the backup's own log index. Members given different files, or two snapshots of one etcd, would then have
 disagreed until they next compared hashes, after the election. Now every restore begins at a round index, and they compare before it.
+That missed a backup of a restored cluster, whose round index is higher; [lineages](lineage.md) have replaced the comparison.
 
 **Moving the leader.** Raft's transfer refuses all writes for up to an election timeout while the target catches up, which is a wait
 on one machine. Here the leader refuses an heir that looks unwell, and pauses for at most 60 ms and four round trips.

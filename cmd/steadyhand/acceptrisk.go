@@ -24,8 +24,10 @@ const (
 members, which takes a member present whose disk is old, empty or damaged. Revisions, and so
 fencing tokens, may then be given out a second time, and a lock may have two holders.
 
-Empty the data folder of every missing member before it returns: its history may conflict
-with the new one.`
+A missing member that returns with writes that the others lack keeps them, and stays out of
+service. Empty the data folder of such a member, once you have kept a copy.
+
+Restart the clients that use etcd's own library: they cannot be told that the history changed.`
 )
 
 func init() { root.AddCommand(acceptRiskCommand()) }

@@ -163,7 +163,8 @@ func (r *Relay) publish() {
 		s.Serving, s.Waiting, s.Leader, s.Term, s.Applied, s.Commit = true, n.Waiting, n.Leader, n.Term, l.applied, l.applied
 	}
 	old := r.published.Load()
-	if old != nil && old.Serving == s.Serving && old.Leader == s.Leader && old.Term == s.Term && old.HistoryID == s.HistoryID {
+	if old != nil && old.Serving == s.Serving && old.Leader == s.Leader && old.Term == s.Term &&
+		old.HistoryID == s.HistoryID {
 		r.published.Store(&publishedStatus{s, old.changed})
 		return
 	}

@@ -131,7 +131,8 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	if led || !rival.Replaces(r.history) {
 		return fmt.Errorf("it is in %v, and this relay serves %v", history, r.history)
 	}
-	r.cfg.Log.Warn("the endpoints now have another history; serving that", "was", r.history.String(), "now", history.String())
+	r.cfg.Log.Warn("the endpoints now have another history; serving that",
+		"was", r.history.String(), "now", history.String())
 	for _, each := range r.voters {
 		r.drop(each, nil)
 	}

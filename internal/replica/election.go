@@ -190,8 +190,8 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	case !founding && len(emptied) > len(r.voters)-r.quorum:
 		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
 	case len(census.started) > 0 && len(emptied)+len(census.restored) > len(r.voters)-r.quorum:
-		obstacle = fmt.Sprintf("waiting for an operator: %s have just been restored, but the longer history of %s would "+
-			"replace theirs; to prevent that, move the latter's data folders aside%s",
+		obstacle = fmt.Sprintf("waiting for an operator: %s have just been restored, but the longer history "+
+			"of %s would replace theirs; to prevent that, move the latter's data folders aside%s",
 			strings.Join(census.restored, ", "), strings.Join(census.started, ", "), riskAdvice)
 	}
 	return voters, obstacle

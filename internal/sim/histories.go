@@ -50,7 +50,8 @@ func (c *Cluster) Audit() error {
 		for _, question := range got.asked {
 			expected, known := want.said[question]
 			if known && got.said[question] != expected {
-				return fmt.Errorf("%s: %s gave %s, and the leader %s", question, c.Machines[i].name, got.said[question], expected)
+				return fmt.Errorf("%s: %s gave %s, and the leader %s",
+					question, c.Machines[i].name, got.said[question], expected)
 			}
 		}
 	}

@@ -45,7 +45,9 @@ func cloneDisks(c *Cluster) (disks []*disk.Mem) {
 
 func serve(machines ...*Machine) func() bool {
 	return func() bool {
-		return !slices.ContainsFunc(machines, func(m *Machine) bool { return !m.Status().Serving || m.Status().Leader == 0 })
+		return !slices.ContainsFunc(machines, func(m *Machine) bool {
+			return !m.Status().Serving || m.Status().Leader == 0
+		})
 	}
 }
 
@@ -79,8 +81,10 @@ func audit(t *testing.T, c *Cluster) {
 func requireApart(t *testing.T, machines ...*Machine) {
 	t.Helper()
 	for _, m := range machines {
-		if s := m.Status(); s.Serving || !strings.Contains(s.Waiting, "history differs") || !strings.Contains(s.Waiting, "aside") {
-			t.Errorf("%s should say that its history differs; serving is %v, and it says %q", m.name, s.Serving, s.Waiting)
+		s := m.Status()
+		if s.Serving || !strings.Contains(s.Waiting, "history differs") || !strings.Contains(s.Waiting, "aside") {
+			t.Errorf("%s should say that its history differs; serving is %v, and it says %q",
+				m.name, s.Serving, s.Waiting)
 		}
 	}
 }
@@ -359,7 +363,8 @@ func TestRandomAcceptedRisksLeaveOneHistory(t *testing.T) {
 	for seed := range *forkSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			cfg := Config{Seed: seed, Replicas: 3 + 2*int(seed%2), Load: Load{Every: 40 * ms, MaxOutstanding: 10, Stock: 1}}
+			cfg := Config{Seed: seed, Replicas: 3 + 2*int(seed%2)}
+			cfg.Load = Load{Every: 40 * ms, MaxOutstanding: 10, Stock: 1}
 			if seed&2 != 0 {
 				cfg.Limits = shortTail()
 			}
