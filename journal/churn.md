@@ -50,7 +50,7 @@ bytes of log and makes a whole record, so the copy never gained. The pace now fo
     sudo steadyhand lab run churn
 
 Five replicas, with their data in memory, 1.9 million keys and 100,000 jobs of 1 KB, for 120 s. One run each, on 32 cores that other work kept
-overloaded (load averages of 50 to 100), so **the latencies mean nothing** and are left out. No run had a violation.
+busy (load averages of 50 to 100 in the last two), so **the latencies mean nothing** and are left out. No run had a violation.
 
 | Server | Wiped, serves after | Paused for 45 s, serves after | Checkpoints finished by each replica | Commands failed |
 |---|--:|--:|---|--:|
