@@ -53,6 +53,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [etcd-compatibility](etcd-compatibility.md): compare with a real etcd, and run Kubernetes' storage tests.
 - [canonical-answers](canonical-answers.md): one header and not two, and no answer from a disk that has not caught up.
 - [etcd-common-suite](etcd-common-suite.md): etcd's own tests run against a record of what etcd does, and each difference has a reason.
+- [robustness](robustness.md): etcd's robustness validators all run, on the committed requests exported from our own log.
 - [etcd-doors](etcd-doors.md): the gateway and locks call the gRPC handlers in the process, and each of etcd's flags is explained or refused.
 - [security](security.md): credentials travel with each command, tokens are sealed and not logged, and TLS runs on the poller.
 - [console](console.md): replicas exchange their figures outside the loop, so any one can describe the slow one.
