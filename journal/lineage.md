@@ -52,6 +52,10 @@ Only the last was built.
 `sim.Audit` asks every replica for each past revision, a watch from the first and a backup, and compares them with the leader's. It is the
 check that still holds once writes may be lost. `TestRandomAcceptedRisksLeaveOneHistory` passed with `-fork-seeds 1000`, three risks each.
 
+**A wrong guess.** The first tests all passed with the rules for donors, for copies across a fork and for rosters taken out, one at a time.
+Each now has a story that fails without it. A further rule, that an abandoned member refuses to be a donor, added nothing and was deleted.
+A copy's era is checked against both the donor's and the leader's, and the tests notice only when both checks are gone.
+
 ## Limits
 
 - A replica that hears nobody from the other history cannot know. It serves serializable reads and watches, as any that is cut off does.

@@ -47,7 +47,7 @@ func (r *Replica) stepDonor() {
 	d.gifts = slices.Delete(d.gifts, 0, 1)
 	piece := &wire.Piece{Fetch: g.fetch, Number: g.pieces, Term: r.term}
 	switch {
-	case r.puller.importing() || r.gossip.diverged || r.mayBeAbandoned() || r.applied() < g.after:
+	case r.puller.importing() || r.gossip.diverged || r.applied() < g.after:
 		piece.End = wire.Piece_END_UNABLE
 	case g.state:
 		r.giveState(&g, piece)

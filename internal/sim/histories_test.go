@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 var forkSeeds = flag.Uint64("fork-seeds", 40, "how many random stories of accepted risks to run")
@@ -199,19 +200,85 @@ func TestTwoRisksAcceptedFromOneStateStayApart(t *testing.T) {
 	}
 }
 
-// The abandoned member has run all along, and hears only the empty one, so it cannot know better.
+// The empty member finds no good donor, and so turns to the peer that has applied the most.
 func TestAnEmptyMemberNeverCopiesFromAnAbandonedOne(t *testing.T) {
-	for wiped := range 4 {
-		c := founded(t, Config{Limits: shortTail()})
-		mustPut(t, c, c.Leader(), 1)
-		missing, m := forgetWrites(t, c, 0), c.Machines[wiped]
-		putMany(t, c, 1, 5)
-		m.Replace(disk.NewMem())
-		c.Link(m, missing).Cut, c.Link(missing, m).Cut = false, false
+	c := founded(t, Config{Limits: shortTail()})
+	old, abandoned := cloneDisks(c), c.Machines[4]
+	putMany(t, c, 1, 200)
+	goOnFrom(t, c, old, c.Machines[:4]...)
+	last := putMany(t, c, 1, 30)
+	abandoned.Start()
+	others := slices.DeleteFunc(followers(c), func(m *Machine) bool { return m == abandoned })
+	empty := others[0]
+	empty.Replace(disk.NewMem())
+	c.overhear = func(from, _ *Machine, m *wire.Message) {
+		if slices.Contains(others[1:], from) && m.Report != nil {
+			m.Report.Unfit = true // so that they are no better donors
+		}
+	}
+	empty.Start()
+	within(t, c, 5*time.Second, "the return", serve(empty))
+	if got, _ := c.Get(empty, 1); got != last {
+		t.Errorf("it read %d, want %d", got, last)
+	}
+	audit(t, c)
+}
+
+// The missing member's log is no better than the one at the fork, and yet is no part of it. Here that is because
+// trusted disks were rolled back; it also happens when an entry of an old term is committed late.
+func TestNoOldStateIsKeptInACopyAcrossAFork(t *testing.T) {
+	c := founded(t, Config{Limits: shortTail(), TrustDisk: true})
+	putMany(t, c, 1, 5)
+	old, present, missing := cloneDisks(c), c.Machines[:4], c.Machines[4]
+	putMany(t, c, 1, 20)
+	c.Run(100 * ms)
+	c.stopChecking()
+	for _, m := range c.Machines {
+		m.PowerOff()
+	}
+	for _, m := range present {
+		m.Replace(old[m.index])
 		m.Start()
-		within(t, c, 5*time.Second, "the return", serve(m))
-		missing.PowerOff()
-		audit(t, c)
+	}
+	within(t, c, 5*time.Second, "an ordinary election", serve(present...))
+	putMany(t, c, 1, 60)
+	disks := cloneDisks(c)
+	disks[0], disks[1] = disk.NewMem(), disk.NewMem()
+	goOnFrom(t, c, disks, present...)
+	missing.Start()
+	within(t, c, 5*time.Second, "the return", func() bool { return missing.store.Revision() > 60 && c.Whole() })
+	audit(t, c)
+}
+
+// A greeting passes on a roster before any message, and the abandoned one may have the higher version.
+func TestAnAbandonedRosterIsNotKept(t *testing.T) {
+	higher := 0
+	for seed := range uint64(6) {
+		c := founded(t, Config{Seed: seed})
+		old := cloneDisks(c)
+		goOnFrom(t, c, old, c.Machines[:3]...)
+		putMany(t, c, 1, 5)
+		abandoned := c.Machines[0].process.roster
+		goOnFrom(t, c, old, c.Machines[2:]...)
+		putMany(t, c, 1, 5)
+		want, empty := c.Leader().process.roster.Version, c.Machines[1]
+		if abandoned.Version > want {
+			higher++
+		}
+		empty.Replace(disk.NewMem())
+		empty.Start()
+		for _, m := range c.Machines[1:] {
+			m.process.post(input{from: c.Machines[0].id, message: &wire.Message{Roster: abandoned}})
+		}
+		within(t, c, 2*time.Second, "the return", serve(empty))
+		for _, m := range c.Machines[1:] {
+			if got := m.process.roster.Version; got != want {
+				t.Errorf("seed %d: %s has roster %d, want %d", seed, m.name, got, want)
+			}
+		}
+	}
+	if higher == 0 {
+		t.Error("the abandoned roster was never the higher, so this tests nothing")
 	}
 }
 

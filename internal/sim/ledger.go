@@ -179,6 +179,9 @@ func (l *ledger) stepped(p *process) {
 	l.checkRoster(p)
 	if s.Serving {
 		l.requireCurrent(p, "serves")
+		if s.HistoryID == 0 {
+			l.c.fail("one history", "%s serves, and cannot tell its clients which history", p.name)
+		}
 		p.lost = false
 	}
 }
