@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/native"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const fakeLatency = 3 * time.Millisecond
@@ -269,6 +270,8 @@ func (r *fakeReplica) Status() (*service.Status, <-chan struct{}) {
 
 func (r *fakeReplica) AcceptRisk(context.Context) error { return errors.New("nothing to accept") }
 
+func (*fakeReplica) Party(_ []byte, address share.Party) share.Party { return address }
+
 func (r *fakeReplica) Submit(call *service.Call) {
 	script := r.cluster.serveAfter(fakeLatency)
 	r.cluster.locked(func() {
@@ -333,7 +336,7 @@ type fakeStream struct {
 	paused, closed bool
 }
 
-func (r *fakeReplica) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
+func (r *fakeReplica) OpenWatch(sink service.WatchSink, _ []byte, _ share.Holder) service.WatchStream {
 	s := &fakeStream{cluster: r.cluster, sink: sink}
 	r.cluster.locked(func() { r.streams = append(r.streams, s) })
 	return s

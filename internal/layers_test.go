@@ -32,7 +32,7 @@ var layers = []string{
 	"store wal checkpoint",
 	"members auth detour lineage",
 	"service wire disk queue poll",
-	"api latency chart version invariant",
+	"api latency chart version invariant share",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
@@ -40,8 +40,8 @@ var onlyImports = map[string]string{
 	"client":  "api",
 	"history": "",
 	"lab":     "api client history secure chart heap",
-	"etcdapi": "api service queue poll",
-	"native":  "api service queue poll",
+	"etcdapi": "api service queue poll share",
+	"native":  "api service queue poll share",
 }
 
 // pure are the packages that the simulator must be able to replay.

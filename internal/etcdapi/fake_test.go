@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -56,6 +57,8 @@ func (b *fakeBackend) Submit(c *service.Call) {
 
 func (b *fakeBackend) AcceptRisk(context.Context) error { return nil }
 
+func (*fakeBackend) Party(_ []byte, address share.Party) share.Party { return address }
+
 func (b *fakeBackend) Snapshot(context.Context, io.Writer) error { return nil }
 func (b *fakeBackend) MoveLeader(context.Context, uint64) error  { return nil }
 
@@ -64,7 +67,7 @@ func (b *fakeBackend) FreshStatus(context.Context) *service.Status {
 	return st
 }
 
-func (b *fakeBackend) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
+func (b *fakeBackend) OpenWatch(sink service.WatchSink, _ []byte, _ share.Holder) service.WatchStream {
 	w := &fakeWatch{sink, make(chan *pb.WatchRequest, 10), make(chan struct{}, 1000), make(chan struct{})}
 	b.watches <- w
 	return w

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -28,7 +29,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	sink := &watchSink{wake: make(chan struct{}, 1)}
 	g.sinks.Store(sink, nil)
 	defer g.sinks.Delete(sink)
-	requests := &watchRequests{stream: g.backend.OpenWatch(sink, credentialOf(ctx))}
+	requests := &watchRequests{stream: g.backend.OpenWatch(sink, credentialOf(ctx), share.Holder{})}
 	defer requests.close()
 	go requests.read(stream, sink)
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -52,7 +53,7 @@ func (b *backend) Submit(c *service.Call) {
 	b.calls = append(b.calls, c)
 }
 
-func (b *backend) OpenWatch(sink service.WatchSink, _ []byte) service.WatchStream {
+func (b *backend) OpenWatch(sink service.WatchSink, _ []byte, _ share.Holder) service.WatchStream {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sources = append(b.sources, &source{sink, make(chan struct{}, 10), make(chan struct{})})
@@ -67,6 +68,8 @@ func (b *backend) Status() (*service.Status, <-chan struct{}) {
 }
 
 func (*backend) AcceptRisk(context.Context) error { return nil }
+
+func (*backend) Party(_ []byte, address share.Party) share.Party { return address }
 
 // A rig is a server in simulated time, with a check at the end that nothing is still counted.
 type rig struct {

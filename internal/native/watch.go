@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 var (
@@ -77,7 +78,7 @@ func (c *conn) openStream(id uint64, credential []byte) error {
 	if s == nil {
 		return err
 	}
-	source := c.server.backend.OpenWatch(s, credential)
+	source := c.server.backend.OpenWatch(s, credential, share.Holder{})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.source = source

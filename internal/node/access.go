@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 // This file, with Pass and Status, makes a node a login.Replica.
@@ -31,6 +32,18 @@ func (n *node) CurrentAuth(ctx context.Context) (*auth.State, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// Party implements service.Backend.
+func (n *node) Party(credential []byte, address share.Party) share.Party {
+	user, err := n.auth.Load().Identify(credential)
+	switch {
+	case err != nil:
+		return share.Strangers
+	case user == nil:
+		return address
+	}
+	return share.User(user.ID())
 }
 
 // publishAuth runs on the loop.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/watch"
 )
@@ -117,7 +118,7 @@ func (n *node) AcceptRisk(ctx context.Context) error {
 	}
 }
 
-func (n *node) OpenWatch(sink service.WatchSink, credential []byte) service.WatchStream {
+func (n *node) OpenWatch(sink service.WatchSink, credential []byte, _ share.Holder) service.WatchStream {
 	w := &watchStream{node: n, sink: sink}
 	open := func(time.Duration) {
 		if w.stream = n.replica.OpenWatch(sink); w.stream != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -143,6 +144,9 @@ func (r *Relay) Submit(call *service.Call) {
 		call.Done(tooBusy)
 	}
 }
+
+// Party implements service.Backend. A relay cannot check a credential, so it goes by address.
+func (r *Relay) Party(_ []byte, address share.Party) share.Party { return address }
 
 var tooBusy = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: refusalRest}
 

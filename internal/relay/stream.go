@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -37,7 +38,7 @@ type stream struct {
 }
 
 // OpenWatch implements service.Backend.
-func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte) service.WatchStream {
+func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, _ share.Holder) service.WatchStream {
 	return &stream{relay: r, sink: sink, credential: bytes.Clone(r.credential(credential))}
 }
 

@@ -9,10 +9,14 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 // MaxRequestBytes is the largest command body, as in etcd.
 const MaxRequestBytes = 1536 << 10
+
+// maxLoginBytes is more than an ordinary name and password take.
+const maxLoginBytes = 2 << 10
 
 // maxRenewalBytes is more than any lease ID takes, however it is encoded.
 const maxRenewalBytes = 32
@@ -31,8 +35,14 @@ type Backend interface {
 	Submit(*Call)
 
 	// OpenWatch starts the equivalent of one etcd Watch stream. The credential is as in a
-	// command.
-	OpenWatch(sink WatchSink, credential []byte) WatchStream
+	// command, and the stream's watchers and requests count against the holder.
+	OpenWatch(sink WatchSink, credential []byte, holder share.Holder) WatchStream
+
+	// Party says who a caller is, for dividing limits, at the cost of a hash at most. The credential
+	// is from Caller.Credential, and the address from share.Address, which is also the result while
+	// authentication is off. It goes by a view of the users that may lag, so it can be the reason
+	// to delay a call or to refuse it for lack of room, but never to deny it.
+	Party(credential []byte, address share.Party) share.Party
 
 	// Status returns a recent view, from local knowledge, which the caller must not
 	// modify. The channel is closed when Serving, Leader, Term, the members or the set of
@@ -49,7 +59,9 @@ type Backend interface {
 type Call struct {
 	// Command's credential is believed, so it must have come from Caller.Credential.
 	Command *api.Command
-	// Client tells one connection from another, so that overload falls on the greedy.
+	// Party is from PartyOf, and Client tells one of its connections from another, so that overload
+	// falls on the greedy.
+	Party  share.Party
 	Client uint64
 	// Repeat says that an earlier copy of the command may have run.
 	Repeat bool
@@ -58,6 +70,18 @@ type Call struct {
 	Timeout time.Duration
 	// Done usually runs on the replica's loop. It must not block, and should be brief.
 	Done func(Answer)
+}
+
+// Holder returns whom the call counts against.
+func (c *Call) Holder() share.Holder { return share.Holder{Party: c.Party, Client: c.Client} }
+
+// PartyOf returns the party for a command. Logins come from strangers by nature, so they are divided
+// by address instead, unless they are larger than any name and password need be.
+func PartyOf(b Backend, c *api.Command, address share.Party) share.Party {
+	if c.Op == api.Op_OP_AUTHENTICATE && len(c.Body) <= maxLoginBytes {
+		return address
+	}
+	return b.Party(c.Credential, address)
 }
 
 // An Answer is the outcome of a call.

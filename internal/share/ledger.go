@@ -1,0 +1,135 @@
+package share
+
+import "sync"
+
+const (
+	// multiple is how many times what is still free a holder may have.
+	multiple = 8
+	// One part in reservedPart of a limit is only for those who hold at most one part in smallPart.
+	// Without that, a few greedy holders who come one after another and never give anything back
+	// would leave nothing.
+	reservedPart = 16
+	smallPart    = 1024
+	// Strangers together may have one part in strangersPart.
+	strangersPart = 16
+)
+
+// A Ledger divides one limit, of bytes or of things, by dynamic thresholds (Choudhury and Hahne, 1998):
+// a party may take more only while it holds less than a multiple of what is still free. So a party
+// that is alone can have five sixths of the limit, parties that compete end up with equal shares, and
+// there is always room for one that holds little. The same rule divides what a party may have
+// among its clients.
+//
+// The total stays below the limit plus one item, apart from what is forced. A Ledger is not safe for
+// concurrent use; a Limit is.
+type Ledger struct {
+	limit, total int64
+	parties      map[Party]int64
+	clients      map[Holder]int64
+}
+
+// NewLedger returns a ledger in which nobody holds anything.
+func NewLedger(limit int64) *Ledger {
+	return &Ledger{limit: limit, parties: map[Party]int64{}, clients: map[Holder]int64{}}
+}
+
+// Admits reports whether h may take n more.
+func (l *Ledger) Admits(h Holder, n int64) bool {
+	if h.Party != Strangers && l.total+n <= l.limit/2 {
+		return true // No threshold is this low, and the usual case needs no look-up.
+	}
+	held, free := l.parties[h.Party], l.limit-l.total
+	if n <= free && isSmall(held+n, l.limit) {
+		return true
+	}
+	room := roomFor(held, free, l.limit)
+	if h.Party == Strangers {
+		room = min(room, l.limit/strangersPart-held)
+	}
+	own := l.clients[h]
+	return room > 0 && (roomFor(own, room, held+room) > 0 || n <= room && isSmall(own+n, held+room))
+}
+
+// roomFor returns how much more a holder could take before it reached its threshold.
+func roomFor(held, free, limit int64) int64 {
+	return (multiple*(free-limit/reservedPart) - held + multiple) / (multiple + 1)
+}
+
+func isSmall(held, limit int64) bool { return held <= max(limit/smallPart, 1) }
+
+// Take counts n against h if that is admitted, and reports whether it was.
+func (l *Ledger) Take(h Holder, n int64) bool {
+	if !l.Admits(h, n) {
+		return false
+	}
+	l.Force(h, n)
+	return true
+}
+
+// Force counts n against h whatever it holds, for what cannot be refused any more.
+func (l *Ledger) Force(h Holder, n int64) {
+	l.total += n
+	add(l.parties, h.Party, n)
+	add(l.clients, h, n)
+}
+
+// Release gives back n that h has taken.
+func (l *Ledger) Release(h Holder, n int64) { l.Force(h, -n) }
+
+// add keeps no entry for those who hold nothing, so the maps are bounded by the limit too.
+func add[K comparable](held map[K]int64, key K, n int64) {
+	if sum := held[key] + n; sum == 0 {
+		delete(held, key)
+	} else {
+		held[key] = sum
+	}
+}
+
+// Total returns what all parties hold together.
+func (l *Ledger) Total() int64 { return l.total }
+
+// Capacity returns the limit.
+func (l *Ledger) Capacity() int64 { return l.limit }
+
+// A Limit is a Ledger that is safe for concurrent use. No method blocks for longer than a look-up.
+type Limit struct {
+	mu     sync.Mutex
+	ledger *Ledger
+}
+
+// NewLimit returns a limit of which nobody holds anything.
+func NewLimit(limit int64) *Limit { return &Limit{ledger: NewLedger(limit)} }
+
+// Admits is Ledger.Admits.
+func (l *Limit) Admits(h Holder, n int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ledger.Admits(h, n)
+}
+
+// Take is Ledger.Take.
+func (l *Limit) Take(h Holder, n int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ledger.Take(h, n)
+}
+
+// Force is Ledger.Force.
+func (l *Limit) Force(h Holder, n int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ledger.Force(h, n)
+}
+
+// Release is Ledger.Release.
+func (l *Limit) Release(h Holder, n int64) { l.Force(h, -n) }
+
+// Total is Ledger.Total.
+func (l *Limit) Total() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ledger.Total()
+}
+
+// Capacity is Ledger.Capacity.
+func (l *Limit) Capacity() int64 { return l.ledger.Capacity() }
