@@ -3,32 +3,77 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sort"
-	"unsafe"
-
-	"github.com/tidwall/btree"
 )
 
 const (
-	leafEntries = 127 // so that a leaf fits 2 KiB
+	leafEntries = 126 // so that a leaf fits 2 KiB
 	// A leaf with no more entries than this is merged with a neighbour that has room.
 	sparseLeaf = 32
 )
 
 // A keyIndex lists the entries in key order. A B-tree of bare refs would fetch a key from a
-// cold part of memory for each comparison. So the tree, which is small enough to stay in the
+// cold part of memory for each comparison. So the directory, which is small enough to stay in the
 // cache, leads only to a leaf, and the leaf has the telling bytes of each of its keys.
+//
+// It also knows which keys are live, so that work on the present state never depends on how many
+// deleted keys this replica still remembers.
 type keyIndex struct {
 	arena  *arena
-	leaves btree.Map[string, ref] // by lower bound; the first has ""
+	leaves directory
+	// recent is where ascendLive last was. It is only a guess at what setLive will be asked about.
+	recent keyPlace
 }
 
 type leaf struct {
 	len     int
 	shared  int                 // length of the prefix common to the leaf's bounds, and so to its keys
+	live    slotSet             // the entries whose newest record is not a deletion
 	abbrevs [leafEntries]uint64 // the next eight bytes of each key
 	entries [leafEntries]ref
+}
+
+// A keyPlace locates an entry, or the end of a leaf, until an entry is added or removed.
+type keyPlace struct {
+	leafPlace
+	slot int
+}
+
+// A slotSet has a bit for each slot of a leaf.
+type slotSet struct{ low, high uint64 }
+
+func (s slotSet) count() int { return bits.OnesCount64(s.low) + bits.OnesCount64(s.high) }
+
+func (s slotSet) with(t slotSet) slotSet { return slotSet{s.low | t.low, s.high | t.high} }
+
+// up adds n to each slot's number.
+func (s slotSet) up(n int) slotSet {
+	if n >= 64 {
+		return slotSet{0, s.low << (n - 64)}
+	}
+	return slotSet{s.low << n, s.high<<n | s.low>>(64-n)}
+}
+
+// down drops the first n slots, and takes n from the numbers of the others.
+func (s slotSet) down(n int) slotSet {
+	if n >= 64 {
+		return slotSet{s.high >> (n - 64), 0}
+	}
+	return slotSet{s.low>>n | s.high<<(64-n), s.high >> n}
+}
+
+// before keeps the first n slots.
+func (s slotSet) before(n int) slotSet { return s.up(128 - n).down(128 - n) }
+
+// next returns the first slot in the set from i on, or a number beyond any leaf's end.
+func (s slotSet) next(i int) int {
+	s = s.down(i)
+	if s.low != 0 {
+		return i + bits.TrailingZeros64(s.low)
+	}
+	return i + 64 + bits.TrailingZeros64(s.high)
 }
 
 func (l *leaf) abbreviate(key []byte) uint64 {
@@ -39,20 +84,26 @@ func (l *leaf) abbreviate(key []byte) uint64 {
 
 func (x *keyIndex) key(e ref) []byte { return view[entry](x.arena, e).key() }
 
-// locate returns the leaf for a key, its lower bound, and the first place in it that is not
-// before the key. The index must have a leaf.
-func (x *keyIndex) locate(key []byte) (l *leaf, bound string, i int) {
-	l, bound = x.leafFor(key)
-	return l, bound, x.search(l, key)
+func (x *keyIndex) leaf(p leafPlace) *leaf { return view[leaf](x.arena, x.leaves.link(p).at) }
+
+func (x *keyIndex) empty() bool { return len(x.leaves.branches) == 0 }
+
+// locate returns the first place in a key's leaf that is not before the key. The index must have a leaf.
+func (x *keyIndex) locate(key []byte) keyPlace {
+	p := x.leaves.find(key)
+	return keyPlace{p, x.search(x.leaf(p), key)}
 }
 
-func (x *keyIndex) leafFor(key []byte) (l *leaf, bound string) {
-	x.leaves.Descend(unsafe.String(unsafe.SliceData(key), len(key)), func(lower string, at ref) bool {
-		l, bound = view[leaf](x.arena, at), lower
-		return false
-	})
-	return l, bound
+// locateEnd is locate for the end of an etcd key range, where a single zero stands for no end.
+func (x *keyIndex) locateEnd(end []byte) keyPlace {
+	if !unbounded(end) {
+		return x.locate(end)
+	}
+	last, _ := x.leaves.previous(leafPlace{branch: len(x.leaves.branches)})
+	return keyPlace{last, x.leaf(last).len}
 }
+
+func unbounded(end []byte) bool { return len(end) == 1 && end[0] == 0 }
 
 func (x *keyIndex) search(l *leaf, key []byte) int {
 	abbrev := l.abbreviate(key)
@@ -63,122 +114,216 @@ func (x *keyIndex) search(l *leaf, key []byte) int {
 
 // ascend visits the entries from a key on. Visit must not add or remove any.
 func (x *keyIndex) ascend(from []byte, visit func(e ref) bool) {
-	if x.leaves.Len() == 0 {
+	if x.empty() {
 		return
 	}
-	_, bound, skip := x.locate(from)
-	x.leaves.Ascend(bound, func(_ string, at ref) bool {
-		l := view[leaf](x.arena, at)
+	start := x.locate(from)
+	skip := start.slot
+	for p, ok := start.leafPlace, true; ok; p, ok = x.leaves.next(p) {
+		l := x.leaf(p)
 		for _, e := range l.entries[skip:l.len] {
 			if !visit(e) {
-				return false
+				return
 			}
 		}
 		skip = 0
-		return true
-	})
+	}
 }
 
-func (x *keyIndex) add(e ref) {
-	if x.leaves.Len() == 0 {
-		x.addLeaf("")
+// ascendLive visits the live entries of a range. Visit may delete keys, but must not add or remove entries.
+func (x *keyIndex) ascendLive(from, end []byte, visit func(e ref) bool) {
+	if x.empty() || !unbounded(end) && bytes.Compare(from, end) >= 0 {
+		return
 	}
-	l, bound := x.leafFor(x.key(e))
-	x.insert(l, bound, e)
+	start, stop := x.locate(from), x.locateEnd(end)
+	skip := start.slot
+	for p, ok := start.leafPlace, true; ok; p, ok = x.leaves.nextLive(p) {
+		if p.branch > stop.branch || p.branch == stop.branch && p.leaf > stop.leaf {
+			return
+		}
+		l := x.leaf(p)
+		slots := l.len
+		if p == stop.leafPlace {
+			slots = stop.slot
+		}
+		for i := l.live.next(skip); i < slots; i = l.live.next(i + 1) {
+			x.recent = keyPlace{p, i}
+			if !visit(l.entries[i]) {
+				return
+			}
+		}
+		if p == stop.leafPlace {
+			return
+		}
+		skip = 0
+	}
+}
+
+// countLive counts the live entries of a range without visiting them.
+func (x *keyIndex) countLive(from, end []byte) int {
+	if x.empty() || !unbounded(end) && bytes.Compare(from, end) >= 0 {
+		return 0
+	}
+	start, stop := x.locate(from), x.locateEnd(end)
+	return x.leaves.liveBetween(start.leafPlace, stop.leafPlace) -
+		x.leaf(start.leafPlace).live.before(start.slot).count() +
+		x.leaf(stop.leafPlace).live.before(stop.slot).count()
+}
+
+// setLive notes that a key has been deleted, or created again. It ignores an entry that has yet to be added.
+func (x *keyIndex) setLive(e ref, live bool) {
+	p := x.recent
+	if !x.holds(p, e) {
+		if x.empty() {
+			return
+		}
+		p = x.locate(x.key(e))
+		if !x.holds(p, e) {
+			return
+		}
+	}
+	l := x.leaf(p.leafPlace)
+	bit := slotSet{low: 1}.up(p.slot)
+	if live {
+		x.setSlots(p.leafPlace, l.live.with(bit))
+	} else {
+		x.setSlots(p.leafPlace, slotSet{l.live.low &^ bit.low, l.live.high &^ bit.high})
+	}
+}
+
+func (x *keyIndex) holds(p keyPlace, e ref) bool {
+	if !x.leaves.has(p.leafPlace) {
+		return false
+	}
+	l := x.leaf(p.leafPlace)
+	return p.slot < l.len && l.entries[p.slot] == e
+}
+
+// setSlots says which of a leaf's entries are live, and keeps the directory's counts in step.
+func (x *keyIndex) setSlots(p leafPlace, live slotSet) {
+	l := x.leaf(p)
+	x.leaves.addLive(p, live.count()-l.live.count())
+	l.live = live
+}
+
+// add lists an entry. One that has no record yet counts as live.
+func (x *keyIndex) add(e ref) {
+	x.ensureLeaf()
+	x.insert(x.leaves.find(x.key(e)), e)
 }
 
 // addAll is quicker than adding entries one by one. It sorts them, so that each search of the
-// tree follows much the same path as the last, and fetches each leaf during the next search.
+// directory follows much the same path as the last, and fetches each leaf during the next search.
 func (x *keyIndex) addAll(entries []ref) {
 	if len(entries) == 0 {
 		return
 	}
 	slices.SortFunc(entries, func(a, b ref) int { return bytes.Compare(x.key(a), x.key(b)) })
-	if x.leaves.Len() == 0 {
-		x.addLeaf("")
-	}
-	l, bound := x.leafFor(x.key(entries[0]))
+	x.ensureLeaf()
+	p := x.leaves.find(x.key(entries[0]))
 	for i, e := range entries[1:] {
-		next, nextBound := x.leafFor(x.key(e))
-		if next != l {
-			prefetch(next)
+		next := x.leaves.find(x.key(e))
+		if next != p {
+			prefetch(x.leaf(next))
 		}
-		if split := x.insert(l, bound, entries[i]); split {
-			next, nextBound = x.leafFor(x.key(e))
+		split := x.insert(p, entries[i])
+		if split {
+			next = x.leaves.find(x.key(e))
 		}
-		l, bound = next, nextBound
+		p = next
 	}
-	x.insert(l, bound, entries[len(entries)-1])
+	x.insert(p, entries[len(entries)-1])
 }
 
-func (x *keyIndex) insert(l *leaf, bound string, e ref) (split bool) {
-	key := x.key(e)
+func (x *keyIndex) insert(p leafPlace, e ref) (split bool) {
+	l, key := x.leaf(p), x.key(e)
 	i := x.search(l, key)
 	copy(l.abbrevs[i+1:], l.abbrevs[i:l.len])
 	copy(l.entries[i+1:], l.entries[i:l.len])
 	l.abbrevs[i], l.entries[i] = l.abbreviate(key), e
-	if l.len++; l.len < leafEntries {
+	rest := l.live.down(i).up(1)
+	if head := view[entry](x.arena, e).head; head == 0 || !view[record](x.arena, head).deleted() {
+		rest.low |= 1
+	}
+	x.setSlots(p, l.live.before(i).with(rest.up(i)))
+	l.len++
+	if l.len < leafEntries {
 		return false
 	}
+	x.split(p)
+	return true
+}
+
+func (x *keyIndex) split(p leafPlace) {
+	l := x.leaf(p)
 	for _, e := range l.entries {
 		x.arena.prefetchEntry(e)
 	}
 	const half = leafEntries / 2
 	last, first := x.key(l.entries[half-1]), x.key(l.entries[half])
 	middle := string(first[:commonPrefix(last, first)+1])
-	right := x.addLeaf(middle)
+	at := x.newLeaf()
+	right := view[leaf](x.arena, at)
 	l.len, right.len = half, copy(right.entries[:], l.entries[half:])
-	x.refit(l, bound)
-	x.refit(right, middle)
-	return true
+	l.live, right.live = l.live.before(half), l.live.down(half)
+	x.refit(l, x.leaves.link(p).bound, middle)
+	x.refit(right, middle, x.upperBound(p))
+	x.leaves.insertAfter(p, leafLink{bound: middle, at: at, live: right.live.count()})
 }
 
-func (x *keyIndex) addLeaf(bound string) *leaf {
+func (x *keyIndex) ensureLeaf() {
+	if x.empty() {
+		x.leaves.branches = []indexBranch{{leaves: []leafLink{{at: x.newLeaf()}}}}
+	}
+}
+
+func (x *keyIndex) newLeaf() ref {
 	at := allocate[leaf](x.arena, 0)
-	x.leaves.Set(bound, at)
 	l := view[leaf](x.arena, at)
-	l.len, l.shared = 0, 0
-	return l
+	l.len, l.shared, l.live = 0, 0, slotSet{}
+	return at
 }
 
 func (x *keyIndex) remove(e ref) {
-	l, bound, i := x.locate(x.key(e))
+	found := x.locate(x.key(e))
+	p, i := found.leafPlace, found.slot
+	l := x.leaf(p)
 	copy(l.abbrevs[i:], l.abbrevs[i+1:l.len])
 	copy(l.entries[i:], l.entries[i+1:l.len])
-	if l.len--; l.len > sparseLeaf || l.len%8 != 0 {
+	x.setSlots(p, l.live.before(i).with(l.live.down(i+1).up(i)))
+	l.len--
+	if l.len > sparseLeaf || l.len%8 != 0 {
 		return
 	}
-	fits := func(other *leaf) bool { return other != nil && (l.len == 0 || l.len+other.len <= leafEntries*3/4) }
-	if left, lower := x.neighbour(x.leaves.Descend, bound); fits(left) {
-		x.merge(left, lower, bound)
-	} else if right, upper := x.neighbour(x.leaves.Ascend, bound); fits(right) {
-		x.merge(l, bound, upper)
+	fits := func(other leafPlace) bool { return l.len == 0 || l.len+x.leaf(other).len <= leafEntries*3/4 }
+	if left, ok := x.leaves.previous(p); ok && fits(left) {
+		x.merge(left, p)
+	} else if right, ok := x.leaves.next(p); ok && fits(right) {
+		x.merge(p, right)
 	}
 }
 
-// neighbour returns the leaf beside the one with a bound, or nil.
-func (x *keyIndex) neighbour(walk func(string, func(string, ref) bool), bound string) (l *leaf, its string) {
-	walk(bound, func(other string, at ref) bool {
-		if other != bound {
-			l, its = view[leaf](x.arena, at), other
-		}
-		return l == nil
-	})
-	return l, its
+func (x *keyIndex) merge(into, from leafPlace) {
+	left, right := x.leaf(into), x.leaf(from)
+	x.setSlots(into, left.live.with(right.live.up(left.len)))
+	left.len += copy(left.entries[left.len:], right.entries[:right.len])
+	x.refit(left, x.leaves.link(into).bound, x.upperBound(from))
+	x.arena.free(x.leaves.link(from).at)
+	x.leaves.remove(from)
 }
 
-func (x *keyIndex) merge(left *leaf, leftBound, rightBound string) {
-	at, _ := x.leaves.Delete(rightBound)
-	right := view[leaf](x.arena, at)
-	left.len += copy(left.entries[left.len:], right.entries[:right.len])
-	x.arena.free(at)
-	x.refit(left, leftBound)
+// upperBound is the bound of the next leaf, or "" if there is none.
+func (x *keyIndex) upperBound(p leafPlace) string {
+	next, ok := x.leaves.next(p)
+	if !ok {
+		return ""
+	}
+	return x.leaves.link(next).bound
 }
 
 // refit abbreviates a leaf's keys again, after its bounds have changed.
-func (x *keyIndex) refit(l *leaf, bound string) {
-	_, upper := x.neighbour(x.leaves.Ascend, bound)
-	l.shared = commonPrefix(bound, upper)
+func (x *keyIndex) refit(l *leaf, lower, upper string) {
+	l.shared = commonPrefix(lower, upper)
 	for i, e := range l.entries[:l.len] {
 		l.abbrevs[i] = l.abbreviate(x.key(e))
 	}

@@ -19,6 +19,8 @@ const (
 	// come out in the same order as from etcd; beyond it, in key order.
 	maxSortAtOnce = 1024
 	visitsPerSort = 8
+	// visitsPerCount is how many keys can be visited in the time it takes to count a range.
+	visitsPerCount = 16
 )
 
 // A ranging is one range request under way. It finds the records, sorts them, measures
@@ -82,8 +84,16 @@ func (r *ranging) scan(budget *int) (done bool) {
 	o := r.o
 	// Given a sort target but no order, etcd sorts only the first limit+1 keys.
 	firstKeysSuffice := o.limit > 0 && (o.inKeyOrder() || o.order == pb.RangeRequest_NONE && !o.filtered())
+	// While nothing has been written since the revision that is read, the index knows which keys count.
+	present := r.rev == r.s.rev
 	done = true
-	r.s.each(r.from, o.end, func(e ref) bool {
+	visit := func(e ref) bool {
+		enough := o.countOnly || firstKeysSuffice && int64(r.found.len) > o.limit
+		if present && enough {
+			r.count += r.s.countLive(r.s.entry(e).key(), o.end)
+			*budget -= visitsPerCount
+			return false
+		}
 		if *budget <= 0 {
 			r.from, done = bytes.Clone(r.s.entry(e).key()), false
 			return false
@@ -94,12 +104,16 @@ func (r *ranging) scan(budget *int) (done bool) {
 			return true
 		}
 		r.count++
-		enough := firstKeysSuffice && int64(r.found.len) > o.limit
-		if !o.countOnly && !enough && o.admits(r.s.record(version)) {
+		if !enough && o.admits(r.s.record(version)) {
 			r.found.add(version)
 		}
 		return true
-	})
+	}
+	if present {
+		r.s.eachLive(r.from, o.end, visit)
+	} else {
+		r.s.each(r.from, o.end, visit)
+	}
 	return done
 }
 

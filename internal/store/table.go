@@ -129,10 +129,27 @@ func (t *table) each(key, end []byte, visit func(e ref) bool) {
 		}
 		return
 	}
-	unbounded := len(end) == 1 && end[0] == 0
 	t.byKey.ascend(key, func(e ref) bool {
-		return (unbounded || bytes.Compare(t.entry(e).key(), end) < 0) && visit(e)
+		return (unbounded(end) || bytes.Compare(t.entry(e).key(), end) < 0) && visit(e)
 	})
+}
+
+// eachLive is each for the keys that exist now. It passes over deleted keys in bulk, so its work
+// is much the same on every replica. Visit may delete the key that it is given.
+func (t *table) eachLive(key, end []byte, visit func(e ref) bool) {
+	if len(end) != 0 {
+		t.byKey.ascendLive(key, end, visit)
+	} else if e := t.find(key); t.live(e) != nil {
+		visit(e)
+	}
+}
+
+// countLive is how many keys eachLive would visit. It takes about as long as finding two keys.
+func (t *table) countLive(key, end []byte) int64 {
+	if len(end) == 0 {
+		return boolInt(t.live(t.find(key)) != nil)
+	}
+	return int64(t.byKey.countLive(key, end))
 }
 
 // addEntry indexes a new key, for which the caller must then add a record.
@@ -162,9 +179,10 @@ func (t *table) addRecord(r *record, value []byte) {
 	e := t.entry(r.entry)
 	r.prev, r.length = e.head, uint32(len(value))
 	var oldLease int64
+	listedLive := true // as a new entry is
 	if e.head != 0 {
 		old := t.record(e.head)
-		old.until = r.rev
+		old.until, listedLive = r.rev, !old.deleted()
 		if !old.deleted() {
 			oldLease = old.lease
 			t.liveKeys--
@@ -179,6 +197,9 @@ func (t *table) addRecord(r *record, value []byte) {
 		t.liveKeys++
 		t.liveBytes += e.size() + r.size()
 		t.liveHash += r.hash
+	}
+	if listedLive == r.deleted() {
+		t.byKey.setLive(r.entry, !r.deleted())
 	}
 	if oldLease != r.lease {
 		t.detach(r.entry, oldLease)
