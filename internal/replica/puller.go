@@ -381,8 +381,12 @@ func (r *Replica) installState() {
 	index, term := r.store.Applied()
 	if index > r.commit {
 		// Only a leader elected since the state's last entry was committed is sure to have it.
+		// The donor's term bounds that, but may be from a campaign that it has since forgotten with
+		// its disk. Taking the term up makes an older leader step down, so that such a leader comes.
+		r.noteTerm(r.puller.stateTerm)
+		r.adoptTerm(r.puller.stateTerm)
 		leader := r.reportedLeader()
-		if leader == nil || leader.report.Term < r.puller.stateTerm {
+		if leader == nil {
 			return
 		}
 		r.election.heardLeaderAt = r.now
