@@ -36,6 +36,7 @@ type election struct {
 	failures      int
 	asker         uint64 // the run whose vote request is being answered
 	riskUntil     time.Duration
+	roster        uint64 // the version whose voters the latest campaign asked
 
 	unanimous          unanimousVote
 	askedUnanimouslyIn uint64 // the term of the latest such election that asked for this replica's vote
@@ -50,7 +51,6 @@ type unanimousVote struct {
 	needed   int
 	electors []uint64          // the boots that have granted
 	grants   []*raftpb.Message // kept from raft until all have
-	roster   uint64            // the version whose voters were asked
 }
 
 func (r *Replica) stepElection() {
@@ -132,6 +132,9 @@ func (r *Replica) resetElection() {
 	e := &r.election
 	if r.leader != raft.None {
 		e.failures, e.riskUntil, e.heardLeaderAt = 0, 0, r.now
+	}
+	if r.role == raft.StateCandidate {
+		e.roster = r.roster.Version
 	}
 	if r.role == raft.StateLeader && r.term == e.unanimous.term {
 		r.noteElectors(r.term, e.unanimous.electors)
@@ -237,7 +240,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	if r.adoptTerm(term); r.role != raft.StateFollower {
 		r.adoptTerm(term + 1) // only a follower can be made to campaign
 	}
-	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), roster: r.roster.Version, electors: []uint64{r.boot}}
+	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
 	r.campaignNow()
 }
 
@@ -312,6 +315,9 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 		return // it was earned by an earlier run's log
 	}
 	m, u := r.fromWire(p.ID, envelope.Raft), &r.election.unanimous
+	if m.GetType() == raftpb.MsgVoteResp && r.election.roster != r.roster.Version {
+		return // a quorum of the new voters need not meet one that has elected another in this term
+	}
 	if m.GetType() != raftpb.MsgVoteResp || m.GetTerm() != u.term || m.GetReject() {
 		p.warning.note(envelope.Raft.Warning, r.term)
 		if m.GetReject() || m.GetTerm() > p.warning.heardIn {
@@ -324,7 +330,7 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 			return
 		}
 	}
-	if len(u.grants) == u.needed || u.roster != r.roster.Version {
+	if len(u.grants) == u.needed {
 		return
 	}
 	u.grants, u.electors = append(u.grants, m), append(u.electors, envelope.Boot)

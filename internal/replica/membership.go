@@ -26,7 +26,8 @@ const (
 
 // membership is the newest committed roster that this run knows of, from its own store or
 // from any peer, and what follows from it. It may be ahead of this replica's log. That is
-// safe: a quorum of its voters holds the entry that made it, and elects nobody who lacks that.
+// safe for a campaign that begins afterwards: a quorum of its voters holds the entry that made it, and
+// elects nobody who lacks that. Votes and acknowledgements from before must not be counted under it.
 type membership struct {
 	roster  *wire.Roster
 	self    *wire.Member // nil before this replica is added, and after it is removed
@@ -67,6 +68,21 @@ func (r *Replica) noteChangeApplied() {
 	if r.adoptRoster(r.store.Roster()); !slices.Equal(voters, r.voters) {
 		r.queueRecord(wal.Record{}, r.journal.state)
 	}
+}
+
+// receiveRoster takes a committed roster from a peer. A leader never adopts one that way, since Raft
+// would count the acknowledgements that it already has under the new voters, and could commit entries
+// that a later leader has replaced. If its own log has a change to come, it waits to apply that.
+// Otherwise it lacks a committed entry, so it has been deposed, and steps down first.
+func (r *Replica) receiveRoster(next *wire.Roster) {
+	r.drainRaft()
+	if r.role == raft.StateLeader && next.Version > r.roster.Version && members.WellFormed(next) {
+		if r.hasUnappliedChange(r.roster.Version) {
+			return
+		}
+		r.adoptTerm(r.term + 1)
+	}
+	r.adoptRoster(next)
 }
 
 // adoptRoster moves to a committed roster, if it is newer. The version of one from another history, which
@@ -164,13 +180,17 @@ var changeTag = func() []byte {
 
 // rosterIsRecent reports whether the log is at most one change ahead of the roster. Otherwise
 // a quorum of this roster need not meet one that has committed something, and must not elect.
-func (r *Replica) rosterIsRecent() bool {
+func (r *Replica) rosterIsRecent() bool { return !r.hasUnappliedChange(r.roster.Version + 1) }
+
+// hasUnappliedChange reports whether the log holds an unapplied change to the roster of that version, or a later one.
+func (r *Replica) hasUnappliedChange(version uint64) bool {
 	for i := max(r.applied(), r.tail.base.Index) + 1; i <= r.tail.last().Index; i++ {
-		if e := r.tail.at(i); bytes.HasPrefix(e.Data, changeTag) && decodeEntry(e).GetChange().GetFrom() > r.roster.Version {
-			return false
+		e := r.tail.at(i)
+		if bytes.HasPrefix(e.Data, changeTag) && decodeEntry(e).GetChange().GetFrom() >= version {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // leave makes the replica hand over and send its clients elsewhere, for a while.

@@ -119,7 +119,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		return
 	}
 	if m.Roster != nil && !r.isForeign(m.Roster) {
-		r.adoptRoster(m.Roster)
+		r.receiveRoster(m.Roster)
 	}
 	p := r.peer(from)
 	if p == nil {

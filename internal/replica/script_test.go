@@ -116,6 +116,7 @@ var commands = map[string]func(*script, arguments){
 	"cluster":    (*script).startCluster,
 	"add-member": (*script).addMember,
 	"promote":    (*script).promote,
+	"remove":     (*script).remove,
 
 	"hold":    func(s *script, a arguments) { s.rules = append(s.rules, rule{a.filter(), hold}) },
 	"drop":    func(s *script, a arguments) { s.rules = append(s.rules, rule{a.filter(), drop}) },
@@ -246,6 +247,17 @@ func (s *script) promote(a arguments) {
 	s.submit(asked, api.Op_OP_MEMBER_PROMOTE, request, store.Write, func(answer service.Answer) {
 		s.print("%s: promote %s: %s", asked.name, learner.name, describe(answer, "acknowledged"))
 	})
+}
+
+// remove asks the first named replica to remove the second, and waits for the answer.
+func (s *script) remove(a arguments) {
+	asked, member := s.node(a.words()[0]), s.node(a.words()[1])
+	answered := false
+	s.submit(asked, api.Op_OP_MEMBER_REMOVE, &pb.MemberRemoveRequest{ID: member.id}, store.Write, func(answer service.Answer) {
+		s.print("%s: remove %s: %s", asked.name, member.name, describe(answer, "acknowledged"))
+		answered = true
+	})
+	s.waitFor("the removal", func() bool { return answered })
 }
 
 // isolate cuts the named replicas off from the rest, though not from each other.
