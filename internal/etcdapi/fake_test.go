@@ -112,12 +112,17 @@ type fixture struct {
 }
 
 func start(t testing.TB) *fixture {
+	f := &fixture{fakeBackend: newFakeBackend()}
+	f.serve(t, NewServer(f.fakeBackend, slog.New(slog.DiscardHandler)))
+	return f
+}
+
+func (f *fixture) serve(t testing.TB, server *Server) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{fakeBackend: newFakeBackend(), address: l.Addr().String()}
-	f.server = NewServer(f.fakeBackend, slog.New(slog.DiscardHandler))
+	f.server, f.address = server, l.Addr().String()
 	go func() {
 		for {
 			conn, err := l.Accept()
@@ -131,7 +136,6 @@ func start(t testing.TB) *fixture {
 		l.Close()
 		f.server.Close()
 	})
-	return f
 }
 
 func (f *fixture) dial(t testing.TB) *grpc.ClientConn {

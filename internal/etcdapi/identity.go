@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 )
 
 var errBadIdentity = status.Error(codes.InvalidArgument, "steadyhand: "+api.RequestIDKey+
@@ -23,7 +24,7 @@ var errBadIdentity = status.Error(codes.InvalidArgument, "steadyhand: "+api.Requ
 // sent under the same name by mistake is run, instead of getting the other's result.
 func identify(ctx context.Context, c *api.Command) error {
 	given := metadata.ValueFromIncomingContext(ctx, api.RequestIDKey)
-	if len(given) == 0 {
+	if len(given) == 0 || locks.IsStep(ctx) {
 		return nil
 	}
 	fields := strings.SplitN(given[0], ":", 4)

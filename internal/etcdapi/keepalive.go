@@ -28,8 +28,9 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 	pipeline := make(chan (<-chan service.Answer), maxPipelinedRenewals)
 	var readErr error // valid once pipeline is closed
 	go func() {
+		defer close(pipeline)
+		defer g.contain(func(err error) { readErr = err })
 		readErr = g.readRenewals(stream, pipeline)
-		close(pipeline)
 	}()
 
 	// Exactly one of next and oldest is not nil.

@@ -33,6 +33,7 @@ type localConn func(name string) *generation
 
 // A method is the handler of one call. Either unary or stream is set.
 type method struct {
+	server  *Server
 	service any
 	unary   grpc.MethodHandler
 	stream  grpc.StreamHandler
@@ -42,6 +43,7 @@ type method struct {
 func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 	desc = g.guarded(desc)
 	add := func(name string, m method) {
+		m.server = g.Server
 		name = "/" + desc.ServiceName + "/" + name
 		g.methods[name], g.remote[name] = m, g.offer(name, m)
 	}
@@ -65,11 +67,12 @@ func (c localConn) find(name string) (method, error) {
 	return m, nil
 }
 
-func (c localConn) Invoke(ctx context.Context, name string, req, resp any, _ ...grpc.CallOption) error {
+func (c localConn) Invoke(ctx context.Context, name string, req, resp any, _ ...grpc.CallOption) (err error) {
 	m, err := c.find(name)
 	if err != nil {
 		return err
 	}
+	defer m.server.contain(func(cause error) { err = cause })
 	answer, err := m.unary(m.service, ctx, func(into any) error { return transcode(req, into) }, nil)
 	if err != nil {
 		return err
@@ -88,8 +91,9 @@ func (c localConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, name st
 	s.ctx, end = context.WithCancel(ctx)
 	go func() {
 		defer end()
+		defer close(s.responses)
+		defer m.server.contain(func(err error) { s.err = err })
 		s.err = m.stream(m.service, handlerSide{s})
-		close(s.responses)
 	}()
 	if !desc.ClientStreams { // as in gRPC, whose stubs would return io.EOF in place of the handler's error
 		return callerSide{s, nil}, nil

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,6 +48,7 @@ func (g *generation) offer(name string, m method) transport.Method {
 	}
 	return transport.Method{Streaming: m.stream != nil, Start: func(s *transport.Stream) {
 		go func() {
+			defer g.contain(s.Finish)
 			ctx := s.NewContext()
 			if resumed && s.EtcdClient() {
 				ctx = context.WithValue(ctx, movableKey{}, true)
@@ -97,10 +99,12 @@ type remoteCommand struct {
 	generation *generation
 	stream     *transport.Stream
 	write      bool
+	counted    atomic.Bool // the usher has been told that the write began, and not yet that it ended
 }
 
 // startCommand does not block.
 func (g *generation) startCommand(op api.Op, s *transport.Stream) {
+	defer g.contain(s.Finish)
 	ctx := s.Values()
 	body, err := s.Recv()
 	c := &remoteCommand{command: api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}, generation: g, stream: s}
@@ -124,7 +128,20 @@ func (g *generation) startCommand(op api.Op, s *transport.Stream) {
 
 func (c *remoteCommand) bounce() { c.stream.Finish(errTryElsewhere) }
 
+// abort ends a command whose handler has panicked.
+func (c *remoteCommand) abort(err error) {
+	c.uncount(false)
+	c.stream.Finish(err)
+}
+
+func (c *remoteCommand) uncount(answered bool) {
+	if c.counted.Swap(false) {
+		c.generation.usher.writeEnded(answered)
+	}
+}
+
 func (c *remoteCommand) enter() {
+	defer c.generation.contain(c.abort)
 	if repeatable(&c.command) {
 		c.stream.MarkRepeatable()
 	}
@@ -141,15 +158,15 @@ func (c *remoteCommand) enter() {
 	}
 	if c.write {
 		c.generation.usher.writeBegan()
+		c.counted.Store(true)
 	}
 	c.generation.backend.Submit(&c.Call)
 }
 
 // done runs on the replica's loop.
 func (c *remoteCommand) done(a service.Answer) {
-	if c.write {
-		c.generation.usher.writeEnded(a.Outcome == service.Final)
-	}
+	defer c.generation.contain(c.abort)
+	c.uncount(a.Outcome == service.Final)
 	if a.Err != nil {
 		c.stream.Finish(clientError(a))
 		return

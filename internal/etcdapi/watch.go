@@ -31,7 +31,10 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	defer g.sinks.Delete(sink)
 	requests := &watchRequests{stream: g.backend.OpenWatch(sink, credentialOf(ctx), share.Holder{})}
 	defer requests.close()
-	go requests.read(stream, sink)
+	go func() {
+		defer g.contain(sink.End)
+		requests.read(stream, sink)
+	}()
 
 	var settled <-chan time.Time
 	var cutOff <-chan struct{}
@@ -94,11 +97,15 @@ func (w *watchRequests) read(from grpc.ServerStream, sink *watchSink) {
 				return
 			}
 		}
-		w.mu.Lock()
-		if !w.closed {
-			w.stream.Request(req)
-		}
-		w.mu.Unlock()
+		w.pass(req)
+	}
+}
+
+func (w *watchRequests) pass(req *pb.WatchRequest) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.closed {
+		w.stream.Request(req)
 	}
 }
 

@@ -77,7 +77,7 @@ func (s *Service) whileLeading(ctx context.Context, leader *v3electionpb.LeaderK
 	if leader == nil {
 		return nil, errNoLeaderKey
 	}
-	return s.kv.Txn(ctx, &pb.TxnRequest{
+	return s.txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: leader.Key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: leader.Rev}}},
 		Success: []*pb.RequestOp{op},
 	})
@@ -114,7 +114,7 @@ func (s *Service) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.E
 			return err
 		}
 		var leader *mvccpb.KeyValue
-		from := resp.Header.Revision + 1
+		from := resp.GetHeader().GetRevision() + 1
 		if len(resp.Kvs) > 0 {
 			leader = resp.Kvs[0]
 			send(resp.Header, leader)

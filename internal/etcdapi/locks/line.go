@@ -17,10 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-
-	"github.com/quarrystone/steadyhand/api"
 )
 
 const (
@@ -32,6 +29,9 @@ const (
 
 // errPlaceLost has etcd's code and text.
 var errPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
+
+var errBadResponse = status.Error(codes.Internal,
+	"steadyhand: the store's response does not fit the request; was its identity used for another?")
 
 // A Service serves both Lock and Election.
 type Service struct {
@@ -65,7 +65,7 @@ type place struct {
 // given meanwhile. So every call writes the key, even if it is there; is given the turn only while
 // its own write is the latest; and withdraws only on the same condition.
 func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, error) {
-	ctx = withoutIdentity(ctx)
+	ctx = context.WithValue(ctx, stepKey{}, true)
 	if p.lease == 0 {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
 		if err != nil {
@@ -88,12 +88,32 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 	return header, err
 }
 
-// withoutIdentity drops a request's identity, which can name only one write. The lease
-// already makes taking a turn safe to repeat.
-func withoutIdentity(ctx context.Context) context.Context {
-	md, _ := metadata.FromIncomingContext(ctx)
-	delete(md, api.RequestIDKey)
-	return metadata.NewIncomingContext(ctx, md)
+type stepKey struct{}
+
+// IsStep reports whether a call is one of the several that take a turn. It must not be given its
+// caller's request identity, which can name only one write. The lease already makes taking a turn
+// safe to repeat. The mark is not in the metadata, so no header can remove it or get round it.
+func IsStep(ctx context.Context) bool { return ctx.Value(stepKey{}) != nil }
+
+// txn runs a transaction, and checks that the response answers it. That is not a given: under a request
+// identity the store returns a kept result, and the caller chooses the identity.
+func (s *Service) txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+	resp, err := s.kv.Txn(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	ran := req.Success
+	if !resp.Succeeded && len(req.Compare) > 0 {
+		ran = req.Failure
+	}
+	answers := func(op *pb.RequestOp, r *pb.ResponseOp) bool {
+		return (op.GetRequestRange() != nil) == (r.GetResponseRange() != nil) &&
+			(op.GetRequestPut() != nil) == (r.GetResponsePut() != nil)
+	}
+	if resp.Header == nil || !slices.EqualFunc(ran, resp.Responses, answers) {
+		return nil, errBadResponse
+	}
+	return resp, nil
 }
 
 // join writes the key, which keeps its place if it has one, and reports whether it is first.
@@ -101,13 +121,16 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 	// A write abandoned half-way could leave a key that nobody knows to withdraw.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
 	defer cancel()
-	resp, err := s.kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
+	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
 		put(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}),
 		get(&pb.RangeRequest{Key: p.key, KeysOnly: true}),
 		get(oldestIn(p.name)),
 	}})
 	if err != nil {
 		return nil, false, err
+	}
+	if found(resp, 1) == nil {
+		return nil, false, errBadResponse
 	}
 	p.created, p.written = found(resp, 1).GetCreateRevision(), resp.Header.Revision
 	first = found(resp, 2).GetCreateRevision() == p.created
@@ -119,7 +142,7 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
 	before := oldestIn(p.name)
 	before.SortOrder, before.MaxCreateRevision, before.KeysOnly = pb.RangeRequest_DESCEND, p.created-1, true
-	resp, err := s.kv.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(before)}})
+	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(before)}})
 	if err != nil {
 		return nil, false, err
 	}
@@ -170,6 +193,8 @@ func (s *Service) watch(ctx context.Context, more func(*pb.ResponseHeader, *mvcc
 			return nil
 		case resp.Canceled:
 			return status.Error(codes.Unknown, resp.CancelReason)
+		case resp.Header == nil || slices.ContainsFunc(resp.Events, func(e *mvccpb.Event) bool { return e.Kv == nil }):
+			return errBadResponse
 		case slices.ContainsFunc(resp.Events, func(e *mvccpb.Event) bool { return !more(resp.Header, e) }):
 			return nil
 		}

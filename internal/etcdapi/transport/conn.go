@@ -46,8 +46,9 @@ type conn struct {
 	mu                       sync.Mutex
 	streams                  map[uint32]*Stream
 	lastStream               uint32
-	final                    bool // the client has been told that nothing after lastStream will be read
-	closing                  bool // as soon as control has been sent
+	lastReset                uint32 // see reset
+	final                    bool   // the client has been told that nothing after lastStream will be read
+	closing                  bool   // as soon as control has been sent
 	closed                   bool
 	unreadBytes, unsentBytes int
 	callBytes                int // what streams cost
@@ -59,8 +60,6 @@ type conn struct {
 	streamWindow int       // and on a new stream
 	flushing     bool      // a writer will look at control and ready
 	sentHeaders  bool
-	probeOwed    bool // see bandwidthProbe
-	sinceProbe   int  // bytes sent
 }
 
 func newConn(s *Server, socket Socket) *conn {
@@ -114,6 +113,18 @@ func (c *conn) hasRoomForCall() bool {
 	l := &c.server.limits
 	return len(c.streams) < l.Streams && (c.callBytes < freeCallBytes || c.server.excessCallBytes.Load() < int64(l.TotalBytes))
 }
+
+// reset tells the client that a stream is closed. Frames that it has sent meanwhile must be ignored, while
+// on a stream that it closed itself they are an error. Rather than remember each closed stream, the
+// connection gives the benefit of the doubt to all up to the latest that it has reset. It needs c.mu.
+func (c *conn) reset(stream uint32, why http2.ErrCode) {
+	c.control = appendWords(c.control, http2.FrameRSTStream, stream, uint32(why))
+	c.lastReset = max(c.lastReset, stream)
+	c.wakeLocked()
+}
+
+// idle reports whether a stream has never been opened. It needs c.mu.
+func (c *conn) idle(stream uint32) bool { return stream%2 == 0 || stream > c.lastStream && !c.final }
 
 func (c *conn) farewell(f Farewell) {
 	if !c.seenOff.Swap(true) {

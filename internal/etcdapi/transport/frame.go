@@ -20,6 +20,7 @@ const (
 	maxStreamID   = 1<<31 - 1
 	// messageHeadBytes are gRPC's: whether the message is compressed, and its length.
 	messageHeadBytes = 5
+	priorityBytes    = 5
 	// maxStatusBytes keeps the trailers within one frame, even if every byte must be escaped.
 	maxStatusBytes = 4 << 10
 )
@@ -47,6 +48,11 @@ func (f frame) unpadded() (_ []byte, ok bool) {
 		return nil, false
 	}
 	return f.payload[1 : len(f.payload)-int(f.payload[0])], true
+}
+
+// dependsOnItself reports whether a priority is of the one kind that is an error, and not just ignored.
+func dependsOnItself(stream uint32, priority []byte) bool {
+	return binary.BigEndian.Uint32(priority)&maxStreamID == stream
 }
 
 func appendFrameHead(b []byte, kind http2.FrameType, flags http2.Flags, stream uint32, length int) []byte {
@@ -85,6 +91,7 @@ const (
 var (
 	responseHeaders = appendField([]byte(status200), "content-type", "application/grpc")
 	notGRPCHeaders  = appendField(nil, ":status", "415")
+	notGRPCBody     = []byte("steadyhand: HTTP/2 carries only gRPC here; send JSON over HTTP/1.1\n")
 	successTrailers = appendField(nil, "grpc-status", "0")
 )
 

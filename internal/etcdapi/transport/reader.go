@@ -2,21 +2,13 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"strings"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/quarrystone/steadyhand/internal/poll"
-)
-
-// bandwidthProbe is the PING that grpc-go sends whenever it receives data and has none unanswered,
-// to learn whether its window is too small. Answered at once, it doubles the packets of every call.
-// So it is answered once probeBytes have followed it: before that the window cannot be too small.
-// The PINGs that test whether a connection is alive differ, and are answered at once.
-const (
-	bandwidthProbe = "\x02\x04\x10\x10\x09\x0e\x07\x07"
-	probeBytes     = defaultWindow * 3 / 4
 )
 
 // A reader is the part of a connection that belongs to whoever reads it.
@@ -133,16 +125,17 @@ func (c *conn) handle(f frame) http2.ErrCode {
 func (c *conn) apply(f frame) (started *Stream, violation http2.ErrCode) {
 	switch f.kind {
 	case http2.FrameHeaders, http2.FrameContinuation:
-		started = c.open(&c.request)
+		started, violation = c.applyHeaders(&c.request)
 		c.request = request{}
 	case http2.FrameData:
 		return c.applyData(f)
 	case http2.FrameRSTStream:
-		if len(f.payload) != 4 || f.stream == 0 {
-			return nil, http2.ErrCodeProtocol
-		}
-		if s := c.streams[f.stream]; s != nil {
-			s.shut()
+		violation = c.applyReset(f)
+	case http2.FramePriority:
+		violation = checkPriority(f)
+	case http2.FrameGoAway: // The client will hang up when its calls are over.
+		if f.stream != 0 {
+			violation = http2.ErrCodeProtocol
 		}
 	case http2.FrameWindowUpdate:
 		violation = c.applyWindowUpdate(f)
@@ -152,14 +145,36 @@ func (c *conn) apply(f frame) (started *Stream, violation http2.ErrCode) {
 		violation = c.applyPing(f)
 	case http2.FramePushPromise:
 		violation = http2.ErrCodeProtocol
-	default: // Priorities and extensions may be ignored, and a client that says GOAWAY hangs up.
+	default: // Extensions may be ignored.
 	}
 	return started, violation
 }
 
+func (c *conn) applyReset(f frame) http2.ErrCode {
+	switch s := c.streams[f.stream]; {
+	case len(f.payload) != 4:
+		return http2.ErrCodeFrameSize
+	case c.idle(f.stream):
+		return http2.ErrCodeProtocol
+	case s != nil:
+		s.shut()
+	}
+	return http2.ErrCodeNo
+}
+
+func checkPriority(f frame) http2.ErrCode {
+	switch {
+	case len(f.payload) != priorityBytes:
+		return http2.ErrCodeFrameSize
+	case f.stream == 0 || dependsOnItself(f.stream, f.payload):
+		return http2.ErrCodeProtocol
+	}
+	return http2.ErrCodeNo
+}
+
 func (c *conn) applyData(f frame) (*Stream, http2.ErrCode) {
 	data, ok := f.unpadded()
-	if !ok || f.stream == 0 || f.stream > c.lastStream && !c.final {
+	if !ok || c.idle(f.stream) {
 		return nil, http2.ErrCodeProtocol
 	}
 	if c.ungranted += len(f.payload); c.ungranted >= connWindow/4 {
@@ -168,6 +183,9 @@ func (c *conn) applyData(f frame) (*Stream, http2.ErrCode) {
 	}
 	s := c.streams[f.stream]
 	if s == nil {
+		if f.stream > c.lastReset && f.stream <= c.lastStream {
+			c.reset(f.stream, http2.ErrCodeStreamClosed)
+		}
 		return nil, http2.ErrCodeNo
 	}
 	return s.received(data, len(f.payload)-len(data), f.flags.Has(http2.FlagDataEndStream)), http2.ErrCodeNo
@@ -178,19 +196,23 @@ func (c *conn) applyWindowUpdate(f frame) http2.ErrCode {
 		return http2.ErrCodeFrameSize
 	}
 	increment := int(binary.BigEndian.Uint32(f.payload) & maxWindow)
-	window := &c.window
-	if f.stream != 0 {
-		s := c.streams[f.stream]
-		if s == nil {
-			return http2.ErrCodeNo
-		}
-		window = &s.window
-		defer s.schedule()
-	}
-	if increment == 0 || *window > maxWindow-increment {
+	switch s := c.streams[f.stream]; {
+	case f.stream == 0 && increment == 0, f.stream != 0 && c.idle(f.stream):
+		return http2.ErrCodeProtocol
+	case f.stream == 0 && c.window > maxWindow-increment:
 		return http2.ErrCodeFlowControl
+	case f.stream == 0:
+		c.window += increment
+	case s == nil:
+	case increment == 0:
+		s.reset(http2.ErrCodeProtocol)
+	case s.window > maxWindow-increment:
+		s.reset(http2.ErrCodeFlowControl)
+	default:
+		s.window += increment
+		s.schedule()
 	}
-	if *window += increment; len(c.ready) > 0 {
+	if len(c.ready) > 0 {
 		c.wakeLocked()
 	}
 	return http2.ErrCodeNo
@@ -200,17 +222,19 @@ func (c *conn) applyWindowUpdate(f frame) http2.ErrCode {
 const visitsPerCall = 256
 
 func (c *conn) applySettings(f frame) http2.ErrCode {
-	if f.stream != 0 || len(f.payload)%6 != 0 {
+	switch ack := f.flags.Has(http2.FlagSettingsAck); {
+	case f.stream != 0:
 		return http2.ErrCodeProtocol
-	}
-	if f.flags.Has(http2.FlagSettingsAck) {
+	case len(f.payload)%6 != 0 || ack && len(f.payload) > 0:
+		return http2.ErrCodeFrameSize
+	case ack:
 		return http2.ErrCodeNo
 	}
 	window := c.streamWindow
 	for p := f.payload; len(p) > 0; p = p[6:] {
 		setting := http2.Setting{ID: http2.SettingID(binary.BigEndian.Uint16(p)), Val: binary.BigEndian.Uint32(p[2:])}
-		if setting.Valid() != nil {
-			return http2.ErrCodeProtocol
+		if invalid, ok := errors.AsType[http2.ConnectionError](setting.Valid()); ok {
+			return http2.ErrCode(invalid)
 		}
 		if setting.ID == http2.SettingInitialWindowSize {
 			window = int(setting.Val)
@@ -221,6 +245,9 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 			return http2.ErrCodeEnhanceYourCalm
 		}
 		for _, s := range c.streams {
+			if s.window > maxWindow-max(change, 0) {
+				return http2.ErrCodeFlowControl
+			}
 			s.window += change
 			s.schedule()
 		}
@@ -232,13 +259,12 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 
 func (c *conn) applyPing(f frame) http2.ErrCode {
 	switch {
-	case f.stream != 0 || len(f.payload) != 8:
+	case f.stream != 0:
 		return http2.ErrCodeProtocol
-	case f.flags.Has(http2.FlagPingAck):
-	case string(f.payload) == bandwidthProbe && !c.probeOwed && c.sinceProbe < probeBytes:
-		c.probeOwed = true
-	default:
-		c.control, c.sinceProbe = appendFrame(c.control, http2.FramePing, http2.FlagPingAck, 0, f.payload), 0
+	case len(f.payload) != 8:
+		return http2.ErrCodeFrameSize
+	case !f.flags.Has(http2.FlagPingAck):
+		c.control = appendFrame(c.control, http2.FramePing, http2.FlagPingAck, 0, f.payload)
 		c.wakeLocked()
 	}
 	return http2.ErrCodeNo

@@ -6,57 +6,13 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
-// maxHeaderBytes bounds a call's headers, both as sent and decoded. Beyond it the connection fails.
-const maxHeaderBytes = 16 << 10
-
-// A request is the headers of a call.
-type request struct {
-	stream             uint32
-	ended              bool
-	sentBytes, decoded int
-
-	path, timeout, encoding string
-	post, grpc, etcdClient  bool
-	metadata                metadata.MD
-}
-
-func (r *request) add(f hpack.HeaderField) {
-	if r.decoded += int(f.Size()); r.decoded > maxHeaderBytes {
-		return
-	}
-	switch f.Name {
-	case ":path":
-		r.path = f.Value
-	case ":method":
-		r.post = f.Value == "POST"
-	case "content-type":
-		r.grpc = strings.HasPrefix(f.Value, "application/grpc")
-	case "grpc-timeout":
-		r.timeout = f.Value
-	case "grpc-encoding":
-		r.encoding = f.Value
-	case rpctypes.MetadataClientAPIVersionKey:
-		r.etcdClient = true
-	case ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding":
-	default:
-		if r.metadata == nil {
-			r.metadata = metadata.MD{}
-		}
-		r.metadata[f.Name] = append(r.metadata[f.Name], f.Value)
-	}
-}
-
 // decodeHeaders adds a HEADERS or CONTINUATION frame to c.request.
 func (c *conn) decodeHeaders(f frame) http2.ErrCode {
-	const priorityBytes = 5
 	r, block := &c.request, f.payload
 	if f.kind == http2.FrameHeaders {
 		var ok bool
@@ -64,6 +20,7 @@ func (c *conn) decodeHeaders(f frame) http2.ErrCode {
 			return http2.ErrCodeProtocol
 		}
 		if f.flags.Has(http2.FlagHeadersPriority) {
+			r.malformed = dependsOnItself(f.stream, block)
 			block = block[priorityBytes:]
 		}
 		r.stream, r.ended = f.stream, f.flags.Has(http2.FlagHeadersEndStream)
@@ -82,18 +39,34 @@ func (c *conn) decodeHeaders(f frame) http2.ErrCode {
 	return http2.ErrCodeNo
 }
 
+// applyHeaders handles a complete block of fields, and returns the call that is ready to start, if any.
+// It needs c.mu.
+func (c *conn) applyHeaders(r *request) (started *Stream, violation http2.ErrCode) {
+	s := c.streams[r.stream]
+	switch {
+	case r.stream > c.lastStream && c.final:
+	case r.stream > c.lastStream:
+		started = c.open(r)
+	case s == nil && r.stream > c.lastReset:
+		violation = http2.ErrCodeStreamClosed
+	case s == nil:
+	case s.halfClosed:
+		s.reset(http2.ErrCodeStreamClosed)
+	case !r.validTrailers():
+		s.reset(http2.ErrCodeProtocol)
+	default:
+		started = s.received(nil, 0, true)
+	}
+	return started, violation
+}
+
 // open begins a call, and returns it if it is ready to start. It needs c.mu.
 func (c *conn) open(r *request) (started *Stream) {
-	if r.stream <= c.lastStream { // gRPC's clients send no trailers
-		if s := c.streams[r.stream]; s != nil {
-			s.reset(http2.ErrCodeProtocol)
-		}
-		return nil
-	}
-	if c.final {
-		return nil
-	}
 	c.lastStream, c.visits = r.stream, c.visits+visitsPerCall
+	if !r.validHeaders() {
+		c.reset(r.stream, http2.ErrCodeProtocol)
+		return nil
+	}
 	c.etcdClient.Store(r.etcdClient)
 	method, known := c.server.methods[r.path]
 	timeout, valid := parseTimeout(r.timeout)
@@ -101,6 +74,7 @@ func (c *conn) open(r *request) (started *Stream) {
 	if s.changed.L = &c.mu; timeout > 0 {
 		s.deadline = time.Now().Add(timeout)
 	}
+	s.hasLength, s.lengthLeft = r.hasLength, r.length
 	if !c.hasRoomForCall() {
 		s.reset(http2.ErrCodeRefusedStream)
 		return nil
@@ -111,9 +85,8 @@ func (c *conn) open(r *request) (started *Stream) {
 	c.streams[s.id] = s
 	c.chargeCalls(s.cost)
 	switch {
-	case !r.post || !r.grpc:
-		s.headersSent = true
-		s.end(notGRPCHeaders)
+	case r.method != "POST" || !r.grpc:
+		s.notGRPC, s.wantsNoBody = true, r.method == "HEAD"
 	case !known:
 		s.fail(codes.Unimplemented, r.path+" is not implemented")
 	case r.encoding != "" && r.encoding != "identity":
@@ -122,6 +95,15 @@ func (c *conn) open(r *request) (started *Stream) {
 		s.fail(codes.InvalidArgument, "grpc-timeout is malformed")
 	}
 	return s.received(nil, 0, r.ended)
+}
+
+// explain answers a complete request that is not gRPC. It needs c.mu.
+func (s *Stream) explain() {
+	if !s.wantsNoBody {
+		s.unsent, s.unsentBytes = [][]byte{notGRPCBody}, len(notGRPCBody)
+		s.conn.hold(&s.conn.unsentBytes, s.unsentBytes)
+	}
+	s.fail(codes.InvalidArgument, "this is not a gRPC request")
 }
 
 // fail needs c.mu.

@@ -184,7 +184,14 @@ func (s script) frame(kind http2.FrameType, flags http2.Flags, stream uint32, pa
 }
 
 func headersFor(path string) []byte {
-	return appendField(appendField(appendField(nil, ":method", "POST"), ":path", path), "content-type", "application/grpc")
+	return fields(":method", "POST", ":scheme", "http", ":path", path, "content-type", "application/grpc")
+}
+
+func fields(namesAndValues ...string) (block []byte) {
+	for i := 0; i < len(namesAndValues); i += 2 {
+		block = appendField(block, namesAndValues[i], namesAndValues[i+1])
+	}
+	return block
 }
 
 func (s script) open(stream uint32, path string) script {
@@ -281,16 +288,38 @@ func TestCallsThatOnlyOpenShareALimit(t *testing.T) {
 	next[*http2.DataFrame](t, f.play(t, opening().call(1, "/t/Echo", nil)))
 }
 
-func TestABandwidthProbeIsAnsweredOnlyAfterMuchData(t *testing.T) {
-	c := start(t, testLimits, true).play(t, opening().ping(bandwidthProbe).call(1, "/t/Echo", nil).ping("are you?"))
-	if ack := next[*http2.PingFrame](t, c); string(ack.Data[:]) != "are you?" {
-		t.Fatalf("the first answer is to %q", ack.Data)
-	}
-	for i := range uint32(4) {
-		_, _ = c.Write(script{}.call(2*i+3, "/t/Echo", pattern(probeBytes/4+1)))
-	}
+// bandwidthProbe is the PING that grpc-go sends whenever it receives data.
+const bandwidthProbe = "\x02\x04\x10\x10\x09\x0e\x07\x07"
+
+func TestEveryPingIsAnswered(t *testing.T) {
+	c := start(t, testLimits, true).play(t, opening().ping(bandwidthProbe).ping("are you?"))
 	if ack := next[*http2.PingFrame](t, c); string(ack.Data[:]) != bandwidthProbe {
-		t.Errorf("the second answer is to %q", ack.Data)
+		t.Errorf("the first answer is to %q", ack.Data)
+	}
+}
+
+func TestMalformedHeadersEndOnlyTheirCall(t *testing.T) {
+	f := start(t, testLimits, true)
+	for _, field := range [][]string{
+		{"\u017fteadyhand-request-id", "me:1:0"}, {"to\u212aen", "t"}, {"Token", "t"}, {"", "t"}, {"a b", "t"},
+		{"a:b", "t"}, {"token", "a\nb"}, {"token", "a\x00"}, {"token", " a"}, {"token", "a\t"}, {"te", "gzip"},
+		{"connection", "close"}, {":authority", "late"}, {"content-length", "-1"},
+	} {
+		block := append(headersFor("/t/Chat"), fields(field...)...)
+		s := opening().frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, block)
+		c := f.play(t, s.frame(http2.FrameData, 0, 1, nil).call(3, "/t/Echo", nil))
+		resets := 0
+		for answered := false; !answered; {
+			frame, err := c.ReadFrame()
+			must(t, err)
+			if reset, ok := frame.(*http2.RSTStreamFrame); ok && reset.ErrCode == http2.ErrCodeProtocol {
+				resets++
+			}
+			answered = frame.Header().StreamID == 3
+		}
+		if resets != 1 {
+			t.Errorf("%q drew %d resets", field, resets)
+		}
 	}
 }
 

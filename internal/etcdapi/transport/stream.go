@@ -42,6 +42,10 @@ type Stream struct {
 	unread     []byte
 	ungranted  int // of its window
 	halfClosed bool
+	hasLength  bool  // the client gave a content-length,
+	lengthLeft int64 // of which so much has yet to come
+
+	notGRPC, wantsNoBody bool // see explain
 
 	unsent      [][]byte // shared with their senders
 	unsentBytes int
@@ -171,8 +175,7 @@ func (s *Stream) end(trailers []byte) {
 // reset tells the client that the stream is closed, and closes it.
 func (s *Stream) reset(why http2.ErrCode) {
 	if c := s.conn; !s.closed {
-		c.control = appendWords(c.control, http2.FrameRSTStream, s.id, uint32(why))
-		c.wakeLocked()
+		c.reset(s.id, why)
 		s.shut()
 	}
 }
@@ -226,10 +229,18 @@ func (s *Stream) nextMessage() (n int, whole bool) {
 func (s *Stream) received(data []byte, padding int, last bool) (started *Stream) {
 	c, late := s.conn, s.halfClosed
 	s.halfClosed = s.halfClosed || last
+	s.lengthLeft -= int64(len(data))
 	switch {
-	case s.over():
 	case late:
 		s.reset(http2.ErrCodeStreamClosed)
+	case s.over():
+	case s.hasLength && (s.lengthLeft < 0 || last && s.lengthLeft > 0):
+		s.reset(http2.ErrCodeProtocol)
+	case s.notGRPC && last:
+		s.explain()
+	case s.notGRPC:
+		s.grant(len(data) + padding)
+		return nil
 	case len(s.unread)+len(data) > c.server.limits.streamWindow():
 		s.reset(http2.ErrCodeFlowControl)
 	case !c.hasRoom(c.unreadBytes, len(s.unread)+len(data)):

@@ -92,10 +92,6 @@ func (c *conn) fill(b *batch) []byte {
 	}
 	frames = giveTurns(frames, &c.ending, func() bool { return true })
 	frames = giveTurns(frames, &c.ready, func() bool { return c.window > 0 })
-	if c.probeOwed && c.sinceProbe >= probeBytes {
-		frames = appendFrame(frames, http2.FramePing, http2.FlagPingAck, 0, []byte(bandwidthProbe))
-		c.probeOwed, c.sinceProbe = false, 0
-	}
 	c.mu.Unlock()
 	if b.frames = frames; c.secure == nil || len(frames) == 0 {
 		return frames
@@ -127,10 +123,13 @@ func giveTurns(frames []byte, queue *[]*Stream, may func() bool) []byte {
 // takeTurn appends one DATA frame at most, with the headers and trailers if they are due. It needs
 // the connection's mutex.
 func (s *Stream) takeTurn(b []byte) []byte {
-	c := s.conn
+	c, headers := s.conn, responseHeaders
+	if s.notGRPC {
+		headers = notGRPCHeaders
+	}
 	if n := min(s.unsentBytes, s.window, c.window, maxFrameBytes); n > 0 {
 		if !s.headersSent {
-			b, s.headersSent = c.appendHeaders(b, s.id, 0, responseHeaders, nil), true
+			b, s.headersSent = c.appendHeaders(b, s.id, 0, headers, nil), true
 		}
 		b = s.appendData(appendFrameHead(b, http2.FrameData, 0, s.id, n), n)
 	}
@@ -140,10 +139,11 @@ func (s *Stream) takeTurn(b []byte) []byte {
 	if s.headersSent {
 		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, nil, s.trailers)
 	} else {
-		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, responseHeaders, s.trailers)
+		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, headers, s.trailers)
 	}
 	if !s.halfClosed {
 		b = appendWords(b, http2.FrameRSTStream, s.id, uint32(http2.ErrCodeNo))
+		c.lastReset = max(c.lastReset, s.id)
 	}
 	s.shut()
 	return b
@@ -151,7 +151,7 @@ func (s *Stream) takeTurn(b []byte) []byte {
 
 func (s *Stream) appendData(b []byte, n int) []byte {
 	c := s.conn
-	s.window, c.window, s.unsentBytes, c.sinceProbe = s.window-n, c.window-n, s.unsentBytes-n, min(c.sinceProbe+n, probeBytes)
+	s.window, c.window, s.unsentBytes = s.window-n, c.window-n, s.unsentBytes-n
 	c.hold(&c.unsentBytes, -n)
 	for n > 0 {
 		part := s.unsent[0]
