@@ -20,25 +20,21 @@ import (
 	"github.com/summerwind/h2spec/spec"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
 
 // patience is how long a case waits for a frame. The cases run side by side, so it is paid about once.
 const patience = 5 * time.Second
 
-// knownFailures are the cases that Steadyhand need not pass, unless etcd does.
-var knownFailures = map[string]string{}
+func TestMain(m *testing.M) { localtest.Main(m) }
 
-func TestSteadyhandPassesEveryCaseThatEtcdPasses(t *testing.T) {
+// etcd is run only for comparison: whatever it passes, Steadyhand must pass.
+func TestSteadyhandPassesEveryCase(t *testing.T) {
 	etcd := run(t, target.Etcd(t, target.Options{})[0])
 	ours := run(t, target.Steadyhand(t, target.Options{})[0])
 	for _, name := range slices.Sorted(maps.Keys(ours)) {
-		id, _, _ := strings.Cut(name, " ")
-		switch err := ours[name]; {
-		case err == nil:
-		case etcd[name] == nil:
-			t.Errorf("%s: etcd passes, but: %v", name, err)
-		case knownFailures[id] == "" && !target.IsControl():
-			t.Errorf("%s: %v", name, err)
+		if err := ours[name]; err != nil && !target.IsControl() {
+			t.Errorf("%s: %v\nWith etcd: %v", name, err, etcd[name])
 		}
 	}
 	t.Logf("Steadyhand: %s", summary(ours))

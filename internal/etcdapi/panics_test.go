@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 func TestNoSpellingGivesALocksStepsAnIdentity(t *testing.T) {
@@ -55,8 +56,8 @@ type faultyWatch struct{ service.WatchStream }
 func (faultyBackend) Submit(*service.Call)   { panic("a fault in Submit") }
 func (faultyWatch) Request(*pb.WatchRequest) { panic("a fault in Request") }
 
-func (b faultyBackend) OpenWatch(sink service.WatchSink, credential []byte) service.WatchStream {
-	return faultyWatch{b.fakeBackend.OpenWatch(sink, credential)}
+func (b faultyBackend) OpenWatch(sink service.WatchSink, credential []byte, h share.Holder) service.WatchStream {
+	return faultyWatch{b.fakeBackend.OpenWatch(sink, credential, h)}
 }
 
 func exchange(ctx context.Context, conn grpc.ClientConnInterface, name string, req any) error {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -13,6 +14,9 @@ import (
 )
 
 const http2Preface = "PRI * HT"
+
+// maxHTTPHeaderBytes bounds the headers of an HTTP/1 request.
+const maxHTTPHeaderBytes = 16 << 10
 
 // AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
 func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
@@ -40,10 +44,35 @@ func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, nat
 			leave()
 		case string(greeting) == http2Preface:
 			etcdServer.ServeConn(conn, greeting, leave)
-		default:
+		case answersAsHTTP1(greeting):
 			ServeHTTP(httpServer, &rewoundConn{conn, greeting, leave})
+		default:
+			hangUp(conn)
+			leave()
 		}
 	})
+}
+
+// hangUp closes a connection in order. Closing it with input unread would reset it.
+func hangUp(conn net.Conn) {
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(time.Second))
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite()
+	}
+	_, _ = io.CopyN(io.Discard, conn, maxHTTPHeaderBytes)
+}
+
+// answersAsHTTP1 reports whether a greeting begins with a method, or is TLS, whose clients can tell from
+// an HTTP error that they have the wrong scheme. Anything else may be a damaged HTTP/2 preface, which
+// RFC 9113 answers by closing the connection.
+func answersAsHTTP1(greeting []byte) bool {
+	const tlsHandshake = 0x16
+	switch method, _, _ := strings.Cut(string(greeting), " "); method {
+	case "GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "CONNECT", "TRACE":
+		return true
+	}
+	return greeting[0] == tlsHandshake
 }
 
 // readGreeting reads the bytes that tell a connection's protocol. Once ctx has ended it fails even

@@ -70,11 +70,10 @@ func newConn(s *Server, socket Socket) *conn {
 	c.raw = poll.NewSocket(c.plain)
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
 	c.preface = http2.ClientPreface
-	c.decoder = hpack.NewDecoder(4096, c.request.add) // until the client has heard otherwise
+	c.decoder = hpack.NewDecoder(4096, c.request.add) // HTTP/2's default; see dropTable
 	c.decoder.SetMaxStringLength(maxHeaderBytes)
+	c.unacknowledged = 1
 	c.control = appendSettings(nil,
-		// Every call has another timeout, so tables would only churn, and fill both heaps with pointers.
-		http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0},
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.Streams)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(s.limits.streamWindow())},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})

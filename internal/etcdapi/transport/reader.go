@@ -19,6 +19,9 @@ type reader struct {
 	visits    int64 // see visitsPerCall
 	ungranted int   // of the connection's window
 
+	unacknowledged int  // of our SETTINGS
+	tableDropped   bool // see dropTable
+
 	decoder *hpack.Decoder
 	request request // whose headers are arriving, if its stream is not 0
 }
@@ -228,6 +231,10 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 	case len(f.payload)%6 != 0 || ack && len(f.payload) > 0:
 		return http2.ErrCodeFrameSize
 	case ack:
+		c.unacknowledged--
+		if c.tableDropped && c.unacknowledged == 0 {
+			c.decoder.SetAllowedMaxDynamicTableSize(0)
+		}
 		return http2.ErrCodeNo
 	}
 	window := c.streamWindow

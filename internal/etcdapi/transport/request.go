@@ -67,6 +67,9 @@ func (c *conn) open(r *request) (started *Stream) {
 		c.reset(r.stream, http2.ErrCodeProtocol)
 		return nil
 	}
+	if r.timeout != "" && !c.tableDropped {
+		c.dropTable()
+	}
 	c.etcdClient.Store(r.etcdClient)
 	method, known := c.server.methods[r.path]
 	timeout, valid := parseTimeout(r.timeout)
@@ -95,6 +98,15 @@ func (c *conn) open(r *request) (started *Stream) {
 		s.fail(codes.InvalidArgument, "grpc-timeout is malformed")
 	}
 	return s.received(nil, 0, r.ended)
+}
+
+// dropTable asks a client that sends timeouts to index no more headers. Each of its calls has another
+// timeout, so the tables would only churn, and fill both heaps with pointers. It needs c.mu.
+func (c *conn) dropTable() {
+	c.tableDropped = true
+	c.unacknowledged++
+	c.control = appendSettings(c.control, http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0})
+	c.wakeLocked()
 }
 
 // explain answers a complete request that is not gRPC. It needs c.mu.
