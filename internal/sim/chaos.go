@@ -69,6 +69,9 @@ func (x *chaos) run() {
 	if x.chance(0.8) { // or else the faults meet the founding
 		x.RunUntil(time.Second, x.Whole)
 	}
+	if x.cfg.Spares > 0 && x.cfg.Replicas > 1 && x.cfg.Seed%10 == 1 && x.Whole() {
+		x.removeWhileVotersAreAway()
+	}
 	if x.cfg.Spares > 0 {
 		x.changeMembers(pick(x.rand, 100*time.Millisecond, 400*time.Millisecond), pick(x.rand, 1, 3, 3, 3))
 	}

@@ -129,6 +129,23 @@ func (c *Cluster) minorityLost(also *Machine, removals int) bool {
 	return true
 }
 
+// removeWhileVotersAreAway pauses as many voters as the cluster can spare, and asks for the removal of another.
+// A leader refuses that only after waiting 2 s for them. Random faults seldom keep just so many away for so
+// long, so this comes before them, and they begin with the answer, while the voters are still away.
+func (x *chaos) removeWhileVotersAreAway() {
+	const noticedAfter, awayFor = 500 * time.Millisecond, 4 * time.Second
+	began, voters := x.now, x.Members()
+	order := x.rand.Perm(len(voters))
+	for _, i := range order[1 : 1+(len(voters)-1)/2] {
+		x.trace("--", "pause before a removal: %s, for %v", voters[i].name, awayFor)
+		voters[i].Pause(awayFor)
+	}
+	x.Run(noticedAfter)
+	x.Remove(voters[order[0]], func(error) {})
+	x.RunUntil(awayFor-noticedAfter, func() bool { return x.operator.open == 0 })
+	x.end += x.now - began // the random faults get all of their time
+}
+
 // changeMembers makes a request about every so often until the faults end, and keeps at least so many voters.
 func (x *chaos) changeMembers(every time.Duration, fewest int) {
 	if x.now >= x.end {
