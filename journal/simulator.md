@@ -188,5 +188,5 @@ The client is a model of package `client`'s rules.
 ## A term that only a copy remembered
 
 Two of 300,000 fresh seeds at `416e032` left a replica "copying state from a peer" for good. Copied state is installed only under a leader of the donor's term or later.
-Each donor was in a term that it then lost with its disk, and the cluster went on in the term before. The receiver now takes up the donor's term, which makes that leader step down
+Each donor was in a term that had not reached its disk, and then restarted, and the cluster went on in the term before. The receiver now takes up the donor's term, which makes that leader step down
 (`copied-state-from-forgotten-term`). Installing under a leader that has applied as much would save the election, but not help one that needs this replica in order to commit.

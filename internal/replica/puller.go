@@ -381,8 +381,8 @@ func (r *Replica) installState() {
 	index, term := r.store.Applied()
 	if index > r.commit {
 		// Only a leader elected since the state's last entry was committed is sure to have it.
-		// The donor's term bounds that, but may be from a campaign that it has since forgotten with
-		// its disk. Taking the term up makes an older leader step down, so that such a leader comes.
+		// The donor's term bounds that, but may be from a campaign that it has since forgotten in
+		// a crash. Taking the term up makes an older leader step down, so that such a leader comes.
 		r.noteTerm(r.puller.stateTerm)
 		r.adoptTerm(r.puller.stateTerm)
 		leader := r.reportedLeader()
