@@ -29,6 +29,10 @@ var (
 		"steadyhand: the lease already has as many keys as --max-write-keys allows (100,000 by default); "+
 			"grant another lease for further keys, or restart the replicas with a higher --max-write-keys (0 for no limit)")
 
+	// ErrSkipped answers a command that the operator had the replicas pass over. It changed nothing.
+	ErrSkipped = status.Error(codes.FailedPrecondition,
+		"steadyhand: the operator had this command skipped, because applying it stopped the replicas; it changed nothing")
+
 	// ErrNotServing is a refusal by a replica that is starting, catching up, stopping or
 	// damaged. It has not passed the command on, and another replica should be tried.
 	ErrNotServing = status.Error(codes.Unavailable, "steadyhand: this replica is not serving")

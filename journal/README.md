@@ -31,6 +31,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [client-connections](client-connections.md): one poller and one flusher serve every connection, and the program paces its own collections.
 - [relays](relays.md): stateless relays hold a large fleet's connections, and not replicas without a vote.
 - [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
+- [session-shares](session-shares.md): whoever exhausts sessions or kept results loses only their own; a command that kills replicas is named and skipped.
 
 ## State and disks
 

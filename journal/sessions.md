@@ -4,6 +4,8 @@
 routine. Each must run once and give its first result, with bounded state, and without a round trip
 to open a session. The options were reasoned about, and measured only where numbers are given.
 
+[session-shares.md](session-shares.md) has since divided the limits below by user.
+
 **Forgetting safely.** Whenever state is dropped, something coarser takes over that refuses:
 
 | Dropped | When | A copy then gets |

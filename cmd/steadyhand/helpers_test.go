@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -21,7 +22,12 @@ import (
 )
 
 // The tests of this package run the real program, as an operator would.
-func TestMain(m *testing.M) { localtest.Main(m) }
+func TestMain(m *testing.M) {
+	if death := os.Getenv(deathVariable); death != "" {
+		servePoisonable(death)
+	}
+	localtest.Main(m)
+}
 
 // patience only keeps a broken test from hanging.
 const patience = 2 * time.Minute

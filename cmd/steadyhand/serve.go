@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/heap"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/store"
 )
 
 func init() { root.AddCommand(serveCommand(node.Run)) }
@@ -24,7 +25,7 @@ func init() { root.AddCommand(serveCommand(node.Run)) }
 func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	var cfg node.Config
 	var wishes budget.Wishes
-	var httpURLs []string
+	var httpURLs, skips []string
 	var logging logFlags
 	var clusterState string
 	cmd := &cobra.Command{
@@ -42,6 +43,13 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
 			cfg.Existing = clusterState == "existing"
+			for _, text := range skips {
+				place, err := store.ParsePlace(text)
+				if err != nil {
+					return fmt.Errorf("--skip-command: %w", err)
+				}
+				cfg.SkipCommands = append(cfg.SkipCommands, place)
+			}
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}
@@ -74,6 +82,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	budgetFlags(f, &wishes)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
+	f.StringSliceVar(&skips, "skip-command", nil,
+		"never run the command at INDEX:TERM:POSITION, which kills the replicas; give every replica the same")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
 	f.StringSliceVar(&httpURLs, "listen-client-http-urls", nil, "more places to listen for clients")
 	gatewayFlags(f, &cfg)

@@ -23,8 +23,8 @@ const (
 	// Root names both the user that must exist, and the role that may do anything.
 	Root = "root"
 	// MaxUserID is the highest number that a user can have. A session has three bytes for it,
-	// and keeps the last value for itself.
-	MaxUserID = 1<<24 - 2
+	// and keeps the last three values for itself.
+	MaxUserID = 1<<24 - 4
 	// maxBytes bounds the encoded users and roles, which end every checkpoint.
 	maxBytes = 16 << 20
 )

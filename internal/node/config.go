@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/budget"
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
@@ -19,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/logqueue"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/ports"
+	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -49,6 +51,10 @@ type Config struct {
 	LogOutput *logqueue.Writer // if Log writes to one, so that it can be measured
 	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
 	WrapFolder func(disk.FS) disk.FS
+	// SkipCommands are never run. Every replica must be given the same.
+	SkipCommands []store.Place
+	// BeforeCommand, if not nil, is called as each command of the log is about to run. No flag sets it.
+	BeforeCommand func(*api.Command)
 }
 
 func (c *Config) openFolder() (disk.FS, error) {

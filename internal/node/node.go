@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -160,9 +161,18 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	defer st.Close()
 	defer populateAhead(st, &n.loading)()
 	n.supplyResponses(st, &others)
+	culprit := newCulpritTracker(n.cfg, os.Stderr)
+	culprit.reportLastRun()
+	defer culprit.close()
+	st.Supervise(store.Supervision{Skip: n.cfg.SkipCommands, Observe: culprit.observe})
 	files, recovered, err := n.recoverState(ctx, folder, st)
 	if err != nil {
 		return err
+	}
+	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
+	if err := st.CheckSkips(); err != nil {
+		const advice = "if the others skipped it, empty this data folder; if not, start without the flag"
+		return errors.Join(fmt.Errorf("--skip-command: %w; %s", err, advice), files.Close())
 	}
 	n.writer = newWriter(files, n)
 	var seed [32]byte

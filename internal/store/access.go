@@ -13,9 +13,6 @@ import (
 // Credentials are checked here, against the state that the command itself runs on, so no
 // replica's lag lets a revoked one write, or make a linearizable read.
 
-// doorOwner owns the sessions from which replicas lend identities to any user's commands.
-const doorOwner = auth.MaxUserID + 1
-
 // Auth returns the users and roles. Any goroutine may use the result.
 func (s *Store) Auth() *auth.State { return s.auth }
 
@@ -28,7 +25,7 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 	user, refusal := s.auth.Identify(c.Credential)
 	owner := user.ID()
 	switch {
-	case lent && s.auth.Enabled():
+	case lent:
 		// Even a refusal is kept: the client could not tell a later copy's result from the first's.
 		owner = doorOwner
 	case refusal == rpctypes.ErrGRPCPermissionDenied && c.Session != 0:
@@ -46,19 +43,30 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 	switch {
 	case refusal != nil:
 		result = Result{Err: refusal}
+	case s.skipping:
+		result = Result{Err: api.ErrSkipped}
 	case !user.Unlimited() && !s.permits(user, c.Op, &s.request):
 		result = Result{Err: rpctypes.ErrGRPCPermissionDenied}
 	case c.Op >= api.Op_OP_AUTH_STATUS && auth.Handles(c.Op):
 		if s.auth, result.Err = s.auth.Change(c.Op, c.Body); result.Err == nil {
 			result.Body = appendHeader(nil, s.rev)
+			s.sessions.inheritFloors(s.auth)
 		}
 	default:
 		result = s.write(c.Op, &s.request)
 	}
 	if session != nil {
-		s.sessions.keep(session, c.Sequence, result)
+		s.sessions.keep(session, c.Sequence, s.payer(user), result)
 	}
 	return result
+}
+
+// payer says who is charged for the result of a user's command, even in a session that a door has lent.
+func (s *Store) payer(user *auth.User) uint32 {
+	if user == nil && s.auth.Enabled() {
+		return strangerOwner
+	}
+	return user.ID()
 }
 
 // refuseStranger answers a write from a certificate that names no user, perhaps only for now.
@@ -75,7 +83,7 @@ func (s *Store) refuseStranger(c *api.Command) Result {
 	}
 	switch session, result := s.sessions.admit(c, 0, s.auth, s.index, s.clock); {
 	case session != nil:
-		s.sessions.keep(session, c.Sequence, denied)
+		s.sessions.keep(session, c.Sequence, strangerOwner, denied)
 	case result.Err == nil:
 		return Result{Err: api.ErrResultDropped}
 	case result.Err == api.ErrResultDropped, result.Err == api.ErrForgotten:
@@ -175,13 +183,22 @@ func (s *Store) permitsLease(u *auth.User, id int64, may func(*auth.State, *auth
 	return true
 }
 
-// An ownerID is a user's ID, in the three bytes that a session has to spare. It is zero until the
-// session is used with authentication on.
+// An ownerID is a user's ID, in the three bytes that a session has to spare. Until the session is
+// used with authentication on, it is zero or one of the values in sessionshare.go.
 type ownerID [3]byte
 
 func newOwnerID(id uint32) ownerID { return ownerID{byte(id), byte(id >> 8), byte(id >> 16)} }
 
-func (o ownerID) number() uint32 { return uint32(o[0]) | uint32(o[1])<<8 | uint32(o[2])<<16 }
+// party says whose share the session counts against.
+func (o ownerID) party() uint32 { return uint32(o[0]) | uint32(o[1])<<8 | uint32(o[2])<<16 }
+
+// number says who may use the session. It is 0 if anyone may take it.
+func (o ownerID) number() uint32 {
+	if p := o.party(); p != regularOwner && p != strangerOwner {
+		return p
+	}
+	return 0
+}
 
 // vacate forgets the results in a session whose owner has been deleted, and reports whether another
 // may now have it. Otherwise the clients of a user who is made anew could not go on.
@@ -198,7 +215,7 @@ func (ss *sessions) vacate(s *session, users *auth.State) bool {
 			newest = max(newest, s.sequences[i])
 		}
 	}
-	if newest == math.MaxUint64 { // giveUp would forget the session itself
+	if newest == math.MaxUint64 { // giveUp could not refuse it by its number
 		return false
 	}
 	if newest >= s.lowest {
@@ -214,13 +231,14 @@ func (s *Store) importAccess(d *decoder) (ok bool) {
 	}
 	state, err := auth.Decode(d.blob())
 	s.auth = state
+	// Only formats before sharesFormat list the sessions' owners here.
 	for id := d.uint(); id != 0; id = d.uint() {
 		session := s.sessions.table.find(id)
 		if session == nil {
 			return false
 		}
 		s.sessions.hash -= session.hash()
-		session.owner = newOwnerID(uint32(d.uint()))
+		s.sessions.setOwner(session, newOwnerID(uint32(d.uint())).party())
 		s.sessions.hash += session.hash()
 	}
 	return err == nil

@@ -22,8 +22,8 @@ const (
 	inlineResults = 4
 	inlineBytes   = 24
 
-	// Past maxKeptBytes the oldest spilled results become stubs, which say only that the
-	// command ran.
+	// Past maxKeptBytes the oldest spilled results of whoever has the most become stubs, which
+	// say only that the command ran.
 	maxKeptBytes   = 64 << 20
 	maxResultBytes = 2 << 20
 	resultOverhead = 128
@@ -43,9 +43,15 @@ type sessions struct {
 	keptBytes int
 	stubs     queue[outcome] // oldest first
 	spare     queue[outcome]
-	minBorn   uint64 // exceeds the born of every command of a forgotten session
+	minBorn   uint64 // exceeds the born of every command of a forgotten session, unless floors does
+	floors    userFloors
 	uses      uint64 // the highest use number given out
 	hash      uint64
+
+	// These say who holds what of each limit.
+	owners     ledger[heldSessions]
+	keptPayers ledger[heldResults]
+	stubPayers ledger[heldResults]
 
 	// The rest may differ between replicas.
 	usedSince int64          // no session has been idle for longer
@@ -58,7 +64,7 @@ type session struct {
 	id       uint64
 	use      uint64 // orders the sessions by their last commands
 	lowest   uint64 // sequence numbers below this are refused
-	minBorn  uint64 // sessions.minBorn when this one opened
+	minBorn  uint64 // the floor for its sender when this one opened
 	maxBorn  uint64
 	lastUsed int64
 	spilled  *btree.Map[uint64, *node[outcome]] // nil when it would be empty
@@ -71,7 +77,7 @@ type session struct {
 }
 
 func (s *session) hash() uint64 {
-	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.number())*s.id
+	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.party())*s.id
 }
 
 func (s *session) holds(i int) bool { return s.held>>i&1 != 0 }
@@ -107,10 +113,29 @@ type outcome struct {
 	serial   uint64 // rises along each queue
 	stub     bool
 	result   Result
+	payer    uint32 // the user who sent the command, or 0 if authentication was off
+
+	account *account[heldResults]
+	link    node[*node[outcome]] // in the account
+}
+
+func (o *outcome) party() party {
+	if o.payer == 0 {
+		return party{session: o.session.id}
+	}
+	return party{user: o.payer}
+}
+
+// weigh returns the ledger that an outcome is in, and how much it counts there.
+func (ss *sessions) weigh(o *outcome) (*ledger[heldResults], int) {
+	if o.stub {
+		return &ss.stubPayers, 1
+	}
+	return &ss.keptPayers, resultOverhead + len(o.result.Body)
 }
 
 func (o *outcome) hash() uint64 {
-	return mix(o.session.id, o.sequence, uint64(len(o.result.Body)<<1)|uint64(boolInt(o.stub)))
+	return mix(o.session.id, o.sequence, uint64(len(o.result.Body)<<1)|uint64(boolInt(o.stub))|uint64(o.payer)<<40)
 }
 
 func (ss *sessions) reset() { *ss = sessions{table: newSessionTable()} }
@@ -119,13 +144,19 @@ func (ss *sessions) reset() { *ss = sessions{table: newSessionTable()} }
 // while authentication is off.
 func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index uint64, clock int64) (*session, Result) {
 	s := ss.table.find(c.Session)
-	minBorn := ss.minBorn
-	if s != nil {
+	var minBorn uint64
+	if s == nil {
+		minBorn = max(ss.minBorn, ss.floors.of(owner))
+	} else {
 		ss.willChange(s)
 		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 && !ss.vacate(s, users) {
 			return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
 		}
 		minBorn = s.minBorn
+		if s.owner.number() != 0 && s.owner.number() != owner {
+			// It opened under its owner's floor, which says nothing of what this sender has lost.
+			minBorn = max(minBorn, ss.floors.highest)
+		}
 	}
 	// A born from the future would, once the session is forgotten, shut everyone else out.
 	if c.Born < minBorn || c.Born > index {
@@ -133,15 +164,14 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 	}
 	if s == nil {
 		if ss.table.len >= maxSessions {
-			ss.forget(ss.table.oldest())
+			ss.crowdOut(users)
 		}
-		s = ss.open(session{id: c.Session, minBorn: minBorn})
+		s = ss.open(session{id: c.Session, owner: newOwnerID(owner), lastUsed: clock})
 	}
 	ss.uses++
 	ss.hash -= s.hash()
-	if s.use, s.lastUsed = ss.uses, clock; owner != 0 {
-		s.owner = newOwnerID(owner)
-	}
+	ss.setOwner(s, s.nextOwner(owner, users, clock))
+	s.use, s.lastUsed, s.minBorn = ss.uses, clock, minBorn
 	s.maxBorn, s.lowest = max(s.maxBorn, c.Born), max(s.lowest, c.LowestUnanswered)
 	ss.hash += s.hash()
 
@@ -159,14 +189,14 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 
 // keep records the result of an admitted command. It releases spilled results only
 // afterwards, because a tree that is emptied has to be allocated again.
-func (ss *sessions) keep(s *session, sequence uint64, result Result) {
+func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Result) {
 	ss.releaseInline(s)
 	switch {
 	case result.Err == nil && ss.addInline(s, sequence, result.Body):
 	case len(result.Body) > maxResultBytes:
-		ss.spill(outcome{session: s, sequence: sequence, stub: true})
+		ss.spill(outcome{session: s, sequence: sequence, payer: payer, stub: true})
 	default:
-		ss.spill(outcome{session: s, sequence: sequence, result: result})
+		ss.spill(outcome{session: s, sequence: sequence, payer: payer, result: result})
 	}
 	ss.releaseSpilled(s)
 	if s.spilled != nil && s.spilled.Len()+bits.OnesCount8(s.held) > maxResultsPerSession {
@@ -179,19 +209,21 @@ func (ss *sessions) keep(s *session, sequence uint64, result Result) {
 		ss.giveUp(s, first)
 	}
 	for ss.keptBytes > maxKeptBytes {
-		oldest := ss.kept.first.item
-		ss.unlist(ss.kept.first)
-		ss.spill(outcome{session: oldest.session, sequence: oldest.sequence, stub: true})
+		n := ss.keptPayers.heaviest().held.first.item
+		stub := outcome{session: n.item.session, sequence: n.item.sequence, payer: n.item.payer, stub: true}
+		ss.unlist(n)
+		ss.spill(stub)
 	}
 	for ss.stubs.len > maxStubs {
-		ss.giveUp(ss.stubs.first.item.session, ss.stubs.first.item.sequence)
+		oldest := &ss.stubPayers.heaviest().held.first.item.item
+		ss.giveUp(oldest.session, oldest.sequence)
 	}
 }
 
 // giveUp acts as if the client had acknowledged everything up to a sequence number.
 func (ss *sessions) giveUp(s *session, sequence uint64) {
 	if sequence+1 == 0 { // no number is higher, so only the born can refuse it
-		ss.forget(s)
+		ss.close(s)
 		return
 	}
 	ss.willChange(s)
@@ -200,6 +232,16 @@ func (ss *sessions) giveUp(s *session, sequence uint64) {
 	ss.hash += s.hash()
 	ss.releaseInline(s)
 	ss.releaseSpilled(s)
+}
+
+// close drops all of a session's results, and refuses every command that is as old as any of its own.
+// It raises no floor but the session's.
+func (ss *sessions) close(s *session) {
+	ss.willChange(s)
+	ss.dropResults(s)
+	ss.hash -= s.hash()
+	s.minBorn = max(s.minBorn, s.maxBorn+1)
+	ss.hash += s.hash()
 }
 
 func (ss *sessions) addInline(s *session, sequence uint64, body []byte) (fits bool) {
@@ -237,6 +279,10 @@ func (ss *sessions) spill(o outcome) {
 	}
 	o.session.spilled.Set(o.sequence, n)
 	ss.hash += o.hash()
+	payers, weight := ss.weigh(&o)
+	n.item.account, n.item.link.item = payers.open(o.party()), n
+	n.item.account.held.push(&n.item.link)
+	payers.charge(n.item.account, weight)
 	if o.stub {
 		ss.stubs.push(n)
 	} else {
@@ -262,6 +308,9 @@ func (ss *sessions) releaseSpilled(s *session) {
 func (ss *sessions) unlist(n *node[outcome]) {
 	ss.willUnlist(n)
 	ss.hash -= n.item.hash()
+	payers, weight := ss.weigh(&n.item)
+	n.item.account.held.remove(&n.item.link)
+	payers.charge(n.item.account, -weight)
 	if n.item.stub {
 		ss.stubs.remove(n)
 	} else {
@@ -276,11 +325,27 @@ func (ss *sessions) unlist(n *node[outcome]) {
 
 func (ss *sessions) open(s session) *session {
 	ss.hash += s.hash()
-	return ss.table.add(s)
+	opened := ss.table.add(s)
+	ss.enrol(opened)
+	return opened
 }
 
+// forget drops a session, and raises everyone's floor above its commands.
 func (ss *sessions) forget(s *session) {
+	ss.minBorn = max(ss.minBorn, s.maxBorn+1)
+	ss.drop(s)
+}
+
+// drop removes a session. The caller must raise a floor.
+func (ss *sessions) drop(s *session) {
 	ss.willChange(s)
+	ss.dropResults(s)
+	ss.hash -= s.hash()
+	ss.withdraw(s)
+	ss.table.remove(s)
+}
+
+func (ss *sessions) dropResults(s *session) {
 	for i := range inlineResults {
 		if s.holds(i) {
 			ss.hash -= s.inlineHash(i)
@@ -292,9 +357,7 @@ func (ss *sessions) forget(s *session) {
 			return true
 		})
 	}
-	ss.minBorn = max(ss.minBorn, s.maxBorn+1)
-	ss.hash -= s.hash()
-	ss.table.remove(s)
+	s.held, s.spilled = 0, nil
 }
 
 func (ss *sessions) expire(clock int64) {

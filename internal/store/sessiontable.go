@@ -23,7 +23,7 @@ type sessionTable struct {
 	blocks []*[blockSessions]session
 	vacant []uint32
 	len    int
-	stale  []use // the least recently used sessions at the last sweep, oldest last
+	stale  staleList
 }
 
 type sessionSlot struct {
@@ -131,39 +131,50 @@ func (t *sessionTable) all() iter.Seq[*session] {
 }
 
 // oldest returns the session with the lowest use number. The table must not be empty.
+func (t *sessionTable) oldest() *session {
+	return t.stale.oldest(func() {
+		draw := func(random uint64) *session { return t.at(uint32(random % uint64(len(t.blocks)*blockSessions))) }
+		t.stale.sweep(t.len, draw, t.all())
+	})
+}
+
+// A staleList has the least recently used sessions of some set at its last sweep, oldest last.
+type staleList []use
+
+// oldest returns the set's session with the lowest use number, and sweeps if it must.
 //
 // Use numbers only grow, so the first listed session that has not been used since the sweep
 // is the oldest of all, whenever that sweep was and however many it listed.
-func (t *sessionTable) oldest() *session {
+func (l *staleList) oldest(sweep func()) *session {
 	for {
-		if len(t.stale) == 0 {
-			t.sweep()
+		if len(*l) == 0 {
+			sweep()
 		}
-		if u := t.stale[len(t.stale)-1]; u.session.id != 0 && u.session.use == u.number {
+		if u := (*l)[len(*l)-1]; u.session.id != 0 && u.session.use == u.number {
 			return u.session
 		}
-		t.stale = t.stale[:len(t.stale)-1]
+		*l = (*l)[:len(*l)-1]
 	}
 }
 
-// sweep lists the sessions last used before some moment, which it picks from a sample so that
-// it has few to sort.
-func (t *sessionTable) sweep() {
+// sweep lists those of n sessions that were last used before some moment, which it picks from a
+// sample so that it has few to sort. Draw may return a vacant place.
+func (l *staleList) sweep(n int, draw func(random uint64) *session, all iter.Seq[*session]) {
 	limit := ^uint64(0)
-	if t.len > staleBatch {
+	if n > staleBatch {
 		sample := make([]uint64, 0, staleSamples)
-		for draw := uint64(0); len(sample) < staleSamples; draw++ {
-			if s := t.at(uint32(mix(draw) % uint64(len(t.blocks)*blockSessions))); s.id != 0 {
+		for i := uint64(0); len(sample) < staleSamples; i++ {
+			if s := draw(mix(i)); s.id != 0 {
 				sample = append(sample, s.use)
 			}
 		}
 		slices.Sort(sample)
-		limit = sample[staleSamples*staleBatch/t.len]
+		limit = sample[staleSamples*staleBatch/n]
 	}
-	for s := range t.all() {
+	for s := range all {
 		if s.use <= limit {
-			t.stale = append(t.stale, use{s, s.use})
+			*l = append(*l, use{s, s.use})
 		}
 	}
-	slices.SortFunc(t.stale, func(a, b use) int { return cmp.Compare(b.number, a.number) })
+	slices.SortFunc(*l, func(a, b use) int { return cmp.Compare(b.number, a.number) })
 }

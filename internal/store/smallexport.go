@@ -34,7 +34,6 @@ type smallExport struct {
 	place    uint32 // the sweep's, in the session table
 	setAside map[uint64]bool
 	sessions []byte // those set aside
-	owners   []byte
 	kept     queueExport
 	stubs    queueExport
 }
@@ -58,9 +57,9 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.Leases()))
 	sessionsHead := appendNumbers(nil, int64(ss.minBorn), int64(ss.uses), int64(ss.table.len))
 	keptHead, stubsHead := appendNumbers(nil, int64(ss.kept.len)), appendNumbers(nil, int64(ss.stubs.len))
-	rest := s.alarms.export(s.exportRoster(s.exportLineage(nil)))
+	rest := s.alarms.export(s.exportRoster(s.exportFloorsAndSkips(s.exportLineage(nil))))
 	if s.auth != nil {
-		rest = appendBlob(rest, s.auth.Encode())
+		rest = appendNumbers(appendBlob(rest, s.auth.Encode()), 0)
 	}
 	if h.Next.Horizon == overtaken {
 		e.list = listWriter{end: s.nextSeq, compacted: s.compacted}
@@ -69,10 +68,6 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 	e.stages = append(e.stages, bytesStage(&head), leasesStage(s.leases.byDeadline.Copy()),
 		bytesStage(&sessionsHead), e.sweep(&ss.table), bytesStage(&e.sessions),
 		bytesStage(&keptHead), e.kept.stage, bytesStage(&stubsHead), e.stubs.stage, bytesStage(&rest))
-	if s.auth != nil {
-		ownersEnd := appendNumbers(nil, 0)
-		e.stages = append(e.stages, bytesStage(&e.owners), bytesStage(&ownersEnd))
-	}
 	return e
 }
 
@@ -151,11 +146,8 @@ func (e *smallExport) sweep(t *sessionTable) func([]byte, int) ([]byte, bool) {
 func (e *smallExport) lacks(s *session) bool { return s.use <= e.uses && !e.setAside[s.id] }
 
 func (e *smallExport) appendSession(b []byte, s *session) []byte {
-	if owner := s.owner.number(); owner != 0 {
-		e.owners = appendNumbers(e.owners, int64(s.id), int64(owner))
-	}
 	b = appendNumbers(b, int64(s.id), int64(s.use), int64(s.lowest), int64(s.minBorn), int64(s.maxBorn), s.lastUsed,
-		int64(bits.OnesCount8(s.held)))
+		withParty(uint8(bits.OnesCount8(s.held)), s.owner.party()))
 	for i := range inlineResults {
 		if s.holds(i) {
 			b = appendBlob(appendNumbers(b, int64(s.sequences[i])), s.body(i))
@@ -193,6 +185,7 @@ type queueExport struct {
 
 type exportedOutcome struct {
 	session, sequence uint64
+	payer             uint32
 	result            Result
 }
 
@@ -204,7 +197,7 @@ func newQueueExport(q *queue[outcome]) queueExport {
 }
 
 func (o *outcome) exported() exportedOutcome {
-	return exportedOutcome{o.session.id, o.sequence, o.result}
+	return exportedOutcome{o.session.id, o.sequence, o.payer, o.result}
 }
 
 func (q *queueExport) willRemove(n *node[outcome]) {
@@ -229,7 +222,8 @@ func (q *queueExport) stage(b []byte, limit int) ([]byte, bool) {
 			st := status.Convert(o.result.Err)
 			code, content = st.Code(), []byte(st.Message())
 		}
-		b, q.done = appendBlob(appendNumbers(b, int64(o.session), int64(o.sequence), int64(code)), content), serial
+		b = appendNumbers(b, int64(o.session), int64(o.sequence), withParty(uint8(code), o.payer))
+		b, q.done = appendBlob(b, content), serial
 	}
 	return b, q.done == q.last
 }

@@ -22,7 +22,7 @@ func fleetStore(t testing.TB, workers, resultBytes int) *Store {
 	for i := range workers {
 		s.startLease(int64(i+1), 10)
 		session, _ := s.sessions.admit(&api.Command{Session: uint64(i + 1), Sequence: 1}, 0, nil, 0, 0)
-		s.sessions.keep(session, 1, Result{Body: make([]byte, resultBytes)})
+		s.sessions.keep(session, 1, 0, Result{Body: make([]byte, resultBytes)})
 	}
 	return s
 }
@@ -57,7 +57,7 @@ func churn(s *Store, rng *rand.Rand, steps int) {
 			c := &api.Command{Session: id, Sequence: ss.uses + 1, LowestUnanswered: uint64(rng.IntN(2)) * ss.uses}
 			if session, _ := ss.admit(c, uint32(id%3), s.auth, 0, s.clock); session != nil {
 				results := []Result{{Body: []byte("short")}, {Body: fmt.Appendf(nil, "%99d", c.Sequence)}, {Err: rpctypes.ErrGRPCKeyNotFound}}
-				ss.keep(session, c.Sequence, results[rng.IntN(3)])
+				ss.keep(session, c.Sequence, uint32(id%3), results[rng.IntN(3)])
 			}
 		}
 	}
@@ -156,8 +156,9 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	from, to := fleetStore(t, 100, 50), newStore(t)
 	chunk, _ := from.Export(nil, nil)
 	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes)
-	at := bytes.LastIndex(old, from.exportLineage(nil)) // that format had none
-	old = slices.Delete(old, at, at+len(from.exportLineage(nil)))
+	newer := from.exportFloorsAndSkips(from.exportLineage(nil)) // that format had none of these
+	at := bytes.LastIndex(old, newer)
+	old = slices.Delete(old, at, at+len(newer))
 	old[0] = version.OldestState
 	_, final, err := to.Import(binary.LittleEndian.AppendUint32(old, crc32.Checksum(old, castagnoli)))
 	if err != nil || !final || to.Hash() != from.Hash() {

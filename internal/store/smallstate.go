@@ -13,6 +13,30 @@ import (
 // The small state is everything but the records. It ends an export, and replaces the
 // importer's own. This file reads it, and smallexport.go writes it.
 
+// sharesFormat is the first format of the state that has users' floors and skipped commands.
+const sharesFormat = 6
+
+// withParty puts an owner or a payer above a small number, where older formats have zeros.
+func withParty(small uint8, party uint32) int64 { return int64(party)<<8 | int64(small) }
+
+func (d *decoder) withParty() (small uint8, party uint32) {
+	n := d.uint()
+	return uint8(n), newOwnerID(uint32(n >> 8)).party()
+}
+
+func (s *Store) exportFloorsAndSkips(b []byte) []byte {
+	return s.skipped.export(s.sessions.floors.export(b))
+}
+
+func (s *Store) importFloorsAndSkips(d *decoder, format uint8) (ok bool) {
+	s.skipped = nil
+	if format >= sharesFormat {
+		s.sessions.floors.restore(d)
+		s.skipped = restoreSkips(d)
+	}
+	return !d.short
+}
+
 func (s *Store) importSmallState(data []byte, format uint8) error {
 	d := &decoder{rest: data}
 	hash, index, term, rev := d.uint(), d.uint(), d.uint(), d.int()
@@ -24,7 +48,7 @@ func (s *Store) importSmallState(data []byte, format uint8) error {
 	for n := d.count(); n > 0 && !d.short; n-- {
 		s.leases.add(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
 	}
-	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importRoster(d)
+	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
 	if !ok || !s.importAccess(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
 		return fmt.Errorf("%w: malformed small state", ErrCorrupt)
@@ -45,8 +69,10 @@ func (ss *sessions) restore(d *decoder) (ok bool) {
 		if s.id == 0 || s.use > ss.uses || ss.table.find(s.id) != nil {
 			return false
 		}
+		results, owner := d.withParty()
+		s.owner = newOwnerID(owner)
 		opened := ss.open(s)
-		for n := d.count(); n > 0; n-- {
+		for range results {
 			if !ss.addInline(opened, d.uint(), d.blob()) {
 				return false
 			}
@@ -54,18 +80,19 @@ func (ss *sessions) restore(d *decoder) (ok bool) {
 	}
 	for _, stub := range []bool{false, true} {
 		for n := d.count(); n > 0; n-- {
-			owner, sequence, code := ss.table.find(d.uint()), d.uint(), codes.Code(d.uint())
+			owner, sequence := ss.table.find(d.uint()), d.uint()
+			code, payer := d.withParty()
 			if owner == nil {
 				return false
 			}
 			if _, repeated := owner.result(sequence); repeated {
 				return false
 			}
-			o := outcome{session: owner, sequence: sequence, stub: stub}
-			if code == codes.OK {
+			o := outcome{session: owner, sequence: sequence, payer: payer, stub: stub}
+			if codes.Code(code) == codes.OK {
 				o.result.Body = d.ownBlob()
 			} else {
-				o.result.Err = restoreError(code, string(d.blob()))
+				o.result.Err = restoreError(codes.Code(code), string(d.blob()))
 			}
 			ss.spill(o)
 		}
@@ -80,6 +107,7 @@ var writeErrors = func() map[string]error {
 		rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCNoSpace,
 		rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCLeaseTTLTooLarge, api.ErrResultDropped,
 		rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCCorrupt,
+		api.ErrSkipped,
 	} {
 		byText[status.Convert(err).Message()] = err
 	}

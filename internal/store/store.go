@@ -45,6 +45,7 @@ type Store struct {
 	auth     *auth.State
 	alarms   alarms
 	lineage  lineage.Lineage
+	skipped  skips
 
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
@@ -64,6 +65,10 @@ type Store struct {
 	ending      *ending // of an import whose final chunk has come
 
 	responses responses
+
+	supervision Supervision
+	position    uint64 // of the latest command, in its entry
+	skipping    bool   // that command is not to be run
 
 	noSpace  bool  // as the latest entry says
 	maxKeys  int64 // likewise
@@ -117,7 +122,7 @@ func (s *Store) Reset() {
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
 		tidiedSeq: 1, responses: s.responses,
-		epoch: s.epoch + 1,
+		epoch: s.epoch + 1, supervision: s.supervision,
 	}
 	s.resetTable()
 	s.leases.reset()
@@ -139,7 +144,8 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if invariant.Enabled {
 		defer s.assertApplied(s.counters)
 	}
-	s.index, s.term = index, term
+	s.index, s.term, s.position = index, term, 0
+	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	firstSeq := s.nextSeq
@@ -164,9 +170,10 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		s.tick(tick)
 	}
 	s.trim(int(s.nextSeq - firstSeq))
+	s.observeRest()
 }
 
-func (s *Store) command(c *api.Command, lent bool) Result {
+func (s *Store) runCommand(c *api.Command, lent bool) Result {
 	kind, err := s.request.parse(c.GetOp(), c.GetBody())
 	if err != nil {
 		return Result{Err: err}
@@ -207,7 +214,8 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
-	return s.auth.Hash() + s.alarms.hash() + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash()
+	return parts + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/local"
+	"github.com/quarrystone/steadyhand/internal/node"
+)
+
+// No real command is known to kill a replica, so these replicas are the test program itself, which dies
+// of any command that has a certain word in it. Files beside a replica's data folder stand for its
+// operator: NAME.skip has its --skip-command, and NAME.immune lets it survive.
+const (
+	deathVariable = "STEADYHAND_TEST_DEATH"
+	poison        = "hemlock"
+)
+
+func servePoisonable(death string) {
+	var self string
+	cmd := serveCommand(func(ctx context.Context, cfg node.Config) error {
+		if _, err := os.Stat(self + ".immune"); err == nil {
+			return node.Run(ctx, cfg)
+		}
+		cfg.BeforeCommand = func(c *api.Command) {
+			if !bytes.Contains(c.Body, []byte(poison)) {
+				return
+			}
+			// Let the news of the commit reach the other replicas, and the disk.
+			time.Sleep(100 * time.Millisecond)
+			if death == "kill" {
+				_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // as the kernel does for want of memory
+				select {}
+			}
+			panic("poisoned")
+		}
+		return node.Run(ctx, cfg)
+	})
+	args := os.Args[2:]
+	for i, arg := range args {
+		if arg == "--data-dir" {
+			self = args[i+1]
+		}
+	}
+	if place, err := os.ReadFile(self + ".skip"); err == nil {
+		args = append(args, "--skip-command", string(place))
+	}
+	cmd.SetArgs(args)
+	ctx, stop := context.WithCancel(context.Background())
+	fmt.Fprintln(os.Stderr, cmd.ExecuteContext(ctx))
+	stop()
+	os.Exit(1)
+}
+
+func startPoisonable(t *testing.T, replicas int, death string) *local.Cluster {
+	program, err := filepath.Abs(os.Args[0])
+	must(t, err)
+	c, err := local.Start(local.Config{Binary: program, Replicas: replicas, Env: []string{deathVariable + "=" + death}})
+	must(t, err)
+	t.Cleanup(func() {
+		for i := 0; t.Failed() && i < replicas; i++ {
+			t.Logf("log of %s:\n%s", c.Name(i), c.Log(i))
+		}
+		must(t, c.Stop())
+	})
+	must(t, c.WaitServing(patient(t)))
+	return c
+}
+
+// sendPoison returns the identity of a write that a replica has died of.
+func sendPoison(t *testing.T, c *local.Cluster) client.Identity {
+	ctx, cancel := context.WithCancel(patient(t))
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil && c.Crashed() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		cancel()
+	}()
+	_, err := connect(t, c.Endpoints()...).Put(ctx, "bad", poison)
+	unknown, ok := errors.AsType[*client.UnknownOutcomeError](err)
+	if !ok {
+		t.Fatalf("the poison gave %v", err)
+	}
+	return unknown.Identity
+}
+
+// findCulprit restarts replicas as they die, like a supervisor, until one names the command.
+func findCulprit(t *testing.T, c *local.Cluster, words string) (place string) {
+	advice := regexp.MustCompile(words + ` while applying command 1 of entry \d+ \(OP_PUT, .*--skip-command (\S+)`)
+	eventually(t, func() error {
+		for i := range c.Endpoints() {
+			if found := advice.FindStringSubmatch(c.Log(i)); found != nil {
+				place = found[1]
+				return nil
+			}
+			if syscall.Kill(c.PID(i), 0) != nil {
+				must(t, c.Restart(i))
+			}
+		}
+		return errors.New("no replica has named the command")
+	})
+	return place
+}
+
+func TestACommandThatKillsTheReplicasCanBeSkipped(t *testing.T) {
+	for death, words := range map[string]string{"kill": "the previous run ended", "panic": "this run is ending"} {
+		t.Run(death, func(t *testing.T) {
+			c := startPoisonable(t, 3, death)
+			check := plant(t, c)
+			identity := sendPoison(t, c)
+			place := findCulprit(t, c, words)
+			for i := range 3 {
+				c.Kill(i)
+			}
+			// The third is not told, and survives the command.
+			must(t, os.WriteFile(c.DataDir(0)+".skip", []byte(place), 0o600))
+			must(t, os.WriteFile(c.DataDir(1)+".skip", []byte(place), 0o600))
+			must(t, os.WriteFile(c.DataDir(2)+".immune", nil, 0o600))
+			for i := range 3 {
+				must(t, c.Restart(i))
+			}
+			eventually(t, func() error {
+				if !strings.Contains(c.Log(2), "differs from the majority's") {
+					return errors.New("the replica that ran the command has not noticed")
+				}
+				return nil
+			})
+			must(t, c.Wipe(2))
+			must(t, os.Rename(c.DataDir(2)+".immune", c.DataDir(2)+".unused"))
+			must(t, os.WriteFile(c.DataDir(2)+".skip", []byte(place), 0o600))
+			must(t, c.Restart(2))
+			must(t, c.WaitServing(patient(t)))
+
+			for _, endpoint := range c.Endpoints() {
+				cli := connect(t, endpoint)
+				_, err := cli.Put(client.WithIdentity(patient(t), identity), "bad", poison)
+				if !errors.Is(err, api.ErrSkipped) {
+					t.Errorf("the retry at %s gave %v", endpoint, err)
+				}
+				got, err := cli.Get(patient(t), "bad", clientv3.WithSerializable())
+				if err != nil || got.Count != 0 {
+					t.Errorf("%s has %v, %v", endpoint, got, err)
+				}
+			}
+			check()
+		})
+	}
+}
+
+func TestSkipCommandRefusesWhatItCannotHonour(t *testing.T) {
+	mustRefuse(t, "is not INDEX:TERM:POSITION", "serve", "--skip-command", "12:3")
+
+	c := startPoisonable(t, 1, "panic")
+	plant(t, c)
+	c.Kill(0)
+	must(t, os.WriteFile(c.DataDir(0)+".skip", []byte("1:999:1"), 0o600))
+	must(t, c.Restart(0))
+	eventually(t, func() error {
+		if c.Crashed() == nil || !strings.Contains(c.Log(0), "has already applied entry 1, and did not skip") {
+			return errors.New("the replica has not refused to start")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// This file is the way out of a command that kills every replica that applies it. The store says
+// where it is, so that the command can be named, and passes over the commands that it is told to.
+
+// A Place is one command in the log. The index and term identify an entry for good.
+type Place struct {
+	Index, Term uint64
+	// Position counts the entry's commands from 1. It is 0 for the entry's other work, such as its tick.
+	Position uint64
+}
+
+// String returns what ParsePlace reads.
+func (p Place) String() string { return fmt.Sprintf("%d:%d:%d", p.Index, p.Term, p.Position) }
+
+// ParsePlace reads the place of a command.
+func ParsePlace(text string) (Place, error) {
+	malformed := fmt.Errorf("%q is not INDEX:TERM:POSITION, three positive numbers", text)
+	var numbers []uint64
+	for field := range strings.SplitSeq(text, ":") {
+		n, err := strconv.ParseUint(field, 10, 64)
+		if err != nil || n == 0 {
+			return Place{}, malformed
+		}
+		numbers = append(numbers, n)
+	}
+	if len(numbers) != 3 {
+		return Place{}, malformed
+	}
+	return Place{numbers[0], numbers[1], numbers[2]}, nil
+}
+
+// A Supervision is what a replica's operator has to do with applying. It survives Reset.
+type Supervision struct {
+	// Skip lists commands that get api.ErrSkipped and are not run. Unlike any other setting it changes
+	// the replicated state, so every replica that applies one of them must be told.
+	Skip []Place
+	// Observe, if not nil, is told of each command before it runs, of the entry's other work with a nil
+	// command, and of the zero Place when the entry is done. It must not keep the command.
+	Observe func(Place, *api.Command)
+}
+
+// Supervise must be called before the first entry is applied.
+func (s *Store) Supervise(v Supervision) { s.supervision = v }
+
+// CheckSkips returns an error if the store is past a command that it was told to skip, and did not skip it.
+func (s *Store) CheckSkips() error {
+	for _, p := range s.supervision.Skip {
+		if p.Index <= s.index && !slices.ContainsFunc(s.skipped, func(k skip) bool { return k.place == p }) {
+			return fmt.Errorf("this replica has already applied entry %d, and did not skip command %v", p.Index, p)
+		}
+	}
+	return nil
+}
+
+// A skip is a command that was passed over. It is replicated state, so that later copies are passed
+// over too, and so that a replica which ran the command has another Hash even if nothing came of it.
+type skip struct {
+	place             Place
+	session, sequence uint64
+}
+
+type skips []skip
+
+func (s *Store) observe(position uint64, c *api.Command) {
+	if s.supervision.Observe != nil {
+		s.supervision.Observe(Place{s.index, s.term, position}, c)
+	}
+}
+
+func (s *Store) observeRest() {
+	if s.supervision.Observe != nil {
+		s.supervision.Observe(Place{}, nil)
+	}
+}
+
+// command runs the entry's next command, unless it is to be skipped. One that is skipped is not even parsed.
+func (s *Store) command(c *api.Command, lent bool) Result {
+	s.position++
+	here := Place{s.index, s.term, s.position}
+	told := slices.Contains(s.supervision.Skip, here)
+	if told {
+		s.skipped = append(s.skipped, skip{here, c.GetSession(), c.GetSequence()})
+	}
+	if told || s.skipped.cover(c) {
+		s.skipping = true
+		result := s.writeOnce(c, lent)
+		s.skipping = false
+		return result
+	}
+	s.observe(s.position, c)
+	result := s.runCommand(c, lent)
+	s.observe(0, nil)
+	return result
+}
+
+// cover reports whether c is a copy of a command that was skipped.
+func (ks skips) cover(c *api.Command) bool {
+	for _, k := range ks {
+		if k.session != 0 && k.session == c.GetSession() && k.sequence == c.GetSequence() {
+			return true
+		}
+	}
+	return false
+}
+
+func (ks skips) hash() (h uint64) {
+	for _, k := range ks {
+		h += mix(k.place.Index, k.place.Term, k.place.Position, k.session, k.sequence)
+	}
+	return h
+}
+
+func (ks skips) export(b []byte) []byte {
+	b = appendNumbers(b, int64(len(ks)))
+	for _, k := range ks {
+		p := k.place
+		b = appendNumbers(b, int64(p.Index), int64(p.Term), int64(p.Position), int64(k.session), int64(k.sequence))
+	}
+	return b
+}
+
+func restoreSkips(d *decoder) (ks skips) {
+	for n := d.count(); n > 0; n-- {
+		ks = append(ks, skip{Place{d.uint(), d.uint(), d.uint()}, d.uint(), d.uint()})
+	}
+	return ks
+}
