@@ -9,6 +9,9 @@ import (
 // preferHugePages spares most record lookups a page-table walk. It is only advice.
 func preferHugePages(region []byte) { _ = unix.Madvise(region, unix.MADV_HUGEPAGE) }
 
+// avoidHugePages keeps untouched memory from becoming resident. Huge pages already made stay.
+func avoidHugePages(region []byte) { _ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) }
+
 // Populate takes the page faults of a region from MapAhead, where the system can. It changes no
 // byte, so any goroutine may call it while the store is in use, until Close.
 func Populate(region []byte) {

@@ -3,6 +3,7 @@
 package store
 
 func preferHugePages([]byte) {}
+func avoidHugePages([]byte)  {}
 
 // Populate would take the page faults of a region from MapAhead, but only Linux can.
 func Populate([]byte) {}

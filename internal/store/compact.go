@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sort"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -85,8 +86,9 @@ func obsolete(rev, until, compacted int64) bool { return until <= compacted && r
 // reports whether there is more to do. Nothing else frees records, so whoever reads Changes
 // before calling Tidy misses none.
 //
-// It spares what unfinished readings need, up to twice the history limit; past that, they
-// fail. Deletion markers outlive the history, within a quarter of its limit.
+// It spares what unfinished readings need, up to MemoryLimits.HeldBytes; past that, they
+// fail. Deletion markers outlive the history, within a quarter of its limit. It may also move
+// records, to return memory to the system: see defragment.go.
 func (s *Store) Tidy(budget int) (more bool) {
 	limit := s.tidyLimit()
 	budget = max(budget, 1)
@@ -94,7 +96,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 	if s.tidiedSeq < s.historySeq || s.partial {
 		s.bySeq.ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
 			r := s.record(at)
-			if r.rev > limit || r.rev == limit && r.prevRev == limit {
+			if r.rev > limit || r.rev == limit && r.prevRev == limit || r.seq == s.heldSeq {
 				return false
 			}
 			if more = len(s.batch) == budget; !more {
@@ -112,7 +114,16 @@ func (s *Store) Tidy(budget int) (more bool) {
 	for _, at := range s.batch {
 		s.settle(at)
 	}
-	return s.forgetMarkers(budget) || more
+	more = s.forgetMarkers(budget) || more
+	return s.defragment(budget) || more
+}
+
+// heldLimit is how much compacted history may be kept for readings and watchers.
+func (s *Store) heldLimit() int64 {
+	if s.limits.HeldBytes > 0 {
+		return s.limits.HeldBytes
+	}
+	return max(minHeldBytes, 2*min(s.historyLimit, math.MaxInt64/2))
 }
 
 func (s *Store) tidyLimit() int64 {
@@ -133,7 +144,7 @@ func (s *Store) tidyLimit() int64 {
 			}
 			return false
 		})
-		if held <= minHeldBytes || held/2 <= s.historyLimit {
+		if held <= s.heldLimit() {
 			return oldest.long.oldest
 		}
 		oldest.finish(Result{Err: rpctypes.ErrGRPCCompacted})

@@ -62,7 +62,7 @@ func (x *hashIndex) link(at ref) {
 // grow adds a bucket, and moves to it the entries that now belong there.
 func (x *hashIndex) grow() {
 	if x.buckets%segmentBuckets == 0 {
-		segment := allocate[[segmentBuckets]ref](x.arena, 0)
+		segment := allocate[[segmentBuckets]ref](x.arena, fixedSlot, 0)
 		clear(view[[segmentBuckets]ref](x.arena, segment)[:])
 		x.segments = append(x.segments, segment)
 	}

@@ -19,6 +19,9 @@ func (c Change) Key() []byte { return c.t.keyOf(c.r) }
 // Revision is when the change was made.
 func (c Change) Revision() int64 { return c.r.rev }
 
+// Position is the change's place among all changes. Unlike the change itself it outlasts a Tidy.
+func (c Change) Position() uint64 { return c.r.seq }
+
 // Deleted tells a deletion from a put.
 func (c Change) Deleted() bool { return c.r.deleted() }
 
@@ -70,6 +73,31 @@ func (s *Store) Head() uint64 { return s.nextSeq }
 
 // Tidied is the position before which changes, or their previous values, may be gone.
 func (s *Store) Tidied() uint64 { return s.tidiedSeq }
+
+// Hold asks Tidy to stop at a position, which must be the first of its revision and not yet Tidied.
+// It replaces the previous hold. It is refused once more has been written after that revision than
+// the history and slow readers may keep together. The revision's own size does not count, since a
+// deletion takes no more memory while it is held than its keys did before.
+func (s *Store) Hold(position uint64) (granted bool) {
+	s.heldSeq = 0
+	if first, ok := s.bySeq.get(position); ok && position < s.historySeq {
+		last, _ := s.bySeq.get(s.seqAfter(s.record(first).rev) - 1)
+		if s.compactedSpent-s.record(last).spent > s.heldLimit() {
+			return false
+		}
+	}
+	s.heldSeq = position
+	return true
+}
+
+// Release ends the hold.
+func (s *Store) Release() { s.heldSeq = 0 }
+
+// ChangeAt returns the change at a position that is not yet Tidied.
+func (s *Store) ChangeAt(position uint64) Change {
+	at, _ := s.bySeq.get(position)
+	return Change{&s.table, s.record(at)}
+}
 
 // PositionOf returns the position of the first change at or after a revision, which must not be
 // before Compacted.
@@ -170,8 +198,11 @@ func (v *Survey) collect(p position) {
 	}
 	v.sort()
 	v.through = v.found[surveyChanges].rev
+	if v.found[len(v.found)-1].rev == v.through {
+		v.through-- // this revision alone has too many changes
+	}
 	v.found = slices.DeleteFunc(v.found, func(p position) bool { return p.rev > v.through })
-	v.shedAt = 2 * len(v.found)
+	v.shedAt = 2 * max(len(v.found), surveyChanges)
 }
 
 func (v *Survey) sort() {
@@ -180,6 +211,7 @@ func (v *Survey) sort() {
 
 // Result appends to dst, in order, all that a finished survey's range went through up to a
 // revision. That is the revision when the survey began, unless the changes were too many.
+// It is the revision before the first one wanted, if that has too many by itself.
 // Ok is false if compaction may have taken one.
 func (v *Survey) Result(dst []Change) (changes []Change, through int64, ok bool) {
 	if v.gap {

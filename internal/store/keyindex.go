@@ -278,7 +278,7 @@ func (x *keyIndex) ensureLeaf() {
 }
 
 func (x *keyIndex) newLeaf() ref {
-	at := allocate[leaf](x.arena, 0)
+	at := allocate[leaf](x.arena, leafSlot, 0)
 	l := view[leaf](x.arena, at)
 	l.len, l.shared, l.live = 0, 0, slotSet{}
 	return at

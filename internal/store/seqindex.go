@@ -48,7 +48,7 @@ func (x *seqIndex) add(at ref) {
 		}
 		number := x.spare[len(x.spare)-1]
 		x.spare = x.spare[:len(x.spare)-1]
-		x.blocks[number] = block{cells: allocate[[blockCells]cell](x.arena, 0), first: seq}
+		x.blocks[number] = block{cells: allocate[[blockCells]cell](x.arena, cellsSlot, 0), first: seq}
 		x.order = append(x.order, blockStart{seq, number})
 	}
 	x.place(x.order[len(x.order)-1].number, cell{seq, at})

@@ -65,6 +65,9 @@ type Store struct {
 	ending      *ending // of an import whose final chunk has come
 
 	responses responses
+	limits    MemoryLimits
+	heldSeq   uint64 // Tidy stops here, for watchers; 0 if nowhere
+	defrag    defragmenter
 
 	supervision Supervision
 	position    uint64 // of the latest command, in its entry
@@ -121,7 +124,7 @@ func (s *Store) Reset() {
 			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
-		tidiedSeq: 1, responses: s.responses,
+		tidiedSeq: 1, responses: s.responses, limits: s.limits,
 		epoch: s.epoch + 1, supervision: s.supervision,
 	}
 	s.resetTable()

@@ -161,7 +161,7 @@ func (t *table) addEntry(key []byte) ref {
 
 // addUnorderedEntry is addEntry, but leaves byKey to the caller.
 func (t *table) addUnorderedEntry(key []byte) ref {
-	e := allocate[entry](&t.arena, len(key))
+	e := allocate[entry](&t.arena, entrySlot, len(key))
 	*t.entry(e) = entry{length: uint32(len(key))}
 	copy(t.entry(e).key(), key)
 	t.byHash.add(e)
@@ -205,7 +205,7 @@ func (t *table) addRecord(r *record, value []byte) {
 		t.detach(r.entry, oldLease)
 		t.attach(r.entry, r.lease)
 	}
-	e.head = allocate[record](&t.arena, len(value))
+	e.head = allocate[record](&t.arena, recordSlot, len(value))
 	stored := t.record(e.head)
 	*stored = *r
 	copy(stored.value(), value)

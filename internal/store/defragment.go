@@ -1,0 +1,261 @@
+package store
+
+import "slices"
+
+// This file keeps the arena's resident size within its limit, whatever was freed in whatever order.
+//
+// Below the limit nothing is done, since touching memory again costs more than keeping it. Above it,
+// a pass goes through the pages: it returns what is unused to the system, and moves the contents of
+// sparse pages elsewhere so that those can be returned too. None of this can be seen in any result.
+
+const (
+	// maxMovedVersions bounds the work of moving one entry, to which each of its records refers. A key
+	// with more versions stays where it is. The history is too small to hold many such keys.
+	maxMovedVersions = 16 << 10
+	// moveCost and releaseCost express work in records, as does one for each bytesPerVisit copied.
+	moveCost    = 2
+	releaseCost = 128
+)
+
+// MemoryLimits bound one replica's memory. They change no command's result. Zero is no limit, or for
+// HeldBytes the greater of 64 MiB and twice the history's.
+type MemoryLimits struct {
+	// ArenaBytes is the resident size beyond which free memory is returned to the system.
+	ArenaBytes int64
+	// SlackBytes is how far the arena may pass that: by regions that are mapped ahead, by free space
+	// that is not worth a pass, and by copies of what has been moved.
+	SlackBytes int64
+	// HeldBytes is how much compacted history is kept for slow readings and watchers.
+	HeldBytes int64
+}
+
+// LimitMemory sets the limits, which outlast a Reset.
+func (s *Store) LimitMemory(l MemoryLimits) {
+	s.limits = l
+	s.arena.regionLimit = int(l.SlackBytes / 4)
+}
+
+// ResidentBytes is the most memory that the store can have resident outside the Go heap.
+func (s *Store) ResidentBytes() int64 {
+	return int64(s.arena.resident + len(s.arena.pools[0].spare) + len(s.arena.reserve))
+}
+
+// A defragmenter is the state of a pass.
+type defragmenter struct {
+	page      uint32 // the one being looked at; pages are taken from the last, and 0 ends the pass
+	offset    uint32 // in it, of the next slot to move
+	freedThen int64  // arena.freed when the last pass began
+
+	// A reading holds refs from one step to the next. So the slots that were moved stay as they are
+	// until the readings that were under way have ended.
+	stale      []ref
+	staleBytes int64
+	drained    []uint32 // the pages that they are in
+	readers    []*Reading
+	freeing    bool
+}
+
+// defragment does about budget records' worth of a pass, and reports whether there is more to do now.
+func (s *Store) defragment(budget int) (more bool) {
+	d, a := &s.defrag, &s.arena
+	if d.page == 0 && len(d.drained) == 0 && !s.beginPass() {
+		return false
+	}
+	for budget > 0 {
+		inPage := d.page != 0 && a.pages[d.page].draining
+		switch {
+		case inPage:
+			budget -= s.drainPage(budget)
+		case len(d.drained) > 0 && (d.freeing || d.page == 0 || len(s.readings) == 0 || d.staleBytes > s.limits.SlackBytes/4):
+			d.freeing = true
+			d.readers = slices.DeleteFunc(d.readers, func(r *Reading) bool { return r.done })
+			if len(d.readers) > 0 {
+				return false
+			}
+			budget -= s.freeStale(budget)
+		case d.page == 0:
+			return false
+		case a.releaseEmpty():
+			budget -= releaseCost
+		default:
+			budget -= s.visitPage()
+		}
+	}
+	return true
+}
+
+func (s *Store) wastedBytes() int64 { return int64(s.arena.resident - s.arena.used) }
+
+// beginPass starts a pass if one is needed. Some memory must have been freed since the last, or one
+// that could move nothing would be repeated for ever.
+func (s *Store) beginPass() bool {
+	d, a, l := &s.defrag, &s.arena, &s.limits
+	if l.ArenaBytes == 0 || int64(a.resident) <= l.ArenaBytes || s.wastedBytes() <= l.SlackBytes/4 {
+		return false
+	}
+	if a.freed-d.freedThen < l.SlackBytes/16 {
+		return false
+	}
+	d.page, d.freedThen = uint32(len(a.pages)-1), a.freed
+	return true
+}
+
+// visitPage begins to drain the present page if it is at least half as sparse as the average.
+func (s *Store) visitPage() (cost int) {
+	d, a := &s.defrag, &s.arena
+	if s.wastedBytes() <= s.limits.SlackBytes/8 {
+		d.page = 0
+		return 1
+	}
+	p := &a.pages[d.page]
+	holes := p.fresh - p.used*p.slotBytes
+	if holes > 0 && p.kind != fixedSlot &&
+		float64(holes)/float64(p.fresh) >= float64(s.wastedBytes())/float64(a.resident)/2 {
+		a.beginDrain(d.page)
+		d.offset = 0
+		d.drained = append(d.drained, d.page)
+		return 1
+	}
+	cost = 1
+	if a.releaseTail(d.page) {
+		cost = releaseCost
+	}
+	d.page--
+	return cost
+}
+
+// drainPage copies some of the present page's slots to other pages.
+func (s *Store) drainPage(budget int) (cost int) {
+	d, a := &s.defrag, &s.arena
+	p := a.pages[d.page]
+	free := a.freeSlots(d.page)
+	for ; d.offset < p.fresh && cost < budget; d.offset += p.slotBytes {
+		if free[d.offset/p.slotBytes] {
+			continue
+		}
+		at := ref(d.page)<<32 | ref(d.offset)
+		moved, visited := s.move(p.kind, at)
+		cost += moveCost + visited
+		if moved {
+			cost += int(p.slotBytes) / bytesPerVisit
+			d.stale = append(d.stale, at)
+			d.staleBytes += int64(p.slotBytes)
+		}
+	}
+	d.readers = append(d.readers[:0], s.readings...)
+	if d.offset >= p.fresh {
+		d.page--
+	}
+	return cost + 1 + len(free)/64
+}
+
+// freeStale frees slots that have been moved. After the last, their pages are empty or in use again.
+func (s *Store) freeStale(budget int) (cost int) {
+	d, a := &s.defrag, &s.arena
+	for ; len(d.stale) > 0 && cost < budget; cost++ {
+		a.free(d.stale[len(d.stale)-1])
+		d.stale = d.stale[:len(d.stale)-1]
+	}
+	for len(d.stale) == 0 && len(d.drained) > 0 && cost < budget {
+		a.endDrain(d.drained[len(d.drained)-1])
+		d.drained = d.drained[:len(d.drained)-1]
+		cost++
+		if a.releaseEmpty() {
+			cost += releaseCost
+		}
+	}
+	if len(d.drained) == 0 {
+		d.stale, d.staleBytes, d.freeing = nil, 0, false
+	}
+	return cost
+}
+
+// move copies a slot, and makes the table refer to the copy. It returns how many records it visited.
+func (s *Store) move(kind slotKind, at ref) (moved bool, visited int) {
+	switch kind {
+	case recordSlot:
+		return s.moveRecord(at), 0
+	case entrySlot:
+		return s.moveEntry(at)
+	case cellsSlot:
+		return s.bySeq.moveBlock(at), 0
+	case leafSlot:
+		return s.byKey.moveLeaf(at), 0
+	default:
+		return false, 0
+	}
+}
+
+// moveRecord moves only a key's newest record. Nothing leads quickly to an older one's successor, and
+// it will be freed anyway before more than the history's size has been written.
+func (s *Store) moveRecord(at ref) (moved bool) {
+	r := s.record(at)
+	e := s.entry(r.entry)
+	if e.head != at {
+		return false
+	}
+	e.head = s.arena.clone(at)
+	s.bySeq.cells(&s.bySeq.blocks[r.cell/blockCells])[r.cell%blockCells].record = e.head
+	if _, listed := s.markers.Get(r.seq); listed {
+		s.markers.Set(r.seq, e.head)
+	}
+	return true
+}
+
+func (s *Store) moveEntry(at ref) (moved bool, versions int) {
+	e := s.entry(at)
+	for r := e.head; r != 0; r = s.record(r).prev {
+		versions++
+		if versions > maxMovedVersions {
+			return false, versions
+		}
+	}
+	to := s.arena.clone(at)
+	for r := e.head; r != 0; r = s.record(r).prev {
+		s.record(r).entry = to
+	}
+	s.byHash.replace(at, to)
+	s.byKey.replace(at, to)
+	if lease := s.record(e.head).lease; lease != 0 {
+		if e.leaseNext != 0 {
+			s.entry(e.leaseNext).leasePrev = to
+		}
+		if e.leasePrev != 0 {
+			s.entry(e.leasePrev).leaseNext = to
+		} else {
+			attached := s.attached[lease]
+			attached.first = to
+			s.attached[lease] = attached
+		}
+	}
+	return true, 2 * versions
+}
+
+func (x *hashIndex) replace(old, with ref) {
+	link := x.bucket(view[entry](x.arena, old).hash)
+	for *link != old {
+		link = &view[entry](x.arena, *link).collision
+	}
+	*link = with
+}
+
+func (x *seqIndex) moveBlock(at ref) (moved bool) {
+	first := view[[blockCells]cell](x.arena, at)[0].seq
+	b := &x.blocks[x.order[x.search(first)].number]
+	b.cells = x.arena.clone(at)
+	return true
+}
+
+func (x *keyIndex) replace(old, with ref) {
+	p := x.locate(x.key(old))
+	x.leaf(p.leafPlace).entries[p.slot] = with
+}
+
+func (x *keyIndex) moveLeaf(at ref) (moved bool) {
+	l := view[leaf](x.arena, at)
+	if l.len == 0 {
+		return false
+	}
+	x.leaves.link(x.leaves.find(x.key(l.entries[0]))).at = x.arena.clone(at)
+	return true
+}
