@@ -10,6 +10,9 @@ import (
 const (
 	// batchBytes is the size at which a response takes no further revision.
 	batchBytes = 512 << 10
+	// stepBytes and stepChanges are the most that is encoded for one response in one step.
+	stepBytes   = 1 << 20
+	stepChanges = 4096
 	// fragmentBytes is etcd's size for splitting a response, for watchers that allow it.
 	fragmentBytes = service.MaxRequestBytes + 512<<10
 
@@ -72,46 +75,44 @@ func (v view) admits(c store.Change) bool {
 	return v&noPut == 0
 }
 
-// A batch is the events of one response.
+// A batch is the events of one response, which many streams may share.
 type batch struct {
 	events  []byte // empty if the view admits none of the changes
 	through int64  // the last revision covered
 	changes int    // how many are covered
+
+	charged int // bytes counted against the lane, while there are holders
+	holders int
 }
 
-// encodeBatch encodes whole revisions from the start of changes, which is not empty. Changes
-// up to the compacted revision go without their previous value.
-func encodeBatch(changes []store.Change, v view, compacted int64) batch {
-	withPrev := func(c store.Change) bool { return v&prevKV != 0 && c.Revision() > compacted }
-	var b batch
-	size := 0
-	for _, c := range changes {
-		if c.Revision() != b.through && size >= batchBytes {
+// measureBatch finds the whole revisions, from the start of changes, that make a response of at most
+// limit bytes. There may be none. Changes up to the compacted revision go without their previous value.
+func measureBatch(changes []store.Change, v view, compacted int64, limit int) (count, size int) {
+	total := 0
+	for i, c := range changes {
+		if v.admits(c) {
+			total += c.EventSize(v&prevKV != 0 && c.Revision() > compacted)
+		}
+		if total > limit {
 			break
 		}
-		b.through = c.Revision()
-		b.changes++
-		if v.admits(c) {
-			size += c.EventSize(withPrev(c))
+		if i+1 == len(changes) || changes[i+1].Revision() != c.Revision() {
+			count, size = i+1, total
+		}
+		if size >= batchBytes {
+			break
 		}
 	}
-	b.events = make([]byte, 0, size)
-	for _, c := range changes[:b.changes] {
+	return count, size
+}
+
+// encodeBatch encodes the changes that measureBatch has chosen.
+func encodeBatch(changes []store.Change, v view, compacted int64, size int) *batch {
+	b := &batch{events: make([]byte, 0, size), through: changes[len(changes)-1].Revision(), changes: len(changes)}
+	for _, c := range changes {
 		if v.admits(c) {
-			b.events = c.AppendEvent(b.events, withPrev(c))
+			b.events = c.AppendEvent(b.events, v&prevKV != 0 && c.Revision() > compacted)
 		}
 	}
 	return b
-}
-
-// firstFragment returns the length of as many events as fit a fragment, and at least one.
-func firstFragment(events []byte) (length int) {
-	for length < len(events) {
-		_, _, n := protowire.ConsumeField(events[length:])
-		if length > 0 && maxHeadBytes+length+n >= fragmentBytes {
-			break
-		}
-		length += n
-	}
-	return length
 }

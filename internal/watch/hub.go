@@ -2,18 +2,25 @@
 //
 // It queues no events. A watcher is either up to date, and is given each new change as it is
 // pumped, or lagging, and reads the store's history when its stream has room. So a slow
-// client costs no memory, and at worst is told that its revision has been compacted.
+// client costs little memory, and at worst is told that its revision has been compacted.
+//
+// Each Pump does a bounded amount of work, which it divides among lanes, one for each party
+// (lane.go). A revision that is too large for one step is encoded over several (large.go).
+// Encoded events that clients have not taken count against a limit (memory.go).
 //
 // Everything here runs on the goroutine that owns the store.
 package watch
 
 import (
 	"container/list"
-	"sort"
+	"slices"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
 
@@ -29,23 +36,26 @@ type Hub struct {
 	store  *store.Store
 	header func() (clusterID, memberID, term uint64)
 
-	// Up-to-date watchers have had all changes before position, which end at revision.
-	current  index
-	position uint64
-	revision int64
+	lanes   []*lane
+	parties map[share.Party]*party
+	holds   btree.Map[uint64, int] // how many lagging watchers need the changes from each position
+
+	limits       Limits
+	eventBytes   int // in use
+	watcherBytes *share.Ledger
 
 	streams  list.List // of *Stream
 	periodic list.List // of *Stream with progress_notify watchers, the next due first
 	asking   list.List // of *Stream that owe an answer to a progress request
-	lagging  list.List // of *watcher, in turn; those of a full stream drop out until Resume
 	now      time.Duration
 
 	reviewed   *auth.State
 	unreviewed int // streams, from the front, that have yet to be checked against it
 
-	block            []byte
-	matched, touched []*group
-	changes          []store.Change
+	block   []byte
+	matched []*group
+	scratch []byte
+	changes []store.Change
 }
 
 // NewHub returns a hub without streams. Header supplies the rest of each response's header.
@@ -54,7 +64,9 @@ func NewHub(s *store.Store, header func() (clusterID, memberID, term uint64)) *H
 		ProgressEvery: DefaultProgressEvery,
 		store:         s,
 		header:        header,
-		current:       index{keys: map[string]*group{}},
+		limits:        DefaultLimits(),
+		watcherBytes:  share.NewLedger(int64(DefaultLimits().WatcherBytes)),
+		parties:       map[share.Party]*party{},
 	}
 }
 
@@ -66,7 +78,12 @@ func (h *Hub) Open(sink service.WatchSink) *Stream {
 }
 
 // Counts returns the number of streams, and of watchers that are reading history.
-func (h *Hub) Counts() (streams, lagging int) { return h.streams.Len(), h.lagging.Len() }
+func (h *Hub) Counts() (streams, lagging int) {
+	for _, l := range h.lanes {
+		lagging += l.lagging.Len() + l.starved.Len()
+	}
+	return h.streams.Len(), lagging
+}
 
 // EndAll ends every stream. Call it before the store is reset or imported into; until the
 // store is Whole again, a stream ends at its first request.
@@ -76,19 +93,51 @@ func (h *Hub) EndAll(err error) {
 	}
 }
 
-// Pump gives up-to-date watchers all new changes, spends about budget records on lagging
-// ones, and sends the progress notices that are due. It reports whether lagging watchers
-// could use more. Call it between applying entries and Store.Tidy, after requests and
-// resumptions, and at least every 100 ms.
+// Pump does a slice of the work of delivery, in proportion to a budget in records, and sends the
+// progress notices that are due. It reports whether there is more to do at once. Call it between
+// applying entries and Store.Tidy, after requests and resumptions, and at least every 100 ms.
 func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	h.now = now
-	h.deliver()
 	more = h.reviewAccess(budget)
-	for budget > 0 && h.lagging.Len() > 0 {
-		w := h.lagging.Front().Value.(*watcher)
-		h.lagging.MoveToBack(w.inLagging)
-		budget -= h.catchUp(w, min(budget, turnRecords))
+	h.endUnread()
+	busy := 0
+	for _, l := range h.lanes {
+		if l.busy() {
+			busy++
+		}
 	}
+	for _, l := range h.lanes {
+		l.pump(max(budget/max(busy, 1), 1))
+	}
+	h.hold()
+	h.sendProgress()
+	return more || slices.ContainsFunc(h.lanes, (*lane).busy)
+}
+
+// hold keeps the store from freeing the changes that watchers have missed through no fault of their
+// own, as far back as the store allows.
+func (h *Hub) hold() {
+	var oldest uint64
+	h.holds.Ascend(h.store.Tidied(), func(position uint64, _ int) bool {
+		if h.store.Hold(position) {
+			oldest = position
+		}
+		return oldest == 0
+	})
+	for _, l := range h.lanes {
+		behind := l.position >= h.store.Tidied() && l.position < h.store.Head()
+		if behind && (oldest == 0 || l.position < oldest) && h.store.Hold(l.position) {
+			oldest = l.position
+		}
+	}
+	if oldest == 0 {
+		h.store.Release()
+	} else {
+		h.store.Hold(oldest)
+	}
+}
+
+func (h *Hub) sendProgress() {
 	for e := h.asking.Front(); e != nil; {
 		st := e.Value.(*Stream)
 		e = e.Next()
@@ -96,80 +145,11 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	}
 	for range h.periodic.Len() {
 		st := h.periodic.Front().Value.(*Stream)
-		if st.progressDue > now {
+		if st.progressDue > h.now {
 			break
 		}
-		st.progressDue = now + h.ProgressEvery
+		st.progressDue = h.now + h.ProgressEvery
 		h.periodic.MoveToBack(st.inPeriodic)
 		st.notifyIdle()
-	}
-	return more || h.lagging.Len() > 0
-}
-
-// deliver brings the up-to-date watchers to the store's present revision.
-func (h *Hub) deliver() {
-	switch {
-	case h.current.empty() || h.position == h.store.Head():
-	case h.position < h.store.Tidied():
-		h.demoteAll()
-	default:
-		for c := range h.store.Changes(h.position) {
-			h.matched = h.current.match(c.Key(), h.matched[:0])
-			for _, g := range h.matched {
-				if len(g.changes) == 0 {
-					h.touched = append(h.touched, g)
-				}
-				g.changes = append(g.changes, c)
-			}
-		}
-		for _, g := range h.touched {
-			h.deliverTo(g)
-		}
-		clear(h.touched)
-		h.touched = h.touched[:0]
-	}
-	h.position, h.revision = h.store.Head(), h.store.Revision()
-}
-
-// demoteAll is for when the store was tidied without a pump: each watcher must then find out
-// for itself whether it missed anything.
-func (h *Hub) demoteAll() {
-	for e := h.streams.Front(); e != nil; e = e.Next() {
-		e.Value.(*Stream).watchers.Scan(func(_ int64, w *watcher) bool {
-			if w.group != nil {
-				h.demote(w, max(w.next, h.revision+1))
-			}
-			return true
-		})
-	}
-}
-
-// maxIdleChanges is the largest list that is kept for reuse.
-const maxIdleChanges = 256
-
-func (h *Hub) deliverTo(g *group) {
-	var encoded [viewCount][]batch
-	for i := len(g.watchers) - 1; i >= 0; i-- { // backwards, since demoting one moves the last
-		w, changes := g.watchers[i], g.changes
-		batches := &encoded[w.view]
-		if w.next > changes[0].Revision() { // its start is not reached, so it cannot share
-			skip := sort.Search(len(changes), func(i int) bool { return changes[i].Revision() >= w.next })
-			changes, batches = changes[skip:], new([]batch)
-		}
-		for n := 0; len(changes) > 0; n++ {
-			if w.stream.full {
-				h.demote(w, changes[0].Revision())
-				break
-			}
-			if n == len(*batches) {
-				*batches = append(*batches, encodeBatch(changes, w.view, 0))
-			}
-			b := (*batches)[n]
-			w.send(b.events, b.through)
-			changes = changes[b.changes:]
-		}
-	}
-	if g.changes = g.changes[:0]; cap(g.changes) > maxIdleChanges {
-		g.changes = nil
 	}
 }

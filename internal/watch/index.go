@@ -3,8 +3,6 @@ package watch
 import (
 	"cmp"
 	"math/bits"
-
-	"github.com/quarrystone/steadyhand/internal/store"
 )
 
 // A span is an etcd key range: one key if end is empty, and all from key if end is "\x00".
@@ -32,7 +30,11 @@ func laterEnd(a, b string) string {
 type group struct {
 	span
 	watchers []*watcher
-	changes  []store.Change // matched in the present delivery
+
+	// In the present round:
+	changes   []uint64 // the positions matched
+	bytes     int      // of their events
+	oversized bool     // they are too many or too large, so the list is incomplete
 
 	// As a node of index.ranges:
 	left, right *group

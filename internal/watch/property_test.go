@@ -188,7 +188,7 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			}
 			c.Close()
 		}
-		if !w.current.empty() || w.streams.Len()+w.lagging.Len()+w.asking.Len()+w.periodic.Len() != 0 {
+		if len(w.lanes)+w.holds.Len()+w.eventBytes+int(w.watcherBytes.Total())+w.streams.Len()+w.asking.Len()+w.periodic.Len() != 0 {
 			t.Fatalf("closed streams left something in the hub")
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 	reasonEmptyRange  = "mvcc: watcher range is empty"
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
 	reasonTooMany     = "steadyhand: too many watchers on one stream"
+	reasonOverShare   = "steadyhand: too many watchers for this client's share of --memory-budget"
 )
 
 // errNotReading has the code on which etcd's client opens another stream.
@@ -36,8 +38,11 @@ var errNotReading = status.Error(codes.Unavailable, "steadyhand: the watch strea
 
 // A Stream is one client's etcd Watch stream.
 type Stream struct {
-	hub  *Hub
-	sink service.WatchSink
+	hub    *Hub
+	sink   service.WatchSink
+	holder share.Holder
+	party  *party // nil until its first watcher
+	lane   *lane  // the party's
 
 	watchers, lagging btree.Map[int64, *watcher]
 	nextID            int64
@@ -49,13 +54,22 @@ type Stream struct {
 	revoked    bool
 
 	full    bool
-	waiting []response // control responses, and the remaining fragments of one batch
+	waiting [][]byte // responses without events
+	// fragmenting has sent part of a revision. Clients put fragments together by stream, so
+	// nothing else may come before the rest.
+	fragmenting *watcher
+	encoding    *watcher // the one that waits for a large revision to be encoded
+	unread      *batch   // the response that filled the sink
+	unreadSince time.Duration
+
+	reached int64 // no watcher has begun after, or been sent, a later revision
+	askedAt int64 // the store's revision at the latest progress request
 
 	progressDue                     time.Duration
 	inStreams, inPeriodic, inAsking *list.Element // inStreams is nil once closed
+	inUnread, inLagging, inStarved  *list.Element
+	nextTurn                        int64 // the ID from which to look for a lagging watcher
 }
-
-type response struct{ head, events []byte }
 
 // A watcher is up to date (group is set), lagging (lag is set) or canceled by compaction.
 type watcher struct {
@@ -69,10 +83,9 @@ type watcher struct {
 	fragment, progress bool
 	active             bool // has had events since the last periodic notice was due
 
-	group     *group
-	slot      int
-	lag       *lag
-	inLagging *list.Element
+	group *group
+	slot  int
+	lag   *lag
 }
 
 // Request handles a client's request. Unknown ones are ignored, as in etcd.
@@ -88,13 +101,13 @@ func (st *Stream) Request(r *pb.WatchRequest) {
 		st.end(errNotReading)
 		return
 	}
-	h.deliver()
 	switch {
 	case r.GetCreateRequest() != nil:
 		st.create(r.GetCreateRequest())
 	case r.GetCancelRequest() != nil:
 		st.cancel(r.GetCancelRequest().GetWatchId())
 	case r.GetProgressRequest() != nil:
+		st.askedAt = h.store.Revision()
 		if st.inAsking == nil {
 			st.inAsking = h.asking.PushBack(st)
 		}
@@ -108,17 +121,24 @@ func (st *Stream) Resume() {
 		return
 	}
 	st.full = false
-	for len(st.waiting) > 0 && !st.full {
-		r := st.waiting[0]
-		st.waiting[0], st.waiting = response{}, st.waiting[1:]
-		st.full = !st.sink.Send(r.head, r.events)
+	st.releaseUnread()
+	st.proceed()
+}
+
+// blocked reports whether a response cannot be sent now, unless it is the next fragment.
+func (st *Stream) blocked() bool { return st.full || st.fragmenting != nil }
+
+// proceed sends the responses that have waited, and gives lagging watchers their turns again.
+func (st *Stream) proceed() {
+	for len(st.waiting) > 0 && !st.blocked() {
+		next := st.waiting[0]
+		st.waiting[0] = nil
+		st.waiting = st.waiting[1:]
+		st.full = !st.sink.Send(next, nil)
 	}
-	st.lagging.Scan(func(_ int64, w *watcher) bool {
-		if w.inLagging == nil {
-			w.inLagging = st.hub.lagging.PushBack(w)
-		}
-		return true
-	})
+	if st.lane != nil {
+		st.lane.enlist(st)
+	}
 }
 
 // Close frees the stream, whose sink hears nothing more. It may be called again.
@@ -132,6 +152,8 @@ func (st *Stream) Close() {
 	unlist(&h.periodic, &st.inPeriodic)
 	unlist(&h.asking, &st.inAsking)
 	st.waiting = nil
+	st.releaseUnread()
+	h.leave(st)
 }
 
 func (st *Stream) end(err error) {
@@ -146,59 +168,62 @@ func unlist(l *list.List, e **list.Element) {
 	}
 }
 
-func (st *Stream) send(head, events []byte) {
+// reply sends a response without events, or keeps it until the stream is no longer blocked.
+func (st *Stream) reply(r head) {
 	if !st.allowed() {
 		return
 	}
-	if st.full {
-		st.waiting = append(st.waiting, response{head, events})
+	encoded := st.hub.encodeHead(r)
+	if st.blocked() {
+		st.waiting = append(st.waiting, encoded)
 	} else {
-		st.full = !st.sink.Send(head, events)
+		st.full = !st.sink.Send(encoded, nil)
 	}
 }
 
-func (st *Stream) reply(r head) {
-	r.rev = st.hub.revision
-	st.send(st.hub.encodeHead(r), nil)
-}
-
-func (w *watcher) send(events []byte, rev int64) {
-	for len(events) > 0 {
-		n := len(events)
-		if w.fragment && n+maxHeadBytes >= fragmentBytes {
-			n = firstFragment(events)
-		}
-		w.stream.send(w.stream.hub.encodeHead(head{rev: rev, id: w.id, fragment: n < len(events)}), events[:n:n])
-		events, w.active = events[n:], true
+// send passes events to the sink, which must not be full.
+func (w *watcher) send(b *batch, fragment bool) {
+	st := w.stream
+	if len(b.events) == 0 || !st.allowed() {
+		return
+	}
+	w.active = true
+	st.reached = max(st.reached, b.through)
+	st.full = !st.sink.Send(st.hub.encodeHead(head{rev: b.through, id: w.id, fragment: fragment}), b.events)
+	if st.full {
+		st.chargeUnread(b)
 	}
 }
 
 func (st *Stream) create(r *pb.WatchCreateRequest) {
 	h := st.hub
-	w := newWatcher(st, r)
+	w, revision := newWatcher(st, r), h.store.Revision()
 	if reason := st.refusal(w); reason != "" {
-		st.reply(head{id: wholeStream, created: true, canceled: true, reason: reason})
+		st.reply(head{rev: revision, id: wholeStream, created: true, canceled: true, reason: reason})
 		return
 	}
+	h.join(st)
 	for taken := w.id == 0; taken; st.nextID++ {
 		w.id = st.nextID
 		_, taken = st.watchers.Get(w.id)
 	}
 	st.watchers.Set(w.id, w)
 	st.keyBytes += len(w.key) + len(w.end)
+	h.watcherBytes.Force(st.holder, w.bytes())
 	st.latestStart = max(st.latestStart, w.start)
 	if w.progress && st.inPeriodic == nil {
 		st.progressDue, st.inPeriodic = h.now+h.ProgressEvery, h.periodic.PushBack(st)
 	}
-	st.reply(head{id: w.id, created: true})
+	st.reply(head{rev: revision, id: w.id, created: true})
 
 	if w.start == 0 {
-		w.next = h.revision + 1
+		w.next = revision + 1
+		st.reached = revision
 	}
-	if w.next > h.revision {
-		h.current.add(w)
+	if w.next > revision {
+		st.lane.current.add(w)
 	} else {
-		h.startLag(w)
+		st.lane.startLag(w)
 	}
 }
 
@@ -236,7 +261,13 @@ func (st *Stream) refusal(w *watcher) (reason string) {
 	case st.watchers.Len() >= maxWatchers || st.keyBytes+len(w.key)+len(w.end) > maxKeyBytes:
 		return reasonTooMany
 	}
-	return st.accessRefusal(w)
+	if reason := st.accessRefusal(w); reason != "" {
+		return reason
+	}
+	if !st.hub.watcherBytes.Admits(st.holder, w.bytes()) {
+		return reasonOverShare
+	}
+	return ""
 }
 
 func (st *Stream) cancel(id int64) {
@@ -245,25 +276,27 @@ func (st *Stream) cancel(id int64) {
 		return
 	}
 	st.remove(w)
-	if w.start == st.latestStart && w.start > st.hub.revision {
+	st.proceed() // it may have been sending fragments
+	if w.start == st.latestStart && w.start > st.lane.revision {
 		st.latestStart = 0
 		st.watchers.Scan(func(_ int64, other *watcher) bool {
 			st.latestStart = max(st.latestStart, other.start)
 			return st.latestStart < w.start
 		})
 	}
-	st.reply(head{id: id, canceled: true})
+	st.reply(head{rev: st.hub.store.Revision(), id: id, canceled: true})
 }
 
 func (st *Stream) remove(w *watcher) {
 	if w.group != nil {
-		st.hub.current.remove(w)
+		st.lane.current.remove(w)
 	}
 	if w.lag != nil {
-		st.hub.endLag(w)
+		st.lane.endLag(w)
 	}
 	st.watchers.Delete(w.id)
 	st.keyBytes -= len(w.key) + len(w.end)
+	st.hub.watcherBytes.Release(st.holder, w.bytes())
 }
 
 // answerProgress answers a progress request if it now can. The client resumes every watcher
@@ -273,18 +306,20 @@ func (st *Stream) remove(w *watcher) {
 func (st *Stream) answerProgress() {
 	switch {
 	case st.watchers.Len() == 0: // etcd does not answer
-	case st.full || st.lagging.Len() > 0 || st.latestStart > st.hub.revision+1:
+	case st.blocked() || st.lagging.Len() > 0:
+		return
+	case st.lane.revision < max(st.askedAt, st.latestStart-1, st.reached):
 		return
 	default:
-		st.reply(head{id: wholeStream})
+		st.reply(head{rev: st.lane.revision, id: wholeStream})
 	}
 	unlist(&st.hub.asking, &st.inAsking)
 }
 
 func (st *Stream) notifyIdle() {
 	st.watchers.Scan(func(_ int64, w *watcher) bool {
-		if w.progress && !w.active && !st.full && w.group != nil && w.start <= st.hub.revision {
-			st.reply(head{id: w.id})
+		if w.progress && !w.active && !st.blocked() && w.group != nil && max(w.start, w.next-1) <= st.lane.revision {
+			st.reply(head{rev: st.lane.revision, id: w.id})
 		}
 		w.active = false
 		return true

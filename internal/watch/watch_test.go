@@ -207,7 +207,7 @@ func TestStreamLimits(t *testing.T) {
 	for range maxWaiting + 1 {
 		c.watch(on("k", 0))
 	}
-	if c.ended != errNotReading || !r.current.empty() {
+	if c.ended != errNotReading || len(r.lanes) != 0 {
 		t.Errorf("a stream that does not read ended with %v", c.ended)
 	}
 }

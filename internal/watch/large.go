@@ -1,0 +1,210 @@
+package watch
+
+import (
+	"fmt"
+	"strings"
+	"unsafe"
+)
+
+const reasonTooLarge = "steadyhand: the events of revision %d exceed what --memory-budget allows for one response; " +
+	"watch with fragments or without previous values, or read the range again"
+
+// An encodingKey says what an encoding is of. Watchers with the same one share the work and the memory.
+type encodingKey struct {
+	span
+	view     view
+	fragment bool
+	from     uint64 // position
+}
+
+// An encoding makes one response from a revision that is too large for a step: all of its events, or
+// the next fragment. It measures them, waits until its lane has the memory, and then encodes them.
+type encoding struct {
+	encodingKey
+	batch
+	users   int
+	starved []*Stream // those that have waited for its memory
+
+	stage stage
+	next  uint64 // the position that the stage has reached
+	end   uint64 // the position after the last change, once measured
+	size  int
+	more  bool // a further fragment follows
+	// out is a Builder because nothing else allocates without clearing, which would take too long.
+	out strings.Builder
+}
+
+type stage uint8
+
+const (
+	measuring stage = iota
+	waiting
+	filling
+	finished
+)
+
+// beginLarge sets a lagging watcher to work on a revision, which starts at a position.
+func (l *lane) beginLarge(w *watcher, revision int64, start uint64) {
+	l.hub.moveHold(w, start)
+	l.joinEncoding(w, revision, start)
+}
+
+func (l *lane) joinEncoding(w *watcher, revision int64, from uint64) {
+	key := encodingKey{span: w.span, view: w.view, fragment: w.fragment, from: from}
+	if w.lag.held < l.hub.store.Tidied() {
+		key.view &^= prevKV // it is the compacted revision, whose previous values are gone
+	}
+	if revision < w.next {
+		key.view = noPut | noDelete // it only has to find the end
+	}
+	e := l.encodings[key]
+	if e == nil {
+		e = &encoding{encodingKey: key, batch: batch{through: revision}, next: from}
+		l.encodings[key] = e
+	}
+	e.users++
+	w.lag.encoding, w.stream.encoding = e, w
+}
+
+func (l *lane) dropEncoding(w *watcher) {
+	e := w.lag.encoding
+	if e == nil {
+		return
+	}
+	w.lag.encoding, w.stream.encoding = nil, nil
+	e.users--
+	if e.users > 0 {
+		return
+	}
+	delete(l.encodings, e.encodingKey)
+	if e.stage >= filling {
+		l.release(&e.batch)
+	}
+}
+
+// sendLarge advances a watcher's encoding, sends it if it is finished, and returns the cost.
+func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
+	h, st := l.hub, w.stream
+	if w.lag.encoding == nil {
+		l.joinEncoding(w, w.next, w.lag.resumeAt)
+	}
+	e := w.lag.encoding
+	if w.lag.held < h.store.Tidied() && (e.view&prevKV != 0 || e.through < h.store.Compacted()) {
+		l.endAsCompacted(w)
+		return 0
+	}
+	switch e.stage {
+	case measuring:
+		cost = l.measure(e, budget)
+	case waiting:
+		if e.size > h.limits.laneBytes() {
+			reason := fmt.Sprintf(reasonTooLarge, e.through)
+			l.cancelLagging(w, head{rev: h.store.Revision(), id: w.id, canceled: true, reason: reason})
+		} else if e.size <= smallBytes || l.starved.Len() == 0 && l.hasRoom(e.size) {
+			l.allocate(e)
+		} else {
+			unlist(&l.lagging, &st.inLagging)
+			st.inStarved = l.starved.PushBack(st)
+			e.starved = append(e.starved, st)
+		}
+	case filling:
+		cost = l.fill(e, budget)
+	case finished:
+		l.sendEncoding(w, e)
+	}
+	return cost
+}
+
+func (l *lane) measure(e *encoding, budget int) (cost int) {
+	for c := range l.hub.store.Changes(e.next) {
+		if c.Revision() != e.through {
+			break
+		}
+		if cost >= budget {
+			return cost
+		}
+		cost++
+		if e.view.admits(c) && e.contains(c.Key()) {
+			size := c.EventSize(e.view&prevKV != 0)
+			e.more = e.fragment && e.size > 0 && maxHeadBytes+e.size+size >= fragmentBytes
+			if e.more {
+				break
+			}
+			e.size += size
+		}
+		e.next = c.Position() + 1
+	}
+	e.stage, e.end, e.next = waiting, e.next, e.from
+	return cost
+}
+
+func (l *lane) allocate(e *encoding) {
+	l.charge(&e.batch, e.size)
+	e.out.Grow(e.size)
+	e.stage = filling
+	// They must not wait behind a stream that needs this memory back.
+	for _, st := range e.starved {
+		l.wake(st)
+	}
+	e.starved = nil
+}
+
+func (l *lane) fill(e *encoding, budget int) (cost int) {
+	h := l.hub
+	for c := range h.store.Changes(e.next) {
+		if e.out.Len() == e.size {
+			break
+		}
+		if cost >= budget {
+			return cost
+		}
+		cost++
+		if e.view.admits(c) && e.contains(c.Key()) {
+			h.scratch = c.AppendEvent(h.scratch[:0], e.view&prevKV != 0)
+			e.out.Write(h.scratch)
+			cost += len(h.scratch) / bytesPerRecord
+		}
+		e.next = c.Position() + 1
+	}
+	// The slice has only bytes that were written, and sinks do not modify it.
+	e.events = unsafe.Slice(unsafe.StringData(e.out.String()), e.out.Len())
+	e.stage = finished
+	return cost
+}
+
+func (l *lane) sendEncoding(w *watcher, e *encoding) {
+	st := w.stream
+	w.send(&e.batch, e.more)
+	l.dropEncoding(w)
+	if e.more {
+		w.next, w.lag.resumeAt, st.fragmenting = e.through, e.end, w
+		return
+	}
+	w.next, w.lag.resumeAt, st.fragmenting = max(w.next, e.through+1), 0, nil
+	l.hub.moveHold(w, e.end)
+	st.proceed()
+}
+
+// canFeed reports whether the stream that has waited longest for memory can go on.
+func (l *lane) canFeed() bool {
+	if l.starved.Len() == 0 {
+		return false
+	}
+	w := l.starved.Front().Value.(*Stream).encoding
+	return w == nil || w.lag.encoding.stage != waiting || l.hasRoom(w.lag.encoding.size)
+}
+
+func (l *lane) feed() {
+	st := l.starved.Front().Value.(*Stream)
+	l.wake(st)
+	if w := st.encoding; w != nil && w.lag.encoding.stage == waiting {
+		l.allocate(w.lag.encoding)
+	}
+}
+
+func (l *lane) wake(st *Stream) {
+	if st.inStarved != nil {
+		unlist(&l.starved, &st.inStarved)
+		st.inLagging = l.lagging.PushBack(st)
+	}
+}

@@ -1,0 +1,118 @@
+package watch
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+const (
+	// smallBytes is the size of a response that never waits for memory.
+	smallBytes = 2 << 10
+	// watcherOverhead is the memory of a watcher beside its keys, with its group and its lag.
+	watcherOverhead = 448
+	// unreadPatience is how long a stream may leave a response unread while others wait for memory.
+	unreadPatience = 10 * time.Second
+)
+
+// errUnread has the code on which etcd's client opens another stream and resumes.
+var errUnread = status.Error(codes.Unavailable,
+	"steadyhand: the watch stream has left events unread while others needed their memory")
+
+// Limits bound a hub's memory.
+type Limits struct {
+	// EventBytes is for large responses being encoded, and for the response that filled each sink,
+	// until the sink has room again. What a sink takes before that is its server's to limit. One
+	// lane may use three quarters, so that is also the largest response.
+	EventBytes int
+	// WatcherBytes is for the watchers themselves. It is divided among parties.
+	WatcherBytes int
+}
+
+// DefaultLimits suit a memory budget of 5 GiB.
+func DefaultLimits() Limits { return Limits{EventBytes: 160 << 20, WatcherBytes: 80 << 20} }
+
+func (l Limits) laneBytes() int { return l.EventBytes / 4 * 3 }
+
+// Limit replaces the default limits. It must come before any stream is opened.
+func (h *Hub) Limit(l Limits) {
+	h.limits, h.watcherBytes = l, share.NewLedger(int64(l.WatcherBytes))
+}
+
+func (l *lane) hasRoom(bytes int) bool {
+	h := l.hub
+	return l.eventBytes+bytes <= h.limits.laneBytes() && h.eventBytes+bytes <= h.limits.EventBytes
+}
+
+// stepLimit is the size of the largest response that may be encoded at once, without asking for memory.
+func (l *lane) stepLimit() int {
+	if l.hasRoom(stepBytes) {
+		return stepBytes
+	}
+	return smallBytes
+}
+
+// charge adds a holder to a batch. Its bytes count once, however many it has.
+func (l *lane) charge(b *batch, bytes int) {
+	if b.holders == 0 {
+		b.charged = bytes
+		l.eventBytes += bytes
+		l.hub.eventBytes += bytes
+	}
+	b.holders++
+}
+
+func (l *lane) release(b *batch) {
+	b.holders--
+	if b.holders == 0 {
+		l.eventBytes -= b.charged
+		l.hub.eventBytes -= b.charged
+	}
+}
+
+func (st *Stream) chargeUnread(b *batch) {
+	st.lane.charge(b, len(b.events))
+	st.unread, st.unreadSince = b, st.hub.now
+	st.inUnread = st.lane.unread.PushBack(st)
+}
+
+func (st *Stream) releaseUnread() {
+	if st.unread != nil {
+		st.lane.release(st.unread)
+		unlist(&st.lane.unread, &st.inUnread)
+		st.unread = nil
+	}
+}
+
+// endUnread ends one stream that has long kept memory which another is waiting for. It is one of the
+// same lane if the lane is at its own limit, and otherwise one of the lane that has the most.
+func (h *Hub) endUnread() {
+	for _, l := range h.lanes {
+		if l.starved.Len() == 0 || l.canFeed() {
+			continue
+		}
+		wanted := l.starved.Front().Value.(*Stream).encoding.lag.encoding.size
+		holder := l
+		for _, other := range h.lanes {
+			if l.eventBytes+wanted <= h.limits.laneBytes() && other.eventBytes > holder.eventBytes {
+				holder = other
+			}
+		}
+		oldest := holder.unread.Front()
+		if oldest != nil && h.now-oldest.Value.(*Stream).unreadSince >= unreadPatience {
+			oldest.Value.(*Stream).end(errUnread)
+			return
+		}
+	}
+}
+
+func (w *watcher) bytes() int64 { return int64(watcherOverhead + len(w.key) + len(w.end)) }
+
+// For says whom the stream counts against. It must come before the first request.
+func (st *Stream) For(holder share.Holder) *Stream {
+	st.holder = holder
+	return st
+}
