@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -72,6 +73,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 			}
 
 			go heap.Manage(cmd.Context(), cfg.Budget.GarbageBytes)
+			cfg.StoreBytes = new(atomic.Int64)
+			go heap.Limit(cmd.Context(), func() int64 { return cfg.Budget.RuntimeLimit(cfg.StoreBytes.Load()) })
 			return run(cmd.Context(), cfg)
 		},
 	}

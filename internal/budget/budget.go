@@ -20,23 +20,40 @@ const (
 
 	// fixedBytes is for what does not shrink: the program, kept results and connections.
 	fixedBytes = 160 << 20
+	// programBytes is the part of that which the runtime does not count: the program's own pages, and
+	// the distance by which the heap may pass its limit before a collection ends.
+	programBytes = 48 << 20
 
 	fullGarbageBytes = 640 << 20
 	fullInboxBytes   = 32 << 20
 	fullUnsentBytes  = 128 << 20
-	// responseShare is the fraction of the budget for the responses of long reads.
-	responseShare = 16
+	fullHeldBytes    = 128 << 20
+	fullSlackBytes   = 128 << 20
+	leastSlackBytes  = 16 << 20
+
+	// These are fractions of the budget, since a larger state has larger responses and more watchers.
+	responseShare = 16 // the responses of long reads, while they are built
+	etcdShare     = 16 // requests and responses in the connections of etcd's clients
+	callShare     = 64 // their open calls
+	eventShare    = 32 // watch events
+	watcherShare  = 64
+
+	// leastGarbageShare is the fraction of GarbageBytes that is left when every queue is full.
+	leastGarbageShare = 8
 )
 
 // A Plan is a budget, shared out.
 type Plan struct {
 	Total  int64
 	Limits replica.Limits
-	// GarbageBytes is how much the heap may grow between two collections.
+	// GarbageBytes is how much the heap may grow between two collections. Under the runtime's memory
+	// limit collections come sooner when there is less room, so bursts may borrow most of it.
 	GarbageBytes int
 	// InboxBytes bounds the events that wait for the loop, and UnsentBytes the answers and
 	// events that wait for native clients.
 	InboxBytes, UnsentBytes int
+	// EtcdBytes bounds the messages that etcd's clients' connections hold, and EtcdCallBytes their calls.
+	EtcdBytes, EtcdCallBytes int
 }
 
 // Wishes are an operator's figures.
@@ -64,12 +81,16 @@ func Share(w Wishes) (Plan, error) {
 	}
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
+	p.EtcdBytes, p.EtcdCallBytes = int(p.Total/etcdShare), int(p.Total/callShare)
+	l.Watches.EventBytes, l.Watches.WatcherBytes = int(p.Total/eventShare), int(p.Total/watcherShare)
+	l.Memory.HeldBytes, l.Memory.SlackBytes = int64(shrink(fullHeldBytes)), int64(max(shrink(fullSlackBytes), leastSlackBytes))
 	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
 	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(shrink(int(l.HistoryBytes))))
 
 	if l.StateBytes = p.Total - p.reserved(); l.HistoryBytes > p.Total || l.StateBytes < p.Total/10 {
 		return Plan{}, fmt.Errorf("--history-bytes %d leaves no room for keys in a --memory-budget of %s", l.HistoryBytes, text(p.Total))
 	}
+	l.Memory.ArenaBytes = l.StateBytes + p.pastBytes()
 	l.QuotaBytes = cmp.Or(w.QuotaBytes, min(l.QuotaBytes, l.StateBytes))
 	return p, nil
 }
@@ -84,8 +105,23 @@ func (p Plan) reserved() int64 {
 		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
 	}
 	calls := l.DoorBytes + 2*l.RenewalBytes + 2*p.InboxBytes + 2*p.UnsentBytes
-	// Deletion markers outlive the history, within a quarter of its limit.
-	return fixedBytes + int64(p.GarbageBytes+log+calls) + int64(l.ResponseBytes) + l.HistoryBytes + l.HistoryBytes/4
+	bursts := p.EtcdBytes + p.EtcdCallBytes + l.Watches.EventBytes
+	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)
+	heap := log + calls + garbage + l.ResponseBytes + l.Watches.WatcherBytes
+	return fixedBytes + int64(heap) + p.pastBytes() + l.Memory.SlackBytes
+}
+
+// pastBytes is the arena's memory for what no longer exists: the history, the deletion markers that
+// outlive it, and what slow readers hold back.
+func (p Plan) pastBytes() int64 {
+	return p.Limits.HistoryBytes + p.Limits.HistoryBytes/4 + p.Limits.Memory.HeldBytes
+}
+
+// RuntimeLimit is the memory limit for the Go runtime, given what the store has resident outside its heap.
+// If the store is over its share, as under a leader with a larger budget, the limit falls no further:
+// collecting all the time would only stop the replica.
+func (p Plan) RuntimeLimit(storeBytes int64) int64 {
+	return p.Total - programBytes - min(storeBytes, p.Limits.Memory.ArenaBytes+p.Limits.Memory.SlackBytes)
 }
 
 // String describes the plan for the log.

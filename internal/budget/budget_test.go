@@ -13,6 +13,7 @@ func TestFiveGiBHoldTwoMillionKeysAtFullSpeed(t *testing.T) {
 		t.Fatalf("%v, %v", p, err)
 	}
 	want.StateBytes, want.QuotaBytes, want.ResponseBytes = got.StateBytes, got.StateBytes, got.ResponseBytes
+	want.Memory, want.Watches = got.Memory, got.Watches
 	if got != want {
 		t.Errorf("limits are %+v, want %+v", got, want)
 	}
@@ -35,5 +36,26 @@ func TestImpossibleWishesAreRefused(t *testing.T) {
 	}
 	if p, err := Share(Wishes{}); err != nil || p.Total < Least {
 		t.Errorf("the default is %v, %v", p, err)
+	}
+}
+
+func TestEverythingFullFitsTheBudget(t *testing.T) {
+	for total := int64(Least); total < 1<<40; total += total / 3 {
+		p, err := Share(Wishes{Total: total, LinkMbit: 1000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		l := p.Limits
+		arena := l.Memory.ArenaBytes + l.Memory.SlackBytes
+		if l.StateBytes+l.HistoryBytes*5/4+l.Memory.HeldBytes > l.Memory.ArenaBytes {
+			t.Errorf("%d: a full store does not fit its arena: %+v", total, l)
+		}
+		live := l.TailBytes + 4*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.DoorBytes + 2*l.RenewalBytes +
+			2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.EtcdCallBytes + l.ResponseBytes +
+			l.Watches.EventBytes + l.Watches.WatcherBytes + fixedBytes - programBytes
+		limit := p.RuntimeLimit(arena)
+		if int64(live) >= limit || limit+arena+programBytes > total || p.RuntimeLimit(total) != limit {
+			t.Errorf("%d: the heap has %d live under a limit of %d, beside an arena of %d", total, live, limit, arena)
+		}
 	}
 }

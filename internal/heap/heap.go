@@ -12,6 +12,9 @@ import (
 
 const (
 	checkEvery = 50 * time.Millisecond
+	limitEvery = 20 * time.Millisecond
+	// Setting the limit stops every goroutine for a moment, so it moves in steps.
+	limitStep = 16 << 20
 	// An idle replica collects after this long, once it has so much garbage.
 	idleCollectEvery = time.Minute
 	idleGarbageBytes = 16 << 20
@@ -26,6 +29,31 @@ const (
 // each goroutine helps about once, which costs little where there are few.
 func Manage(ctx context.Context, garbageBytes int) {
 	manage(ctx, garbageBytes, idleGarbageBytes, func(*ground) {})
+}
+
+// Limit keeps the runtime's memory limit at what limit returns, until ctx ends, unless GOMEMLIMIT is
+// set. That is the backstop for Manage: near the limit the runtime collects by itself, makes those who
+// allocate help, and returns free memory to the system. Far from it, it does nothing.
+func Limit(ctx context.Context, limit func() int64) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	current := limit() &^ (limitStep - 1)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(current))
+	ticker := time.NewTicker(limitEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		next := limit() &^ (limitStep - 1)
+		if next != current {
+			current = next
+			debug.SetMemoryLimit(current)
+		}
+	}
 }
 
 // ManageWarm starts Manage, and returns once all the memory for that garbage has been touched.

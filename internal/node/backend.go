@@ -118,11 +118,11 @@ func (n *node) AcceptRisk(ctx context.Context) error {
 	}
 }
 
-func (n *node) OpenWatch(sink service.WatchSink, credential []byte, _ share.Holder) service.WatchStream {
+func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
 	w := &watchStream{node: n, sink: sink}
 	open := func(time.Duration) {
 		if w.stream = n.replica.OpenWatch(sink); w.stream != nil {
-			w.stream.As(credential)
+			w.stream.As(credential).For(holder)
 		}
 	}
 	if !n.status.Load().Serving || !n.inbox.Force(event{do: open}) {

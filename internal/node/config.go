@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -34,7 +35,9 @@ type Config struct {
 	// say who this replica is.
 	Existing bool
 
-	Budget             budget.Plan
+	Budget budget.Plan
+	// StoreBytes, unless it is nil, is kept at what the store has resident outside the Go heap.
+	StoreBytes         *atomic.Int64
 	WatchProgressEvery time.Duration
 	TrustDisk          bool
 	KeepStockClients   bool // do not send etcd's own clients away while this replica is slow

@@ -60,6 +60,7 @@ type node struct {
 
 	// The loop's alone.
 	replica       *replica.Replica
+	store         *store.Store
 	statusWaiters []chan struct{} // see FreshStatus
 }
 
@@ -159,6 +160,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 
 	st := store.New()
 	defer st.Close()
+	st.LimitMemory(n.cfg.Budget.Limits.Memory)
 	defer populateAhead(st, &n.loading)()
 	n.supplyResponses(st, &others)
 	culprit := newCulpritTracker(n.cfg, os.Stderr)
@@ -202,6 +204,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 		})
 	})
 	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
+	n.store = st
 	return n.loop(ctx)
 }
 

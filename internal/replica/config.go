@@ -9,7 +9,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wal"
+	"github.com/quarrystone/steadyhand/internal/watch"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -124,6 +126,9 @@ type Limits struct {
 	StateBytes, MaxWriteKeys int64
 	// ResponseBytes bounds the responses that long reads are building. Zero means 2 GiB.
 	ResponseBytes int
+	// Memory bounds the store's own, and Watches the watch hub's. Zero leaves their defaults.
+	Memory  store.MemoryLimits
+	Watches watch.Limits
 
 	// BatchSpacing is the least time between two batches, entries or read rounds.
 	BatchSpacing time.Duration

@@ -83,10 +83,12 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, startedAt: now, now: now, wakeAt: now,
 		boot: cfg.Rand.Uint64() | 1, statusChanged: true,
 	}
+	st.LimitMemory(r.limits.Memory)
 	st.LimitResponses(cmp.Or(r.limits.ResponseBytes, math.MaxInt32))
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
 	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
+	r.watches.Limit(cmp.Or(r.limits.Watches, watch.DefaultLimits()))
 	if cfg.WatchProgressEvery > 0 {
 		r.watches.ProgressEvery = cfg.WatchProgressEvery
 	}
