@@ -33,6 +33,12 @@ var (
 	ErrSkipped = status.Error(codes.FailedPrecondition,
 		"steadyhand: the operator had this command skipped, because applying it stopped the replicas; it changed nothing")
 
+	// ErrTooCostly answers a command that would take so much time or memory that it would hold up
+	// every other client. It changed nothing.
+	ErrTooCostly = status.Error(codes.InvalidArgument,
+		"steadyhand: the command would visit more keys or copy more bytes than --max-command-cost allows, and changed nothing; "+
+			"split the transaction, leave out prev_kv, or read large ranges in requests of their own")
+
 	// ErrNotServing is a refusal by a replica that is starting, catching up, stopping or
 	// damaged. It has not passed the command on, and another replica should be tried.
 	ErrNotServing = status.Error(codes.Unavailable, "steadyhand: this replica is not serving")

@@ -31,7 +31,7 @@ var layers = []string{
 	"watch storage health snapshot etcdimport",
 	"store wal checkpoint",
 	"members auth detour lineage",
-	"service wire disk queue poll",
+	"service wire disk queue poll pace",
 	"api latency chart version invariant share",
 }
 
@@ -45,7 +45,7 @@ var onlyImports = map[string]string{
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"replica", "health", "store", "watch", "latency", "auth", "detour", "lineage"}
+var pure = []string{"replica", "health", "store", "watch", "latency", "auth", "detour", "lineage", "pace"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {

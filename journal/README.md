@@ -72,4 +72,5 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
+- [command-cost](command-cost.md): every command is priced before it runs; costly ones are deferred and paced.
 - [test-changes](test-changes.md): every changed test, and its separate review.

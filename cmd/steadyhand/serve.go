@@ -114,6 +114,8 @@ func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
 	f.Var((*budget.Bytes)(&w.Total), "memory-budget", "the memory from which all limits derive, such as 8GiB (default: 3/4 of the machine's, or 9/10 of the container's)")
 	f.Var((*budget.Bytes)(&w.QuotaBytes), "quota-backend-bytes", "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
 	f.Var((*budget.Bytes)(&w.HistoryBytes), "history-bytes", "how much history to keep for watches and reads at past revisions (default: 1/20 of the budget, up to 256 MiB)")
+	f.Var((*budget.Bytes)(&w.MaxCommandCost), "max-command-cost",
+		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB)")
 	f.Uint32Var(&w.LinkMbit, "link-mbit", 0, "what this machine's network can send, in Mbit/s; a leader that would use half of it has the others pass writes to each other (default: no limit)")
 	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that one delete or transaction may cover, or one lease hold, or 0 for any number")
 }

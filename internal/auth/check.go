@@ -76,37 +76,79 @@ func hmacSHA256(key *[sha256.Size]byte, message *[sealedBytes]byte) [sha256.Size
 // Unlimited reports whether a user from Identify may do anything.
 func (u *User) Unlimited() bool { return u == nil || u.root }
 
+// An Access is what a user wants to do with keys.
+type Access uint8
+
+// These are the kinds of access.
+const (
+	Read Access = iota
+	Write
+)
+
 // MayRead reports whether a user from Identify may read all of a range, given as in a request.
 func (s *State) MayRead(u *User, key, end []byte) bool {
-	return u.Unlimited() || s.covers(u, key, end, func(r *role) spans { return r.read })
+	allowed, _ := s.Allows(u, Read, key, end)
+	return allowed
 }
 
 // MayWrite is like MayRead.
 func (s *State) MayWrite(u *User, key, end []byte) bool {
-	return u.Unlimited() || s.covers(u, key, end, func(r *role) spans { return r.write })
+	allowed, _ := s.Allows(u, Write, key, end)
+	return allowed
 }
 
-// covers moves through the range as far as any of the user's roles allows, until it is past the
-// end. Nothing is merged for each user, so changing a role costs the same however many have it.
-func (s *State) covers(u *User, key, end []byte, granted func(*role) spans) bool {
+// Allows is MayRead or MayWrite, and also says how many times it looked for a key in a role.
+//
+// It moves through the range as far as any of the user's roles allows, until it is past the end.
+// Nothing is merged for each user, so changing a role costs the same however many have it.
+func (s *State) Allows(u *User, access Access, key, end []byte) (allowed bool, lookups int) {
+	if u.Unlimited() {
+		return true, 0
+	}
 	for moved := true; moved; {
 		moved = false
 		for _, name := range u.record.Roles {
-			r := s.role(name)
-			if r == nil {
-				continue
-			}
-			found := granted(r).holding(key)
+			lookups++
+			found := s.role(name).holding(access, key)
 			if found == nil {
 				continue
 			}
 			if found.to == nil || !endless(end) && bytes.Compare(found.to, end) >= 0 {
-				return true
+				return true, lookups
 			}
 			key, moved = found.to, true
 		}
 	}
-	return false
+	return false, lookups
+}
+
+// AllowedUntil reports whether a user who is not Unlimited has access to a key. If so, the user also
+// has it for all later keys before end, or for all of them if that is nil. It looks in each role at most once.
+func (s *State) AllowedUntil(u *User, access Access, key []byte) (end []byte, allowed bool) {
+	for _, name := range u.record.Roles {
+		found := s.role(name).holding(access, key)
+		switch {
+		case found == nil:
+		case found.to == nil:
+			return nil, true
+		case bytes.Compare(found.to, end) > 0:
+			end = found.to
+		}
+	}
+	return end, end != nil
+}
+
+// Roles is how many roles a user has.
+func (u *User) Roles() int { return len(u.record.Roles) }
+
+func (r *role) holding(access Access, key []byte) *span {
+	switch {
+	case r == nil:
+		return nil
+	case access == Write:
+		return r.write.holding(key)
+	}
+	return r.read.holding(key)
 }
 
 func endless(end []byte) bool { return len(end) == 1 && end[0] == 0 }

@@ -85,6 +85,26 @@ func (s *State) Change(op api.Op, body []byte) (*State, error) {
 	return next, nil
 }
 
+// ChangeBytes is about how many bytes of users and roles Change would go over.
+func (s *State) ChangeBytes(op api.Op, body []byte) int {
+	if s == nil {
+		return len(body)
+	}
+	if op == api.Op_OP_AUTH_ROLE_DELETE { // any user may have the role
+		return len(body) + s.bytes
+	}
+	var request pb.AuthUserGetRequest // each of them has a name there, or nothing
+	_ = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, &request)
+	size := len(body)
+	if u := s.User(request.Name); u != nil {
+		size += len(u.encoded)
+	}
+	if r := s.role(request.Name); r != nil {
+		size += len(r.encoded)
+	}
+	return size
+}
+
 var changes = map[api.Op]func(*State, []byte) (changed bool, err error){
 	api.Op_OP_AUTH_ENABLE:                 decoded((*State).enable),
 	api.Op_OP_AUTH_DISABLE:                decoded((*State).disable),

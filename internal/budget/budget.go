@@ -60,6 +60,7 @@ type Plan struct {
 type Wishes struct {
 	Total, HistoryBytes, QuotaBytes int64  // zero leaves one to be derived
 	MaxWriteKeys                    uint32 // zero means any number
+	MaxCommandCost                  int64  // zero leaves the default
 	LinkMbit                        uint32 // what the network can send; zero if that is no limit
 }
 
@@ -84,6 +85,10 @@ func Share(w Wishes) (Plan, error) {
 	p.EtcdBytes, p.EtcdCallBytes = int(p.Total/etcdShare), int(p.Total/callShare)
 	l.Watches.EventBytes, l.Watches.WatcherBytes = int(p.Total/eventShare), int(p.Total/watcherShare)
 	l.Memory.HeldBytes, l.Memory.SlackBytes = int64(shrink(fullHeldBytes)), int64(max(shrink(fullSlackBytes), leastSlackBytes))
+	if w.MaxCommandCost != 0 && w.MaxCommandCost < l.MaxCost {
+		return Plan{}, fmt.Errorf("--max-command-cost must be at least %d MiB, or some valid requests could never run", l.MaxCost>>20)
+	}
+	l.MaxCost = cmp.Or(w.MaxCommandCost, l.MaxCost)
 	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
 	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(shrink(int(l.HistoryBytes))))
 

@@ -25,6 +25,7 @@ const (
 // An applier feeds committed entries to the store.
 type applier struct {
 	tickAt time.Duration // when the logged clock last moved
+	excess int64         // cost of the commands applied in this step
 	marks  []mark        // recent progress, by which others' lag is measured
 }
 
@@ -57,7 +58,8 @@ func (r *Replica) stepApply() {
 	}
 	before, commands := r.applied(), 0
 	logBytes, written := 0, r.store.Written()
-	for budget := r.limits.BatchBytes; budget > 0 && r.applied() < r.commit; {
+	r.applier.excess = 0
+	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
 		e := r.tail.at(r.applied() + 1)
 		commands += r.apply(e)
 		budget -= entryBytes(e)

@@ -72,7 +72,8 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 			r.decide(c, b.Boot)
 		}
 	}
-	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: slices.DeleteFunc(slices.Clone(b.Commands), isChange)}
+	rest := slices.DeleteFunc(slices.Clone(b.Commands), isChange)
+	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: rest, CostAllowance: b.CostAllowance}
 }
 
 func (r *Replica) decide(c *api.Command, door uint64) {

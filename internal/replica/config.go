@@ -124,6 +124,9 @@ type Limits struct {
 	// StateBytes bounds the store's Footprint, as QuotaBytes does its Bytes, and MaxWriteKeys the
 	// keys that one write's ranges cover. The leader's apply to all, and zero means no limit.
 	StateBytes, MaxWriteKeys int64
+	// MaxCost bounds the work and memory of one command, in the store's units. The leader's applies
+	// to all. Zero means no limit.
+	MaxCost int64
 	// ResponseBytes bounds the responses that long reads are building. Zero means 2 GiB.
 	ResponseBytes int
 	// Memory bounds the store's own, and Watches the watch hub's. Zero leaves their defaults.
@@ -154,6 +157,7 @@ func DefaultLimits() Limits {
 		HistoryBytes:     256 << 20,
 		QuotaBytes:       8 << 30,
 		MaxWriteKeys:     100_000,
+		MaxCost:          store.DefaultMaxCost,
 		BatchSpacing:     400 * time.Microsecond,
 		BusyProbeEvery:   5 * time.Millisecond,
 		IdleProbeEvery:   50 * time.Millisecond,
@@ -170,7 +174,7 @@ func (c *Config) check() error {
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")
-	case min(l.StateBytes, l.MaxWriteKeys, l.LinkBytesASecond, int64(l.ResponseBytes)) < 0:
+	case min(l.StateBytes, l.MaxWriteKeys, l.MaxCost, l.LinkBytesASecond, int64(l.ResponseBytes)) < 0:
 		return errors.New("no limit may be negative")
 	case l.WindowBytes < 2*l.BatchBytes:
 		return errors.New("the window must hold two batches")

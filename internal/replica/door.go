@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -41,6 +42,7 @@ type door struct {
 	calls     map[identity]*call // the unanswered writes
 	waiting   []*call            // for the next batch
 	renewals  []*call            // for the next batch, whatever the window
+	costly    *pace.Queue[*call] // deferred by the store, reads included
 	sentBytes int                // in sent
 	sent      []sentBatch        // in order, and not yet seen in the log
 	number    uint64
@@ -68,6 +70,10 @@ type call struct {
 	forwarded     bool
 	doubted       bool  // a copy may run unseen: the state has jumped past it, or it comes after the answer
 	twin          *call // a later copy of the same write, which waits for the same result
+
+	paced    bool      // it has been deferred
+	deferred bool      // it is in door.costly
+	turn     pace.Turn // from there, until it has run
 }
 
 func answered(c *call) bool { return c.Call == nil }
@@ -227,9 +233,27 @@ func (r *Replica) answerCopy(c *call, a service.Answer) {
 // answerWrite is called for every command applied, whichever door it came through.
 func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	id := identity{b.Commands[i].Session, b.Commands[i].Sequence}
-	if c := r.door.calls[id]; c != nil && sameSender(c.Command, b.Commands[i]) {
+	c := r.door.calls[id]
+	if c != nil && !sameSender(c.Command, b.Commands[i]) {
+		c = nil
+	}
+	r.applier.excess += result.Excess
+	if b.Boot == r.boot {
+		r.noteCost(c, result.Excess)
+	} else {
+		r.noteCost(nil, result.Excess)
+	}
+	switch {
+	case c == nil:
+	case result.Err == store.ErrDeferred:
+		if b.Boot == r.boot {
+			r.deferCall(c)
+		}
+	default:
 		delete(r.door.calls, id)
-		r.door.admission.served(callBytes(c.Call), r.now-c.takenAt, r.now)
+		if !c.paced { // Its wait says nothing about the queues that others are in.
+			r.door.admission.served(callBytes(c.Call), r.now-c.takenAt, r.now)
+		}
 		r.answer(c, c.answerFor(result))
 	}
 }
@@ -275,6 +299,9 @@ func (r *Replica) resendBatches(n int) {
 	for _, b := range d.sent[:n] {
 		d.sentBytes -= b.bytes
 		for _, c := range slices.DeleteFunc(b.calls, answered) {
+			if c.deferred {
+				continue
+			}
 			if c.isRenewal() {
 				d.renewals = append(d.renewals, c)
 			} else {
@@ -299,6 +326,7 @@ func (r *Replica) stepDoor() {
 		r.expireReads()
 		r.reviewAdmission()
 	}
+	r.stepCostly()
 	switch {
 	case r.leader == raft.None || r.puller.importing():
 	case r.canForward():
@@ -333,6 +361,7 @@ func (r *Replica) forward() {
 	d.sentAt = r.now
 	room := min(len(d.renewals)+len(d.waiting), 256)
 	batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: make([]*api.Command, 0, room)}
+	batch.CostAllowance = r.ordinaryAllowance()
 	sent := sentBatch{number: d.number, calls: make([]*call, 0, room)}
 	take := func(queue []*call) (rest []*call) {
 		n := 0
@@ -347,6 +376,11 @@ func (r *Replica) forward() {
 	if d.renewals = take(d.renewals); r.windowOpen() {
 		d.waiting = take(d.waiting)
 	}
+	r.sendBatch(batch, sent)
+}
+
+func (r *Replica) sendBatch(batch *wire.Batch, sent sentBatch) {
+	d := &r.door
 	if len(sent.calls) > 0 {
 		d.sent, d.sentBytes = append(d.sent, sent), d.sentBytes+sent.bytes
 	}
@@ -398,6 +432,7 @@ func (r *Replica) expireWrite(c *call) bool {
 func (r *Replica) expireWrites() {
 	d := &r.door
 	d.waiting, d.renewals = slices.DeleteFunc(d.waiting, r.expireWrite), slices.DeleteFunc(d.renewals, r.expireWrite)
+	d.costly.Sweep(r.now, func(c *call) bool { return c.write && r.expireWrite(c) })
 	for i := range d.sent {
 		b := &d.sent[i]
 		if b.calls = slices.DeleteFunc(b.calls, r.expireWrite); len(b.calls) == 0 {

@@ -46,6 +46,7 @@ type reads struct {
 	ready  []*call
 	long   []longRead    // under way
 	queued []*call       // long ones, waiting for a place
+	cost   int64         // of those started in this step
 	turnAt time.Duration // when the huge ones' latest turn began
 }
 
@@ -127,8 +128,10 @@ func (r *Replica) stepReads() {
 		q.ready = append(q.ready, q.rounds[0].calls...)
 		q.rounds[0], q.rounds = readRound{}, q.rounds[1:]
 	}
-	n := min(len(q.ready), readsAStep)
-	for _, c := range q.ready[:n] {
+	q.cost = 0
+	n := 0
+	for ; n < min(len(q.ready), readsAStep) && q.cost < costAStep; n++ {
+		c := q.ready[n]
 		switch long := (longRead{call: c, reading: r.beginRead(c)}); {
 		case r.continueRead(long, shortReadBudget):
 		case q.hasPlaceFor(c):
@@ -181,7 +184,7 @@ func (r *Replica) hugeReadsRest() bool {
 }
 
 func (r *Replica) beginRead(c *call) *store.Reading {
-	return r.store.Read(c.Command.Op, c.Command.Body).As(c.Command.Credential)
+	return r.store.Read(c.Command.Op, c.Command.Body).As(c.Command.Credential).Within(r.readAllowance(c))
 }
 
 // hasPlaceFor reports whether c may become one of the long reads under way.
@@ -209,7 +212,16 @@ func (r *Replica) startQueuedReads() {
 }
 
 func (r *Replica) continueRead(read longRead, budget int) (done bool) {
+	first := !read.reading.Started()
 	result, done := read.reading.Step(budget)
+	if first {
+		r.reads.cost += read.reading.Excess() + int64(len(result.Body))
+		r.noteCost(read.call, read.reading.Excess())
+	}
+	if result.Err == store.ErrDeferred {
+		r.deferCall(read.call)
+		return true
+	}
 	if done && read.stale && result.Err == rpctypes.ErrGRPCFutureRev {
 		// The client may have had the revision from another replica, by way of the same relay or
 		// connection pool. So only a current state says that it does not exist yet.
@@ -256,5 +268,6 @@ func (r *Replica) dropReads(err error, unwanted func(*call) bool) {
 		return dropped
 	})
 	q.queued = slices.DeleteFunc(q.queued, drop)
+	r.door.costly.Sweep(r.now, func(c *call) bool { return !c.write && drop(c) })
 	r.startQueuedReads()
 }

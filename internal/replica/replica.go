@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/detour"
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/invariant"
+	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -92,6 +93,8 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	if cfg.WatchProgressEvery > 0 {
 		r.watches.ProgressEvery = cfg.WatchProgressEvery
 	}
+	st.AnswerOnly(r.awaits)
+	r.door.costly = pace.New[*call](r.costUnit())
 	r.door.calls, r.door.admission = map[identity]*call{}, admission{byClient: map[uint64]int{}, wait: tolerableWait}
 	r.applier.tickAt, r.gossip.busyAt = now, longAgo
 	r.startJournal(from)

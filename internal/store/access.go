@@ -19,10 +19,9 @@ func (s *Store) Auth() *auth.State { return s.auth }
 // SetAuth replaces them, in a store that is being prepared to found a cluster.
 func (s *Store) SetAuth(state *auth.State) { s.auth = state }
 
-// writeOnce runs a parsed write, unless a copy of it has run. Lent says that its identity is a
-// replica's own.
-func (s *Store) writeOnce(c *api.Command, lent bool) Result {
-	user, refusal := s.auth.Identify(c.Credential)
+// writeOnce runs a write, unless a copy of it has run. Lent says that its identity is a replica's own.
+// User and refusal are from Identify, and the request has been parsed unless there is a refusal.
+func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal error) Result {
 	owner := user.ID()
 	switch {
 	case lent:
@@ -40,22 +39,16 @@ func (s *Store) writeOnce(c *api.Command, lent bool) Result {
 			return result
 		}
 	}
-	switch {
-	case refusal != nil:
+	if refusal != nil {
 		result = Result{Err: refusal}
-	case s.skipping:
-		result = Result{Err: api.ErrSkipped}
-	case !user.Unlimited() && !s.permits(user, c.Op, &s.request):
-		result = Result{Err: rpctypes.ErrGRPCPermissionDenied}
-	case c.Op >= api.Op_OP_AUTH_STATUS && auth.Handles(c.Op):
-		if s.auth, result.Err = s.auth.Change(c.Op, c.Body); result.Err == nil {
-			result.Body = appendHeader(nil, s.rev)
-			s.sessions.inheritFloors(s.auth)
-		}
-	default:
-		result = s.write(c.Op, &s.request)
+	} else {
+		result = s.runAs(user, c)
 	}
-	if session != nil {
+	switch {
+	case session == nil:
+	case result.Err == ErrDeferred:
+		s.sessions.skip(session)
+	default:
 		s.sessions.keep(session, c.Sequence, s.payer(user), result)
 	}
 	return result
@@ -67,6 +60,34 @@ func (s *Store) payer(user *auth.User) uint32 {
 		return strangerOwner
 	}
 	return user.ID()
+}
+
+// runAs runs a parsed write, if the user may and the meter allows.
+func (s *Store) runAs(user *auth.User, c *api.Command) (result Result) {
+	if s.skipping {
+		return Result{Err: api.ErrSkipped}
+	}
+	if c.Op == api.Op_OP_LEASE_RENEW && s.meter.over != ErrDeferred {
+		s.meter.limit = math.MaxInt64 // A costly renewal waits for its turn, but a refusal would end its lease.
+	}
+	if err := s.authorize(user, c.Op, &s.request, &s.meter); err != nil {
+		return Result{Err: err}
+	}
+	if c.Op < api.Op_OP_AUTH_STATUS || !auth.Handles(c.Op) {
+		return s.write(c.Op, &s.request)
+	}
+	// A change to users or roles is never too costly, or a large role could not be taken apart. It is
+	// rationed like any other command.
+	s.meter.charge(min(authByteCost*int64(s.auth.ChangeBytes(c.Op, c.Body)), s.ration.maxCost))
+	if err := s.meter.err(); err == ErrDeferred {
+		return Result{Err: err}
+	}
+	s.auth, result.Err = s.auth.Change(c.Op, c.Body)
+	if result.Err == nil {
+		result.Body = appendHeader(nil, s.rev)
+		s.sessions.inheritFloors(s.auth)
+	}
+	return result
 }
 
 // refuseStranger answers a write from a certificate that names no user, perhaps only for now.
@@ -98,75 +119,104 @@ func (r *Reading) As(credential []byte) *Reading {
 	return r
 }
 
-// admit finishes a reading that is not allowed, or that is about users and roles.
-func (r *Reading) admit(req *request) bool {
-	s := r.s
-	user, err := s.auth.Identify(r.credential)
+// identify returns who reads.
+func (r *Reading) identify() (*auth.User, error) {
+	user, err := r.s.auth.Identify(r.credential)
 	if r.op == api.Op_OP_AUTH_STATUS && err != rpctypes.ErrGRPCInvalidAuthToken {
-		err = nil // anyone may ask whether to log in
+		return user, nil // anyone may ask whether to log in
 	}
-	switch {
-	case err != nil:
-		r.finish(Result{Err: err})
-	case auth.IsQuery(r.op):
+	return user, err
+}
+
+// admit finishes a reading that is not allowed, or that is about users and roles.
+func (r *Reading) admit(user *auth.User, req *request) bool {
+	s := r.s
+	if auth.IsQuery(r.op) {
 		body, err := s.auth.Query(user, r.op, r.body)
 		if err == nil {
 			body = append(appendHeader(nil, s.rev), body...)
 		}
 		r.finish(Result{Body: body, Err: err})
-	case !user.Unlimited() && !s.permits(user, r.op, req):
-		r.finish(Result{Err: rpctypes.ErrGRPCPermissionDenied})
+	} else if err := s.authorize(user, r.op, req, &r.meter); err != nil {
+		r.finish(Result{Err: err})
 	}
 	return !r.done
 }
 
-// permits has etcd's rules for a user who is not root. What it does not list is for root alone.
-func (s *Store) permits(u *auth.User, op api.Op, r *request) bool {
+// authorize checks a request against a user's permissions, and charges the meter for that.
+func (s *Store) authorize(u *auth.User, op api.Op, r *request, m *meter) error {
+	permitted := true
+	if !u.Unlimited() && m.err() == nil {
+		check := permissionCheck{Store: s, meter: m, user: u}
+		permitted = check.request(op, r)
+	}
+	if !permitted && m.err() == nil {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return m.err()
+}
+
+// A permissionCheck has etcd's rules for a user who is not root. It says no once its meter runs out.
+type permissionCheck struct {
+	*Store
+	*meter
+	user      *auth.User
+	lastLease int64 // that a put was found to be allowed
+}
+
+// request refuses whatever it does not list, which is for root alone.
+func (p *permissionCheck) request(op api.Op, r *request) bool {
 	switch op {
 	case api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_DELETE_RANGE:
-		return s.permitsOperation(u, &r.op)
+		return p.operation(&r.op)
 	case api.Op_OP_TXN:
-		return s.permitsTxn(u, &r.txn)
+		return p.txn(&r.txn)
 	case api.Op_OP_LEASE_GRANT, api.Op_OP_MEMBER_LIST:
 		return true
 	case api.Op_OP_ALARM:
 		return r.first == int64(pb.AlarmRequest_GET)
 	case api.Op_OP_LEASE_REVOKE, api.Op_OP_LEASE_RENEW:
-		return s.permitsLease(u, r.first, (*auth.State).MayWrite)
+		return p.lease(r.first, auth.Write)
 	case api.Op_OP_LEASE_TIME_TO_LIVE:
-		return r.second == 0 || s.permitsLease(u, r.first, (*auth.State).MayRead)
+		return r.second == 0 || p.lease(r.first, auth.Read)
 	case api.Op_OP_LEASE_LIST:
-		for id := range s.attached { // in any order, with the same result
-			if !s.permitsLease(u, id, (*auth.State).MayRead) {
-				return false
-			}
-		}
-		return true
+		return true // each lease is checked as it is listed
 	}
 	return false
 }
 
-func (s *Store) permitsOperation(u *auth.User, o *operation) bool {
-	switch o.kind {
-	case opRange:
-		return s.auth.MayRead(u, o.key, o.end)
-	case opTxn:
-		return s.permitsTxn(u, o.txn)
-	}
-	// Whoever attaches a key to a lease could keep the owner of its other keys from renewing it.
-	return s.auth.MayWrite(u, o.key, o.end) && (!o.prevKV || s.auth.MayRead(u, o.key, o.end)) &&
-		(o.lease == 0 || s.permitsLease(u, o.lease, (*auth.State).MayWrite))
+func (p *permissionCheck) keys(access auth.Access, key, end []byte) bool {
+	allowed, lookups := p.auth.Allows(p.user, access, key, end)
+	return p.charge(int64(lookups)*lookupCost) && allowed
 }
 
-func (s *Store) permitsTxn(u *auth.User, t *txn) bool {
+func (p *permissionCheck) operation(o *operation) bool {
+	switch o.kind {
+	case opRange:
+		return p.keys(auth.Read, o.key, o.end)
+	case opTxn:
+		return p.txn(o.txn)
+	}
+	if !p.keys(auth.Write, o.key, o.end) || o.prevKV && !p.keys(auth.Read, o.key, o.end) {
+		return false
+	}
+	if o.lease == 0 || o.lease == p.lastLease {
+		return true
+	}
+	// Whoever attaches a key to a lease could keep the owner of its other keys from renewing it.
+	p.lastLease = o.lease
+	return p.lease(o.lease, auth.Write)
+}
+
+func (p *permissionCheck) txn(t *txn) bool {
 	for i := range t.compares {
-		if !s.auth.MayRead(u, t.compares[i].key, t.compares[i].end) {
+		if !p.keys(auth.Read, t.compares[i].key, t.compares[i].end) {
 			return false
 		}
 	}
 	for _, ops := range [...][]operation{t.success, t.failure} {
 		for i := range ops {
-			if !s.permitsOperation(u, &ops[i]) {
+			if !p.operation(&ops[i]) {
 				return false
 			}
 		}
@@ -174,11 +224,29 @@ func (s *Store) permitsTxn(u *auth.User, t *txn) bool {
 	return true
 }
 
-func (s *Store) permitsLease(u *auth.User, id int64, may func(*auth.State, *auth.User, []byte, []byte) bool) bool {
-	for e := s.attached[id].first; e != 0; e = s.entry(e).leaseNext {
-		if !may(s.auth, u, s.entry(e).key(), nil) {
+// lease checks every key of a lease. In a large one, it looks up one key for each permission that it needs.
+func (p *permissionCheck) lease(id int64, access auth.Access) bool {
+	index := p.largeLeases[id]
+	if index == nil {
+		// The order of the list differs between replicas, so the cost must not depend on where a refusal comes.
+		all, a := true, p.attached[id]
+		if !p.charge(a.keys * (visitCost + int64(p.user.Roles())*lookupCost)) {
 			return false
 		}
+		for e := a.first; e != 0 && all; e = p.entry(e).leaseNext {
+			_, all = p.auth.AllowedUntil(p.user, access, p.entry(e).key())
+		}
+		return all
+	}
+	for e := index.first(nil); e != 0; {
+		end, allowed := p.auth.AllowedUntil(p.user, access, p.entry(e).key())
+		if !p.charge(2*seekCost+int64(p.user.Roles())*lookupCost) || !allowed {
+			return false
+		}
+		if end == nil {
+			break
+		}
+		e = index.first(end)
 	}
 	return true
 }

@@ -74,7 +74,8 @@ func (r *request) parseAlarm(body []byte) (Kind, error) {
 }
 
 func appendAlarm(b []byte, a service.Alarm) []byte {
-	return nest(appendInt(appendInt(b, 1, int64(a.Member)), 2, int64(a.Type)), len(b), 2)
+	b = appendNested(b, 2, intSize(int64(a.Member))+intSize(int64(a.Type)))
+	return appendInt(appendInt(b, 1, int64(a.Member)), 2, int64(a.Type))
 }
 
 func (s *Store) listAlarms(kind pb.AlarmType) []byte {

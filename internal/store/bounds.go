@@ -57,12 +57,7 @@ func (s *Store) withinReach(o *operation, left *int64) bool {
 // exist count, since replicas forget deleted ones at different times.
 func (s *Store) spend(key, end []byte, left *int64) bool {
 	if len(end) > 0 {
-		s.each(key, end, func(e ref) bool {
-			if s.live(e) != nil {
-				*left--
-			}
-			return *left >= 0
-		})
+		*left -= s.countLive(key, end)
 	}
 	return *left >= 0
 }

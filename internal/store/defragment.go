@@ -217,6 +217,9 @@ func (s *Store) moveEntry(at ref) (moved bool, versions int) {
 	s.byHash.replace(at, to)
 	s.byKey.replace(at, to)
 	if lease := s.record(e.head).lease; lease != 0 {
+		if index := s.largeLeases[lease]; index != nil {
+			index.entries.Set(to) // in place of the entry with the same key
+		}
 		if e.leaseNext != 0 {
 			s.entry(e.leaseNext).leasePrev = to
 		}

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -49,6 +50,8 @@ func FuzzCommand(f *testing.F) {
 			t.Fatalf("Check gave %v, Apply %v and Read %v", err, got.Err, read.Err)
 		case (got.Err != nil || kind != Write) && s.Hash() != before:
 			t.Fatalf("a read or failure (%v) changed the state", got.Err)
+		case got.Err == nil && responses[c.Op] == nil:
+			decode(t, got, new(emptypb.Empty)) // any well-formed message
 		case got.Err == nil:
 			decode(t, got, proto.Clone(responses[c.Op]))
 		}

@@ -176,6 +176,17 @@ func audit(t failer, s *Store) {
 		}
 		return true
 	})
+	for lease, a := range s.attached {
+		index := s.largeLeases[lease]
+		if (index != nil) != (a.keys > fewLeaseKeys) || index != nil && int64(index.entries.Len()) != a.keys {
+			t.Fatalf("lease %d has %d keys, and the wrong index", lease, a.keys)
+		}
+		for e := a.first; e != 0 && index != nil; e = s.entry(e).leaseNext {
+			if index.first(s.entry(e).key()) != e {
+				t.Fatalf("key %q is not in the index of its lease", s.entry(e).key())
+			}
+		}
+	}
 	slots := -len(s.bySeq.order) - len(s.byHash.segments) - s.byKey.leaves.Len()
 	for _, p := range s.arena.pages {
 		slots += int(p.used)

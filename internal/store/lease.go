@@ -126,27 +126,13 @@ func (s *Store) expireLeases() {
 	}
 }
 
-func (s *Store) timeToLive(id int64, withKeys bool) []byte {
+// timeToLive returns the response without the lease's keys, and whether there is such a lease.
+func (s *Store) timeToLive(id int64) (_ []byte, found bool) {
 	b := appendInt(appendHeader(nil, s.rev), 2, id)
 	l, ok := s.leases.byID[id]
 	if !ok {
-		return appendInt(b, 3, -1)
+		return appendInt(b, 3, -1), false
 	}
 	b = appendInt(b, 3, max(l.deadline-leaseSlackMillis-s.clock, 0)/1000)
-	b = appendInt(b, 4, l.ttl)
-	if withKeys {
-		for _, e := range s.attachedTo(id) {
-			b = appendBytes(b, 5, s.entry(e).key())
-		}
-	}
-	return b
-}
-
-func (s *Store) listLeases() []byte {
-	b := appendHeader(make([]byte, 0, 16+12*s.Leases()), s.rev)
-	s.leases.byDeadline.Scan(func(l lease) bool {
-		b = appendInt(appendNested(b, 2, intSize(l.id)), 1, l.id)
-		return true
-	})
-	return b
+	return appendInt(b, 4, l.ttl), true
 }

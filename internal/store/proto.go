@@ -22,10 +22,16 @@ func fieldSetOf(numbers ...protowire.Number) (set fieldSet) {
 
 func (s fieldSet) has(n protowire.Number) bool { return s>>uint(n-1)&1 != 0 }
 
+// maxFields limits the fields of one message, lists aside. The largest request has thirteen, but an
+// encoding may repeat each, or add unknown ones, a million times.
+const maxFields = 32
+
 // fields steps through a protobuf message without copying it.
 type fields struct {
 	rest      []byte
 	delimited fieldSet // the message's other fields are varints
+	repeats   bool     // the delimited fields are lists, whose length the caller limits
+	counted   int      // towards maxFields
 	malformed bool
 
 	number protowire.Number
@@ -50,11 +56,19 @@ func (f *fields) next() bool {
 			f.value = int64(v)
 		case kind == protowire.BytesType && delimited:
 			f.data, n = protowire.ConsumeBytes(f.rest)
+		case kind == protowire.StartGroupType:
+			// A group is skipped field by field, so each of its bytes counts as one.
+			n = protowire.ConsumeFieldValue(number, kind, f.rest[:min(len(f.rest), maxFields)])
+			f.counted += n
+			wanted = false
 		default:
 			n = protowire.ConsumeFieldValue(number, kind, f.rest)
 			wanted = false
 		}
-		if n < 0 {
+		if !f.repeats || !wanted {
+			f.counted++
+		}
+		if n < 0 || f.counted > maxFields {
 			f.malformed = true
 			return false
 		}
@@ -107,10 +121,44 @@ func appendBytes(b []byte, field byte, v []byte) []byte {
 	return append(appendNested(b, field, len(v)), v...)
 }
 
-// nest turns b[start:] into the content of a field.
-func nest(b []byte, start int, field byte) []byte {
-	var prefix [1 + binary.MaxVarintLen64]byte
-	return slices.Insert(b, start, appendNested(prefix[:0], field, len(b)-start)...)
+// A nesting collects the tags and lengths of nested fields, which are known only once their content
+// has been appended. Inserting each as it becomes known would move the content once for every level.
+type nesting struct {
+	fields []nestedField // in the order in which they begin
+	bytes  int           // of the prefixes of those that have ended
+}
+
+type nestedField struct {
+	at     int // in the content
+	length int // until it ends, nesting.bytes when it began
+	number byte
+}
+
+// begin starts a field at the end of the content so far, and returns what end needs.
+func (n *nesting) begin(content []byte, number byte) int {
+	n.fields = append(n.fields, nestedField{at: len(content), length: n.bytes, number: number})
+	return len(n.fields) - 1
+}
+
+func (n *nesting) end(content []byte, field int) {
+	f := &n.fields[field]
+	f.length = len(content) - f.at + n.bytes - f.length
+	n.bytes += nestedSize(f.length) - f.length
+}
+
+// insert returns the content with a head before it and all the prefixes in place. It moves each byte once.
+func (n *nesting) insert(content, head []byte) []byte {
+	end, shift := len(content), len(head)+n.bytes
+	b := slices.Grow(content, shift)[:end+shift]
+	for _, f := range slices.Backward(n.fields) {
+		copy(b[f.at+shift:], b[f.at:end])
+		end = f.at
+		shift -= nestedSize(f.length) - f.length
+		appendNested(b[:f.at+shift], f.number, f.length)
+	}
+	copy(b[shift:], b[:end])
+	copy(b, head)
+	return b
 }
 
 func headerSize(rev int64) int { return nestedSize(intSize(rev)) }

@@ -18,7 +18,9 @@ const (
 	// maxSortAtOnce is the most results that are sorted in one go. Up to that size, ties
 	// come out in the same order as from etcd; beyond it, in key order.
 	maxSortAtOnce = 1024
-	visitsPerSort = 8
+	// maxSortBytesAtOnce is the same for the keys and values that are compared.
+	maxSortBytesAtOnce = 4 << 20
+	visitsPerSort      = 8
 	// visitsPerCount is how many keys can be visited in the time it takes to count a range.
 	visitsPerCount = 16
 )
@@ -39,6 +41,8 @@ type ranging struct {
 	count   int64
 	more    bool
 	kvBytes int
+
+	sortBytes int // of all that were found
 }
 
 type stage uint8
@@ -82,8 +86,7 @@ func (r *ranging) prepare(budget *int) bool {
 
 func (r *ranging) scan(budget *int) (done bool) {
 	o := r.o
-	// Given a sort target but no order, etcd sorts only the first limit+1 keys.
-	firstKeysSuffice := o.limit > 0 && (o.inKeyOrder() || o.order == pb.RangeRequest_NONE && !o.filtered())
+	firstKeysSuffice := o.firstKeysSuffice()
 	// While nothing has been written since the revision that is read, the index knows which keys count.
 	present := r.rev == r.s.rev
 	done = true
@@ -99,22 +102,43 @@ func (r *ranging) scan(budget *int) (done bool) {
 			return false
 		}
 		version, visited := r.s.versionAt(e, r.rev)
-		*budget -= visited
+		*budget -= visited + int(r.s.entry(e).size())/bytesPerVisit
 		if version == 0 {
 			return true
 		}
 		r.count++
 		if !enough && o.admits(r.s.record(version)) {
 			r.found.add(version)
+			r.sortBytes += r.s.sortBytes(o.target, version)
 		}
 		return true
 	}
-	if present {
+	switch {
+	case present:
 		r.s.eachLive(r.from, o.end, visit)
-	} else {
+	case o.candidates != nil: // in a write, which never pauses
+		for _, e := range o.candidates {
+			visit(e)
+		}
+	default:
 		r.s.each(r.from, o.end, visit)
 	}
 	return done
+}
+
+// firstKeysSuffice reports whether only the first limit+1 keys need be found. Given a sort target
+// but no order, etcd sorts only those.
+func (o *rangeOptions) firstKeysSuffice() bool {
+	return o.limit > 0 && (o.inKeyOrder() || o.order == pb.RangeRequest_NONE && !o.filtered())
+}
+
+// sortBytes is the most that comparing a record with another goes over.
+func (t *table) sortBytes(target pb.RangeRequest_SortTarget, at ref) int {
+	r := t.record(at)
+	if target == pb.RangeRequest_VALUE {
+		return len(t.keyOf(r)) + int(r.size())
+	}
+	return len(t.keyOf(r))
 }
 
 func (o *rangeOptions) inKeyOrder() bool {
@@ -161,7 +185,7 @@ func (r *ranging) sort(budget *int) (done bool) {
 	if r.o.order == pb.RangeRequest_DESCEND {
 		sign = -1
 	}
-	if r.found.len <= maxSortAtOnce {
+	if r.found.len <= maxSortAtOnce && r.sortBytes <= maxSortBytesAtOnce {
 		slices.SortFunc(r.found.first, func(a, b ref) int { return sign * s.compareBy(target, a, b) })
 		*budget -= r.found.len
 		return true
@@ -176,7 +200,7 @@ func (r *ranging) sort(budget *int) (done bool) {
 		if r.o.limit > 0 && int64(r.sorted.Len()) > r.o.limit {
 			r.sorted.PopMax()
 		}
-		*budget -= visitsPerSort
+		*budget -= visitsPerSort * (1 + s.sortBytes(target, *r.found.at(r.next))/bytesPerVisit)
 	}
 	return r.next == r.found.len
 }

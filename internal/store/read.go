@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -26,6 +27,8 @@ type Reading struct {
 	body  []byte
 
 	credential []byte
+	allowance  int64
+	meter      meter // of the first step's work that cannot be sliced
 
 	started, done bool
 	result        Result
@@ -44,14 +47,28 @@ type longRead struct {
 	buffer   bufferState
 	out      []byte
 	undoing  *undoing // in place of the ranges, for a hash
+	listing  *listing // likewise, for leases or a lease's keys
 	pinned   bool     // listed in Store.readings
 }
 
 // Read begins a command that Check found to be a read. The body must stay unchanged until
 // the reading is done.
 func (s *Store) Read(op api.Op, body []byte) *Reading {
-	return &Reading{s: s, epoch: s.epoch, op: op, body: body}
+	return &Reading{s: s, epoch: s.epoch, op: op, body: body, allowance: math.MaxInt64}
 }
+
+// Within limits the excess cost of the work that cannot be sliced, which is comparisons and checks
+// of permissions. A reading that needs more ends with ErrDeferred. It must come before the first Step.
+func (r *Reading) Within(allowance int64) *Reading {
+	r.allowance = allowance
+	return r
+}
+
+// Started reports whether there has been a Step.
+func (r *Reading) Started() bool { return r.started }
+
+// Excess is that cost, once the first Step is over.
+func (r *Reading) Excess() int64 { return r.meter.excess() }
 
 // Step visits about budget keys, counting a large value as several. A reading fails with
 // api.ErrNotServing if the store is reset or imported into, and with etcd's ErrCompacted if
@@ -63,9 +80,13 @@ func (r *Reading) Step(budget int) (res Result, done bool) {
 	if !r.done && !r.started {
 		r.start()
 	}
-	if !r.done && r.long.undoing != nil {
+	switch {
+	case r.done:
+	case r.long.undoing != nil:
 		r.undo(max(budget, 1))
-	} else if !r.done {
+	case r.long.listing != nil:
+		r.list(max(budget, 1))
+	default:
 		r.advance(max(budget, 1))
 	}
 	if !r.done && !r.long.pinned {
@@ -102,18 +123,25 @@ func (s *Store) checkRevision(rev int64) error {
 func (r *Reading) start() {
 	r.started = true
 	s := r.s
+	user, err := r.identify()
+	if err != nil {
+		r.finish(Result{Err: err})
+		return
+	}
 	var req request
 	kind, err := req.parse(r.op, r.body)
+	r.meter = newMeter(len(r.body), r.allowance, s.ration.maxCost)
+	r.meter.charge(int64(req.parts) * parseCost)
 	switch {
 	case err != nil:
 	case kind == Write:
 		err = errNotARead
-	case !r.admit(&req):
+	case !r.admit(user, &req):
 		return
 	case r.op == api.Op_OP_TXN:
 		// A read's ranges are sliced, but its comparisons are not.
 		if err = s.checkReach(&operation{txn: &txn{compares: req.txn.compares}}); err == nil {
-			_, err = s.decide(&req.txn)
+			_, err = s.decide(&req.txn, &r.meter)
 		}
 	case r.op == api.Op_OP_HASH_KV && req.first > 0:
 		err = s.checkRevision(req.first)
@@ -124,11 +152,11 @@ func (r *Reading) start() {
 	case err != nil:
 		r.finish(Result{Err: err})
 	case r.op == api.Op_OP_LEASE_TIME_TO_LIVE:
-		r.finish(Result{Body: s.timeToLive(req.first, req.second != 0)})
+		r.long = s.newKeyListing(req.first, req.second != 0)
 	case r.op == api.Op_OP_MEMBER_LIST:
 		r.finish(Result{}) // the replica fills it in: it knows the founders before they are logged
 	case r.op == api.Op_OP_LEASE_LIST:
-		r.finish(Result{Body: s.listLeases()})
+		r.long = s.newLeaseListing(user)
 	case r.op == api.Op_OP_RANGE && len(req.op.end) == 0 && req.op.rev == 0 && !req.op.countOnly && !req.op.filtered():
 		r.finish(Result{Body: s.get(req.op.key, req.op.detail())})
 	case r.op == api.Op_OP_ALARM:

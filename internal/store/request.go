@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,8 +30,8 @@ const (
 const (
 	// maxTxnOps is etcd's limit on each list in a transaction, shared along a path of nesting.
 	maxTxnOps = 128
-	// maxNestedOps limits a whole tree of transactions, which etcd does not: checking for
-	// duplicate keys is quadratic.
+	// maxNestedOps limits a whole tree of transactions, which etcd does not. It bounds the work and
+	// memory of decoding one.
 	maxNestedOps = 2048
 )
 
@@ -60,6 +58,7 @@ type request struct {
 	txn           txn
 	first, second int64 // fields 1 and 2 of a lease or compaction request
 	third         int64
+	parts         int // operations and comparisons
 }
 
 // An operation is one member of etcd's RequestOp.
@@ -73,7 +72,8 @@ type operation struct {
 	ignoreValue, ignoreLease bool
 
 	rangeOptions
-	txn *txn
+	candidates []ref // if not nil, the only entries that a range need look at, in order
+	txn        *txn
 }
 
 // An opKind is the field number in both RequestOp and ResponseOp.
@@ -153,6 +153,7 @@ func (r *request) parseAnySize(op api.Op, body []byte) (Kind, error) {
 		if err := r.txn.parse(body, &room); err != nil {
 			return Write, err
 		}
+		r.parts = maxNestedOps - room
 		if err := r.txn.validate(maxTxnOps); err != nil {
 			return Write, err
 		}
@@ -274,6 +275,12 @@ func (o *operation) parse(body []byte, room *int) (err error) {
 		if f.number > 4 {
 			continue
 		}
+		if o.kind != 0 { // Each further member is as much work as another operation.
+			*room--
+		}
+		if *room < 0 {
+			return rpctypes.ErrGRPCTooManyOps
+		}
 		// As in any oneof, another member replaces the last, and the same member is merged with it.
 		if opKind(f.number) != o.kind {
 			*o = operation{}
@@ -319,7 +326,7 @@ func (c *comparison) parse(body []byte) error {
 }
 
 func (t *txn) parse(body []byte, room *int) (err error) {
-	f := fields{rest: body, delimited: txnFields}
+	f := fields{rest: body, delimited: txnFields, repeats: true}
 	for err == nil && f.next() {
 		if *room--; *room < 0 {
 			return rpctypes.ErrGRPCTooManyOps
@@ -402,60 +409,4 @@ func (t *txn) chosen() []operation {
 		return t.success
 	}
 	return t.failure
-}
-
-// checkDuplicates refuses a list that puts a key twice, or both puts and deletes it.
-func checkDuplicates(ops []operation) error {
-	if len(ops) == 1 && ops[0].kind != opTxn {
-		return nil
-	}
-	if _, ok := writesOf(ops); !ok {
-		return rpctypes.ErrGRPCDuplicateKey
-	}
-	return nil
-}
-
-type writeSet struct{ puts, deletes []*operation }
-
-// writesOf has the same blind spots as etcd: it overlooks a deletion that runs to the end
-// of the keys, and one in a nested transaction after the one with the put. So a key can
-// change twice in one revision, and the rest of the store allows for that.
-func writesOf(ops []operation) (w writeSet, ok bool) {
-	for i := range ops {
-		if ops[i].kind == opDelete {
-			w.deletes = append(w.deletes, &ops[i])
-		}
-	}
-	for i := range ops {
-		if ops[i].kind != opTxn {
-			continue
-		}
-		success, successOK := writesOf(ops[i].txn.success)
-		failure, failureOK := writesOf(ops[i].txn.failure)
-		puts := append(success.puts, failure.puts...)
-		if !successOK || !failureOK || slices.ContainsFunc(puts, w.collides) {
-			return w, false
-		}
-		w.puts = append(w.puts, puts...)
-		w.deletes = append(append(w.deletes, success.deletes...), failure.deletes...)
-	}
-	for i := range ops {
-		if ops[i].kind == opPut {
-			if w.collides(&ops[i]) {
-				return w, false
-			}
-			w.puts = append(w.puts, &ops[i])
-		}
-	}
-	return w, true
-}
-
-func (w writeSet) collides(put *operation) bool {
-	covers := func(o *operation) bool {
-		if len(o.end) == 0 {
-			return bytes.Equal(o.key, put.key)
-		}
-		return bytes.Compare(o.key, put.key) <= 0 && bytes.Compare(put.key, o.end) < 0
-	}
-	return slices.ContainsFunc(w.puts, covers) || slices.ContainsFunc(w.deletes, covers)
 }

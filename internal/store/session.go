@@ -193,7 +193,7 @@ func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Resul
 	ss.releaseInline(s)
 	switch {
 	case result.Err == nil && ss.addInline(s, sequence, result.Body):
-	case len(result.Body) > maxResultBytes:
+	case len(result.Body) > maxResultBytes || result.unbuilt:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, stub: true})
 	default:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, result: result})
@@ -218,6 +218,12 @@ func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Resul
 		oldest := &ss.stubPayers.heaviest().held.first.item.item
 		ss.giveUp(oldest.session, oldest.sequence)
 	}
+}
+
+// skip ends the turn of an admitted command that did not run, and may yet.
+func (ss *sessions) skip(s *session) {
+	ss.releaseInline(s)
+	ss.releaseSpilled(s)
 }
 
 // giveUp acts as if the client had acknowledged everything up to a sequence number.

@@ -93,7 +93,8 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 	}
 	if told || s.skipped.cover(c) {
 		s.skipping = true
-		result := s.writeOnce(c, lent)
+		user, refusal := s.auth.Identify(c.GetCredential())
+		result := s.writeOnce(c, lent, user, refusal)
 		s.skipping = false
 		return result
 	}

@@ -107,7 +107,7 @@ var writeErrors = func() map[string]error {
 		rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCNoSpace,
 		rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist, rpctypes.ErrGRPCLeaseTTLTooLarge, api.ErrResultDropped,
 		rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCCorrupt,
-		api.ErrSkipped,
+		api.ErrSkipped, api.ErrTooCostly,
 	} {
 		byText[status.Convert(err).Message()] = err
 	}

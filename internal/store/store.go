@@ -33,6 +33,10 @@ type Result struct {
 	Body []byte
 	// Err is a gRPC status error.
 	Err error
+	// Excess is what this copy of the command cost beyond what is in proportion to its size.
+	Excess int64
+
+	unbuilt bool // the response would have been too large to keep
 }
 
 // A Store is one replica's copy of the state.
@@ -68,6 +72,12 @@ type Store struct {
 	limits    MemoryLimits
 	heldSeq   uint64 // Tidy stops here, for watchers; 0 if nowhere
 	defrag    defragmenter
+	awaited   func(*api.Command) bool
+
+	ration  ration
+	running *api.Command
+	meter   meter // of the running command
+	nested  []nestedField
 
 	supervision Supervision
 	position    uint64 // of the latest command, in its entry
@@ -116,6 +126,10 @@ func New() *Store {
 // 16 KiB live in other regions, which are not reported.
 func (s *Store) MapAhead(report func(region []byte)) { s.arena.ahead = report }
 
+// AnswerOnly tells the store which commands a client is waiting for at this replica. The others get
+// api.ErrResultDropped in place of a response that is too large to keep, as a later retry would.
+func (s *Store) AnswerOnly(awaited func(*api.Command) bool) { s.awaited = awaited }
+
 // Reset empties the store, keeping its memory for reuse.
 func (s *Store) Reset() {
 	*s = Store{
@@ -124,7 +138,7 @@ func (s *Store) Reset() {
 			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
-		tidiedSeq: 1, responses: s.responses, limits: s.limits,
+		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited,
 		epoch: s.epoch + 1, supervision: s.supervision,
 	}
 	s.resetTable()
@@ -151,9 +165,11 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
+	s.ration.beginEntry(e)
 	firstSeq := s.nextSeq
 	prefetched := 0
 	for j, b := range e.GetBatches() {
+		s.ration.batch = b.GetCostAllowance()
 		for i, c := range b.GetCommands() {
 			if prefetched == 0 {
 				prefetched = s.prefetchCommands(e.Batches[j:], i)
@@ -169,6 +185,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		s.applyChange(change, done)
 	}
 	s.request.clear()
+	s.running = nil
 	if tick := e.GetTick(); tick != nil && tick.FromMs == s.clock {
 		s.tick(tick)
 	}
@@ -176,16 +193,33 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.observeRest()
 }
 
+// runCommand runs one command within what its batch and its entry have left.
 func (s *Store) runCommand(c *api.Command, lent bool) Result {
+	s.running = c
+	s.meter = newMeter(len(c.GetBody()), s.ration.allowance(), s.ration.maxCost)
+	firstSeq := s.nextSeq
+	result := s.run(c, lent)
+	// Deleted keys are not in the estimate, but those that come after pay for them.
+	result.Excess = max(s.meter.excess(), int64(s.nextSeq-firstSeq)*writeCost-s.meter.free)
+	s.ration.spend(result.Excess)
+	return result
+}
+
+func (s *Store) run(c *api.Command, lent bool) Result {
+	user, refusal := s.auth.Identify(c.GetCredential())
+	if refusal != nil && c.GetOp() != api.Op_OP_AUTH_STATUS {
+		return s.writeOnce(c, lent, user, refusal) // with no look at the body
+	}
 	kind, err := s.request.parse(c.GetOp(), c.GetBody())
 	if err != nil {
 		return Result{Err: err}
 	}
-	if kind != Write {
+	if kind != Write { // No door logs a read, so these need no limit on their ranges.
 		result, _ := s.Read(c.Op, c.Body).As(c.Credential).Step(unlimited)
-		return result
+		return Result{Body: result.Body, Err: result.Err}
 	}
-	return s.writeOnce(c, lent)
+	s.meter.charge(int64(s.request.parts) * parseCost)
+	return s.writeOnce(c, lent, user, refusal)
 }
 
 func (s *Store) tick(t *wire.Tick) {

@@ -66,6 +66,8 @@ type table struct {
 	bySeq    seqIndex             // records, in the order written
 	attached map[int64]attachment // by lease
 
+	largeLeases map[int64]*leaseKeys // exactly those with more than fewLeaseKeys
+
 	liveKeys  int64
 	liveBytes int64
 	liveHash  uint64 // sum over the keys that exist
@@ -85,6 +87,8 @@ func (t *table) resetTable() {
 		byKey:    keyIndex{arena: &t.arena},
 		bySeq:    seqIndex{arena: &t.arena},
 		attached: map[int64]attachment{},
+
+		largeLeases: map[int64]*leaseKeys{},
 	}
 }
 
@@ -227,7 +231,10 @@ func (t *table) attach(e ref, lease int64) {
 	if a.first != 0 {
 		t.entry(a.first).leasePrev = e
 	}
-	t.attached[lease] = attachment{e, a.keys + 1}
+	a.first = e
+	a.keys++
+	t.attached[lease] = a
+	t.indexAttached(e, lease, a)
 }
 
 func (t *table) detach(e ref, lease int64) {
@@ -249,10 +256,14 @@ func (t *table) detach(e ref, lease int64) {
 	} else {
 		delete(t.attached, lease)
 	}
+	t.indexDetached(e, lease, a.keys)
 }
 
 // attachedTo returns a lease's entries in key order.
 func (t *table) attachedTo(lease int64) []ref {
+	if index := t.largeLeases[lease]; index != nil {
+		return index.entries.Items()
+	}
 	var entries []ref
 	for e := t.attached[lease].first; e != 0; e = t.entry(e).leaseNext {
 		entries = append(entries, e)

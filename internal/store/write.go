@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,8 +11,8 @@ import (
 )
 
 const (
-	// maxWriteResponseBytes keeps one transaction full of large ranges from exhausting the
-	// memory of every replica at once. Past it the command still takes effect, and answers
+	// maxWriteResponseBytes bounds a response when the limit on cost is lifted, or set very
+	// high. Past it the command still takes effect, and answers
 	// api.ErrResultDropped.
 	maxWriteResponseBytes = 256 << 20
 	maxScratchBytes       = 1 << 20
@@ -24,6 +23,7 @@ type writer struct {
 	*Store
 	out      []byte
 	overflow bool
+	nesting  nesting
 }
 
 // write runs a valid command. A command that fails changes nothing.
@@ -34,15 +34,13 @@ func (s *Store) write(op api.Op, r *request) Result {
 		}
 	}
 	s.writeRev = s.rev + 1
-	w := writer{Store: s, out: s.response[:0]}
+	w := writer{Store: s, out: s.response[:0], nesting: nesting{fields: s.nested[:0]}}
 	var err error
 	switch op {
 	case api.Op_OP_PUT:
 		err = w.checkedPut(&r.op)
 	case api.Op_OP_DELETE_RANGE:
-		if err = s.checkReach(&r.op); err == nil {
-			w.deleteRange(&r.op)
-		}
+		err = w.checkedDelete(&r.op)
 	case api.Op_OP_TXN:
 		err = w.checkedTxn(&r.txn)
 	case api.Op_OP_COMPACT:
@@ -60,11 +58,12 @@ func (s *Store) write(op api.Op, r *request) Result {
 	case api.Op_OP_ALARM:
 		err = w.alarm(r)
 	}
+	s.nested = w.nesting.fields
 	switch {
 	case err != nil:
 		return Result{Err: err}
 	case w.overflow:
-		return Result{Err: api.ErrResultDropped}
+		return Result{Err: api.ErrResultDropped, unbuilt: s.ration.maxCost > 0}
 	case cap(w.out) > maxScratchBytes:
 		s.response = nil
 		return Result{Body: w.out}
@@ -73,9 +72,40 @@ func (s *Store) write(op api.Op, r *request) Result {
 	return Result{Body: bytes.Clone(w.out)}
 }
 
+// fits reports whether the response is still worth building, given that it will grow by at least n
+// bytes, and makes room for them. One that is too large to keep for retries is of use only to a
+// replica that has a client waiting for it.
 func (w *writer) fits(n int) bool {
-	w.overflow = w.overflow || len(w.out)+n > maxWriteResponseBytes
+	size := len(w.out) + n
+	if size > maxWriteResponseBytes || size > maxResultBytes && !w.mustAnswer() {
+		w.overflow = true
+	}
+	if !w.overflow && size > cap(w.out) {
+		// Appending would grow a large buffer by only a quarter at a time, and copy it as often.
+		const slack = 1024
+		w.out = append(make([]byte, 0, max(size+slack, 2*cap(w.out))), w.out...)
+	}
 	return !w.overflow
+}
+
+func (w *writer) mustAnswer() bool {
+	return w.ration.maxCost <= 0 || w.awaited == nil || w.awaited(w.running)
+}
+
+// estimate starts to work out the cost of the running command.
+func (w *writer) estimate() estimate { return estimate{Store: w.Store, meter: &w.meter} }
+
+func (w *writer) checkedDelete(o *operation) error {
+	cost := w.estimate()
+	cost.deletion(o)
+	if err := cost.err(); err != nil {
+		return err
+	}
+	if err := w.checkReach(o); err != nil {
+		return err
+	}
+	w.deleteRange(o)
+	return nil
 }
 
 // change writes the next version of an entry; r.version is 0 to delete it.
@@ -126,6 +156,11 @@ func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
 
 func (w *writer) checkedPut(o *operation) error {
 	e := w.find(o.key)
+	cost := w.estimate()
+	cost.put(o, w.live(e))
+	if err := cost.err(); err != nil {
+		return err
+	}
 	growth, err := w.checkPut(o, e)
 	if err = cmp.Or(err, w.checkQuota(growth)); err == nil {
 		w.put(o, e)
@@ -180,23 +215,33 @@ func (w *writer) checkedTxn(t *txn) error {
 	if err := w.checkReach(&operation{txn: t}); err != nil {
 		return err
 	}
-	growth, err := w.decide(t)
+	growth, err := w.decide(t, &w.meter)
+	if err == nil {
+		cost := w.estimate()
+		cost.txn(t)
+	}
+	if overrun := w.meter.err(); overrun != nil {
+		return overrun
+	}
 	if err = cmp.Or(err, w.checkQuota(growth)); err != nil {
 		return err
 	}
 	w.txn(t)
-	var header [16]byte
-	w.out = slices.Insert(w.out, 0, appendHeader(header[:0], w.rev)...)
+	if !w.overflow {
+		var header [16]byte
+		w.out = w.nesting.insert(w.out, appendHeader(header[:0], w.rev))
+	}
 	return nil
 }
 
 // decide picks the branches of a transaction and checks them. As in etcd, even nested
-// comparisons see the state from before the transaction.
-func (s *Store) decide(t *txn) (growth int64, err error) {
+// comparisons see the state from before the transaction. Its choices mean nothing if the meter runs out.
+func (s *Store) decide(t *txn, m *meter) (growth int64, err error) {
 	t.succeeded = true
 	for i := 0; i < len(t.compares) && t.succeeded; i++ {
-		t.succeeded = s.holds(&t.compares[i])
+		t.succeeded = s.holds(&t.compares[i], m)
 	}
+	err = m.err()
 	ops := t.chosen()
 	for i := 0; i < len(ops) && err == nil; i++ {
 		var n int64
@@ -208,19 +253,21 @@ func (s *Store) decide(t *txn) (growth int64, err error) {
 		case opPut:
 			n, err = s.checkPut(o, s.find(o.key))
 		case opTxn:
-			n, err = s.decide(o.txn)
+			n, err = s.decide(o.txn, m)
 		}
 		growth += n
 	}
 	return growth, err
 }
 
-func (s *Store) holds(c *comparison) bool {
+func (s *Store) holds(c *comparison, m *meter) bool {
+	if !m.charge(searchCost(c.key, c.end)) {
+		return false
+	}
 	found, holds := false, true
-	s.each(c.key, c.end, func(e ref) bool {
-		if r := s.live(e); r != nil {
-			found, holds = true, c.holdsFor(r)
-		}
+	s.eachLive(c.key, c.end, func(e ref) bool {
+		found = true
+		holds = m.charge(visitCost+s.entry(e).size()+int64(len(c.value))) && c.holdsFor(s.live(e))
 		return holds
 	})
 	if !found {
@@ -263,7 +310,9 @@ func (w *writer) txn(t *txn) {
 	w.out = appendInt(w.out, 2, boolInt(t.succeeded))
 	ops := t.chosen()
 	for i := range ops {
-		o, start := &ops[i], len(w.out)
+		o := &ops[i]
+		outer := w.nesting.begin(w.out, 3)
+		inner := w.nesting.begin(w.out, o.kind)
 		switch o.kind {
 		case opRange:
 			w.rangeNow(o)
@@ -275,7 +324,8 @@ func (w *writer) txn(t *txn) {
 			w.out = appendHeader(w.out, 0) // etcd leaves a nested header empty
 			w.txn(o.txn)
 		}
-		w.out = nest(nest(w.out, start, o.kind), start, 3)
+		w.nesting.end(w.out, inner)
+		w.nesting.end(w.out, outer)
 	}
 }
 

@@ -35,7 +35,10 @@ type Entry struct {
 	// The keys have used up the leader's memory budget: commands that would grow them are refused.
 	NoSpace bool `protobuf:"varint,43,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
 	// The most keys that the ranges of one command may cover. Zero means any number.
-	MaxWriteKeys  int64 `protobuf:"varint,44,opt,name=max_write_keys,json=maxWriteKeys,proto3" json:"max_write_keys,omitempty"`
+	MaxWriteKeys int64 `protobuf:"varint,44,opt,name=max_write_keys,json=maxWriteKeys,proto3" json:"max_write_keys,omitempty"`
+	// The most that one command may cost, in the store's units, and the budget for the excess cost of
+	// all the entry's commands. Zero means that there are no limits on cost.
+	MaxCost       int64 `protobuf:"varint,47,opt,name=max_cost,json=maxCost,proto3" json:"max_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +111,13 @@ func (x *Entry) GetNoSpace() bool {
 func (x *Entry) GetMaxWriteKeys() int64 {
 	if x != nil {
 		return x.MaxWriteKeys
+	}
+	return 0
+}
+
+func (x *Entry) GetMaxCost() int64 {
+	if x != nil {
+		return x.MaxCost
 	}
 	return 0
 }
@@ -492,10 +502,13 @@ func (x *Change) GetRefusal() string {
 
 // A Batch is the commands that one replica's front door gathered at one time.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // the random number that names this run of that replica
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Commands      []*api.Command         `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Boot     uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // the random number that names this run of that replica
+	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Commands []*api.Command         `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	// How much its commands may cost, together, beyond what is in proportion to their size. One that
+	// needs more is deferred: it does nothing, and the door sends it again when its turn comes.
+	CostAllowance int64 `protobuf:"varint,4,opt,name=cost_allowance,json=costAllowance,proto3" json:"cost_allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +562,13 @@ func (x *Batch) GetCommands() []*api.Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Batch) GetCostAllowance() int64 {
+	if x != nil {
+		return x.CostAllowance
+	}
+	return 0
 }
 
 // A Tick advances the logged clock, by which leases and idle sessions expire. It also
@@ -635,14 +655,15 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xf0\x01\n" +
+	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x8b\x02\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
 	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12/\n" +
 	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
-	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\"\xa3\x01\n" +
+	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\x12\x19\n" +
+	"\bmax_cost\x18/ \x01(\x03R\amaxCost\"\xa3\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
@@ -674,11 +695,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06roster\x18\x03 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x1a\n" +
 	"\bresponse\x18\x04 \x01(\fR\bresponse\x12!\n" +
 	"\frefusal_code\x18\x05 \x01(\rR\vrefusalCode\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"h\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"\x8f\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
-	"\bcommands\x18\x03 \x03(\v2\x17.steadyhand.api.CommandR\bcommands\"\xa7\x01\n" +
+	"\bcommands\x18\x03 \x03(\v2\x17.steadyhand.api.CommandR\bcommands\x12%\n" +
+	"\x0ecost_allowance\x18\x04 \x01(\x03R\rcostAllowance\"\xa7\x01\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +

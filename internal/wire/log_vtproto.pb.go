@@ -52,6 +52,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxCost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCost))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.MaxWriteKeys != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWriteKeys))
 		i--
@@ -492,6 +499,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CostAllowance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CostAllowance))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Commands) > 0 {
 		for iNdEx := len(m.Commands) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Commands[iNdEx]).(interface {
@@ -617,6 +629,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.MaxWriteKeys != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxWriteKeys))
+	}
+	if m.MaxCost != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxCost))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -785,6 +800,9 @@ func (m *Batch) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CostAllowance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CostAllowance))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1037,6 +1055,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxWriteKeys |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCost", wireType)
+			}
+			m.MaxCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCost |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2043,6 +2080,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CostAllowance", wireType)
+			}
+			m.CostAllowance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CostAllowance |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

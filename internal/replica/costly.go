@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/pace"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// What a command costs is known only where it runs. So every command first runs with a small
+// allowance, and the store defers one that needs more, at little cost and with no effect. That one
+// waits in the door's paced queue, and runs again with no limit but the one for any command.
+
+const (
+	// While little has been spent, an ordinary batch or read has one part in allowancePart of the
+	// limit for one command.
+	allowancePart = 16
+	// One step applies no further entry, and starts no further read, once the excess cost of either
+	// has reached costAStep. A read's includes its response.
+	costAStep = 2 << 20
+)
+
+// costUnit is the limit from which the door's allowances derive. The leader's may differ.
+func (r *Replica) costUnit() int64 {
+	if r.limits.MaxCost == 0 {
+		return store.DefaultMaxCost
+	}
+	return min(r.limits.MaxCost, store.DefaultMaxCost)
+}
+
+// ordinaryAllowance is the excess cost allowed to commands that have not waited for a turn.
+func (r *Replica) ordinaryAllowance() int64 {
+	if !r.door.costly.Idle(r.now) {
+		return 0
+	}
+	return r.costUnit() / allowancePart
+}
+
+func (r *Replica) readAllowance(c *call) int64 {
+	if c.turn.Granted() {
+		return math.MaxInt64
+	}
+	return r.ordinaryAllowance()
+}
+
+// awaits reports whether a client is waiting at this door for a command's result.
+func (r *Replica) awaits(command *api.Command) bool {
+	return r.door.calls[identity{command.Session, command.Sequence}] != nil
+}
+
+// noteCost records the excess cost of running a call, which is nil if it is not this door's.
+func (r *Replica) noteCost(c *call, excess int64) {
+	var turn pace.Turn
+	if c != nil {
+		turn, c.turn = c.turn, pace.Turn{}
+	}
+	if excess > 0 || turn.Granted() {
+		r.door.costly.Spent(turn, excess, r.now)
+	}
+}
+
+// deferCall makes a call wait for its turn. A write remains forwarded, since another copy may run,
+// so if it times out here its outcome is unknown.
+func (r *Replica) deferCall(c *call) {
+	if !c.deferred {
+		c.deferred, c.paced = true, true
+		r.door.costly.Push(c.Holder(), c)
+		r.again()
+	}
+}
+
+// stepCostly starts the next deferred call, if its turn has come. A write goes in a batch of its own.
+func (r *Replica) stepCostly() {
+	d := &r.door
+	at, waiting := d.costly.Next(r.now)
+	if !waiting || !r.due(at) {
+		return
+	}
+	r.again()
+	c, turn := d.costly.Pop(r.now)
+	c.deferred, c.turn = false, turn
+	switch {
+	case !c.write:
+		r.reads.ready = append(r.reads.ready, c)
+	case r.expireWrite(c):
+		r.noteCost(c, 0)
+	default:
+		d.number++
+		batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: []*api.Command{c.Command}, CostAllowance: math.MaxInt64}
+		r.sendBatch(batch, sentBatch{number: d.number, bytes: callBytes(c.Call), calls: []*call{c}})
+	}
+}

@@ -1,0 +1,40 @@
+# Bounding what a command costs
+
+**The store prices a command from replicated state before running it, and refuses one over the leader's limit. Commands that cost far more
+than their size are deferred by the state machine, and paced by the door.** [docs/cost.md](../docs/cost.md) has the rules.
+
+## The problem
+
+The only limits were on a request's bytes and on live keys in its ranges. Neither says what applying it takes. A put with `ignore_value` is 20 bytes
+and copies 1.5 MB. A nested response was moved twice at each level. Deleted keys were visited and not counted. Each put on a lease checked the
+permission for every key on it. The check for duplicate keys was quadratic, and ran before the credential was looked at. And since such commands
+are in the log, a restart met them again.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Count while running, and roll back | Needs an undo log for every index, on the path of every put. An estimate is a second look at keys that are then in the cache. |
+| Stop by the clock | Replicas would disagree. |
+| The door estimates the cost before logging | The cost depends on the state when the command runs, which a client can change in between. |
+| Hold all of a client's writes while it is in debt | A new connection for each command evades it. By address, it would hold back thousands of honest clients. |
+| **A batch carries an allowance, and the store defers what needs more** | Chosen. The first attempt stops as soon as its count passes the allowance, nothing rests on a guess, and cheap commands never wait. A costly command crosses the log twice. |
+
+These were weighed by reasoning; only the last was built.
+
+A deferral is not kept as a result, and no client sees it. The call stays forwarded, so if it times out while waiting its outcome is *unknown*:
+another door may hold a copy.
+
+## Keeping the counts deterministic
+
+- Replicas forget deleted keys at different times. A range at the present revision skips them in the index. One at a past revision, inside a write,
+  looks at the keys that exist and at the log since that revision, both of which every replica has.
+- A lease's list of keys is in a different order after a catch-up, so stopping at the first forbidden key would cost differently. A small lease is
+  charged for all its keys. A large one has an ordered index, and the check jumps over all that one permission covers.
+
+## What the fuzzer found
+
+`FuzzCost` builds a state and a request from its input, and compares the heap, the arena and the thread's CPU time with what was charged.
+
+- Renewals were at first exempt from rationing, so as never to cost a lease. With 200 permissions over one lease's keys, a hundred of them in an entry
+  had an excess of 44 million units. They now wait their turn like any costly command, and are only exempt from refusal.
