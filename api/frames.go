@@ -35,6 +35,10 @@ const (
 	MaxClientFrameBytes = MaxBodyBytes + 1<<10
 	MaxServerFrameBytes = math.MaxInt32
 
+	// SmallFrameBytes is the largest message that a server reads without first finding room for it in
+	// the sender's share. A client should show its credential before a larger one; see WatchControl.
+	SmallFrameBytes = 16 << 10
+
 	// WatchWindowBytes is how far a watch stream may run ahead of its reader.
 	WatchWindowBytes = 1 << 20
 
@@ -104,19 +108,33 @@ func NewFrameReader(r io.Reader, maxBytes int) *FrameReader {
 	return &FrameReader{in: bufio.NewReaderSize(r, readBufferBytes), maxBytes: maxBytes}
 }
 
-// Next returns the next frame's kind and message. The message is valid until the next call; see
-// Keep. The error is io.EOF only if the stream ended between frames.
-func (r *FrameReader) Next() (Kind, []byte, error) {
+// NextSize waits for the next frame's header, and returns the size of its message without reading it.
+func (r *FrameReader) NextSize() (int, error) {
+	_, size, err := r.peek()
+	return int(size), err
+}
+
+func (r *FrameReader) peek() (Kind, uint32, error) {
 	header, err := r.in.Peek(headerBytes)
 	if err != nil {
 		if len(header) > 0 {
 			err = unexpected(err)
 		}
-		return 0, nil, err
+		return 0, 0, err
 	}
-	size, kind := binary.BigEndian.Uint32(header), Kind(header[4])
+	size := binary.BigEndian.Uint32(header)
 	if uint64(size) > uint64(r.maxBytes) {
-		return 0, nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, r.maxBytes)
+		return 0, 0, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameTooLarge, size, r.maxBytes)
+	}
+	return Kind(header[4]), size, nil
+}
+
+// Next returns the next frame's kind and message. The message is valid until the next call; see
+// Keep. The error is io.EOF only if the stream ended between frames.
+func (r *FrameReader) Next() (Kind, []byte, error) {
+	kind, size, err := r.peek()
+	if err != nil {
+		return 0, nil, err
 	}
 	_, _ = r.in.Discard(headerBytes) // Peeked bytes can always be discarded.
 	var message []byte

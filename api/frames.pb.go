@@ -31,7 +31,7 @@ const (
 	// From the client. An unknown kind ends the connection.
 	Kind_KIND_REQUEST       Kind = 1 // Request
 	Kind_KIND_WATCH_CONTROL Kind = 2 // WatchControl
-	Kind_KIND_INSPECT       Kind = 3 // Request without a command; the answer's body is a Status
+	Kind_KIND_INSPECT       Kind = 3 // Request whose command, if any, has only a credential; the answer's body is a Status
 	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command, if any, has only a credential; the answer has no body
 	// From the replica. Clients skip kinds that they do not know.
 	Kind_KIND_ANSWER     Kind = 16 // Answer
@@ -394,7 +394,9 @@ type Notice struct {
 	// Left out unless the members or their URLs changed since the last notice.
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	// Changes when writes may have been undone, as by a restore. A replica gives it only while serving.
-	HistoryId     uint64 `protobuf:"fixed64,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Callers without a valid credential are strangers, and share a small allowance.
+	AuthEnabled   bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *Notice) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *Notice) GetAuthEnabled() bool {
+	if x != nil {
+		return x.AuthEnabled
+	}
+	return false
 }
 
 type Member struct {
@@ -602,19 +611,21 @@ func (x *Member) GetLearner() bool {
 
 // Status is what one replica knows of itself and its cluster.
 type Status struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MemberId   uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	Leader     uint64                 `protobuf:"fixed64,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Commit     uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Applied    uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
-	Revision   int64                  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
-	StateBytes int64                  `protobuf:"varint,8,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	QuotaBytes int64                  `protobuf:"varint,9,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	Serving    bool                   `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
-	Waiting    string                 `protobuf:"bytes,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Members    []*Member              `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Authentication is on and the caller is not a user, so no members are listed.
+	MembersWithheld bool      `protobuf:"varint,60,opt,name=members_withheld,json=membersWithheld,proto3" json:"members_withheld,omitempty"`
+	ClusterId       uint64    `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MemberId        uint64    `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Leader          uint64    `protobuf:"fixed64,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term            uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Commit          uint64    `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Applied         uint64    `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	Revision        int64     `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	StateBytes      int64     `protobuf:"varint,8,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	QuotaBytes      int64     `protobuf:"varint,9,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	Serving         bool      `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
+	Waiting         string    `protobuf:"bytes,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Members         []*Member `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
 	// Commands that this run of the replica has been sent, copies and refused ones included.
 	Received      uint64 `protobuf:"varint,43,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -649,6 +660,13 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
 	return file_api_frames_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Status) GetMembersWithheld() bool {
+	if x != nil {
+		return x.MembersWithheld
+	}
+	return false
 }
 
 func (x *Status) GetClusterId() uint64 {
@@ -752,9 +770,11 @@ type WatchControl struct {
 	Request []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"` // etcdserverpb.WatchRequest, if any
 	// Bytes of WatchData.response that the client has consumed since its last credit. The replica
 	// pauses a stream while api.WatchWindowBytes or more are uncredited.
-	Credit        uint64 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`
-	Close         bool   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
-	Credential    []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"` // with open; as in Command
+	Credit uint64 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`
+	Close  bool   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
+	// With open; as in Command. Sent alone, it only shows whose connection this is, so that a large frame
+	// which follows need not wait among strangers.
+	Credential    []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,7 +933,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa3\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\x02\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -926,7 +946,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\b \x03(\x06R\x04slow\x120\n" +
 	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x0f \x01(\x06R\thistoryId\"\xed\x01\n" +
+	"history_id\x18\x0f \x01(\x06R\thistoryId\x12!\n" +
+	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -936,8 +957,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\x82\x03\n" +
-	"\x06Status\x12\x1d\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\xad\x03\n" +
+	"\x06Status\x12)\n" +
+	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x16\n" +

@@ -239,6 +239,9 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 	if l.owedSince.IsZero() {
 		l.owedSince = now
 	}
+	if len(c.command.Credential) > 0 && len(c.command.Body) > api.SmallFrameBytes/2 {
+		l.hold(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.command.Credential})
+	}
 	if l.hold(api.Kind_KIND_REQUEST, &r.request); !r.worthGathering(l, now) {
 		l.release()
 	}

@@ -15,9 +15,29 @@ import (
 )
 
 // Inspect returns what the replica at endpoint knows of itself and its cluster. The replica
-// answers from local knowledge, so this works without a quorum. tlsConfig may be nil.
+// answers from local knowledge, so this works without a quorum. tlsConfig may be nil. With
+// authentication on, the members are withheld unless the certificate names a user.
 func Inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config) (*api.Status, error) {
-	body, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_INSPECT, nil)
+	return inspect(ctx, endpoint, tlsConfig, nil)
+}
+
+// InspectAs is Inspect by a user, who logs in at that replica if the members would be withheld otherwise.
+func InspectAs(
+	ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string,
+) (*api.Status, error) {
+	status, err := Inspect(ctx, endpoint, tlsConfig)
+	if err != nil || !status.MembersWithheld || user == "" {
+		return status, err
+	}
+	token, err := logInAt(ctx, endpoint, tlsConfig, user, password)
+	if err != nil {
+		return nil, fmt.Errorf("logging in at %s: %w", endpoint, err)
+	}
+	return inspect(ctx, endpoint, tlsConfig, &api.Command{Credential: token})
+}
+
+func inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config, as *api.Command) (*api.Status, error) {
+	body, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_INSPECT, as)
 	if err != nil {
 		return nil, err
 	}
@@ -37,21 +57,34 @@ func AcceptRisk(ctx context.Context, endpoint string, tlsConfig *tls.Config) err
 
 // AcceptRiskAs is AcceptRisk by a user, who logs in at that replica.
 func AcceptRiskAs(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string) error {
-	var login pb.AuthenticateResponse
-	if user != "" {
-		body, err := proto.Marshal(&pb.AuthenticateRequest{Name: user, Password: password})
-		if err == nil {
-			body, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_REQUEST, &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body})
-		}
-		if err == nil {
-			err = proto.Unmarshal(body, &login)
-		}
-		if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
-			return err
-		}
+	token, err := logInAt(ctx, endpoint, tlsConfig, user, password)
+	if err != nil {
+		return err
 	}
-	_, err := ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK, &api.Command{Credential: []byte(login.Token)})
+	_, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK, &api.Command{Credential: token})
 	return err
+}
+
+// logInAt returns a token from one replica, or none if there is no user or no authentication.
+func logInAt(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string) ([]byte, error) {
+	if user == "" {
+		return nil, nil
+	}
+	body, err := proto.Marshal(&pb.AuthenticateRequest{Name: user, Password: password})
+	if err != nil {
+		return nil, err
+	}
+	command := &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body}
+	body, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_REQUEST, command)
+	if errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var login pb.AuthenticateResponse
+	err = proto.Unmarshal(body, &login)
+	return []byte(login.Token), err
 }
 
 // ask makes one request on a connection of its own, and returns the answer's body.

@@ -85,5 +85,9 @@ func (c *clusterFlags) config(endpoints ...string) clientv3.Config {
 
 // ask asks every endpoint for its status.
 func (c *clusterFlags) ask(ctx context.Context) []survey.Answer {
-	return survey.Ask(ctx, c.endpoints, c.tls, c.timeout)
+	return survey.Ask(ctx, c.endpoints, c.access(), c.timeout)
+}
+
+func (c *clusterFlags) access() survey.Access {
+	return survey.Access{TLS: c.tls, User: c.user, Password: c.password}
 }

@@ -27,6 +27,8 @@ func clientTLSFlags(f *pflag.FlagSet, s *secure.Settings) {
 
 func securityFlags(f *pflag.FlagSet, cfg *node.Config) {
 	clientTLSFlags(f, &cfg.Security.Clients)
+	f.IPNetSliceVar(&cfg.RelayNetworks, "relay-networks", nil,
+		"networks from which only relays connect, such as 10.0.0.7/32: their clients count one by one under load")
 	f.StringSliceVar(&cfg.Security.Clients.Proxies, "relay-cert-cn", nil, "the common names of relays, which may speak for their clients' certificates")
 
 	peers := &cfg.Security.Peers

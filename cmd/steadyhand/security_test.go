@@ -109,7 +109,7 @@ func TestOnlyRootAdministers(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, 3)
 	ctx, alice := patient(t), s.addUser("alice")
-	before, err := client.Inspect(ctx, s.Endpoints()[0], s.guest)
+	before, err := client.InspectAs(ctx, s.Endpoints()[0], s.guest, "root", "root's password")
 	must(t, err)
 	for _, a := range []attempt{
 		{method: "KV/Compact", path: "kv/compaction", request: &pb.CompactionRequest{Revision: 1}},
@@ -159,6 +159,8 @@ func TestCommandsTakeEtcdctlsCredentials(t *testing.T) {
 	for _, command := range [][]string{{"status"}, {"member", "list"}, {"snapshot", "save", backup}} {
 		if command[0] != "status" {
 			mustRefuse(t, denied, slices.Concat(command, flags)...)
+		} else if out, _, code := steadyhand(t, slices.Concat(command, flags)...); code == 0 || !strings.Contains(out, denied) {
+			t.Errorf("status for a guest: exit code %d\n%s", code, out)
 		}
 		if out, stderr, code := steadyhand(t, slices.Concat(command, flags, []string{"--user", "root", "--password", "root's password"})...); code != 0 {
 			t.Errorf("%s: exit code %d\n%s%s", command, code, out, stderr)
@@ -355,7 +357,7 @@ func greetPeer(t *testing.T, address string, config *tls.Config) bool {
 func TestPeersRefuseStrangers(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, 3)
-	status, err := client.Inspect(patient(t), s.Endpoints()[0], s.guest)
+	status, err := client.InspectAs(patient(t), s.Endpoints()[0], s.guest, "root", "root's password")
 	must(t, err)
 	address := strings.TrimPrefix(status.Members[0].PeerUrls[0], "https://")
 	if !greetPeer(t, address, s.ca.Trusting(s.replica)) {

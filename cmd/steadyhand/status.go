@@ -30,7 +30,8 @@ func statusCommand() *cobra.Command {
 		Short: "Show who leads, who is slow and why, and what anyone is waiting for",
 		Long: `Ask the replicas at once, and show what they know. Each answers from its own memory, so this
 works without a quorum, and one that has been judged slow is not waited for. A member that does
-not answer, or is not among the endpoints, is described as the others see it.
+not answer, or is not among the endpoints, is described as the others see it. With authentication
+on, it takes a user: give --user, or a --cert that names one.
 
 LAG is in log entries. CALLS/S, P99 and FSYNC (also a p99) cover the last second.
 
@@ -59,7 +60,7 @@ no member is judged slow. Otherwise it is 1. With --watch it is 0 once interrupt
 }
 
 func (s *statusFlags) show(ctx context.Context, out io.Writer) (healthy bool, err error) {
-	report := survey.Summarize(survey.Glance(ctx, s.endpoints, s.tls, s.timeout))
+	report := survey.Summarize(survey.Glance(ctx, s.endpoints, s.access(), s.timeout))
 	if s.json {
 		return report.Healthy, json.NewEncoder(out).Encode(report)
 	}

@@ -26,7 +26,8 @@ const (
 
 	fullGarbageBytes = 640 << 20
 	fullInboxBytes   = 32 << 20
-	fullUnsentBytes  = 128 << 20
+	fullUnsentBytes  = 100 << 20
+	fullFrameBytes   = 48 << 20
 	fullHeldBytes    = 128 << 20
 	fullSlackBytes   = 128 << 20
 	leastSlackBytes  = 16 << 20
@@ -52,6 +53,8 @@ type Plan struct {
 	// InboxBytes bounds the events that wait for the loop, and UnsentBytes the answers and
 	// events that wait for native clients.
 	InboxBytes, UnsentBytes int
+	// FrameBytes bounds native clients' large requests while they arrive.
+	FrameBytes int
 	// EtcdBytes bounds the messages that etcd's clients' connections hold, and EtcdCallBytes their calls.
 	EtcdBytes, EtcdCallBytes int
 }
@@ -81,6 +84,7 @@ func Share(w Wishes) (Plan, error) {
 		*limit = shrink(*limit)
 	}
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
+	p.FrameBytes = shrink(fullFrameBytes)
 	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
 	p.EtcdBytes, p.EtcdCallBytes = int(p.Total/etcdShare), int(p.Total/callShare)
 	l.Watches.EventBytes, l.Watches.WatcherBytes = int(p.Total/eventShare), int(p.Total/watcherShare)
@@ -109,7 +113,7 @@ func (p Plan) reserved() int64 {
 	if l.LinkBytesASecond > 0 {
 		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
 	}
-	calls := l.DoorBytes + 2*l.RenewalBytes + 2*p.InboxBytes + 2*p.UnsentBytes
+	calls := l.DoorBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
 	bursts := p.EtcdBytes + p.EtcdCallBytes + l.Watches.EventBytes
 	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)
 	heap := log + calls + garbage + l.ResponseBytes + l.Watches.WatcherBytes

@@ -111,7 +111,8 @@ func (d *Demo) observe(ctx context.Context, rate int) error {
 	}
 	d.running.Go(func() {
 		d.board.Follow(ctx, func() console.Look {
-			look := console.Look{Report: survey.Summarize(survey.Glance(ctx, d.Cluster.Endpoints(), nil, askTimeout))}
+			answers := survey.Glance(ctx, d.Cluster.Endpoints(), survey.Access{}, askTimeout)
+			look := console.Look{Report: survey.Summarize(answers)}
 			if l != nil {
 				look.Clients = new(l.recent())
 			}

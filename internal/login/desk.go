@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -61,7 +62,7 @@ type Desk struct {
 	replica   Replica
 	tokenLife time.Duration
 	passwords *passwords
-	bytes     atomic.Int64
+	room      *share.Limit
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -73,6 +74,7 @@ type Desk struct {
 // NewDesk returns a desk, which must be closed.
 func NewDesk(r Replica, cfg Config) *Desk {
 	d := &Desk{replica: r, tokenLife: time.Duration(cmp.Or(cfg.TokenSeconds, 300)) * time.Second, passwords: newPasswords(cfg.BcryptCost)}
+	d.room = share.NewLimit(deskBytes)
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }
@@ -105,25 +107,43 @@ func (d *Desk) Submit(call *service.Call) {
 }
 
 func (d *Desk) start(call *service.Call, work func(context.Context, *service.Call)) {
-	cost := int64(len(call.Command.Body) + callOverhead)
+	holder, cost := call.Holder(), int64(len(call.Command.Body)+callOverhead)
 	d.mu.Lock()
 	refusal := d.ctx.Err()
-	if refusal == nil && d.bytes.Load() >= deskBytes {
+	if refusal == nil && !d.room.Take(holder, cost) {
 		refusal = rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	if refusal == nil {
-		d.bytes.Add(cost)
 		d.running.Go(func() {
-			defer d.bytes.Add(-cost)
+			defer d.room.Release(holder, cost)
 			ctx, cancel := context.WithTimeout(d.ctx, min(cmp.Or(call.Timeout, callTimeout), callTimeout))
 			defer cancel()
-			work(ctx, call)
+			contain(ctx, call, work)
 		})
 	}
 	d.mu.Unlock()
 	if refusal != nil {
 		fail(call, refusal, false)
 	}
+}
+
+// contain does a call's work, and lets a panic in it end only that call.
+func contain(ctx context.Context, call *service.Call, work func(context.Context, *service.Call)) {
+	var answered atomic.Bool
+	done := call.Done
+	once := func(a service.Answer) {
+		if !answered.Swap(true) {
+			done(a)
+		}
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err := status.Errorf(codes.Internal, "steadyhand: the call's handler panicked: %v", cause)
+			once(service.Answer{Err: err, Outcome: service.Unknown})
+		}
+	}()
+	call.Done = once
+	work(ctx, call)
 }
 
 // fail answers with an error, which is final only if it rests on a current state.
@@ -145,12 +165,13 @@ func fail(call *service.Call, err error, current bool) {
 // state returns the users and roles: as of now if a quorum confirms that, and otherwise as this
 // replica knows them, since an operator must be able to log in to a cluster that is stuck. A token
 // issued on an outdated password is of no use on a replica that knows better.
-func (d *Desk) state(ctx context.Context, client uint64) (s *auth.State, current bool, err error) {
+func (d *Desk) state(ctx context.Context, holder share.Holder) (s *auth.State, current bool, err error) {
 	if known, _ := d.replica.Status(); known.Serving && known.Leader != 0 {
 		answer := make(chan service.Answer, 1)
 		d.replica.Pass(&service.Call{
-			Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Client: client, Timeout: catchUpWait,
-			Done: func(a service.Answer) { answer <- a },
+			Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: holder.Party, Client: holder.Client,
+			Timeout: catchUpWait,
+			Done:    func(a service.Answer) { answer <- a },
 		})
 		select {
 		case a := <-answer:
@@ -168,7 +189,7 @@ func (d *Desk) state(ctx context.Context, client uint64) (s *auth.State, current
 
 // identify checks that the caller is a user, and if root is set, one with that role.
 func (d *Desk) identify(ctx context.Context, call *service.Call, root bool) (current bool, err error) {
-	state, current, err := d.state(ctx, call.Client)
+	state, current, err := d.state(ctx, call.Holder())
 	if err != nil {
 		return false, err
 	}
@@ -199,7 +220,7 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 		fail(call, api.ErrNotServing, false)
 		return
 	}
-	state, current, err := d.state(ctx, call.Client)
+	state, current, err := d.state(ctx, call.Holder())
 	user := state.User(request.Name)
 	switch {
 	case err != nil:
@@ -210,7 +231,7 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 	case user.PasswordHash() == nil:
 		err = rpctypes.ErrGRPCAuthFailed
 	default:
-		err = d.passwords.check(ctx, user, request.Password)
+		err = d.passwords.check(ctx, call.Holder(), user, request.Password)
 	}
 	if err != nil {
 		fail(call, err, current)
@@ -248,7 +269,7 @@ func (d *Desk) hashPassword(ctx context.Context, call *service.Call) {
 	}
 	// As in etcd, a new user's empty password counts, and a changed one does not.
 	if request == add && !add.Options.GetNoPassword() || *password != "" && *hashed == "" {
-		hash, err := d.passwords.hash(ctx, *password)
+		hash, err := d.passwords.hash(ctx, call.Holder(), *password)
 		if err != nil {
 			fail(call, err, true)
 			return

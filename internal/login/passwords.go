@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -31,37 +31,77 @@ const (
 // client that renews its token, costs one run for each replica.
 type passwords struct {
 	cost    int
-	slots   chan struct{}
-	waiting atomic.Int32
+	waiting *share.Limit
 	key     []byte
 
 	mu         sync.Mutex
+	idle       int // processors that bcrypt may use and does not; zero while anyone waits
+	waiters    share.Turns[*waiter]
 	remembered map[uint32][sha256.Size]byte // by user ID
 }
 
 func newPasswords(cost int) *passwords {
 	return &passwords{
-		cost: cmp.Or(cost, bcrypt.DefaultCost), slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		cost: cmp.Or(cost, bcrypt.DefaultCost),
+		idle: max(1, runtime.GOMAXPROCS(0)/4), waiting: share.NewLimit(maxWaiting),
 		key: []byte(rand.Text()), remembered: map[uint32][sha256.Size]byte{},
 	}
 }
 
-func (p *passwords) inTurn(ctx context.Context, work func() error) error {
-	defer p.waiting.Add(-1)
-	if p.waiting.Add(1) > maxWaiting {
+// A waiter is a call that waits for a processor.
+type waiter struct {
+	holder share.Holder
+	turn   chan struct{} // closed when it has one
+	gone   bool          // it gave up first
+}
+
+// inTurn runs work once there is a processor. Parties take turns, so a flood of guesses delays a
+// login from elsewhere by one run of bcrypt.
+func (p *passwords) inTurn(ctx context.Context, holder share.Holder, work func() error) error {
+	if !p.waiting.Take(holder, 1) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
+	w := &waiter{holder: holder, turn: make(chan struct{})}
+	p.mu.Lock()
+	p.waiters.Push(holder, w)
+	p.startWaiters()
+	p.mu.Unlock()
+	defer p.leave(w)
 	select {
-	case p.slots <- struct{}{}:
-		defer func() { <-p.slots }()
+	case <-w.turn:
 		return work()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (p *passwords) hash(ctx context.Context, password string) (hash []byte, err error) {
-	err = p.inTurn(ctx, func() error {
+// leave gives up a waiter's processor if it has one, and otherwise its turn.
+func (p *passwords) leave(w *waiter) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	select {
+	case <-w.turn:
+		p.idle++
+		p.startWaiters()
+	default:
+		w.gone = true
+	}
+}
+
+// startWaiters needs p.mu.
+func (p *passwords) startWaiters() {
+	for p.idle > 0 && p.waiters.Len() > 0 {
+		w := p.waiters.Pop()
+		p.waiting.Release(w.holder, 1)
+		if !w.gone {
+			p.idle--
+			close(w.turn)
+		}
+	}
+}
+
+func (p *passwords) hash(ctx context.Context, holder share.Holder, password string) (hash []byte, err error) {
+	err = p.inTurn(ctx, holder, func() error {
 		if hash, err = bcrypt.GenerateFromPassword([]byte(password), p.cost); err != nil {
 			return status.Error(codes.InvalidArgument, "steadyhand: "+err.Error())
 		}
@@ -70,7 +110,7 @@ func (p *passwords) hash(ctx context.Context, password string) (hash []byte, err
 	return hash, err
 }
 
-func (p *passwords) check(ctx context.Context, u *auth.User, password string) error {
+func (p *passwords) check(ctx context.Context, holder share.Holder, u *auth.User, password string) error {
 	mac := hmac.New(sha256.New, p.key)
 	stored := sha256.Sum256(u.PasswordHash())
 	mac.Write(append(stored[:], password...))
@@ -78,7 +118,7 @@ func (p *passwords) check(ctx context.Context, u *auth.User, password string) er
 	if p.remembers(u, digest) {
 		return nil
 	}
-	return p.inTurn(ctx, func() error {
+	return p.inTurn(ctx, holder, func() error {
 		if p.remembers(u, digest) { // from whoever was ahead in the queue
 			return nil
 		}

@@ -2,19 +2,23 @@ package login
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
 
 	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 func TestAFloodOfGuessesIsBounded(t *testing.T) {
+	var anyone share.Holder
 	p, ctx := newPasswords(bcrypt.MinCost), t.Context()
 	userWith := func(password string) *auth.User {
-		hash, err := p.hash(ctx, password)
+		hash, err := p.hash(ctx, anyone, password)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -27,17 +31,43 @@ func TestAFloodOfGuessesIsBounded(t *testing.T) {
 		}
 	}
 	user, changed := userWith("right"), userWith("new")
-	expect("the password", p.check(ctx, user, "right"), nil)
-	expect("a guess", p.check(ctx, user, "wrong"), rpctypes.ErrGRPCAuthFailed)
-	expect("a remembered password that has been changed", p.check(ctx, changed, "right"), rpctypes.ErrGRPCAuthFailed)
+	expect("the password", p.check(ctx, anyone, user, "right"), nil)
+	expect("a guess", p.check(ctx, anyone, user, "wrong"), rpctypes.ErrGRPCAuthFailed)
+	expect("a remembered password that has been changed", p.check(ctx, anyone, changed, "right"), rpctypes.ErrGRPCAuthFailed)
 
-	for range cap(p.slots) {
-		p.slots <- struct{}{}
-	}
+	p.idle = 0
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
-	expect("a guess while all are busy", p.check(ended, user, "wrong"), context.Canceled)
-	p.waiting.Add(maxWaiting)
-	expect("a guess while too many wait", p.check(ctx, user, "wrong"), rpctypes.ErrGRPCRequestTooManyRequests)
-	expect("the password meanwhile", p.check(ctx, user, "right"), nil)
+	expect("a guess while all are busy", p.check(ended, anyone, user, "wrong"), context.Canceled)
+	p.waiting.Force(anyone, maxWaiting)
+	expect("a guess while too many wait", p.check(ctx, anyone, user, "wrong"), rpctypes.ErrGRPCRequestTooManyRequests)
+	expect("the password meanwhile", p.check(ctx, anyone, user, "right"), nil)
+}
+
+func TestALoginGetsThroughAFloodFromElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPasswords(bcrypt.MinCost)
+		p.idle = 0
+		var served []share.Party
+		ask := func(party share.Party, client int) {
+			go p.inTurn(t.Context(), share.Holder{Party: party, Client: uint64(client)}, func() error {
+				served = append(served, party)
+				return nil
+			})
+		}
+		for client := range 2 * maxWaiting {
+			ask(10, client)
+		}
+		synctest.Wait()
+		ask(11, 0)
+		synctest.Wait()
+		p.mu.Lock()
+		p.idle = 1
+		p.startWaiters()
+		p.mu.Unlock()
+		synctest.Wait()
+		if at := slices.Index(served, 11); at != 1 {
+			t.Errorf("the login was served at place %d of %d", at, len(served))
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -39,7 +41,13 @@ type conn struct {
 	number uint64
 	turn   int // for its periodic notice
 
-	request api.Request // the reader's scratch space
+	address share.Party
+	relay   bool
+
+	// The reader's.
+	request api.Request // scratch space
+	proof   []byte      // the latest credential that was valid
+	owner   share.Party // see identify; changed only under the mutex
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a backend call.
 	mu               sync.Mutex
@@ -62,6 +70,7 @@ func newConn(s *Server, socket net.Conn) *conn {
 		c.raw = poll.NewSocket(c.secure.Socket())
 	}
 	c.readable.L = &c.mu
+	c.address, c.relay, c.owner = share.Address(socket.RemoteAddr()), c.isRelay(), share.Strangers
 	return c
 }
 
@@ -138,12 +147,14 @@ func (c *conn) close() {
 func (c *conn) release() {
 	c.mu.Lock()
 	streams := c.streams
-	c.server.unsentBytes.Add(-int64(c.unsentBytes))
-	c.server.streams.Add(-int64(len(streams)))
-	c.streams, c.stalled, c.queue, c.unsentBytes = nil, nil, nil, 0
+	c.addUnsent(-c.unsentBytes)
+	c.streams, c.stalled, c.queue = nil, nil, nil
 	c.mu.Unlock()
 	for _, s := range streams {
-		s.source.Close()
+		c.server.streams.Release(s.holder, 1)
+		if s.source != nil { // It is nil if opening it panicked.
+			s.source.Close()
+		}
 	}
 }
 
@@ -155,17 +166,20 @@ func (c *conn) readLoop(taken *bytes.Reader) (parked bool, violation error) {
 		if !first && taken.Len() == 0 && !frames.Buffered() && c.park() {
 			return true, nil
 		}
-		kind, message, err := frames.Next()
-		if errors.Is(err, api.ErrFrameTooLarge) {
-			return false, status.Errorf(codes.ResourceExhausted, "steadyhand: %v", err)
-		} else if err != nil {
-			return false, nil
-		}
-		if err := c.handle(kind, frames.Keep(message)); err != nil {
-			return false, badFrame(kind, err)
+		open, violation := c.readFrame(frames)
+		if !open {
+			return false, violation
 		}
 	}
 	return false, nil
+}
+
+// readFailure returns the violation that a failure to read a frame amounts to, if any.
+func readFailure(err error) error {
+	if errors.Is(err, api.ErrFrameTooLarge) {
+		return status.Errorf(codes.ResourceExhausted, "steadyhand: %v", err)
+	}
+	return nil
 }
 
 // handleWhole handles the frames at the start of data that need no waiting, and returns the rest.
@@ -181,8 +195,11 @@ func (c *conn) handleWhole(data []byte) (rest []byte, violation error) {
 		if wait {
 			return data, nil
 		}
-		if err := c.handle(kind, bytes.Clone(message)); err != nil {
-			return nil, badFrame(kind, err)
+		switch err := c.handle(kind, bytes.Clone(message), mustNotWait); {
+		case errors.Is(err, errMustWait):
+			return data, nil
+		case err != nil:
+			return nil, err
 		}
 		data = rest
 	}
@@ -212,19 +229,32 @@ func (c *conn) overLimit() bool {
 // and can wake whoever waits.
 func (c *conn) congested() bool {
 	l := &c.server.limits
-	return c.unsentBytes >= l.congestedBytes || c.unsentBytes > 0 && c.server.unsentBytes.Load() >= l.totalBytes
+	return c.unsentBytes >= l.congestedBytes || c.unsentBytes >= unsentUnit && !c.server.unsentRoom.Admits(c.holder(), 1)
 }
 
-func (c *conn) handle(kind api.Kind, message []byte) error {
+// handle returns errMustWait, or else a reason to close the connection. A panic is one: nothing that
+// runs here has changed replicated state, so the other clients can go on.
+func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.log.Error("a call's handler panicked", "panic", cause, "stack", string(debug.Stack()))
+			err = status.Error(codes.Internal, "steadyhand: a call's handler panicked")
+		}
+	}()
 	switch kind {
 	case api.Kind_KIND_REQUEST:
-		return c.submit(message)
+		err = c.submit(message, w)
 	case api.Kind_KIND_WATCH_CONTROL:
-		return c.controlWatch(message)
+		err = c.controlWatch(message, w)
 	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK:
-		return c.administer(kind, message)
+		err = c.administer(kind, message, w)
+	default:
+		err = errors.New("no such kind")
 	}
-	return errors.New("no such kind")
+	if err == nil || errors.Is(err, errMustWait) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		return err
+	}
+	return badFrame(kind, err)
 }
 
 // A call gathers what one request needs into a single allocation.
@@ -237,15 +267,19 @@ type call struct {
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
-func (c *conn) submit(message []byte) error {
+func (c *conn) submit(message []byte, w waiting) error {
 	call := &call{conn: c, bytes: len(message)}
 	c.request = api.Request{Command: &call.command}
 	err := c.request.UnmarshalVTUnsafe(message)
-	c.request.Command = nil
+	defer func() { c.request = api.Request{} }() // Its unknown fields could be megabytes.
 	if err != nil {
 		return err
 	}
 	call.id, call.command.Credential = c.request.Id, c.caller.Credential(call.command.Credential)
+	party, err := c.admit(&call.command, len(message), w)
+	if err != nil {
+		return err
+	}
 	if command := &call.command; len(message)-len(command.Body) > envelopeBytes {
 		// Every limit from here on counts only the body, so nothing else may be kept or passed on.
 		command.Body, command.Credential = bytes.Clone(command.Body), bytes.Clone(command.Credential)
@@ -253,6 +287,7 @@ func (c *conn) submit(message []byte) error {
 	}
 	call.Call = service.Call{
 		Command: &call.command,
+		Party:   party,
 		Client:  c.clientFor(c.request.Origin),
 		Repeat:  c.request.Repeat,
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
@@ -269,10 +304,19 @@ func (c *conn) submit(message []byte) error {
 	return nil
 }
 
+// admit returns a command's party once its turn has come. Its body has not been looked at yet.
+func (c *conn) admit(command *api.Command, frameBytes int, w waiting) (share.Party, error) {
+	if service.IsLogin(command) {
+		return c.address, c.spend(c.server.allowances.forLogin(c.address), frameBytes, w)
+	}
+	party := c.identify(command.Credential)
+	return party, c.pace(party, frameBytes, w)
+}
+
 // clientFor names the client that a request counts against. Only a relay is believed about its
 // origin, or one connection could claim the shares of any number of clients.
 func (c *conn) clientFor(origin uint32) uint64 {
-	if c.caller == nil || !c.caller.Proxy {
+	if !c.relay {
 		return c.number
 	}
 	return c.number + uint64(origin)<<32
@@ -300,23 +344,28 @@ func (c *conn) canHold(bodyBytes int) bool {
 	if bodyBytes <= l.smallAnswerBytes {
 		return true
 	}
-	total := c.server.unsentBytes.Load()
-	if c.unsentBytes == 0 {
-		return total < 2*l.totalBytes
-	}
-	return c.unsentBytes < l.backlogBytes && total < l.totalBytes
+	return c.unsentBytes < l.backlogBytes && c.server.unsentRoom.Admits(c.holder(), int64(bodyBytes))
 }
 
 // administer answers an operator's request.
-func (c *conn) administer(kind api.Kind, message []byte) error {
+func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	var request api.Request
 	if err := request.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	credential := c.caller.Credential(request.Command.GetCredential())
+	party := c.identify(credential)
+	if err := c.pace(party, len(message), w); err != nil {
 		return err
 	}
 	answer := outgoing{kind: api.Kind_KIND_ANSWER, id: request.Id}
 	if kind == api.Kind_KIND_INSPECT {
 		current, _ := c.server.backend.Status()
-		answer.body, answer.err = Describe(current).MarshalVT()
+		described := Describe(current)
+		if party == share.Strangers && len(described.Members) > 0 {
+			described.Members, described.MembersWithheld = nil, true
+		}
+		answer.body, answer.err = described.MarshalVT()
 	} else {
 		wait := acceptRiskWait
 		if request.TimeoutMs > 0 {
@@ -324,7 +373,7 @@ func (c *conn) administer(kind api.Kind, message []byte) error {
 		}
 		ctx, cancel := context.WithTimeout(c.server.ctx, wait)
 		defer cancel()
-		answer.err = service.RequireRoot(ctx, c.server.backend, c.caller.Credential(request.Command.GetCredential()))
+		answer.err = service.RequireRoot(ctx, c.server.backend, credential)
 		if answer.err == nil {
 			answer.err = c.server.backend.AcceptRisk(ctx)
 		}

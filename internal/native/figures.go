@@ -5,8 +5,9 @@ import "github.com/quarrystone/steadyhand/internal/service"
 // Queues measures the limits that all connections share.
 func (s *Server) Queues() []service.Queue {
 	return []service.Queue{
-		service.Bytes("native_unsent", s.unsentBytes.Load(), s.limits.totalBytes),
-		service.Items("native_watch_streams", s.streams.Load(), s.limits.totalStreams),
+		service.Bytes("native_unsent", s.unsentBytes.Load(), s.unsentRoom.Capacity()),
+		service.Items("native_watch_streams", s.streams.Total(), totalStreams),
+		service.Bytes("native_large_frames", s.frameRoom.Total(), s.frameRoom.Capacity()),
 	}
 }
 

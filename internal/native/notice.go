@@ -83,7 +83,7 @@ func equallySlow(a, b service.Member) bool { return (a.Slow == "") == (b.Slow ==
 func noticeFrame(s *service.Status, withMembers bool) []byte {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
-		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID,
+		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
 	}
 	for _, m := range s.Members {
 		if m.Slow != "" {

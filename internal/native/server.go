@@ -10,6 +10,7 @@ package native
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"sync"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 // limits bound what clients can cost. Each says what happens when it is reached.
@@ -25,27 +27,29 @@ type limits struct {
 	// A connection is not read while it has this many calls, or bytes of them, unanswered.
 	// The backend's admission control limits the total.
 	calls, callBytes int
-	// A connection is congested while it has this much unsent, or has anything unsent while
-	// all together have totalBytes. It is then not read, and its watch streams pause.
+	// A connection is congested while it has this much unsent, or more than its share of what all
+	// may have. It is then not read, and its watch streams pause.
 	congestedBytes int
-	totalBytes     int64
 	// Calls already in flight can still add answers. One over smallAnswerBytes is replaced by
-	// a request to retry if the connection has backlogBytes unsent, if it has anything unsent
-	// while all together have totalBytes, or if they have twice that.
+	// a request to retry if the connection has backlogBytes unsent, or more than its share.
 	smallAnswerBytes, backlogBytes int
 	// A connection that accepts no bytes for this long is closed.
 	writeStall time.Duration
-	// Further watch streams are ended with an error.
-	streams      int
-	totalStreams int64
+	// Further watch streams are ended with an error, as are those beyond a share of totalStreams.
+	streams int
 }
+
+const (
+	defaultUnsentBytes = 128 << 20
+	totalStreams       = 1 << 19
+)
 
 var defaultLimits = limits{
 	calls: 1024, callBytes: 16 << 20,
-	congestedBytes: 1 << 20, totalBytes: 128 << 20,
+	congestedBytes:   1 << 20,
 	smallAnswerBytes: 4 << 10, backlogBytes: 32 << 20,
 	writeStall: 10 * time.Second,
-	streams:    1 << 14, totalStreams: 1 << 19,
+	streams:    1 << 14,
 }
 
 // A Server speaks the native protocol on the connections that it is given.
@@ -60,8 +64,12 @@ type Server struct {
 	polling sync.WaitGroup
 	flusher *flusher
 
-	unsentBytes, streams atomic.Int64           // over all connections
-	latest               atomic.Pointer[[]byte] // the newest notice
+	relays                         []net.IPNet
+	allowances                     allowances
+	unsentRoom, frameRoom, streams *share.Limit
+
+	unsentBytes atomic.Int64           // over all connections
+	latest      atomic.Pointer[[]byte] // the newest notice
 
 	mu        sync.Mutex
 	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
@@ -74,6 +82,9 @@ type Server struct {
 // NewServer returns a server for b. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s := &Server{backend: b, log: log, limits: defaultLimits, flusher: newFlusher()}
+	s.allowances.seed = maphash.MakeSeed()
+	s.frameRoom, s.streams = share.NewLimit(largeFrameBytes), share.NewLimit(totalStreams)
+	s.LimitUnsent(defaultUnsentBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for i := range s.turns {
 		s.turns[i] = map[*conn]struct{}{}
@@ -83,8 +94,11 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	return s
 }
 
-// LimitUnsent sets how much may wait for all clients together. Call it before ServeConn.
-func (s *Server) LimitUnsent(bytes int) { s.limits.totalBytes = int64(bytes) }
+// LimitUnsent lets up to twice bytes wait for all clients together. Call it before ServeConn.
+func (s *Server) LimitUnsent(bytes int) { s.unsentRoom = share.NewLimit(2 * int64(bytes)) }
+
+// LimitFrames sets how much of large frames may be arriving at once. Call it before ServeConn.
+func (s *Server) LimitFrames(bytes int) { s.frameRoom = share.NewLimit(int64(bytes)) }
 
 // LimitStreams replaces the limit on one connection's watches, unless n is 0. It must come before ServeConn.
 func (s *Server) LimitStreams(n int) { s.limits.streams = cmp.Or(n, s.limits.streams) }
@@ -117,6 +131,7 @@ func (s *Server) add(c *conn) bool {
 	s.running.Add(1)
 	s.accepted++
 	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
+	c.identify(c.caller.Credential(nil))
 	s.turns[c.turn][c] = struct{}{}
 	status, _ := s.statusForClients()
 	c.notify(noticeFrame(status, true), true)

@@ -37,6 +37,7 @@ type backend struct {
 type source struct {
 	service.WatchSink
 	resumed, closed chan struct{}
+	credential      []byte
 }
 
 func (*source) Request(*pb.WatchRequest) {}
@@ -44,6 +45,9 @@ func (s *source) Resume()                { s.resumed <- struct{}{} }
 func (s *source) Close()                 { close(s.closed) }
 
 func (b *backend) Submit(c *service.Call) {
+	if string(c.Command.Body) == "panic" {
+		panic("a bug")
+	}
 	if c.Command.Op == api.Op_OP_AUTHORIZE { // authentication is off
 		c.Done(service.Answer{})
 		return
@@ -53,10 +57,10 @@ func (b *backend) Submit(c *service.Call) {
 	b.calls = append(b.calls, c)
 }
 
-func (b *backend) OpenWatch(sink service.WatchSink, _ []byte, _ share.Holder) service.WatchStream {
+func (b *backend) OpenWatch(sink service.WatchSink, credential []byte, _ share.Holder) service.WatchStream {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.sources = append(b.sources, &source{sink, make(chan struct{}, 10), make(chan struct{})})
+	b.sources = append(b.sources, &source{sink, make(chan struct{}, 10), make(chan struct{}), credential})
 	return b.sources[len(b.sources)-1]
 }
 
@@ -69,7 +73,18 @@ func (b *backend) Status() (*service.Status, <-chan struct{}) {
 
 func (*backend) AcceptRisk(context.Context) error { return nil }
 
-func (*backend) Party(_ []byte, address share.Party) share.Party { return address }
+// Party takes any token for its user's, if the status says that authentication is on.
+func (b *backend) Party(credential []byte, address share.Party) share.Party {
+	status, _ := b.Status()
+	token, ok := api.ParseToken(credential)
+	switch {
+	case !status.AuthEnabled:
+		return address
+	case !ok:
+		return share.Strangers
+	}
+	return share.User(token.User)
+}
 
 // A rig is a server in simulated time, with a check at the end that nothing is still counted.
 type rig struct {
@@ -83,8 +98,10 @@ func simulate(t *testing.T, test func(rig)) {
 		b := &backend{changed: make(chan struct{}), status: service.Status{Members: []service.Member{{ID: 1, Name: "a"}}}}
 		s := NewServer(b, slog.New(slog.DiscardHandler))
 		defer func() {
-			if s.Close(); s.Clients() != 0 || s.unsentBytes.Load() != 0 || s.streams.Load() != 0 {
-				t.Errorf("left over: %d clients, %d bytes, %d streams", s.Clients(), s.unsentBytes.Load(), s.streams.Load())
+			s.Close()
+			bytes := s.unsentBytes.Load() + s.unsentRoom.Total() + s.frameRoom.Total()
+			if s.Clients() != 0 || bytes != 0 || s.streams.Total() != 0 {
+				t.Errorf("left over: %d clients, %d bytes, %d streams", s.Clients(), bytes, s.streams.Total())
 			}
 			for _, source := range b.sources {
 				<-source.closed
@@ -268,7 +285,7 @@ func TestClientThatStopsReading(t *testing.T) {
 
 func TestManyClientsThatStopReadingShareALimit(t *testing.T) {
 	simulate(t, func(r rig) {
-		r.server.limits.totalBytes = 4 << 20
+		r.server.LimitUnsent(4 << 20)
 		var last peer
 		for i := range 20 {
 			last = r.connect()

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"bytes"
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,8 +22,9 @@ var (
 // A stream is the sink of one watch stream. It pauses its source while the client has a window of
 // responses unread, or the connection is congested.
 type stream struct {
-	conn *conn
-	id   uint64
+	conn   *conn
+	id     uint64
+	holder share.Holder
 
 	// Guarded by conn.mu. Only the reader sets source, once, so it may read it freely.
 	source     service.WatchStream
@@ -32,9 +34,14 @@ type stream struct {
 }
 
 // controlWatch runs on the reader.
-func (c *conn) controlWatch(message []byte) error {
+func (c *conn) controlWatch(message []byte, w waiting) error {
 	var control api.WatchControl
 	if err := control.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	credential := c.caller.Credential(control.Credential)
+	party := c.identify(credential)
+	if err := c.pace(party, len(message), w); err != nil {
 		return err
 	}
 	request := new(pb.WatchRequest)
@@ -42,7 +49,9 @@ func (c *conn) controlWatch(message []byte) error {
 		return err
 	}
 	if control.Open {
-		if err := c.openStream(control.Stream, c.caller.Credential(control.Credential)); err != nil {
+		// The stream keeps its credential, which must not keep the frame.
+		holder := share.Holder{Party: party, Client: c.number}
+		if err := c.openStream(control.Stream, bytes.Clone(credential), holder); err != nil {
 			return err
 		}
 	}
@@ -57,7 +66,7 @@ func (c *conn) controlWatch(message []byte) error {
 		s.ended = true
 		delete(c.streams, s.id)
 		delete(c.stalled, s)
-		c.server.streams.Add(-1)
+		c.server.streams.Release(s.holder, 1)
 	}
 	ended := s.ended
 	c.mu.Unlock()
@@ -73,12 +82,12 @@ func (c *conn) controlWatch(message []byte) error {
 	return nil
 }
 
-func (c *conn) openStream(id uint64, credential []byte) error {
-	s, err := c.addStream(id)
+func (c *conn) openStream(id uint64, credential []byte, holder share.Holder) error {
+	s, err := c.addStream(id, holder)
 	if s == nil {
 		return err
 	}
-	source := c.server.backend.OpenWatch(s, credential, share.Holder{})
+	source := c.server.backend.OpenWatch(s, credential, holder)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.source = source
@@ -86,22 +95,22 @@ func (c *conn) openStream(id uint64, credential []byte) error {
 }
 
 // addStream returns nil, and tells the client, if there are too many streams.
-func (c *conn) addStream(id uint64) (*stream, error) {
+func (c *conn) addStream(id uint64, holder share.Holder) (*stream, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.streams[id] != nil {
 		return nil, errors.New("the watch stream is already open")
 	}
-	if l := &c.server.limits; len(c.streams) >= l.streams || c.server.streams.Load() >= l.totalStreams {
+	room := len(c.streams) < c.server.limits.streams && c.server.streams.Take(holder, 1)
+	if !room {
 		c.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: id, err: errTooManyStreams})
 		return nil, nil
 	}
 	if c.streams == nil {
 		c.streams = map[uint64]*stream{}
 	}
-	s := &stream{conn: c, id: id}
+	s := &stream{conn: c, id: id, holder: holder}
 	c.streams[id] = s
-	c.server.streams.Add(1)
 	return s, nil
 }
 

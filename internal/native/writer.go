@@ -42,8 +42,7 @@ func (c *conn) enqueue(o outgoing) {
 		return
 	}
 	c.queue = append(c.queue, o)
-	c.unsentBytes += o.cost()
-	c.server.unsentBytes.Add(int64(o.cost()))
+	c.addUnsent(o.cost())
 	if o.kind == api.Kind_KIND_WATCH_DATA {
 		c.wakeWriter(background)
 	} else {
@@ -160,8 +159,7 @@ func (c *conn) sent(frames []outgoing) {
 	if c.queue == nil && cap(frames) <= keptFrames {
 		c.queue = frames[:0]
 	}
-	c.unsentBytes -= bytes
-	c.server.unsentBytes.Add(-int64(bytes))
+	c.addUnsent(-bytes)
 	c.readable.Signal()
 	var resumed map[*stream]struct{}
 	if len(c.stalled) > 0 && !c.congested() {

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,6 +18,9 @@ import (
 )
 
 // This file makes a node a service.Backend.
+
+// streamOverhead is about what a watch stream holds until the loop has opened it.
+const streamOverhead = 256
 
 type publishedStatus struct {
 	*service.Status
@@ -31,6 +36,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 		}
 	}
 	n.monitor.annotate(s, n.now())
+	s.AuthEnabled = n.auth.Load().Enabled()
 	s.Received = n.received.Load()
 	previous := n.status.Load()
 	if previous != nil && !changed {
@@ -63,7 +69,7 @@ func (n *node) FreshStatus(ctx context.Context) *service.Status {
 	defer cancel()
 	published := make(chan struct{})
 	ask := func(time.Duration) { n.statusWaiters = append(n.statusWaiters, published) }
-	asked := n.inbox.Offer(event{do: ask}, eventOverhead)
+	asked := n.backlog.offer(share.Holder{}, task{do: ask}, 0)
 	if asked {
 		select {
 		case <-published:
@@ -88,21 +94,10 @@ func (n *node) Pass(call *service.Call) {
 		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge, Index: status.Applied})
 	case !status.Serving:
 		call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused, Index: status.Applied})
-	case !n.offerCall(call, kind):
+	case !n.backlog.offer(call.Holder(), task{call: call, kind: kind}, len(call.Command.Body)):
 		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused,
 			RetryAfter: 100 * time.Millisecond, Index: status.Applied})
 	}
-}
-
-// offerCall queues a call for the loop, and reports whether there was room. Renewals have their
-// own, since other calls and peers' messages can fill the inbox while the loop is held up.
-func (n *node) offerCall(call *service.Call, kind store.Kind) bool {
-	e := event{call: call, kind: kind}
-	bytes := len(call.Command.Body) + eventOverhead
-	if service.IsRenewal(call.Command) {
-		return n.inbox.OfferReserved(e, bytes, n.cfg.Budget.Limits.RenewalBytes/2)
-	}
-	return n.inbox.Offer(e, bytes)
 }
 
 func (n *node) AcceptRisk(ctx context.Context) error {
@@ -119,28 +114,33 @@ func (n *node) AcceptRisk(ctx context.Context) error {
 }
 
 func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
-	w := &watchStream{node: n, sink: sink}
+	w := &watchStream{node: n, sink: sink, holder: holder}
+	credential = bytes.Clone(credential) // It may be part of something much larger.
 	open := func(time.Duration) {
 		if w.stream = n.replica.OpenWatch(sink); w.stream != nil {
 			w.stream.As(credential).For(holder)
 		}
 	}
-	if !n.status.Load().Serving || !n.inbox.Force(event{do: open}) {
+	if !n.status.Load().Serving || !n.backlog.offer(holder, task{do: open}, streamOverhead) {
+		w.refused = true
 		sink.End(api.ErrNotServing)
 	}
 	return w
 }
 
-// A watchStream carries a client's side of a watch stream to the loop. Opening, resuming and
-// closing are not counted against the inbox, since the servers limit the streams.
+// A watchStream carries a client's side of a watch stream to the loop. Resuming and closing
+// always get through: a stream has at most one task for each, which its opening pays for.
 type watchStream struct {
-	node   *node
-	sink   service.WatchSink
-	stream *watch.Stream // the loop's; nil unless it is open
+	node              *node
+	sink              service.WatchSink
+	holder            share.Holder
+	refused           bool          // it never reached the loop
+	overrun, resuming atomic.Bool   // a task to end it, or to resume it, has been forced
+	stream            *watch.Stream // the loop's; nil unless it is open
 }
 
-func (w *watchStream) whileOpen(do func()) event {
-	return event{do: func(time.Duration) {
+func (w *watchStream) whileOpen(do func()) task {
+	return task{do: func(time.Duration) {
 		if w.stream != nil {
 			do()
 		}
@@ -148,17 +148,33 @@ func (w *watchStream) whileOpen(do func()) event {
 }
 
 func (w *watchStream) Request(request *pb.WatchRequest) {
-	create := request.GetCreateRequest()
-	if !w.node.inbox.Offer(w.whileOpen(func() { w.stream.Request(request) }), len(create.GetKey())+len(create.GetRangeEnd())+eventOverhead) {
-		w.node.inbox.Force(w.whileOpen(func() {
+	if w.refused || w.overrun.Load() {
+		return
+	}
+	run := w.whileOpen(func() { w.stream.Request(request) })
+	if !w.node.backlog.offer(w.holder, run, service.WatchRequestBytes(request)) && !w.overrun.Swap(true) {
+		w.node.backlog.force(w.holder, w.whileOpen(func() {
 			w.close()
 			w.sink.End(api.ErrNotServing) // the client resumes, here or elsewhere
 		}))
 	}
 }
 
-func (w *watchStream) Resume() { w.node.inbox.Force(w.whileOpen(func() { w.stream.Resume() })) }
-func (w *watchStream) Close()  { w.node.inbox.Force(w.whileOpen(w.close)) }
+func (w *watchStream) Resume() {
+	if w.refused || w.resuming.Swap(true) {
+		return
+	}
+	w.node.backlog.force(w.holder, w.whileOpen(func() {
+		w.resuming.Store(false)
+		w.stream.Resume()
+	}))
+}
+
+func (w *watchStream) Close() {
+	if !w.refused {
+		w.node.backlog.force(w.holder, w.whileOpen(w.close))
+	}
+}
 
 func (w *watchStream) close() {
 	w.stream.Close()

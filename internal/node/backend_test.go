@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/budget"
-	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -17,7 +16,7 @@ func TestAFullInboxStillTakesRenewalsUpToTheirOwnLimit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &node{cfg: Config{Budget: plan}, inbox: queue.New[event](plan.InboxBytes)}
+	n := &node{cfg: Config{Budget: plan}, backlog: newBacklog(plan.InboxBytes, plan.Limits.RenewalBytes/2)}
 	n.status.Store(&publishedStatus{Status: &service.Status{Serving: true}})
 	// fill returns how many such calls are taken before one is refused. No loop is running.
 	fill := func(op api.Op, request proto.Message) (taken int) {

@@ -47,6 +47,8 @@ type Config struct {
 	Login              login.Config
 	Security           Security
 	ClientLimits       ClientLimits
+	// RelayNetworks are those from which only relays connect. Their clients count one by one.
+	RelayNetworks []net.IPNet
 
 	ListenMetricsURLs []string // for the console and Prometheus; may be empty
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -14,18 +13,17 @@ const (
 	eventOverhead = 256
 	// handOverTime is the longest that a stopping replica stays to finish calls and hand over.
 	handOverTime = time.Second
-	statusEvery  = 10 * time.Millisecond
+	// clientSlice is how long one step may go on taking clients' tasks.
+	clientSlice = 500 * time.Microsecond
+	statusEvery = 10 * time.Millisecond
 	// freshStatusWait is how long a caller waits for the loop before it makes do with the last status.
 	freshStatusWait = 250 * time.Millisecond
 )
 
-// An event is a peer's message, a client's call, or anything else that the loop should do.
+// An event is a peer's message, or something else that comes before any client's task.
 type event struct {
 	from    uint64
 	message *wire.Message
-
-	call *service.Call
-	kind store.Kind
 
 	do func(now time.Duration)
 }
@@ -42,15 +40,13 @@ func (n *node) loop(ctx context.Context) error {
 		events = n.inbox.Take(events)
 		now := n.now()
 		for i := range events {
-			switch e := &events[i]; {
-			case e.message != nil:
+			if e := &events[i]; e.message != nil {
 				n.replica.Receive(e.from, e.message, now)
-			case e.call != nil:
-				n.replica.Submit(e.call, e.kind, now)
-			default:
+			} else {
 				e.do(now)
 			}
 		}
+		more := n.runTasks(n.now)
 		next := n.replica.Step(n.now())
 		n.publishAuth()
 		changed := n.replica.StatusChanged()
@@ -67,8 +63,12 @@ func (n *node) loop(ctx context.Context) error {
 			return nil
 		}
 
+		if more {
+			next = 0
+		}
 		timer.Reset(next - n.now())
 		select {
+		case <-n.backlog.ready:
 		case <-n.inbox.Ready():
 		case <-timer.C:
 		case err := <-n.writer.failed:
@@ -81,13 +81,31 @@ func (n *node) loop(ctx context.Context) error {
 	}
 }
 
+// runTasks runs clients' tasks for one clientSlice, and reports whether some may be left.
+func (n *node) runTasks(clock func() time.Duration) (more bool) {
+	began := clock()
+	for now := began; now-began < clientSlice; now = clock() {
+		t, ok := n.backlog.next()
+		switch {
+		case !ok:
+			return false
+		case t.call != nil:
+			n.replica.Submit(t.call, t.kind, began)
+		default:
+			t.do(began)
+		}
+	}
+	return true
+}
+
 // refuseRemaining answers every call that the loop has left unanswered.
 func (n *node) refuseRemaining() {
 	n.publishIdle("stopped")
 	n.inbox.Close()
-	for _, e := range n.inbox.Take(nil) {
-		if e.call != nil {
-			e.call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+	n.backlog.close()
+	for t, ok := n.backlog.next(); ok; t, ok = n.backlog.next() {
+		if t.call != nil {
+			t.call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 		}
 	}
 	n.replica.Close()

@@ -197,7 +197,7 @@ func (n *node) Figures() *service.Figures {
 	f := *n.monitor.latest.Load()
 	f.Age, _ = n.figuresAge()
 	f.Queues = slices.Concat(f.Queues, n.transport.Queues(), n.logins.Queues())
-	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes))
+	f.Queues = append(f.Queues, service.Bytes("inbox", n.inbox.Bytes(), n.cfg.Budget.InboxBytes/2), n.backlog.figure())
 	if o := n.cfg.LogOutput; o != nil {
 		f.Queues = append(f.Queues, service.Bytes("log_lines", o.Bytes(), logqueue.MaxBytes))
 	}

@@ -42,6 +42,7 @@ type node struct {
 	started         time.Time
 
 	inbox      *queue.Queue[event]
+	backlog    *backlog
 	status     atomic.Pointer[publishedStatus]
 	auth       atomic.Pointer[auth.State]
 	logins     *login.Desk
@@ -83,7 +84,9 @@ func Run(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("--listen-peer-urls: %w", err)
 		}
 	}
-	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now(), inbox: queue.New[event](cfg.Budget.InboxBytes)}
+	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now()}
+	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
+	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.readiness = newReadiness(n.log)
 	defer n.logins.Close()
@@ -155,6 +158,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	defer others.Wait()
 	defer stop()
 	defer n.inbox.Close()
+	defer n.backlog.close()
 	others.Go(func() { n.notifySystemd(running) })
 	others.Go(func() { n.serveClients(running, clientListeners) })
 

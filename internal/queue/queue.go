@@ -9,12 +9,11 @@ type Queue[T any] struct {
 	limit int
 	ready chan struct{}
 
-	mu       sync.Mutex
-	room     sync.Cond
-	items    []T
-	bytes    int
-	reserved int // bytes taken by OfferReserved, which are not in bytes
-	closed   bool
+	mu     sync.Mutex
+	room   sync.Cond
+	items  []T
+	bytes  int
+	closed bool
 }
 
 // New returns an empty queue.
@@ -29,18 +28,6 @@ func (q *Queue[T]) Offer(item T, bytes int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.bytes < q.limit && q.add(item, bytes)
-}
-
-// OfferReserved is like Offer, but counts the item against a separate limit, so that ordinary
-// items can never keep it out. It keeps its place in the order.
-func (q *Queue[T]) OfferReserved(item T, bytes, limitBytes int) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.reserved >= limitBytes || !q.add(item, 0) {
-		return false
-	}
-	q.reserved += bytes
-	return true
 }
 
 // Put adds an item once there is room, unless the queue is closed.
@@ -89,7 +76,7 @@ func (q *Queue[T]) Take(previous []T) []T {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	items := q.items
-	q.items, q.bytes, q.reserved = previous[:0], 0, 0
+	q.items, q.bytes = previous[:0], 0
 	q.room.Broadcast()
 	return items
 }

@@ -9,17 +9,21 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
 
-// doorBytes limits the unanswered calls. The last quarter is for renewals only.
-const doorBytes = 64 << 20
+// doorBytes limits the unanswered calls. Of that, renewalBytes are for renewals only.
+const (
+	doorBytes    = 64 << 20
+	renewalBytes = doorBytes * 3 / 8
+)
 
-// A door holds the unanswered calls. A voter answers each within its timeout, or else its link
-// fails, so the door needs no clock of its own.
+// A door holds the unanswered calls. A voter answers each that has been sent within its timeout, or
+// else its link fails.
 type door struct {
 	calls map[uint64]*call // by the ID of the request that is out
-	bytes int
+	lanes [laneCount]lane
 
 	request api.Request // scratch space
 
@@ -36,37 +40,49 @@ type call struct {
 	*service.Call // nil once answered
 	link          *link
 	takenAt       time.Time
+	lane          laneKind
+	isWrite       bool // known only of a command without an identity
+	slots         int  // of its lane's window, once it has been sent
 	mayRun        bool // an earlier copy got no answer
 }
 
-func callBytes(c *service.Call) int { return len(c.Command.Body) + overheadBytes }
+func callBytes(c *service.Call) int64 { return int64(len(c.Command.Body) + overheadBytes) }
 
-func (r *Relay) take(request *service.Call) {
-	limit, command := doorBytes, request.Command
-	if !service.IsRenewal(command) {
-		limit -= limit / 4
+func (r *Relay) roomFor(c *service.Call) *share.Limit {
+	if service.IsRenewal(c.Command) {
+		return r.renewalRoom
 	}
-	if r.bytes >= limit {
+	return r.room
+}
+
+// Submit implements service.Backend. All parsing is done here, so that it does not hold up the loop.
+func (r *Relay) Submit(request *service.Call) {
+	command := request.Command
+	if len(command.Body) > service.MaxRequestBytes {
+		// A frame over the voter's limit would cost every client on the link.
+		request.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge})
+		return
+	}
+	command.Credential = r.credential(command.Credential)
+	c := &call{Call: request, lane: laneOf(command)}
+	if command.Session == 0 && command.Op != api.Op_OP_RANGE {
+		kind, err := store.Check(command.Op, command.Body)
+		c.isWrite = err == nil && kind == store.Write
+	}
+	room := r.roomFor(request)
+	if !room.Take(request.Holder(), callBytes(request)) {
 		request.Done(tooBusy)
 		return
 	}
-	c := &call{Call: request, takenAt: r.now}
-	r.bytes += callBytes(request)
-	command.Credential = r.credential(command.Credential)
-	if len(command.Body) > service.MaxRequestBytes {
-		// A frame over the voter's limit would cost every client on the link.
-		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge})
-		return
+	if !r.inbox.Force(event{call: c}) {
+		room.Release(request.Holder(), callBytes(request))
+		request.Done(tooBusy)
 	}
-	if command.Session == 0 && command.Op != api.Op_OP_RANGE {
-		r.lend(c)
-	}
-	r.forward(c)
 }
 
 func (r *Relay) lend(c *call) {
 	command, informed := c.Command, r.bestInformed()
-	if kind, err := store.Check(command.Op, command.Body); err != nil || kind != store.Write || informed == nil {
+	if informed == nil {
 		return
 	}
 	for len(r.lent) > 0 && r.lent[0].Call == nil {
@@ -88,7 +104,7 @@ func (d *door) sessionFor(credential []byte) uint64 {
 
 // forward sends a copy of c, which has none out.
 func (r *Relay) forward(c *call) {
-	if r.chosen == nil {
+	if r.chosen == nil || r.chosen.calls >= slotsAVoter[ordinaryLane] {
 		r.chosen = r.pick(func(l *link) int { return l.calls })
 	}
 	left := c.Timeout - r.now.Sub(c.takenAt)
@@ -109,11 +125,14 @@ func (r *Relay) forward(c *call) {
 		Id: r.lastID, Command: c.Command, Origin: uint32(c.Client), Repeat: c.Repeat || c.mayRun,
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 	}
-	if store.ReadsMany(c.Command.Op, c.Command.Body) {
-		r.sideOf(c.link).enqueue(api.Kind_KIND_REQUEST, &r.request)
-	} else {
-		c.link.enqueue(api.Kind_KIND_REQUEST, &r.request)
+	out := c.link
+	if c.lane == largeReadLane {
+		out = r.sideOf(c.link)
 	}
+	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {
+		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
+	}
+	out.enqueue(api.Kind_KIND_REQUEST, &r.request)
 }
 
 func (r *Relay) withdraw(id uint64, c *call) {
@@ -143,6 +162,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		r.forward(c)
 		return
 	}
+	r.learn(c.Call, answer)
 	r.answer(c, answer)
 }
 
@@ -152,7 +172,9 @@ func (r *Relay) answer(c *call, a service.Answer) {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	request := c.Call
-	c.Call, r.bytes = nil, r.bytes-callBytes(request)
+	c.Call = nil
+	r.lanes[c.lane].slots -= c.slots
+	r.roomFor(request).Release(request.Holder(), callBytes(request))
 	request.Done(a)
 }
 

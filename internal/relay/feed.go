@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -21,16 +22,25 @@ const (
 	wholeStream = -1 // the watch ID of an answer to a progress request
 )
 
+var errTooManyFeeds = status.Error(codes.ResourceExhausted, "steadyhand: too many watches")
+
 var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 
 // watches is the part of a relay that holds its feeds.
 type watches struct {
-	feeds     map[uint64]*feed // by stream number
-	shared    map[string]*feed // by shape: the one that the others like it will join
-	heldBytes int
+	feeds    map[uint64]*feed // by stream number
+	shared   map[string]*feed // by shape: the one that the others like it will join
+	heldRoom *share.Ledger
+	feedRoom *share.Ledger // the streams that the voters let the links have
 }
 
-func newWatches() watches { return watches{feeds: map[uint64]*feed{}, shared: map[string]*feed{}} }
+func newWatches(endpoints int) watches {
+	const streamsALink, leastVoters = 1 << 14, 3
+	return watches{
+		feeds: map[uint64]*feed{}, shared: map[string]*feed{}, heldRoom: share.NewLedger(backlogBytes),
+		feedRoom: share.NewLedger(int64(streamsALink * max(endpoints, leastVoters))),
+	}
+}
 
 // A feed is one watch stream at a voter, and the clients' streams that it serves.
 //
@@ -41,6 +51,7 @@ type feed struct {
 	link       *link
 	id         uint64
 	credential []byte
+	holder     share.Holder // of the stream that began it
 	streams    map[*stream]struct{}
 	consumed   int // bytes not yet credited
 
@@ -59,7 +70,8 @@ type feed struct {
 }
 
 func (r *Relay) newFeed(s *stream, create *pb.WatchCreateRequest) *feed {
-	f := &feed{relay: r, credential: s.credential, streams: map[*stream]struct{}{s: {}}, create: create}
+	f := &feed{relay: r, credential: s.credential, holder: s.holder, create: create}
+	f.streams = map[*stream]struct{}{s: {}}
 	if s.feed = f; create == nil {
 		return f
 	}
@@ -82,6 +94,10 @@ func (r *Relay) open(f *feed) {
 	l := r.pick(func(l *link) int { return l.feeds })
 	if l == nil {
 		f.end(api.ErrNotServing)
+		return
+	}
+	if !r.feedRoom.Take(f.holder, 1) {
+		f.end(errTooManyFeeds)
 		return
 	}
 	r.lastID++
@@ -112,6 +128,7 @@ func (f *feed) shut() {
 	if r := f.relay; r.feeds[f.id] == f {
 		delete(r.feeds, f.id)
 		f.link.feeds--
+		r.feedRoom.Release(f.holder, 1)
 		f.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: f.id, Close: true})
 	}
 }
@@ -185,6 +202,9 @@ func (f *feed) take(resp *pb.WatchResponse, encoded []byte) {
 	case resp.Canceled || resp.CompactRevision != 0:
 		f.finish(encoded)
 	case resp.Created:
+		if f.holder.Party == share.Strangers {
+			f.relay.proven.add(f.credential)
+		}
 		if f.created = true; f.next == 0 {
 			f.quietFrom, f.next = revision+1, revision+1
 		}

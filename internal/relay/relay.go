@@ -30,7 +30,8 @@ import (
 )
 
 const (
-	// inboxBytes limits what waits for the loop. Then calls are refused, and voters are not read.
+	// inboxBytes limits what waits for the loop. Then voters are not read. Clients' calls and watch
+	// requests count against their shares of doorBytes instead.
 	inboxBytes = 64 << 20
 	// overheadBytes is about what an event or a call costs in memory beyond its body.
 	overheadBytes = 256
@@ -47,11 +48,13 @@ type Config struct {
 
 // A Relay is a service.Backend, once Run has been called.
 type Relay struct {
-	cfg       Config
-	id        uint64 // stands for a member's ID in its notices
-	inbox     *queue.Queue[event]
-	published atomic.Pointer[publishedStatus]
-	running   sync.WaitGroup
+	cfg               Config
+	id                uint64 // stands for a member's ID in its notices
+	inbox             *queue.Queue[event]
+	published         atomic.Pointer[publishedStatus]
+	running           sync.WaitGroup
+	proven            proven
+	room, renewalRoom *share.Limit
 
 	// The loop's.
 	now    time.Time
@@ -63,7 +66,7 @@ type Relay struct {
 
 // An event is a call, a frame from a voter, or something rarer to do.
 type event struct {
-	call *service.Call
+	call *call
 
 	link    *link
 	kind    api.Kind
@@ -79,7 +82,9 @@ type publishedStatus struct {
 
 // New returns a relay that is not yet serving.
 func New(cfg Config) (*Relay, error) {
-	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), door: newDoor(), watches: newWatches()}
+	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), door: newDoor()}
+	r.watches = newWatches(len(cfg.Endpoints))
+	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes)
 	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
 	}
@@ -108,9 +113,11 @@ func (r *Relay) Run(ctx context.Context) {
 			r.now = time.Now()
 			r.tendLinks(ctx)
 			r.tendFeeds()
+			r.expireWaiting()
 		case <-r.inbox.Ready():
 			events = r.handle(events)
 		}
+		r.dispatch()
 		r.flush()
 	}
 	r.inbox.Close()
@@ -119,6 +126,7 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 	r.reroute()
 	r.handle(events)
+	r.dispatch()
 	r.running.Wait()
 }
 
@@ -128,7 +136,8 @@ func (r *Relay) handle(events []event) []event {
 	for _, e := range events {
 		switch {
 		case e.call != nil:
-			r.take(e.call)
+			e.call.takenAt = r.now
+			r.lanes[e.call.lane].waiting.Push(e.call.Holder(), e.call)
 		case e.link != nil:
 			r.receive(e.link, e.kind, e.message)
 		default:
@@ -137,16 +146,6 @@ func (r *Relay) handle(events []event) []event {
 	}
 	return events
 }
-
-// Submit implements service.Backend.
-func (r *Relay) Submit(call *service.Call) {
-	if !r.inbox.Offer(event{call: call}, len(call.Command.Body)+overheadBytes) {
-		call.Done(tooBusy)
-	}
-}
-
-// Party implements service.Backend. A relay cannot check a credential, so it goes by address.
-func (r *Relay) Party(_ []byte, address share.Party) share.Party { return address }
 
 var tooBusy = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: refusalRest}
 
@@ -164,6 +163,7 @@ func (r *Relay) publish() {
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice
+		s.AuthEnabled = n.AuthEnabled
 		s.Serving, s.Waiting, s.Leader, s.Term, s.Applied, s.Commit = true, n.Waiting, n.Leader, n.Term, l.applied, l.applied
 	}
 	old := r.published.Load()

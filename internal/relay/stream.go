@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// backlogBytes limits what is held, over all streams, for clients that are not reading. Beyond
-	// it such a stream ends, and its client resumes when it is ready.
+	// its share such a stream ends, and its client resumes when it is ready.
 	backlogBytes = 128 << 20
 	// maxOwed is the most progress requests of one stream that are remembered.
 	maxOwed = 16
@@ -27,6 +28,8 @@ type stream struct {
 	relay      *Relay
 	sink       service.WatchSink
 	credential []byte
+	holder     share.Holder
+	overrun    atomic.Bool // a request was refused, so it is about to end
 
 	// The loop's.
 	closed bool
@@ -38,8 +41,8 @@ type stream struct {
 }
 
 // OpenWatch implements service.Backend.
-func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, _ share.Holder) service.WatchStream {
-	return &stream{relay: r, sink: sink, credential: bytes.Clone(r.credential(credential))}
+func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
+	return &stream{relay: r, sink: sink, holder: holder, credential: bytes.Clone(r.credential(credential))}
 }
 
 // Resuming and closing are not counted against the inbox, since the servers limit the streams.
@@ -48,12 +51,24 @@ func (s *stream) Resume() { s.relay.inbox.Force(event{do: s.resume}) }
 func (s *stream) Close()  { s.relay.inbox.Force(event{do: s.close}) }
 
 func (s *stream) Request(request *pb.WatchRequest) {
-	size := proto.Size(request)
-	if size > service.MaxRequestBytes {
-		s.relay.inbox.Force(event{do: func() { s.end(rpctypes.ErrGRPCRequestTooLarge) }})
-	} else if !s.relay.inbox.Offer(event{do: func() { s.request(request) }}, size+overheadBytes) {
-		s.relay.inbox.Force(event{do: func() { s.end(api.ErrNotServing) }})
+	r, size := s.relay, int64(service.WatchRequestBytes(request)+overheadBytes)
+	switch {
+	case s.overrun.Load():
+	case proto.Size(request) > service.MaxRequestBytes:
+		s.refuse(rpctypes.ErrGRPCRequestTooLarge)
+	case !r.room.Take(s.holder, size):
+		s.refuse(api.ErrNotServing)
+	default:
+		r.inbox.Force(event{do: func() {
+			r.room.Release(s.holder, size)
+			s.request(request)
+		}})
 	}
+}
+
+func (s *stream) refuse(err error) {
+	s.overrun.Store(true)
+	s.relay.inbox.Force(event{do: func() { s.end(err) }})
 }
 
 func (s *stream) request(request *pb.WatchRequest) {
@@ -114,12 +129,15 @@ func (s *stream) pass(response []byte) {
 	case !s.full:
 		s.feed.consume(len(response))
 		s.full = !s.sink.Send(response, nil)
-	case r.heldBytes >= backlogBytes:
+	case !r.heldRoom.Admits(s.holder, heldBytes(response)):
 		s.end(api.ErrNotServing)
 	default:
-		s.held, r.heldBytes = append(s.held, response), r.heldBytes+len(response)+overheadBytes
+		s.held = append(s.held, response)
+		r.heldRoom.Force(s.holder, heldBytes(response))
 	}
 }
+
+func heldBytes(response []byte) int64 { return int64(len(response) + overheadBytes) }
 
 func (s *stream) resume() {
 	if s.full = false; s.closed {
@@ -137,7 +155,7 @@ func (s *stream) resume() {
 
 func (s *stream) release() (response []byte) {
 	response, s.held[0], s.held = s.held[0], nil, s.held[1:]
-	s.relay.heldBytes -= len(response) + overheadBytes
+	s.relay.heldRoom.Release(s.holder, heldBytes(response))
 	return response
 }
 

@@ -145,7 +145,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		DoorBytes:        24 << 20,
-		RenewalBytes:     24 << 20,
+		RenewalBytes:     36 << 20,
 		BatchBytes:       256 << 10,
 		WindowBytes:      64 << 20,
 		BacklogBytes:     128 << 20,

@@ -83,7 +83,7 @@ func (r *Replica) stepCostly() {
 	c.deferred, c.turn = false, turn
 	switch {
 	case !c.write:
-		r.reads.ready = append(r.reads.ready, c)
+		r.reads.ready.Push(c.Holder(), c)
 	case r.expireWrite(c):
 		r.noteCost(c, 0)
 	default:

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -38,6 +39,8 @@ type door struct {
 	renewalBytes int    // the part of that which is lease renewals
 	offered      uint64 // bytes of all calls but repeats, taken or not
 	admission    admission
+	// room divides DoorBytes among the callers, and renewalRoom RenewalBytes.
+	room, renewalRoom *share.Ledger
 
 	calls     map[identity]*call // the unanswered writes
 	waiting   []*call            // for the next batch
@@ -115,6 +118,7 @@ func (d *door) hold(c *service.Call) {
 	if service.IsRenewal(c.Command) {
 		d.renewalBytes += callBytes(c)
 	}
+	d.roomFor(c).Force(c.Holder(), int64(callBytes(c)))
 	d.admission.took(c.Client, callBytes(c))
 }
 
@@ -123,7 +127,15 @@ func (d *door) release(c *service.Call) {
 	if service.IsRenewal(c.Command) {
 		d.renewalBytes -= callBytes(c)
 	}
+	d.roomFor(c).Release(c.Holder(), int64(callBytes(c)))
 	d.admission.released(c.Client, callBytes(c))
+}
+
+func (d *door) roomFor(c *service.Call) *share.Ledger {
+	if service.IsRenewal(c.Command) {
+		return d.renewalRoom
+	}
+	return d.room
 }
 
 // answerRepeat answers a copy of a write that has already been applied here, if it is one.
@@ -167,11 +179,9 @@ func (r *Replica) admit(c *service.Call) error {
 		return api.ErrNotServing
 	}
 	d := &r.door
-	var room bool
-	if service.IsRenewal(c.Command) {
-		room = d.renewalBytes < r.limits.RenewalBytes
-	} else {
-		room = d.bytes-d.renewalBytes < r.limits.DoorBytes && d.admission.allows(c.Client, d.bytes, r.now)
+	room := d.roomFor(c).Admits(c.Holder(), int64(callBytes(c)))
+	if room && !service.IsRenewal(c.Command) {
+		room = d.admission.allows(c.Client, d.bytes, r.now)
 	}
 	if !room {
 		return rpctypes.ErrGRPCRequestTooManyRequests

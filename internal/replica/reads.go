@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -19,8 +20,9 @@ const (
 	// ones, which share longReadBudget in each step.
 	shortReadBudget = 128
 	longReadBudget  = 512
-	// readsAStep bounds the reads started in one step.
-	readsAStep = 256
+	// readsAStep bounds the reads started in one step, and readBytesAStep their requests, which are parsed then.
+	readsAStep     = 256
+	readBytesAStep = 64 << 10
 	// maxLongReads bounds the partial results in memory, and longReadsAClient one client's share
 	// of them. Further long reads wait their turn.
 	maxLongReads     = 8
@@ -43,7 +45,7 @@ type reads struct {
 	askedAt time.Duration
 	askNow  bool
 
-	ready  []*call
+	ready  share.Turns[*call]
 	long   []longRead    // under way
 	queued []*call       // long ones, waiting for a place
 	cost   int64         // of those started in this step
@@ -68,7 +70,7 @@ func (r *Replica) takeRead(c *call, kind store.Kind) {
 	// The lack of one needs no quorum: that is how probes come.
 	if kind == store.StaleRead && r.knows(c.Command.Credential) {
 		c.stale = true
-		r.reads.ready = append(r.reads.ready, c)
+		r.reads.ready.Push(c.Holder(), c)
 	} else {
 		r.reads.waiting = append(r.reads.waiting, c)
 	}
@@ -125,13 +127,15 @@ func (r *Replica) stepReads() {
 		return
 	}
 	for len(q.rounds) > 0 && q.rounds[0].confirmed && q.rounds[0].index <= r.applied() {
-		q.ready = append(q.ready, q.rounds[0].calls...)
+		for _, c := range q.rounds[0].calls {
+			q.ready.Push(c.Holder(), c)
+		}
 		q.rounds[0], q.rounds = readRound{}, q.rounds[1:]
 	}
 	q.cost = 0
-	n := 0
-	for ; n < min(len(q.ready), readsAStep) && q.cost < costAStep; n++ {
-		c := q.ready[n]
+	for n, bytes := 0, 0; q.ready.Len() > 0 && n < readsAStep && bytes < readBytesAStep && q.cost < costAStep; n++ {
+		c := q.ready.Pop()
+		bytes += len(c.Command.Body)
 		switch long := (longRead{call: c, reading: r.beginRead(c)}); {
 		case r.continueRead(long, shortReadBudget):
 		case q.hasPlaceFor(c):
@@ -141,8 +145,7 @@ func (r *Replica) stepReads() {
 			q.queued = append(q.queued, c)
 		}
 	}
-	q.ready = slices.Delete(q.ready, 0, n)
-	if len(q.ready) > 0 {
+	if q.ready.Len() > 0 {
 		r.again()
 	}
 	if len(q.long) > 0 {
@@ -187,15 +190,19 @@ func (r *Replica) beginRead(c *call) *store.Reading {
 	return r.store.Read(c.Command.Op, c.Command.Body).As(c.Command.Credential).Within(r.readAllowance(c))
 }
 
-// hasPlaceFor reports whether c may become one of the long reads under way.
+// hasPlaceFor reports whether c may become one of the long reads under way. A party may take a place
+// only while it has fewer than twice as many as are free, which leaves some for others.
 func (q *reads) hasPlaceFor(c *call) bool {
-	own := 0
+	ofParty, ofClient := 0, 0
 	for _, long := range q.long {
-		if long.Client == c.Client {
-			own++
+		if long.Party == c.Party {
+			ofParty++
+		}
+		if long.Holder() == c.Holder() {
+			ofClient++
 		}
 	}
-	return len(q.long) < maxLongReads && own < longReadsAClient
+	return ofParty < 2*(maxLongReads-len(q.long)) && ofClient < longReadsAClient
 }
 
 // startQueuedReads fills the free places, oldest first.
@@ -255,7 +262,8 @@ func (r *Replica) dropReads(err error, unwanted func(*call) bool) {
 		}
 		return answered(c)
 	}
-	q.waiting, q.ready = slices.DeleteFunc(q.waiting, drop), slices.DeleteFunc(q.ready, drop)
+	q.waiting = slices.DeleteFunc(q.waiting, drop)
+	q.ready.DeleteFunc(drop)
 	for i := range q.rounds {
 		q.rounds[i].calls = slices.DeleteFunc(q.rounds[i].calls, drop)
 	}

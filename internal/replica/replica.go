@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/invariant"
 	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/watch"
@@ -96,6 +97,8 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	st.AnswerOnly(r.awaits)
 	r.door.costly = pace.New[*call](r.costUnit())
 	r.door.calls, r.door.admission = map[identity]*call{}, admission{byClient: map[uint64]int{}, wait: tolerableWait}
+	r.door.room = share.NewLedger(int64(r.limits.DoorBytes))
+	r.door.renewalRoom = share.NewLedger(int64(r.limits.RenewalBytes))
 	r.applier.tickAt, r.gossip.busyAt = now, longAgo
 	r.startJournal(from)
 	r.startStanding(from)

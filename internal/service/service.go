@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/share"
@@ -75,10 +76,15 @@ type Call struct {
 // Holder returns whom the call counts against.
 func (c *Call) Holder() share.Holder { return share.Holder{Party: c.Party, Client: c.Client} }
 
+// IsLogin reports whether a command is a login of an ordinary size.
+func IsLogin(c *api.Command) bool {
+	return c.Op == api.Op_OP_AUTHENTICATE && len(c.Body) <= maxLoginBytes
+}
+
 // PartyOf returns the party for a command. Logins come from strangers by nature, so they are divided
 // by address instead, unless they are larger than any name and password need be.
 func PartyOf(b Backend, c *api.Command, address share.Party) share.Party {
-	if c.Op == api.Op_OP_AUTHENTICATE && len(c.Body) <= maxLoginBytes {
+	if IsLogin(c) {
 		return address
 	}
 	return b.Party(c.Credential, address)
@@ -123,6 +129,12 @@ type WatchSink interface {
 	End(error)
 }
 
+// WatchRequestBytes is about the memory that a decoded request holds, unknown fields included.
+func WatchRequestBytes(r *pb.WatchRequest) int {
+	const filterBytes = 8 // one byte when encoded, and an int32 in a slice that has grown by doubling
+	return proto.Size(r) + filterBytes*len(r.GetCreateRequest().GetFilters())
+}
+
 // A WatchStream is the client's side of a watch stream. Its methods do not block.
 type WatchStream interface {
 	Request(*pb.WatchRequest)
@@ -150,6 +162,8 @@ type Status struct {
 	Waiting string
 	// CutOff says that the replica does not hear from a majority. There may be none anywhere.
 	CutOff bool
+	// AuthEnabled says that callers without a valid credential are strangers.
+	AuthEnabled bool
 
 	Members []Member
 }

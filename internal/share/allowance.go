@@ -32,6 +32,19 @@ func (a *Allowance) Spend(now time.Time, bytes int) (wait time.Duration) {
 	return wait
 }
 
+// SpendWithin is like Spend, but counts nothing and reports false if the wait would be over longest. So
+// a flood of connections cannot run up a debt that outlasts it.
+func (a *Allowance) SpendWithin(now time.Time, bytes int, longest time.Duration) (wait time.Duration, ok bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	wait = a.debt(now)
+	if wait > longest {
+		return 0, false
+	}
+	a.charge(bytes)
+	return wait, true
+}
+
 // TrySpend is for a server that cannot wait. It counts the request only if no wait is needed, and
 // reports whether that was so.
 func (a *Allowance) TrySpend(now time.Time, bytes int) bool {

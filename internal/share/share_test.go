@@ -115,3 +115,30 @@ func BenchmarkTakeAndRelease(b *testing.B) {
 		l.Release(h, 16)
 	}
 }
+
+func TestTurnsGoByPartyAndThenByClient(t *testing.T) {
+	var turns Turns[string]
+	for _, item := range []string{"a1x", "a1y", "a1z", "a2x", "b1x", "b1y", "c1!", "a2!"} {
+		turns.Push(Holder{Party(item[0]), uint64(item[1])}, item)
+	}
+	turns.DeleteFunc(func(item string) bool { return item[2] == '!' })
+	got := ""
+	for turns.Len() > 0 {
+		got += turns.Pop() + " "
+	}
+	if got != "a1x b1x a2x b1y a1y a1z " || len(turns.parties)+len(turns.clients) != 0 {
+		t.Errorf("got %q, leaving %+v", got, turns)
+	}
+}
+
+func BenchmarkPushAndPop(b *testing.B) {
+	var turns Turns[int]
+	for client := uint64(0); b.Loop(); client++ {
+		turns.Push(Holder{User(1), client % 3000}, 0)
+		if client%16 == 15 {
+			for turns.Len() > 0 {
+				turns.Pop()
+			}
+		}
+	}
+}

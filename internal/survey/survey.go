@@ -25,14 +25,30 @@ type Answer struct {
 	Err      error
 }
 
+// An Access is how to be let in. The zero value will do without TLS and authentication.
+type Access struct {
+	TLS            *tls.Config
+	User, Password string
+}
+
+var errNotAUser = errors.New("permission denied: authentication is on, so give --user, or a user's --cert")
+
+func (a Access) inspect(ctx context.Context, endpoint string) (*api.Status, error) {
+	status, err := client.InspectAs(ctx, endpoint, a.TLS, a.User, a.Password)
+	if status.GetMembersWithheld() {
+		return nil, fmt.Errorf("asking %s: %w", endpoint, errNotAUser)
+	}
+	return status, err
+}
+
 // Ask asks all the endpoints at once, and returns within the timeout.
-func Ask(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) []Answer {
-	return ask(ctx, endpoints, tlsConfig, timeout, func([]Answer) bool { return false })
+func Ask(ctx context.Context, endpoints []string, access Access, timeout time.Duration) []Answer {
+	return ask(ctx, endpoints, access, timeout, func([]Answer) bool { return false })
 }
 
 // Glance is like Ask, but does not wait for members that the others have judged slow.
-func Glance(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) []Answer {
-	return ask(ctx, endpoints, tlsConfig, timeout, func(come []Answer) bool {
+func Glance(ctx context.Context, endpoints []string, access Access, timeout time.Duration) []Answer {
+	return ask(ctx, endpoints, access, timeout, func(come []Answer) bool {
 		excused := 0
 		for _, m := range bestWitness(come).GetMembers() {
 			heard := func(a Answer) bool { return a.Status.GetMemberId() == m.Id || servesAt(m, a.Endpoint) }
@@ -49,7 +65,9 @@ const stragglerGrace = 20 * time.Millisecond
 
 var errNotAwaited = errors.New("not waited for")
 
-func ask(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration, enough func([]Answer) bool) []Answer {
+func ask(
+	ctx context.Context, endpoints []string, access Access, timeout time.Duration, enough func([]Answer) bool,
+) []Answer {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %v", timeout))
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
@@ -57,7 +75,7 @@ func ask(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout
 	answers, done := make([]Answer, len(endpoints)), make(chan int)
 	for i, endpoint := range endpoints {
 		go func() {
-			status, err := client.Inspect(ctx, endpoint, tlsConfig)
+			status, err := access.inspect(ctx, endpoint)
 			if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 				err = fmt.Errorf("asking %s: %w", endpoint, context.Cause(ctx))
 			}

@@ -94,7 +94,7 @@ func TestAFrozenReplicaIsNotWaitedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer frozen.Close()
-	answer := Ask(t.Context(), []string{frozen.Addr().String()}, nil, 20*time.Millisecond)[0]
+	answer := Ask(t.Context(), []string{frozen.Addr().String()}, Access{}, 20*time.Millisecond)[0]
 	if answer.Err == nil || !strings.Contains(answer.Err.Error(), "no answer within 20ms") {
 		t.Errorf("error = %v", answer.Err)
 	}
@@ -121,7 +121,7 @@ func TestAGlanceSkipsOnlyTheAccused(t *testing.T) {
 			}
 		}()
 		timeout := map[string]time.Duration{"silent": time.Minute, "": 300 * time.Millisecond}[verdict]
-		answers := Glance(t.Context(), []string{frozen.Addr().String(), witness.Addr().String()}, nil, timeout)
+		answers := Glance(t.Context(), []string{frozen.Addr().String(), witness.Addr().String()}, Access{}, timeout)
 		if err := answers[0].Err; err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("verdict %q: error = %v", verdict, err)
 		}

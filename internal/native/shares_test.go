@@ -1,0 +1,198 @@
+package native
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+// withUsers is simulate with authentication on.
+func withUsers(t *testing.T, test func(rig)) {
+	simulate(t, func(r rig) {
+		r.mu.Lock()
+		r.status.AuthEnabled = true
+		r.mu.Unlock()
+		test(r)
+	})
+}
+
+func tokenOf(user uint32) []byte {
+	return []byte(api.Token{User: user, Expires: time.Now().Add(time.Hour).Unix()}.String())
+}
+
+func callFrame(op api.Op, credential []byte, bodyBytes int) []byte {
+	command := &api.Command{Op: op, Credential: credential, Body: make([]byte, bodyBytes)}
+	return api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command})
+}
+
+func (r rig) callsOf(party share.Party) (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, call := range r.calls {
+		if call.Party == party {
+			n++
+		}
+	}
+	return n
+}
+
+func TestStrangersShareOneAllowanceOfTime(t *testing.T) {
+	withUsers(t, func(r rig) {
+		for range 4 {
+			r.connect().write(bytes.Repeat(callFrame(api.Op_OP_TXN, nil, 1<<20), 10))
+		}
+		r.connect().write(bytes.Repeat(callFrame(api.Op_OP_TXN, tokenOf(1), 8<<10), 1000))
+		r.connect().write(callFrame(api.Op_OP_AUTHENTICATE, nil, 20))
+		if users, logins := r.callsOf(share.User(1)), r.callsOf(0); users != 1000 || logins != 1 {
+			r.Errorf("%d of a user's calls and %d logins got through", users, logins)
+		}
+		time.Sleep(2 * time.Second)
+		if n := r.callsOf(share.Strangers); n < 4 || n > 8 {
+			r.Errorf("strangers got %d MiB to the backend in two seconds", n)
+		}
+	})
+}
+
+func TestNobodyIsAStrangerWithAuthenticationOff(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.connect().write(bytes.Repeat(callFrame(api.Op_OP_TXN, nil, 1<<20), 10))
+		if n := r.callsOf(0); n != 10 {
+			r.Errorf("%d calls of 10 got through at once", n)
+		}
+	})
+}
+
+func TestAWatchStreamDoesNotKeepItsFrame(t *testing.T) {
+	simulate(t, func(r rig) {
+		control := &api.WatchControl{Open: true, Credential: tokenOf(1)}
+		padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20))
+		control.ProtoReflect().SetUnknown(padding)
+		r.connect().control(control)
+		if kept := cap(r.sources[0].credential); kept > 1<<10 {
+			r.Errorf("the credential holds on to %d bytes", kept)
+		}
+	})
+}
+
+func TestNoPartyTakesAllWatchStreams(t *testing.T) {
+	withUsers(t, func(r rig) {
+		r.server.streams = share.NewLimit(64)
+		for _, credential := range [][]byte{nil, tokenOf(1)} {
+			for range 8 {
+				p := r.connect()
+				go io.Copy(io.Discard, p.conn)
+				for id := range uint64(16) {
+					p.control(&api.WatchControl{Stream: id, Open: true, Credential: credential})
+				}
+			}
+			if credential == nil && len(r.sources) > 4 {
+				r.Errorf("strangers have %d streams of 64", len(r.sources))
+			}
+		}
+		before := len(r.sources)
+		r.connect().control(&api.WatchControl{Open: true, Credential: tokenOf(2)})
+		if len(r.sources) != before+1 {
+			r.Error("another user could not watch")
+		}
+	})
+}
+
+func TestUnfinishedFramesAreCounted(t *testing.T) {
+	withUsers(t, func(r rig) {
+		frame := callFrame(api.Op_OP_PUT, nil, 1<<20)
+		read := make(chan struct{}, 100)
+		for range cap(read) {
+			p := r.connect()
+			go func() {
+				p.conn.Write(frame[:len(frame)-1])
+				read <- struct{}{}
+			}()
+		}
+		synctest.Wait()
+		if len(read) > 5 {
+			r.Errorf("%d MiB are held for strangers", len(read))
+		}
+		introduction := api.AppendFrame(nil, api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: tokenOf(1)})
+		r.connect().write(slices.Concat(introduction, callFrame(api.Op_OP_PUT, tokenOf(1), 1<<20)))
+		if r.callsOf(share.User(1)) != 1 {
+			r.Error("a user's large call had to wait")
+		}
+	})
+}
+
+func TestOneUsersUnreadAnswersLeaveRoomForAnothers(t *testing.T) {
+	withUsers(t, func(r rig) {
+		r.server.LimitUnsent(16 << 20)
+		body := make([]byte, 1<<20)
+		var last peer
+		for i := range 51 {
+			last = r.connect()
+			last.write(callFrame(api.Op_OP_RANGE, tokenOf(uint32(1+i/50)), 0))
+			r.calls[i].Done(service.Answer{Body: body})
+		}
+		if a := last.answer(); len(a.Body) != len(body) {
+			r.Errorf("the other user got %v", a.Failure)
+		}
+	})
+}
+
+func TestOnlyUsersAreToldTheMembersOnInspection(t *testing.T) {
+	withUsers(t, func(r rig) {
+		for members, credential := range [][]byte{nil, tokenOf(1)} {
+			p := r.connect()
+			request := &api.Request{Command: &api.Command{Credential: credential}}
+			p.write(api.AppendFrame(nil, api.Kind_KIND_INSPECT, request))
+			var status api.Status
+			err := status.UnmarshalVTUnsafe(p.answer().Body)
+			if err != nil || len(status.Members) != members || status.MembersWithheld != (members == 0) {
+				r.Errorf("with credential %q: %v, %v", credential, &status, err)
+			}
+		}
+	})
+}
+
+func TestAPanicEndsOnlyItsConnection(t *testing.T) {
+	simulate(t, func(r rig) {
+		p, other := r.connect(), r.connect()
+		p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Body: []byte("panic")}}))
+		p.read(api.Kind_KIND_GOODBYE, new(api.Failure))
+		other.request(1)
+		if len(r.calls) != 1 {
+			r.Error("the other connection is not served")
+		}
+	})
+}
+
+type addressedConn struct {
+	net.Conn
+	ip string
+}
+
+func (c addressedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.ip)} }
+
+func TestARelayCanBeKnownByItsAddress(t *testing.T) {
+	for ip, many := range map[string]bool{"10.0.0.7": true, "10.0.1.7": false} {
+		simulate(t, func(r rig) {
+			r.server.TrustRelays([]net.IPNet{{IP: net.ParseIP("10.0.0.0"), Mask: net.CIDRMask(24, 32)}})
+			near, far := net.Pipe()
+			go r.server.ServeConn(addressedConn{far, ip})
+			p := peer{r, near, nil}
+			for origin := range uint32(2) {
+				p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Origin: origin + 1}))
+			}
+			if a, b := r.calls[0], r.calls[1]; (a.Client != b.Client) != many || a.Party != b.Party {
+				r.Errorf("from %s, two origins count as %v and %v", ip, a.Holder(), b.Holder())
+			}
+		})
+	}
+}

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"errors"
+	"hash/crc32"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+// maxProven credentials are remembered. Then an arbitrary one makes way for each new one.
+const maxProven = 1 << 17
+
+// proven holds the credentials that a voter has accepted. A relay cannot check one itself, and a
+// token's claim to be some user's must not draw on that user's share.
+type proven struct {
+	mu      sync.RWMutex
+	parties map[string]share.Party
+}
+
+// Party implements service.Backend. A caller is a stranger until a voter has issued or accepted its credential.
+func (r *Relay) Party(credential []byte, address share.Party) share.Party {
+	if !r.published.Load().AuthEnabled {
+		return address
+	}
+	r.proven.mu.RLock()
+	defer r.proven.mu.RUnlock()
+	if party, ok := r.proven.parties[string(credential)]; ok {
+		return party
+	}
+	return share.Strangers
+}
+
+// learn notes what a voter's answer shows of a credential.
+func (r *Relay) learn(c *service.Call, a service.Answer) {
+	switch {
+	case errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken):
+		r.proven.forget(c.Command.Credential)
+	case a.Err != nil || !r.published.Load().AuthEnabled:
+	case c.Command.Op == api.Op_OP_AUTHENTICATE:
+		var login pb.AuthenticateResponse
+		if proto.Unmarshal(a.Body, &login) == nil {
+			r.proven.add([]byte(login.Token))
+		}
+	case c.Party == share.Strangers && c.Command.Op != api.Op_OP_AUTH_STATUS: // Anyone may ask that.
+		r.proven.add(c.Command.Credential)
+	}
+}
+
+func (p *proven) add(credential []byte) {
+	const namedByCertificate = 1 << 31 // above every user's ID
+	token, isToken := api.ParseToken(credential)
+	name, _ := api.Vouched(credential)
+	party := share.User(token.User)
+	switch {
+	case len(name) > 0:
+		party = share.User(crc32.ChecksumIEEE(name) | namedByCertificate)
+	case !isToken:
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.parties == nil {
+		p.parties = map[string]share.Party{}
+	}
+	for old := range p.parties {
+		if len(p.parties) < maxProven {
+			break
+		}
+		delete(p.parties, old)
+	}
+	p.parties[string(credential)] = party
+}
+
+func (p *proven) forget(credential []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.parties, string(credential))
+}

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+func TestOneUserCannotFillTheDoor(t *testing.T) {
+	const limit = 1 << 20
+	for _, op := range []api.Op{api.Op_OP_PUT, api.Op_OP_LEASE_RENEW} {
+		r := &Replica{serving: true, door: door{room: share.NewLedger(limit), renewalRoom: share.NewLedger(limit)}}
+		r.door.admission.byClient = map[uint64]int{}
+		for client := range uint64(10_000) {
+			c := &service.Call{Command: &api.Command{Op: op}, Party: share.User(1), Client: client}
+			if r.admit(c) == nil {
+				r.door.hold(c)
+			}
+		}
+		err := r.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
+		if err != nil || r.door.bytes < limit*4/5 || r.door.bytes > limit {
+			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, r.door.bytes, limit, err)
+		}
+	}
+}
+
+func TestOneUserCannotTakeEveryPlaceForLongReads(t *testing.T) {
+	var q reads
+	for client := range uint64(100) {
+		c := &call{Call: &service.Call{Party: share.User(1), Client: client}}
+		if q.hasPlaceFor(c) {
+			q.long = append(q.long, longRead{call: c})
+		}
+	}
+	if !q.hasPlaceFor(&call{Call: &service.Call{Party: share.User(2), Client: 100}}) {
+		t.Errorf("one user has %d places, and another gets none", len(q.long))
+	}
+}
