@@ -127,10 +127,12 @@ func (p Plan) pastBytes() int64 {
 }
 
 // RuntimeLimit is the memory limit for the Go runtime, given what the store has resident outside its heap.
-// If the store is over its share, as under a leader with a larger budget, the limit falls no further:
-// collecting all the time would only stop the replica.
+// The store can pass its share by a tenth, since Footprint underestimates the rounding of large values.
+// Beyond that, as under a leader with a larger budget, the limit falls no further: collecting all the
+// time would only stop the replica.
 func (p Plan) RuntimeLimit(storeBytes int64) int64 {
-	return p.Total - programBytes - min(storeBytes, p.Limits.Memory.ArenaBytes+p.Limits.Memory.SlackBytes)
+	m := p.Limits.Memory
+	return p.Total - programBytes - min(storeBytes, m.ArenaBytes+m.SlackBytes+min(p.Limits.StateBytes/10, p.Total/16))
 }
 
 // String describes the plan for the log.

@@ -54,7 +54,7 @@ func TestEverythingFullFitsTheBudget(t *testing.T) {
 			2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.EtcdCallBytes + l.ResponseBytes +
 			l.Watches.EventBytes + l.Watches.WatcherBytes + fixedBytes - programBytes
 		limit := p.RuntimeLimit(arena)
-		if int64(live) >= limit || limit+arena+programBytes > total || p.RuntimeLimit(total) != limit {
+		if int64(live) >= limit || limit+arena+programBytes > total || p.RuntimeLimit(total) < limit/2 {
 			t.Errorf("%d: the heap has %d live under a limit of %d, beside an arena of %d", total, live, limit, arena)
 		}
 	}

@@ -176,7 +176,8 @@ func TestARevisionThatCanNeverFitEndsOnlyAWatchWithoutFragments(t *testing.T) {
 	pieces.watch(request)
 	r.delete("k/", "k0")
 	r.run(func() {})
-	if last := whole.responses[len(whole.responses)-1]; !last.Canceled || !strings.Contains(last.CancelReason, "fragments") {
+	last := whole.responses[len(whole.responses)-1]
+	if !last.Canceled || last.CompactRevision != r.store.Revision()+1 || !strings.Contains(last.CancelReason, "fragments") {
 		t.Errorf("the watch without fragments got %d events, and the reason %q", len(last.Events), last.CancelReason)
 	}
 	if got, _ := summarise(pieces.take()); len(got) != 10 {

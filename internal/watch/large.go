@@ -98,8 +98,9 @@ func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
 		cost = l.measure(e, budget)
 	case waiting:
 		if e.size > h.limits.laneBytes() {
+			// Without a compacted revision, etcd's client would close its channel and give no error.
 			reason := fmt.Sprintf(reasonTooLarge, e.through)
-			l.cancelLagging(w, head{rev: h.store.Revision(), id: w.id, canceled: true, reason: reason})
+			l.cancelLagging(w, head{id: w.id, canceled: true, compacted: e.through + 1, reason: reason})
 		} else if e.size <= smallBytes || l.starved.Len() == 0 && l.hasRoom(e.size) {
 			l.allocate(e)
 		} else {

@@ -14,15 +14,18 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/share"
+	"github.com/quarrystone/steadyhand/internal/store"
 )
 
 // A world writes to a store, keeps its own list of the events, and checks clients against it.
 type world struct {
 	*rig
-	t      *rapid.T
-	random *rand.Rand
-	keys   map[string]*mvccpb.KeyValue
-	events []*mvccpb.Event
+	t       *rapid.T
+	random  *rand.Rand
+	keys    map[string]*mvccpb.KeyValue
+	events  []*mvccpb.Event
+	padding int // the most that is added to a value
 }
 
 // An expectation is what one watcher is owed.
@@ -48,7 +51,8 @@ func inRange(k, key, end []byte) bool {
 func (w *world) write() {
 	request := new(pb.TxnRequest)
 	for range 1 + w.random.IntN(2)*w.random.IntN(3) {
-		op := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: w.key(), Value: fmt.Append(nil, w.index)}}}
+		value := fmt.Append(make([]byte, w.random.IntN(1+w.padding)), w.index)
+		op := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: w.key(), Value: value}}}
 		if w.random.IntN(5) == 0 {
 			op.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: w.key(), RangeEnd: w.end()}}
 		}
@@ -150,7 +154,13 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), keys: map[string]*mvccpb.KeyValue{},
 		}
 		w.ProgressEvery = 20
+		if rapid.Bool().Draw(t, "short of memory") { // so many revisions count as large, and some must wait
+			w.padding = 1500
+			w.Limit(Limits{EventBytes: 40 << 10, WatcherBytes: 1 << 20})
+			w.store.LimitMemory(store.MemoryLimits{ArenaBytes: 1, SlackBytes: 64 << 10, HeldBytes: 30 << 10})
+		}
 		clients, watchers := []*client{w.client(), w.client(), w.client()}, make([][]*expectation, 3)
+		clients[0].For(share.Holder{Party: share.User(1)})
 		for range 1000 {
 			i := w.random.IntN(len(clients))
 			switch c, n := clients[i], w.random.IntN(100); {
@@ -176,8 +186,10 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 				w.check(c, watchers[i])
 			}
 		}
+		for _, c := range clients {
+			c.resume(1 << 30) // all of them, since one may wait for the memory that another has
+		}
 		for i, c := range clients {
-			c.resume(1 << 30)
 			w.settle()
 			w.check(c, watchers[i])
 			for _, x := range watchers[i] {
