@@ -41,4 +41,8 @@ Only one disk is lost. `campaign-older-than-unanimous-vote` printed `UNSAFE: r4 
 | Voters refuse anyone who was not asked, until it has an entry of that term | If the unanimous election fails, the only replica that can win may be refused for good. |
 | Such a voter warns candidates, which count it only in a campaign begun after the warning | Chosen. It costs at most one campaign for each warning, and usually none, since a pre-vote's answer carries it too. |
 
-The spin model still does not cover changes of members, so this rule rests on the argument at `voterWarning` and on its script.
+The first version of the rule had a gap, which a review found. A voter warned only after a request addressed to its present run, but a
+confirmed voter grants one that is meant for an earlier run too, and is counted. One late report makes a candidate send such a request.
+`unanimous-vote-by-another-run` printed the same `UNSAFE` line, with one disk lost. Any unanimous request now starts the warning.
+
+The spin model still does not cover changes of members, so this rule rests on the argument at `voterWarning` and on its scripts.

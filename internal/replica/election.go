@@ -300,7 +300,7 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	if unanimous && m.Index == 0 && r.tail.last() == (wal.Position{}) {
 		r.markWhole(true)
 	}
-	if unanimous {
+	if m.Unanimous { // A confirmed voter's grant counts even if the request was meant for an earlier run.
 		r.election.askedUnanimouslyIn = max(r.election.askedUnanimouslyIn, m.Term)
 		r.election.unanimousRequests++
 	}
