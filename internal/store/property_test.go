@@ -152,7 +152,7 @@ func sameSurveys(t failer, s *Store, truth []position, keys []string) {
 }
 
 func TestTransferEndsWithTheExportersState(t *testing.T) {
-	var finals, sweeps int
+	var finals, sweeps, missed int
 	rapid.Check(t, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
 		for _, s := range c.replicas {
@@ -161,6 +161,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 		var at Cursor        // of the importer, replicas[2], which may well be ahead of it
 		var unsafeStart bool // the transfer began from nothing, but the importer was not empty
 		var current uint64   // the entry that the transfer is to end at
+		var rewound bool     // the transfer was overtaken from its start, and not by a forgotten deletion
 		var truth []position
 		var keys []string
 		for range 500 {
@@ -180,11 +181,11 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 				c.replicas[g.pick(3)].Tidy(1 + g.pick(30))
 			case n == 16 && g.oneIn(8):
 				importer.Reset()
-				at = nil
+				at, rewound = nil, false
 			case n == 16 && importer.Whole():
-				at, unsafeStart = importer.Cursor(), false
+				at, unsafeStart, rewound = importer.Cursor(), false, false
 			case n == 17 && g.oneIn(8):
-				at, unsafeStart = importer.Rewind(), false
+				at, unsafeStart, rewound = importer.Rewind(), false, true
 			case donor.index >= importer.index:
 				chunk, err := donor.Export(at, make([]byte, 0, 100+g.pick(600)))
 				if errors.Is(err, ErrCursorAhead) {
@@ -212,8 +213,9 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 					finals++
 					if importer.imported.Horizon == overtaken {
 						sweeps++
+						missed += int(boolInt(!rewound))
 					}
-					unsafeStart = false
+					unsafeStart, rewound = false, false
 					if importer.index != current || current > 0 && importer.Hash() != c.hashes[current-1] {
 						t.Fatalf("the importer is at entry %d, and should be just as after entry %d", importer.index, current)
 					}
@@ -227,7 +229,8 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 		}
 		c.follow(c.replicas[2], len(c.log))
 	})
-	if finals == sweeps || sweeps == 0 {
-		t.Errorf("%d transfers finished, %d of them overtaken; the test needs both kinds", finals, sweeps)
+	if finals == sweeps || sweeps == missed || missed == 0 {
+		t.Errorf("%d transfers finished, %d of them with a sweep, and %d of those for a missed deletion; "+
+			"the test needs every kind", finals, sweeps, missed)
 	}
 }
