@@ -36,7 +36,7 @@ const (
 
 	// Traffic runs before the fault and after it, each time for at least so long and so many
 	// revisions. The revisions stand in for etcd's demand of 100 calls a second, which a busy
-	// machine may miss.
+	// machine may miss. With -full, that is demanded as well.
 	phaseTime      = time.Second
 	phaseRevisions = 100
 
@@ -198,7 +198,9 @@ func sendTraffic(
 	spawn("the traffic", func() error {
 		defer close(lastRevision)
 		profile, rates := s.Profile, *s.Profile.KeyValue
-		rates.MinimalQPS = 0 // see phaseRevisions
+		if !*full {
+			rates.MinimalQPS = 0 // see phaseRevisions
+		}
 		profile.KeyValue = &rates
 		guarded := guardedTraffic{s.Traffic, t}
 		reports := traffic.SimulateTraffic(ctx, t, log, cluster, profile, guarded, injected, callers)

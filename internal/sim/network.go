@@ -59,7 +59,11 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	if c.cfg.Verbose {
 		c.trace(from.name, "-> %s %s", to.name, summary(m))
 	}
-	if kind := raftpb.MessageType(m.Raft.GetType()); kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp {
+	written := m
+	if m.Detour != nil && m.Detour.From == from.id {
+		written = m.Detour.Message
+	}
+	if kind := raftpb.MessageType(written.GetRaft().GetType()); kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp {
 		c.eventful = from
 	}
 	l, noise := c.Link(from, to), c.cfg.Noise

@@ -40,6 +40,12 @@ def watches():
     assert seen[2].prev_value == b"2"
     cancel()
 
+    events, cancel = grpc.watch_prefix("py/now/")
+    grpc.put("py/now/a", "1")
+    assert gateway.replace("py/now/a", "1", "2")
+    assert [next(events).value for _ in range(2)] == [b"1", b"2"]
+    cancel()
+
 
 def transactions():
     t = grpc.transactions
