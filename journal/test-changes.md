@@ -246,3 +246,37 @@ Each was reviewed apart from the work on the code and the test, by reading only.
 
 That test is unchanged, and **failed two runs of six on a host that was stalling**. In those two and the one above, a replica was judged slow, by 79 to 466 ms. Only the longest is past the 300 ms that puts one out of touch,
 so the others are not explained. [absent-voters.md](absent-voters.md) has since explained them, and the system was changed.
+
+## Thirteenth reading
+
+Of every change to an existing test or checker from `9e4ca84` to `416e032`, in a review apart from the work concerned.
+**No limit, timing, workload or seed was found changed to make a failing test pass. Four checks were weaker, and are restored.**
+The restorations and the two new tests remove no check, and have had no separate review.
+
+| Weaker | How | Now |
+|---|---|---|
+| `TestTransferEndsWithTheExportersState` | It lost an excuse, which is stricter. But it had required a cursor to be overtaken by a forgotten deletion, and a `Rewind` now passed for one. Four in five of its sweeps were rewinds. | It requires each kind. |
+| The simulator's faults that strike just after a vote | They did not see a vote that went by a detour. | They do. |
+| Python's watches | Every one named a revision, so none began from the present as the old one did. | The old one is back beside them. |
+| `robustness`: 100 revisions before and after the fault, for etcd's 100 calls a second | It adds traffic after the fault, but a cluster that crawls passes, and its calls hardly overlap. | `-full` demands etcd's rate too; four of its runs were made, and passed. The everyday runs still do not, since they must pass on a busy machine. |
+
+| Accepted | Why |
+|---|---|
+| "Bounded queues" has a limit for renewals and one for other calls | The total is higher by design, and the memory budget counts it. Each limit is now the replica's own, where other calls had a quarter to spare. Planted: no limit on renewals, caught at seed 52. |
+| The ledger unwraps detours | Otherwise those messages would escape its checks. Each is checked once, as its writer's. |
+| `TestHeldMarkersLetASlowExportFinish` is removed | So is the holding of markers. `TestATransferConvergesHoweverFewDeletionsAreRemembered` demands more: no refusal at all, and the right state. |
+| Jobs in the random load | The draw comes last, so no other setting of a seed changed. It is thinner for the contended keys, by 27% on average in the simulator and 9% in the lab. |
+| "empty txn" is a linearizable read; so is the differential test's `mayBeStale` | Stricter: the old case held a stale read. |
+| `TestStatusReportsTroubleOnlyWhenItCannotAnswer` | A replica that has not caught up now refuses, and must say why. The old check of the reasons is kept, for one with no leader. |
+| `seed_test.go` | Stricter: the rare paths are required on any machine, there are two more, and one follows a reworded log line. Fresh seeds are extra. At `416e032`, 400 seeds with changing members missed a rare path; `8fca080` added a fault to reach it, and kept the demand. |
+| `accept-risk` and lineages | No earlier test changed but for types. The script `later-era-ends-trust` gained a step, because lineages had left it unable to fail. |
+| `robustness` reads its proxies' errors | The proxy was wrong: it stopped accepting for good, which no fault asks for. etcd is run in the same way, and a test holds it. |
+| A negative quota's message, `ErrNotEmpty`, the oldest format's sample, frames, strict decoding, the lab's final reads | The same conditions, or more. |
+
+**The new mechanisms were then attacked.**
+
+- *The voter's warning* had a gap that lost a committed write. It is [fixed](scripted-tests.md#the-bug-a-campaign-that-a-unanimous-election-did-not-end).
+- *The sweep* held. `TestACopyAndItsCheckpointsAgreeWithTheLog` changes donors with every chunk, gives up copies half swept, and recovers from the checkpoints of each.
+- *Lineages, detours and the deadlines of copies* were only read, and gave no wrong answer but for this one, which was not reproduced. At a restored cluster's first election a member
+  counts as emptied on any message with another history, even a late one from an earlier run. If that member has since been restored properly and holds the only copy of a write, and the others look newly restored, the write is lost.
+- A paused intermediary can deliver a dead run's messages at any later time, which a direct connection could not. A replica takes any report with another boot number for the newest.
