@@ -46,6 +46,7 @@ Only the last was built.
 - **Rosters carry a lineage,** because greetings pass them on, and an abandoned one can have the higher version.
 - **At a restored cluster's first election, a member with another history counts as emptied,** so a minority with the wrong file holds
   nobody up. At any later election it counts as missing, because a report that is merely late must not excuse a voter.
+  Even at the first, it must have answered a probe of the last 300 ms with that history, since it may have been restored again.
 - **A client leaves its history only for one with a leader, when its own has none.** For another cluster's it needs most of its
   endpoints, or ten seconds, so that a stray endpoint and an election do not send writes astray.
 

@@ -251,7 +251,7 @@ so the others are not explained. [absent-voters.md](absent-voters.md) has since 
 
 Of every change to an existing test or checker from `9e4ca84` to `416e032`, in a review apart from the work concerned.
 **No limit, timing, workload or seed was found changed to make a failing test pass. Four checks were weaker, and are restored.**
-The restorations and the two new tests remove no check, and have had no separate review.
+The restorations and the new tests remove no check, and have had no separate review.
 
 | Weaker | How | Now |
 |---|---|---|
@@ -277,6 +277,8 @@ The restorations and the two new tests remove no check, and have had no separate
 
 - *The voter's warning* had a gap that lost a committed write. It is [fixed](scripted-tests.md#the-bug-a-campaign-that-a-unanimous-election-did-not-end).
 - *The sweep* held. `TestACopyAndItsCheckpointsAgreeWithTheLog` changes donors with every chunk, gives up copies half swept, and recovers from the checkpoints of each.
-- *Lineages, detours and the deadlines of copies* were only read, and gave no wrong answer but for this one, which was not reproduced. At a restored cluster's first election a member
-  counts as emptied on any message with another history, even a late one from an earlier run. If that member has since been restored properly and holds the only copy of a write, and the others look newly restored, the write is lost.
-- A paused intermediary can deliver a dead run's messages at any later time, which a direct connection could not. A replica takes any report with another boot number for the newest.
+- *Lineages* lost a write too. At a restored cluster's first election, any message with another history excused its sender, even one from a run that had ended.
+  `TestALateMessageFromAWrongRestoreExcusesNoVoter` read the backup's value after an acknowledged write, with one disk lost. It now takes an answer to a recent probe.
+  **Not fixed:** that story ends by waiting for an operator, because a member that has voted but has no entry yet counts as newly restored.
+- *Detours and the deadlines of copies* were only read, and nothing was found. But both bugs above need a dead run's message, which a paused intermediary can deliver at any later time.
+  A replica still takes any report with another boot number for the newest.

@@ -24,9 +24,9 @@ type histories struct {
 
 // A peerHistory is what a peer's messages have said of its lineage.
 type peerHistory struct {
-	lineage    lineage.Lineage
-	conflict   lineage.Conflict // with this replica's; it stands until a report shows otherwise
-	conflictAt time.Duration
+	lineage     lineage.Lineage
+	conflict    lineage.Conflict // with this replica's; it stands until a report shows otherwise
+	provenUntil time.Duration    // the conflict is known to be current until then
 }
 
 // batchTag begins every entry that holds a batch.
@@ -73,6 +73,9 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 	if conflict != lineage.None || m.Report != nil {
 		r.noteConflict(p, conflict)
 	}
+	if conflict != lineage.None {
+		r.proveConflict(p, m)
+	}
 	if conflict != lineage.None || r.opposesLeader(p, theirs, m.Report) {
 		p.knowsMe = false
 		return false
@@ -95,7 +98,6 @@ func (r *Replica) opposesLeader(p *peer, theirs lineage.Lineage, report *wire.Re
 
 func (r *Replica) noteConflict(p *peer, conflict lineage.Conflict) {
 	h := &p.history
-	h.conflictAt = r.now
 	if h.conflict == conflict {
 		return
 	}
@@ -108,9 +110,21 @@ func (r *Replica) noteConflict(p *peer, conflict lineage.Conflict) {
 	r.updateServing()
 }
 
+// proveConflict keeps up the probes between replicas with different histories. Only an answer to a recent
+// probe shows that a peer still has the other history. Any other message may be from a run that ended long
+// ago, and the peer may since have joined this history, and hold writes that nobody else does.
+func (r *Replica) proveConflict(p *peer, m *wire.Message) {
+	switch {
+	case m.Report.GetProbe():
+		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: m.Report.SentAt}})
+	case m.Echo != nil && m.ToBoot == r.boot:
+		p.history.provenUntil = time.Duration(m.Echo.SentAt) + health.Freshness
+	}
+}
+
 // conflictsNow reports whether p is running, with another history.
 func (p *peer) conflictsNow(now time.Duration) bool {
-	return p.history.conflict != lineage.None && now-p.history.conflictAt < health.Freshness
+	return p.history.conflict != lineage.None && now < p.history.provenUntil
 }
 
 // conflictingVoters counts the voters that were last heard with another history.

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// A member is first restored from the wrong file, and then from the right one. When it alone still has a
+// write, the late messages of its first run must not make the others found the cluster again without it.
+func TestALateMessageFromAWrongRestoreExcusesNoVoter(t *testing.T) {
+	c := founded(t, Config{Replicas: 3})
+	c.stopChecking()
+	rolledBack, laggard, holder := c.Machines[0], c.Machines[1], c.Machines[2]
+	for _, m := range c.Machines {
+		m.PowerOff()
+	}
+	var late []*wire.Message
+	c.overhear = func(from, to *Machine, m *wire.Message) {
+		if from == holder && to == rolledBack {
+			late = append(late, proto.CloneOf(m))
+		}
+	}
+	restore(t, rolledBack, 0, 1000)
+	restore(t, laggard, 0, 1000)
+	restore(t, holder, 0, 2000)
+	justRestored := rolledBack.Disk.Clone()
+	holder.Start()
+	rolledBack.Start()
+	c.Run(time.Second)
+
+	c.overhear = func(_, to *Machine, m *wire.Message) {
+		if to == laggard && len(m.Raft.GetEntries())+len(m.Piece.GetEntries()) > 0 {
+			m.Raft, m.Piece = nil, nil
+		}
+	}
+	holder.PowerOff()
+	restore(t, holder, 0, 1000)
+	holder.Start()
+	laggard.Start()
+	within(t, c, 5*time.Second, "the founding", serve(rolledBack, holder))
+	want := mustPut(t, c, rolledBack, 1)
+
+	holder.PowerOff()
+	rolledBack.PowerOff()
+	rolledBack.Replace(justRestored)
+	rolledBack.Start()
+	c.overhear = nil
+	c.Run(time.Second)
+	for _, m := range late {
+		rolledBack.process.post(input{from: holder.id, message: m})
+	}
+	c.Run(3 * time.Second)
+	if got, answered := c.Get(rolledBack, 1); answered && got != want {
+		t.Fatalf("read %d, want %d", got, want)
+	}
+
+	// The disks now look like a second restore beside a forgotten member, so an operator must choose.
+	holder.Start()
+	c.Run(time.Second)
+	requireWaiting(t, rolledBack, "just been restored", holder.name)
+	err := rolledBack.AcceptRisk()
+	if err != nil {
+		t.Fatal(err)
+	}
+	within(t, c, 5*time.Second, "the return", c.Whole)
+	requireValue(t, c, 1, want)
+}
