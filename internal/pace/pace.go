@@ -3,8 +3,8 @@
 //
 // Cost is a debt that time pays off, as in a leaky bucket. There is one for the cluster, one for each
 // party and one for each client, and a command waits until all three of its own are low enough. Each
-// may owe more than the next smaller can cause, so one client cannot keep others of its party waiting,
-// nor one party the others.
+// pays faster than the next smaller, and may owe more than that can cause. So one client cannot keep
+// others of its party waiting, nor one party the others.
 package pace
 
 import (
@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// unitTime is how long it takes to pay off one unit of cost: about four times as long as the
-	// work takes. A client pays clientFactor times more slowly.
-	unitTime     = 2 * time.Nanosecond
-	clientFactor = 2
+	// These say how long it takes to pay off one unit of cost. The cluster's is about four times as
+	// long as the work takes.
+	clusterPace = 2 * time.Nanosecond
+	partyPace   = 3 * time.Nanosecond
+	clientPace  = 4 * time.Nanosecond
 	// A command is expected to cost what its client's last did, but at least one part in leastPart of the most.
 	leastPart = 32
 	// forgetAfter is how long the record of an idle client is kept.
@@ -45,13 +46,17 @@ type client[T any] struct {
 // A debt is the time at which it will have been paid.
 type debt time.Duration
 
-func (d debt) plus(cost int64, now time.Duration) debt {
-	return debt(max(time.Duration(d), now) + time.Duration(cost)*unitTime)
+// plus adds a cost that is paid at some pace. A negative one is a refund, which may leave the time in the past.
+func (d debt) plus(cost int64, pace, now time.Duration) debt {
+	if cost > 0 {
+		d = max(d, debt(now))
+	}
+	return d + debt(time.Duration(cost)*pace)
 }
 
 // downTo is when no more than some cost will be left to pay.
-func (d debt) downTo(cost int64) time.Duration {
-	return time.Duration(d) - time.Duration(cost)*unitTime
+func (d debt) downTo(cost int64, pace time.Duration) time.Duration {
+	return time.Duration(d) - time.Duration(cost)*pace
 }
 
 // A Turn records what was charged in advance for a command, until its real cost is known.
@@ -70,7 +75,9 @@ func New[T any](most int64) *Queue[T] {
 }
 
 // Idle reports whether so little has been spent lately that moderately costly commands need not wait.
-func (q *Queue[T]) Idle(now time.Duration) bool { return q.cluster.downTo(q.most/4) <= now }
+func (q *Queue[T]) Idle(now time.Duration) bool {
+	return q.cluster.downTo(q.most/4, clusterPace) <= now
+}
 
 // Push adds a command to its client's queue.
 func (q *Queue[T]) Push(h share.Holder, item T) {
@@ -90,7 +97,7 @@ func (q *Queue[T]) Next(now time.Duration) (_ time.Duration, waiting bool) {
 	if len(q.waiting) == 0 {
 		return 0, false
 	}
-	if at := q.cluster.downTo(2 * q.most); at > now {
+	if at := q.cluster.downTo(2*q.most, clusterPace); at > now {
 		return at, true
 	}
 	_, at := q.first()
@@ -101,7 +108,7 @@ func (q *Queue[T]) Next(now time.Duration) (_ time.Duration, waiting bool) {
 // that is the one which has been out of debt for longest.
 func (q *Queue[T]) first() (index int, at time.Duration) {
 	for i, c := range q.waiting {
-		own := max(c.debt.downTo(0), q.parties[c.holder.Party].downTo(q.most))
+		own := max(time.Duration(c.debt), q.parties[c.holder.Party].downTo(q.most, partyPace))
 		if i == 0 || own < at || own == at && c.debt < q.waiting[index].debt {
 			index, at = i, own
 		}
@@ -124,9 +131,9 @@ func (q *Queue[T]) Pop(now time.Duration) (T, Turn) {
 }
 
 func (q *Queue[T]) charge(c *client[T], cost int64, now time.Duration) {
-	q.cluster = q.cluster.plus(cost, now)
-	q.parties[c.holder.Party] = q.parties[c.holder.Party].plus(cost, now)
-	c.debt = c.debt.plus(clientFactor*cost, now)
+	q.cluster = q.cluster.plus(cost, clusterPace, now)
+	q.parties[c.holder.Party] = q.parties[c.holder.Party].plus(cost, partyPace, now)
+	c.debt = c.debt.plus(cost, clientPace, now)
 }
 
 // Spent records what a command really cost, whichever replica it came through.
@@ -134,18 +141,11 @@ func (q *Queue[T]) Spent(t Turn, cost int64, now time.Duration) {
 	cost = min(cost, q.most)
 	c := q.clients[t.holder]
 	if !t.Granted() || c == nil {
-		q.cluster = q.cluster.plus(cost, now)
+		q.cluster = q.cluster.plus(cost, clusterPace, now)
 		return
 	}
 	c.expected = max(cost, q.most/leastPart, 1)
-	if cost > t.advance {
-		q.charge(c, cost-t.advance, now)
-		return
-	}
-	refund := debt(time.Duration(t.advance-cost) * unitTime)
-	q.cluster -= refund
-	q.parties[t.holder.Party] -= refund
-	c.debt -= clientFactor * refund
+	q.charge(c, cost-t.advance, now)
 }
 
 // Sweep removes the commands for which unwanted returns true, and forgets clients that have long been idle.
@@ -155,12 +155,12 @@ func (q *Queue[T]) Sweep(now time.Duration, unwanted func(T) bool) {
 		return len(c.items) == 0
 	})
 	for h, c := range q.clients {
-		if len(c.items) == 0 && c.debt.downTo(0)+forgetAfter < now {
+		if len(c.items) == 0 && time.Duration(c.debt)+forgetAfter < now {
 			delete(q.clients, h)
 		}
 	}
 	for p, d := range q.parties {
-		if d.downTo(0)+forgetAfter < now {
+		if time.Duration(d)+forgetAfter < now {
 			delete(q.parties, p)
 		}
 	}

@@ -35,6 +35,7 @@ type ranging struct {
 
 	stage   stage
 	from    []byte // where scanning resumes
+	newer   ref    // if not 0, the version of that key where it resumes, which is too new to be freed
 	found   refList
 	next    int // in found, within the stage
 	sorted  *btree.BTreeG[ref]
@@ -101,8 +102,13 @@ func (r *ranging) scan(budget *int) (done bool) {
 			r.from, done = bytes.Clone(r.s.entry(e).key()), false
 			return false
 		}
-		version, visited := r.s.versionAt(e, r.rev)
-		*budget -= visited + int(r.s.entry(e).size())/bytesPerVisit
+		version, found := r.s.versionAt(cmp.Or(r.newer, r.s.entry(e).head), r.rev, budget)
+		if !found {
+			r.from, r.newer, done = bytes.Clone(r.s.entry(e).key()), version, false
+			return false
+		}
+		r.newer = 0
+		*budget -= int(r.s.entry(e).size()) / bytesPerVisit
 		if version == 0 {
 			return true
 		}

@@ -109,20 +109,24 @@ func (t *table) live(e ref) *record {
 	return nil
 }
 
-// versionAt returns the entry's value at a revision, or 0, and how many records it looked at.
-func (t *table) versionAt(e ref, rev int64) (_ ref, visited int) {
-	for at := t.entry(e).head; at != 0; {
+// versionAt goes back from a record to the key's value at a revision, or 0 if it had none. It looks at
+// about budget records. If those are not enough, it returns the last of them, from which to go on.
+func (t *table) versionAt(from ref, rev int64, budget *int) (_ ref, found bool) {
+	for at, steps := from, 0; at != 0; steps++ {
 		r := t.record(at)
-		visited++
-		if r.rev <= rev {
-			if r.deleted() {
-				break
-			}
-			return at, visited
+		*budget--
+		switch {
+		case r.rev > rev && *budget <= 0 && steps > 0:
+			return at, false
+		case r.rev > rev:
+			at = r.prev
+		case r.deleted():
+			return 0, true
+		default:
+			return at, true
 		}
-		at = r.prev
 	}
-	return 0, visited
+	return 0, true
 }
 
 // each visits the entries of an etcd key range in order. Visit must not add or remove any.
