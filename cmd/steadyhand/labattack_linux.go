@@ -36,7 +36,7 @@ func labAttackCommand() *cobra.Command {
 	replicas := f.Int("replicas", 5, "replicas")
 	duration := f.Duration("duration", 8*time.Second, "the length of each attack")
 	f.Var((*budget.Bytes)(&o.BudgetBytes), "memory-budget", "each replica's")
-	f.DurationVar(&o.MaxP99, "max-p99", 25*time.Millisecond, "the well-behaved clients' p99 beyond which an attack did harm")
+	f.DurationVar(&o.MaxP99, "max-p99", 25*time.Millisecond, "the bystanders' p99 beyond which an attack did harm")
 	f.StringVar(&o.Dir, "dir", "/dev/shm", "where to put the data; replicas that share a real disk slow each other")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		var programErr, loadErr error

@@ -44,12 +44,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
 			cfg.Existing = clusterState == "existing"
-			for _, text := range skips {
-				place, err := store.ParsePlace(text)
-				if err != nil {
-					return fmt.Errorf("--skip-command: %w", err)
-				}
-				cfg.SkipCommands = append(cfg.SkipCommands, place)
+			if cfg.SkipCommands, err = parseSkips(skips); err != nil {
+				return err
 			}
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
@@ -96,6 +92,17 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	securityFlags(f, &cfg)
 	logging.register(f)
 	return cmd
+}
+
+func parseSkips(texts []string) (places []store.Place, err error) {
+	for _, text := range texts {
+		place, err := store.ParsePlace(text)
+		if err != nil {
+			return nil, fmt.Errorf("--skip-command: %w", err)
+		}
+		places = append(places, place)
+	}
+	return places, nil
 }
 
 // memberFlags say who a replica is, and where.

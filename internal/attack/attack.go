@@ -134,7 +134,8 @@ func Run(ctx context.Context, names []string, o Options, out io.Writer) error {
 	heap.ManageWarm(ctx, int(min(leastGarbage+commands*garbagePerCommand, mostGarbage)))
 
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "\nattack\tp50 ms\tp99 ms\tfailed\telections\tMiB of %d\tverdict\tthe attacker\n", o.BudgetBytes>>20)
+	fmt.Fprintf(table, "\nattack\tp50 ms\tp99 ms\tfailed\telections\tMiB of %d\tverdict\tthe attacker\n",
+		o.BudgetBytes>>20)
 	var harmful []string
 	for _, a := range chosen {
 		fmt.Fprintln(out, time.Now().Format(time.TimeOnly), a.name)
@@ -152,8 +153,8 @@ func Run(ctx context.Context, names []string, o Options, out io.Writer) error {
 			verdict = strings.Join(complaints, ", ")
 			harmful = append(harmful, a.name)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n", a.name, millis(r.bystanders.P50), millis(r.bystanders.P99),
-			r.bystanders.Failed, r.elections, r.peakBytes>>20, verdict, r.attacker)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n", a.name, millis(r.bystanders.P50),
+			millis(r.bystanders.P99), r.bystanders.Failed, r.elections, r.peakBytes>>20, verdict, r.attacker)
 	}
 	if err := table.Flush(); err != nil {
 		return err

@@ -219,8 +219,9 @@ func openSessions(ctx context.Context, a *attacker) {
 }
 
 func hoardResults(ctx context.Context, a *attacker) {
-	t := &pb.TxnRequest{Success: []*pb.RequestOp{put(&pb.PutRequest{Key: key(largeKeys)}), get(&pb.RangeRequest{Key: key(0)})}}
-	c := &api.Command{Op: api.Op_OP_TXN, Body: encode(t), Session: rand.Uint64() | 1, Credential: []byte(a.tokens[writer])}
+	ops := []*pb.RequestOp{put(&pb.PutRequest{Key: key(largeKeys)}), get(&pb.RangeRequest{Key: key(0)})}
+	body := encode(&pb.TxnRequest{Success: ops})
+	c := &api.Command{Op: api.Op_OP_TXN, Body: body, Session: rand.Uint64() | 1, Credential: []byte(a.tokens[writer])}
 	a.floodIdentities(ctx, c, 4, func() { c.Sequence++ })
 }
 
@@ -238,7 +239,8 @@ func fanOut(ctx context.Context, a *attacker) {
 		frames := []byte(api.Preface)
 		for n := range 300 {
 			request := createWatch(&pb.WatchCreateRequest{Key: allKeys, RangeEnd: key(largeKeys + n), PrevKv: true})
-			control := &api.WatchControl{Stream: uint64(n + 1), Open: true, Request: request, Credential: []byte(a.tokens[reader])}
+			control := &api.WatchControl{Stream: uint64(n + 1), Open: true, Request: request}
+			control.Credential = []byte(a.tokens[reader])
 			frames = append(frames, watchFrame(control)...)
 		}
 		if _, err := conn.Write(frames); err == nil {

@@ -64,8 +64,9 @@ func pinHealthWatches(ctx context.Context, a *attacker) {
 }
 
 func guessPasswords(ctx context.Context, a *attacker) {
+	request := &pb.AuthenticateRequest{Name: string(root), Password: "guess"}
 	repeat(ctx, 4000, func() {
-		_, err := pb.NewAuthClient(a.conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: string(root), Password: "guess"})
+		_, err := pb.NewAuthClient(a.conn).Authenticate(ctx, request)
 		a.note(err)
 	})
 }
@@ -96,7 +97,8 @@ func (a *attacker) openCalls(conn net.Conn, calls int, method string, data []byt
 	finished := len(data) >= grpcHeaderBytes && int(binary.BigEndian.Uint32(data[1:])) == len(data)-grpcHeaderBytes
 	for call := 0; call < calls && err == nil; call++ {
 		stream := uint32(2*call + 1)
-		err = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+		headers := http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true}
+		err = framer.WriteHeaders(headers)
 		for rest := data; len(rest) > 0 && err == nil; {
 			n := min(len(rest), frameBytes)
 			err = framer.WriteData(stream, finished && n == len(rest), rest[:n])

@@ -60,7 +60,8 @@ type culpritTracker struct {
 
 func newCulpritTracker(cfg Config, out io.Writer) *culpritTracker {
 	return &culpritTracker{
-		path: filepath.Join(cfg.DataDir, applyingName), out: out, before: cfg.BeforeCommand, lastReplayed: math.MaxUint64,
+		path: filepath.Join(cfg.DataDir, applyingName), out: out, before: cfg.BeforeCommand,
+		lastReplayed: math.MaxUint64,
 	}
 }
 

@@ -156,7 +156,8 @@ func TestAFloodOfStubsCostsOnlyItsUser(t *testing.T) {
 	for n := range uint64(maxKeptBytes/resultOverhead + maxStubs + 10) {
 		flooder.send(s, failingPut, firstFlooded+n%8, 1+n, 0)
 	}
-	if result, _ := victim.send(s, huge, 7, 1, 0); result.Err != api.ErrResultDropped || s.sessions.stubs.len > maxStubs {
+	result, _ := victim.send(s, huge, 7, 1, 0)
+	if result.Err != api.ErrResultDropped || s.sessions.stubs.len > maxStubs {
 		t.Errorf("the retry got %v, with %d stubs", result.Err, s.sessions.stubs.len)
 	}
 	if result, ran := victim.send(s, smallPut, 6, 1, 0); !ran {
