@@ -24,6 +24,9 @@ A heap finds the heaviest user. None of that is exported: it follows from the se
 becomes everyone's, since it may come back with a new ID. And a session that another user has reopened does not lend its lower floor.
 Giving up the highest sequence number used to forget the session, which was a second way to raise everyone's floor.
 
+**A wrong guess** was that old checkpoints only had to stay readable. After an upgrade each replica replays the old log from a different
+checkpoint, so old entries must also be applied by the old rules. Each new entry therefore says that it divides the limits.
+
 **What remains** is in [security.md](../docs/security.md). Without users, bounded memory cannot both refuse every old copy and admit every old first
 write, when a flooder looks like any other client. Also, a user whose oldest stub is in a door's lent session makes that session give up its lower numbers.
 Another's write is then refused as forgotten only if it was lost and sent again while 262,144 stubs went by.

@@ -139,6 +139,7 @@ func (r *Replica) proposeBatches() {
 func (r *Replica) propose(e *wire.Entry) {
 	o := &r.office
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
+	e.DivideSessions = true
 	e.MaxCost = r.limits.MaxCost
 	size := e.SizeVT()
 	o.encoded = slices.Grow(o.encoded[:0], size)[:size]

@@ -24,7 +24,7 @@ func (s *Store) SetAuth(state *auth.State) { s.auth = state }
 func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal error) Result {
 	owner := user.ID()
 	switch {
-	case lent:
+	case lent && (s.auth.Enabled() || !s.sessions.undivided):
 		// Even a refusal is kept: the client could not tell a later copy's result from the first's.
 		owner = doorOwner
 	case refusal == rpctypes.ErrGRPCPermissionDenied && c.Session != 0:

@@ -70,6 +70,9 @@ func entryOf(commands ...*api.Command) *wire.Entry {
 
 // apply runs an entry as the store's next, and returns the last result.
 func apply(s *Store, e *wire.Entry) (last Result) {
+	if e != nil {
+		e.DivideSessions = true
+	}
 	s.Apply(s.index+1, 1, e, func(_ *wire.Batch, _ int, r Result) { last = r })
 	return last
 }

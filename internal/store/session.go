@@ -52,6 +52,9 @@ type sessions struct {
 	owners     ledger[heldSessions]
 	keptPayers ledger[heldResults]
 	stubPayers ledger[heldResults]
+	// undivided says that the latest entry is from before the limits were divided. Under such an entry
+	// the oldest of all goes first, and nobody is charged.
+	undivided bool
 
 	// The rest may differ between replicas.
 	usedSince int64          // no session has been idle for longer
@@ -170,7 +173,7 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 	}
 	ss.uses++
 	ss.hash -= s.hash()
-	ss.setOwner(s, s.nextOwner(owner, users, clock))
+	ss.setOwner(s, ss.nextOwner(s, owner, users, clock))
 	s.use, s.lastUsed, s.minBorn = ss.uses, clock, minBorn
 	s.maxBorn, s.lowest = max(s.maxBorn, c.Born), max(s.lowest, c.LowestUnanswered)
 	ss.hash += s.hash()
@@ -190,6 +193,9 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 // keep records the result of an admitted command. It releases spilled results only
 // afterwards, because a tree that is emptied has to be allocated again.
 func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Result) {
+	if ss.undivided {
+		payer = 0
+	}
 	ss.releaseInline(s)
 	switch {
 	case result.Err == nil && ss.addInline(s, sequence, result.Body):
@@ -209,13 +215,13 @@ func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Resul
 		ss.giveUp(s, first)
 	}
 	for ss.keptBytes > maxKeptBytes {
-		n := ss.keptPayers.heaviest().held.first.item
+		n := ss.firstToGo(&ss.kept, &ss.keptPayers)
 		stub := outcome{session: n.item.session, sequence: n.item.sequence, payer: n.item.payer, stub: true}
 		ss.unlist(n)
 		ss.spill(stub)
 	}
 	for ss.stubs.len > maxStubs {
-		oldest := &ss.stubPayers.heaviest().held.first.item.item
+		oldest := &ss.firstToGo(&ss.stubs, &ss.stubPayers).item
 		ss.giveUp(oldest.session, oldest.sequence)
 	}
 }
@@ -243,6 +249,10 @@ func (ss *sessions) giveUp(s *session, sequence uint64) {
 // close drops all of a session's results, and refuses every command that is as old as any of its own.
 // It raises no floor but the session's.
 func (ss *sessions) close(s *session) {
+	if ss.undivided {
+		ss.forget(s)
+		return
+	}
 	ss.willChange(s)
 	ss.dropResults(s)
 	ss.hash -= s.hash()

@@ -178,11 +178,11 @@ func (ss *sessions) setOwner(s *session, owner uint32) {
 }
 
 // nextOwner says whose a session is once a sender has used it at a logged time.
-func (s *session) nextOwner(sender uint32, users *auth.State, clock int64) uint32 {
+func (ss *sessions) nextOwner(s *session, sender uint32, users *auth.State, clock int64) uint32 {
 	switch {
 	case sender != 0:
 		return sender
-	case s.owner.number() != 0:
+	case s.owner.number() != 0, ss.undivided:
 		return s.owner.party()
 	case users.Enabled():
 		return strangerOwner
@@ -192,10 +192,18 @@ func (s *session) nextOwner(sender uint32, users *auth.State, clock int64) uint3
 	return s.owner.party()
 }
 
+// firstToGo returns the oldest kept result, or stub, of whoever has the most. There must be one.
+func (ss *sessions) firstToGo(all *queue[outcome], payers *ledger[heldResults]) *node[outcome] {
+	if ss.undivided {
+		return all.first
+	}
+	return payers.heaviest().held.first.item
+}
+
 // crowdOut forgets the least recently used session of whoever has the most.
 func (ss *sessions) crowdOut(users *auth.State) {
 	a := ss.owners.heaviest()
-	if a == nil {
+	if a == nil || ss.undivided {
 		ss.forget(ss.table.oldest())
 		return
 	}

@@ -162,6 +162,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		defer s.assertApplied(s.counters)
 	}
 	s.index, s.term, s.position = index, term, 0
+	s.sessions.undivided = !e.GetDivideSessions()
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()

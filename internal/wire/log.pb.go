@@ -36,6 +36,9 @@ type Entry struct {
 	NoSpace bool `protobuf:"varint,43,opt,name=no_space,json=noSpace,proto3" json:"no_space,omitempty"`
 	// The most keys that the ranges of one command may cover. Zero means any number.
 	MaxWriteKeys int64 `protobuf:"varint,44,opt,name=max_write_keys,json=maxWriteKeys,proto3" json:"max_write_keys,omitempty"`
+	// The limits on sessions and kept results are divided by user. Every leader now sets this. Entries
+	// from before must still be applied as they were then, or replicas would differ after an upgrade.
+	DivideSessions bool `protobuf:"varint,52,opt,name=divide_sessions,json=divideSessions,proto3" json:"divide_sessions,omitempty"`
 	// The most that one command may cost, in the store's units, and the budget for the excess cost of
 	// all the entry's commands. Zero means that there are no limits on cost.
 	MaxCost       int64 `protobuf:"varint,47,opt,name=max_cost,json=maxCost,proto3" json:"max_cost,omitempty"`
@@ -113,6 +116,13 @@ func (x *Entry) GetMaxWriteKeys() int64 {
 		return x.MaxWriteKeys
 	}
 	return 0
+}
+
+func (x *Entry) GetDivideSessions() bool {
+	if x != nil {
+		return x.DivideSessions
+	}
+	return false
 }
 
 func (x *Entry) GetMaxCost() int64 {
@@ -655,14 +665,15 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x8b\x02\n" +
+	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xb4\x02\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
 	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12/\n" +
 	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
-	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\x12\x19\n" +
+	"\x0emax_write_keys\x18, \x01(\x03R\fmaxWriteKeys\x12'\n" +
+	"\x0fdivide_sessions\x184 \x01(\bR\x0edivideSessions\x12\x19\n" +
 	"\bmax_cost\x18/ \x01(\x03R\amaxCost\"\xa3\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +

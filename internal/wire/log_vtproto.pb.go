@@ -52,6 +52,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DivideSessions {
+		i--
+		if m.DivideSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MaxCost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCost))
 		i--
@@ -633,6 +645,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.MaxCost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxCost))
 	}
+	if m.DivideSessions {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1078,6 +1093,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivideSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DivideSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
