@@ -43,7 +43,7 @@ type door struct {
 	room, renewalRoom *share.Ledger
 
 	calls     map[identity]*call // the unanswered writes
-	waiting   []*call            // for the next batch
+	waiting   writeQueue         // for the next batch
 	renewals  []*call            // for the next batch, whatever the window
 	costly    *pace.Queue[*call] // deferred by the store, reads included
 	sentBytes int                // in sent
@@ -158,8 +158,8 @@ func (r *Replica) reviewAdmission() {
 	if !surging {
 		return
 	}
-	if len(d.waiting) > 0 {
-		d.admission.queuedInSurge(r.now-d.waiting[0].takenAt, r.now)
+	if d.waiting.len() > 0 {
+		d.admission.queuedInSurge(r.now-d.waiting.peek().takenAt, r.now)
 	}
 	refusing := 0
 	for _, p := range r.peers {
@@ -213,7 +213,7 @@ func (r *Replica) takeWrite(c *call) {
 	if d.calls[id] = c; c.isRenewal() {
 		d.renewals = append(d.renewals, c)
 	} else {
-		d.waiting = append(d.waiting, c)
+		d.waiting.push(c)
 	}
 }
 
@@ -324,7 +324,7 @@ func (r *Replica) resendBatches(n int) {
 	}
 	clear(d.sent[:n])
 	if d.sent = d.sent[n:]; len(again) > 0 {
-		d.waiting = append(again, d.waiting...)
+		d.waiting.pushFront(again)
 	}
 }
 
@@ -356,7 +356,7 @@ func (r *Replica) windowOpen() bool {
 }
 
 func (r *Replica) canForward() bool {
-	return len(r.door.renewals) > 0 || len(r.door.waiting) > 0 && r.windowOpen()
+	return len(r.door.renewals) > 0 || r.door.waiting.len() > 0 && r.windowOpen()
 }
 
 // spacing is the least time between two batches, entries or read rounds.
@@ -369,22 +369,23 @@ func (r *Replica) forward() {
 	d := &r.door
 	d.number++
 	d.sentAt = r.now
-	room := min(len(d.renewals)+len(d.waiting), 256)
+	room := min(len(d.renewals)+d.waiting.len(), 256)
 	batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: make([]*api.Command, 0, room)}
 	batch.CostAllowance = r.ordinaryAllowance()
 	sent := sentBatch{number: d.number, calls: make([]*call, 0, room)}
-	take := func(queue []*call) (rest []*call) {
-		n := 0
-		for ; n < len(queue) && sent.bytes < r.limits.BatchBytes; n++ {
-			if c := queue[n]; !r.expireWrite(c) {
-				batch.Commands, c.forwarded = append(batch.Commands, c.Command), true
-				sent.calls, sent.bytes = append(sent.calls, c), sent.bytes+callBytes(c.Call)
-			}
+	take := func(c *call) {
+		if !r.expireWrite(c) {
+			batch.Commands, c.forwarded = append(batch.Commands, c.Command), true
+			sent.calls, sent.bytes = append(sent.calls, c), sent.bytes+callBytes(c.Call)
 		}
-		return slices.Delete(queue, 0, n)
 	}
-	if d.renewals = take(d.renewals); r.windowOpen() {
-		d.waiting = take(d.waiting)
+	n := 0
+	for ; n < len(d.renewals) && sent.bytes < r.limits.BatchBytes; n++ {
+		take(d.renewals[n])
+	}
+	d.renewals = slices.Delete(d.renewals, 0, n)
+	for open := r.windowOpen(); open && d.waiting.len() > 0 && sent.bytes < r.limits.BatchBytes; {
+		take(d.waiting.pop())
 	}
 	r.sendBatch(batch, sent)
 }
@@ -441,7 +442,8 @@ func (r *Replica) expireWrite(c *call) bool {
 
 func (r *Replica) expireWrites() {
 	d := &r.door
-	d.waiting, d.renewals = slices.DeleteFunc(d.waiting, r.expireWrite), slices.DeleteFunc(d.renewals, r.expireWrite)
+	d.waiting.deleteFunc(r.expireWrite)
+	d.renewals = slices.DeleteFunc(d.renewals, r.expireWrite)
 	d.costly.Sweep(r.now, func(c *call) bool { return c.write && r.expireWrite(c) })
 	for i := range d.sent {
 		b := &d.sent[i]

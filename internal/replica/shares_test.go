@@ -38,3 +38,20 @@ func TestOneUserCannotTakeEveryPlaceForLongReads(t *testing.T) {
 		t.Errorf("one user has %d places, and another gets none", len(q.long))
 	}
 }
+
+func TestPartiesTakeTurnsAtABatch(t *testing.T) {
+	var q writeQueue
+	write := func(user uint32) *call { return &call{Call: &service.Call{Party: share.User(user)}} }
+	first, other, lost := write(1), write(2), write(1)
+	q.push(first)
+	for range 1000 {
+		q.push(write(1))
+	}
+	q.push(other)
+	q.pushFront([]*call{lost})
+	for i, want := range []*call{lost, first, other} {
+		if q.peek() != want || q.pop() != want {
+			t.Errorf("the wrong write is in place %d", i)
+		}
+	}
+}

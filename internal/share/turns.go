@@ -65,6 +65,9 @@ func (t *Turns[T]) Pop() T {
 	return item
 }
 
+// Peek returns what Pop would.
+func (t *Turns[T]) Peek() T { return t.order.peek().order.peek().items.peek() }
+
 // DeleteFunc removes the items for which unwanted returns true. That must not use the queue.
 func (t *Turns[T]) DeleteFunc(unwanted func(T) bool) {
 	t.order.deleteFunc(func(party *partyLine[T]) bool {
@@ -102,6 +105,13 @@ func (f *fifo[T]) push(item T) {
 	} else {
 		f.rest = append(f.rest, item)
 	}
+}
+
+func (f *fifo[T]) peek() T {
+	if f.hasFirst {
+		return f.first
+	}
+	return f.rest[0]
 }
 
 func (f *fifo[T]) pop() (item T) {
