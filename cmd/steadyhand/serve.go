@@ -68,9 +68,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				cfg.Log.Warn(note)
 			}
 
-			go heap.Manage(cmd.Context(), cfg.Budget.GarbageBytes)
-			cfg.StoreBytes = new(atomic.Int64)
-			go heap.Limit(cmd.Context(), func() int64 { return cfg.Budget.RuntimeLimit(cfg.StoreBytes.Load()) })
+			cfg.StoreBytes = manageMemory(cmd.Context(), cfg.Budget)
 			return run(cmd.Context(), cfg)
 		},
 	}
@@ -146,4 +144,12 @@ func dataFolder(given, name string) (string, error) {
 		return "", fmt.Errorf("%s holds etcd's data; import a snapshot of it into another --data-dir (see steadyhand snapshot --help)", etcds)
 	}
 	return cmp.Or(given, name+".steadyhand"), nil
+}
+
+// manageMemory paces and limits the heap until ctx ends. The store's size must be kept in the result.
+func manageMemory(ctx context.Context, plan budget.Plan) *atomic.Int64 {
+	storeBytes := new(atomic.Int64)
+	go heap.Manage(ctx, plan.GarbageBytes)
+	go heap.Limit(ctx, func() int64 { return plan.RuntimeLimit(storeBytes.Load()) })
+	return storeBytes
 }

@@ -28,16 +28,18 @@ const (
 	fullInboxBytes   = 32 << 20
 	fullUnsentBytes  = 100 << 20
 	fullFrameBytes   = 48 << 20
-	fullHeldBytes    = 128 << 20
+	fullLoginBytes   = 64 << 20
+	fullHeldBytes    = 64 << 20
 	fullSlackBytes   = 128 << 20
 	leastSlackBytes  = 16 << 20
 
 	// These are fractions of the budget, since a larger state has larger responses and more watchers.
 	responseShare = 16 // the responses of long reads, while they are built
-	etcdShare     = 16 // requests and responses in the connections of etcd's clients
-	callShare     = 64 // their open calls
+	etcdShare     = 13 // all that calls over gRPC and JSON hold
 	eventShare    = 32 // watch events
 	watcherShare  = 64
+	streamShare   = 128 // native clients' watch streams, of streamBytes each
+	streamBytes   = 512
 
 	// leastGarbageShare is the fraction of GarbageBytes that is left when every queue is full.
 	leastGarbageShare = 8
@@ -55,8 +57,10 @@ type Plan struct {
 	InboxBytes, UnsentBytes int
 	// FrameBytes bounds native clients' large requests while they arrive.
 	FrameBytes int
-	// EtcdBytes bounds the messages that etcd's clients' connections hold, and EtcdCallBytes their calls.
-	EtcdBytes, EtcdCallBytes int
+	// EtcdBytes bounds what calls over gRPC and JSON hold, and LoginBytes the logins in hand.
+	EtcdBytes, LoginBytes int
+	// WatchStreams is how many native clients may have together.
+	WatchStreams int
 }
 
 // Wishes are an operator's figures.
@@ -86,9 +90,11 @@ func Share(w Wishes) (Plan, error) {
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	p.FrameBytes = shrink(fullFrameBytes)
 	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
-	p.EtcdBytes, p.EtcdCallBytes = int(p.Total/etcdShare), int(p.Total/callShare)
+	p.EtcdBytes, p.LoginBytes = int(p.Total/etcdShare), shrink(fullLoginBytes)
+	p.WatchStreams = int(p.Total / streamShare / streamBytes)
 	l.Watches.EventBytes, l.Watches.WatcherBytes = int(p.Total/eventShare), int(p.Total/watcherShare)
-	l.Memory.HeldBytes, l.Memory.SlackBytes = int64(shrink(fullHeldBytes)), int64(max(shrink(fullSlackBytes), leastSlackBytes))
+	l.Memory.HeldBytes = int64(shrink(fullHeldBytes))
+	l.Memory.SlackBytes = int64(max(shrink(fullSlackBytes), leastSlackBytes))
 	if w.MaxCommandCost != 0 && w.MaxCommandCost < l.MaxCost {
 		return Plan{}, fmt.Errorf("--max-command-cost must be at least %d MiB, or some valid requests could never run", l.MaxCost>>20)
 	}
@@ -114,9 +120,9 @@ func (p Plan) reserved() int64 {
 		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
 	}
 	calls := l.DoorBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
-	bursts := p.EtcdBytes + p.EtcdCallBytes + l.Watches.EventBytes
+	bursts := p.EtcdBytes + p.LoginBytes + l.Watches.EventBytes
 	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)
-	heap := log + calls + garbage + l.ResponseBytes + l.Watches.WatcherBytes
+	heap := log + calls + garbage + l.ResponseBytes + l.Watches.WatcherBytes + p.WatchStreams*streamBytes
 	return fixedBytes + int64(heap) + p.pastBytes() + l.Memory.SlackBytes
 }
 

@@ -50,9 +50,10 @@ func TestEverythingFullFitsTheBudget(t *testing.T) {
 		if l.StateBytes+l.HistoryBytes*5/4+l.Memory.HeldBytes > l.Memory.ArenaBytes {
 			t.Errorf("%d: a full store does not fit its arena: %+v", total, l)
 		}
-		live := l.TailBytes + 4*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.DoorBytes + 2*l.RenewalBytes +
-			2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.EtcdCallBytes + l.ResponseBytes +
-			l.Watches.EventBytes + l.Watches.WatcherBytes + fixedBytes - programBytes
+		live := l.TailBytes + 4*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.DoorBytes + l.RenewalBytes*3/2 +
+			2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.LoginBytes + l.ResponseBytes +
+			l.Watches.EventBytes + l.Watches.WatcherBytes + p.FrameBytes + p.WatchStreams*streamBytes +
+			fixedBytes - programBytes
 		limit := p.RuntimeLimit(arena)
 		if int64(live) >= limit || limit+arena+programBytes > total || p.RuntimeLimit(total) < limit/2 {
 			t.Errorf("%d: the heap has %d live under a limit of %d, beside an arena of %d", total, live, limit, arena)

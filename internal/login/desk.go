@@ -71,6 +71,11 @@ type Desk struct {
 	running sync.WaitGroup
 }
 
+// LimitBytes replaces deskBytes, and maxWaiting in proportion. It must come before any call.
+func (d *Desk) LimitBytes(bytes int) {
+	d.room, d.passwords.waiting = share.NewLimit(int64(bytes)), share.NewLimit(int64(bytes/callOverhead/2))
+}
+
 // NewDesk returns a desk, which must be closed.
 func NewDesk(r Replica, cfg Config) *Desk {
 	d := &Desk{replica: r, tokenLife: time.Duration(cmp.Or(cfg.TokenSeconds, 300)) * time.Second, passwords: newPasswords(cfg.BcryptCost)}

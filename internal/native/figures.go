@@ -6,7 +6,7 @@ import "github.com/quarrystone/steadyhand/internal/service"
 func (s *Server) Queues() []service.Queue {
 	return []service.Queue{
 		service.Bytes("native_unsent", s.unsentBytes.Load(), s.unsentRoom.Capacity()),
-		service.Items("native_watch_streams", s.streams.Total(), totalStreams),
+		service.Items("native_watch_streams", s.streams.Total(), s.streams.Capacity()),
 		service.Bytes("native_large_frames", s.frameRoom.Total(), s.frameRoom.Capacity()),
 	}
 }

@@ -100,6 +100,9 @@ func (s *Server) LimitUnsent(bytes int) { s.unsentRoom = share.NewLimit(2 * int6
 // LimitFrames sets how much of large frames may be arriving at once. Call it before ServeConn.
 func (s *Server) LimitFrames(bytes int) { s.frameRoom = share.NewLimit(int64(bytes)) }
 
+// LimitAllStreams replaces totalStreams. It must come before ServeConn.
+func (s *Server) LimitAllStreams(n int) { s.streams = share.NewLimit(int64(n)) }
+
 // LimitStreams replaces the limit on one connection's watches, unless n is 0. It must come before ServeConn.
 func (s *Server) LimitStreams(n int) { s.limits.streams = cmp.Or(n, s.limits.streams) }
 

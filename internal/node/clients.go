@@ -18,6 +18,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(n, n.log)
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)
 	nativeServer.LimitFrames(n.cfg.Budget.FrameBytes)
+	nativeServer.LimitAllStreams(n.cfg.Budget.WatchStreams)
 	nativeServer.TrustRelays(n.cfg.RelayNetworks)
 	nativeServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)

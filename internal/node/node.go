@@ -88,6 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
+	n.logins.LimitBytes(cfg.Budget.LoginBytes)
 	n.readiness = newReadiness(n.log)
 	defer n.logins.Close()
 	if n.keys, err = cfg.loadKeys(cluster); err != nil {

@@ -63,10 +63,11 @@ func (s *Store) defragment(budget int) (more bool) {
 	}
 	for budget > 0 {
 		inPage := d.page != 0 && a.pages[d.page].draining
+		copiedEnough := d.page == 0 || len(s.readings) == 0 || d.staleBytes > s.limits.SlackBytes/4
 		switch {
 		case inPage:
 			budget -= s.drainPage(budget)
-		case len(d.drained) > 0 && (d.freeing || d.page == 0 || len(s.readings) == 0 || d.staleBytes > s.limits.SlackBytes/4):
+		case len(d.drained) > 0 && (d.freeing || copiedEnough):
 			d.freeing = true
 			d.readers = slices.DeleteFunc(d.readers, func(r *Reading) bool { return r.done })
 			if len(d.readers) > 0 {

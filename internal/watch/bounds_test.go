@@ -177,7 +177,8 @@ func TestARevisionThatCanNeverFitEndsOnlyAWatchWithoutFragments(t *testing.T) {
 	r.delete("k/", "k0")
 	r.run(func() {})
 	last := whole.responses[len(whole.responses)-1]
-	if !last.Canceled || last.CompactRevision != r.store.Revision()+1 || !strings.Contains(last.CancelReason, "fragments") {
+	if !last.Canceled || last.CompactRevision != r.store.Revision()+1 ||
+		!strings.Contains(last.CancelReason, "fragments") {
 		t.Errorf("the watch without fragments got %d events, and the reason %q", len(last.Events), last.CancelReason)
 	}
 	if got, _ := summarise(pieces.take()); len(got) != 10 {

@@ -200,7 +200,8 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			}
 			c.Close()
 		}
-		if len(w.lanes)+w.holds.Len()+w.eventBytes+int(w.watcherBytes.Total())+w.streams.Len()+w.asking.Len()+w.periodic.Len() != 0 {
+		held := len(w.lanes) + w.holds.Len() + w.eventBytes + int(w.watcherBytes.Total())
+		if held+w.streams.Len()+w.asking.Len()+w.periodic.Len() != 0 {
 			t.Fatalf("closed streams left something in the hub")
 		}
 	})

@@ -253,7 +253,8 @@ func BenchmarkPump(b *testing.B) {
 			for b.Loop() {
 				r.put("k/2500x/key", 1024)
 				start := time.Now()
-				r.Pump(0, 1000)
+				for r.Pump(0, 1000) {
+				}
 				pumping += time.Since(start)
 				r.store.Tidy(10)
 			}
