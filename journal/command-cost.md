@@ -38,3 +38,4 @@ another door may hold a copy.
 
 - Renewals were at first exempt from rationing, so as never to cost a lease. With 200 permissions over one lease's keys, a hundred of them in an entry
   had an excess of 44 million units. They now wait their turn like any costly command, and are only exempt from refusal.
+- A delete went through the deleted keys in its range: five of them in a transaction of 146 bytes took 11 ms, free of charge. It now skips them.

@@ -222,9 +222,10 @@ func (r *recipe) command(s *Store) *api.Command {
 	return command(r.transaction(s))
 }
 
-// A usage is what something really took, as the runtime and the kernel count it.
+// A usage is what something really took, as the runtime, the kernel and the table count it.
 type usage struct {
 	heap, arena int64
+	scanned     int64
 	time        time.Duration
 }
 
@@ -244,12 +245,13 @@ func measure(s *Store, work func()) usage {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	u := usage{arena: -arena(), time: -threadTime()}
+	u := usage{arena: -arena(), scanned: -s.scanned, time: -threadTime()}
 	work()
 	u.time += threadTime()
 	runtime.ReadMemStats(&after)
 	u.heap = int64(after.TotalAlloc - before.TotalAlloc)
 	u.arena += arena()
+	u.scanned += s.scanned
 	return u
 }
 
@@ -282,7 +284,7 @@ func runRecipe(t *testing.T, data []byte) (found *finding) {
 	judge := func(what string, u usage, cost int64) {
 		cost += slackCost
 		text := fmt.Sprintf("%s of %v in %d bytes took %+v (%v) for a cost of %d", what, c.Op, len(c.Body), u, u.time, cost)
-		if u.heap > heapPerUnit*cost || u.arena > arenaPerUnit*cost {
+		if u.heap > heapPerUnit*cost || u.arena > arenaPerUnit*cost || u.scanned*visitCost > cost {
 			found = &finding{text: text}
 		} else if u.time > time.Duration(cost)*timePerUnit && found == nil {
 			found = &finding{text: text, timeOnly: true}
@@ -333,22 +335,22 @@ func runRecipe(t *testing.T, data []byte) (found *finding) {
 // charged, or whose charge passes the limits. Time is judged only while fuzzing, and only if it is
 // too long three times running.
 func FuzzCost(f *testing.F) {
-	for _, seed := range [][]byte{
-		// key and value size, versions, puts, leases, deleted, compacted, roles (and spans); copies; the command
-		{0, 3, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 2},                   // puts that copy old values
-		{0, 3, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 3},       // a deep, large response
-		{0, 0, 0, 2, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 1, 0, 4},             // counts over deleted keys
-		{0, 0, 0, 2, 0, 3, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 1, 0, 0, 0, 1, 0, 4},             // the same at a revision
-		{0, 0, 0, 2, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 0, 0, 4},                // puts on a large lease
-		{0, 0, 0, 2, 1, 0, 0, 2, 1, 2, 2, 0},                                                       // its renewals
-		{0, 0, 0, 2, 3, 0, 0, 1, 0, 0, 2, 2},                                                       // a list of leases
-		{0, 2, 0, 1, 0, 0, 0, 0, 0, 1, 0, 1, 0, 0, 0, 1, 4},                                        // a sort by long values
-		{0, 2, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 2},                                              // comparisons of them
-		{0, 0, 0, 0, 0, 0, 0, 0, 0, 3, 3, 1, 2, 1, 1},                                              // one member repeated
-		{0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 4},             // old versions
-		{0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 1, 0, 0, 1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, // reading its own put
+	// Each seed has the choices for the state, and then those for the commands.
+	for _, seed := range [][2][]byte{
+		{{0, 3, 0, 0, 0, 0, 0, 0}, {2, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 1}},             // copies of old values
+		{{0, 3, 0, 0, 0, 0, 0, 0}, {1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 3}}, // a deep response
+		{{0, 0, 0, 2, 0, 3, 0, 0}, {0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 1, 0, 4}},       // counts of deleted keys
+		{{0, 0, 0, 2, 0, 3, 1, 0}, {0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 1, 0, 0, 0, 1, 0, 4}},       // the same at a revision
+		{{0, 0, 0, 2, 0, 3, 0, 0}, {0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 1}},                         // deleting them again
+		{{0, 0, 0, 2, 1, 0, 0, 1, 0}, {0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 0, 0, 4}},          // puts on a large lease
+		{{0, 0, 0, 2, 1, 0, 0, 2, 1}, {2, 2, 0}},                                                 // its renewals
+		{{0, 0, 0, 2, 3, 0, 0, 1, 0}, {0, 2, 2}},                                                 // a list of leases
+		{{0, 2, 0, 1, 0, 0, 0, 0}, {0, 1, 0, 1, 0, 0, 0, 1, 4}},                                  // a sort by long values
+		{{0, 2, 0, 1, 0, 0, 0, 0}, {0, 0, 0, 1, 1, 1, 2}},                                        // comparisons of them
+		{{0, 0, 0, 0, 0, 0, 0, 0}, {0, 3, 3, 1, 2, 1, 1}},                                        // one member repeated
+		{{0, 0, 2, 1, 0, 0, 0, 0}, {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 4}},       // old versions
 	} {
-		f.Add(seed)
+		f.Add(append(seed[0], seed[1]...))
 	}
 	fuzzing := flag.Lookup("test.fuzz").Value.String() != ""
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -71,6 +71,8 @@ type table struct {
 	liveKeys  int64
 	liveBytes int64
 	liveHash  uint64 // sum over the keys that exist
+
+	scanned int64 // entries that each has visited, deleted or not; tests of cost read it
 }
 
 // An attachment is the list of a lease's entries, which is never empty.
@@ -138,6 +140,7 @@ func (t *table) each(key, end []byte, visit func(e ref) bool) {
 		return
 	}
 	t.byKey.ascend(key, func(e ref) bool {
+		t.scanned++
 		return (unbounded(end) || bytes.Compare(t.entry(e).key(), end) < 0) && visit(e)
 	})
 }

@@ -193,7 +193,7 @@ func (w *writer) deleteRange(o *operation) {
 	s := w.Store
 	var victims []*record
 	var deleted int64
-	s.each(o.key, o.end, func(e ref) bool {
+	s.eachLive(o.key, o.end, func(e ref) bool {
 		if old := s.live(e); old != nil {
 			if o.prevKV {
 				victims = append(victims, old)
