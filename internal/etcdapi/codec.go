@@ -42,6 +42,24 @@ func unmarshal(data []byte, into any) error {
 	return fmt.Errorf("cannot decode a %T", into)
 }
 
+// maxFields is far more than any request that this package decodes has.
+const maxFields = 256
+
+var errTooManyFields = status.Errorf(codes.InvalidArgument, "steadyhand: the request has more than %d fields", maxFields)
+
+// hasFewFields guards against a field that is repeated a million times, each of which would be decoded into
+// a struct of its own. A malformed message passes, for the decoder to report.
+func hasFewFields(message []byte) bool {
+	for range maxFields {
+		_, _, n := protowire.ConsumeField(message)
+		if n < 0 {
+			return true
+		}
+		message = message[n:]
+	}
+	return len(message) == 0
+}
+
 // withHeader completes a response, which is body followed by rest.
 func (s *Server) withHeader(body, rest []byte) encoded {
 	st, _ := s.backend.Status()

@@ -33,6 +33,7 @@ func (s *Server) submit(ctx context.Context, command *api.Command) <-chan servic
 	command.Credential = credentialOf(ctx)
 	call := &service.Call{
 		Command: command,
+		Party:   service.PartyOf(s.backend, command, AddressOf(ctx)),
 		Client:  clientOf(ctx),
 		Done:    func(a service.Answer) { answer <- a },
 	}

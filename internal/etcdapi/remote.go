@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -46,7 +47,11 @@ func (g *generation) offer(name string, m method) transport.Method {
 		}
 		return s.SendMsg(response)
 	}
-	return transport.Method{Streaming: m.stream != nil, Start: func(s *transport.Stream) {
+	cost := handlerBytes
+	if _, ok := m.service.(*locks.Service); ok {
+		cost = lockHandlerBytes
+	}
+	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Start: func(s *transport.Stream) {
 		go func() {
 			defer g.contain(s.Finish)
 			ctx := s.NewContext()
@@ -89,6 +94,9 @@ func (s remoteStream) RecvMsg(m any) error {
 	if err != nil {
 		return err
 	}
+	if _, decoded := m.(proto.Message); decoded && !hasFewFields(data) {
+		return errTooManyFields
+	}
 	return unmarshal(data, m)
 }
 
@@ -109,7 +117,10 @@ func (g *generation) startCommand(op api.Op, s *transport.Stream) {
 	body, err := s.Recv()
 	c := &remoteCommand{command: api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}, generation: g, stream: s}
 	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
-	c.Call = service.Call{Command: &c.command, Client: clientOf(ctx), Done: c.done}
+	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, Done: c.done}
+	if op == api.Op_OP_AUTHENTICATE {
+		c.Party = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
+	}
 	if err == nil && c.write {
 		err = identify(ctx, &c.command)
 	}
@@ -176,8 +187,13 @@ func (c *remoteCommand) done(a service.Answer) {
 	c.stream.Reply(head, rest)
 }
 
-// needsNoQuorum reports whether a command is made only of serializable reads.
+// needsNoQuorum reports whether a command is made only of serializable reads. It runs on the poller, so it
+// does not decode a long one, which is then treated like any command that needs a quorum.
 func needsNoQuorum(op api.Op, body []byte) bool {
+	const longestBytes = 32 << 10
+	if len(body) > longestBytes {
+		return false
+	}
 	var read pb.RangeRequest
 	if op == api.Op_OP_RANGE {
 		return proto.Unmarshal(body, &read) == nil && read.Serializable

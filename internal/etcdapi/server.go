@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -26,8 +27,7 @@ const (
 	// the backend's error, which clients recognise, and not gRPC's.
 	maxMessageBytes   = service.MaxRequestBytes + 512<<10
 	maxStreamsPerConn = 16384
-	maxConnBytes      = 256 << 20
-	maxTotalBytes     = 512 << 20
+	callStall         = time.Minute
 	writeStall        = 30 * time.Second
 )
 
@@ -44,10 +44,11 @@ type Server struct {
 	// inquiries never retires, and has no connections. It answers a local call for the status.
 	inquiries *generation
 
-	ctx     context.Context // ends with Close
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	sinks   sync.Map // the keys are the open streams' *watchSink
+	ctx      context.Context // ends with Close
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	sinks    sync.Map     // the keys are the open streams' *watchSink
+	backlogs *share.Limit // of those sinks
 
 	mu      sync.Mutex
 	limits  transport.Limits
@@ -59,8 +60,10 @@ type Server struct {
 // NewServer returns a server whose stance is Welcoming. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: transport.Limits{
-		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, ConnBytes: maxConnBytes, TotalBytes: maxTotalBytes, WriteStall: writeStall,
+		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
+	s.limits.Strangers, s.limits.Identify = new(share.Allowance), s.holderOf
+	s.LimitMemory(defaultMemoryBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })

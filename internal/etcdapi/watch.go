@@ -19,6 +19,9 @@ const (
 	// Beyond it the stream's watches fall behind, to catch up from history later, and its
 	// requests are not read.
 	maxWatchBacklogBytes = 512 << 10
+	// backlogStepBytes is the unit in which a backlog is charged to its caller's share. A stream whose
+	// caller has none left falls behind sooner, but can always have one step.
+	backlogStepBytes = 16 << 10
 	// responseOverheadBytes is charged for each response's place in the queue.
 	responseOverheadBytes = 64
 )
@@ -26,10 +29,11 @@ const (
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	leaderLost := g.leader.lostFor(ctx)
-	sink := &watchSink{wake: make(chan struct{}, 1)}
+	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx)}
+	defer sink.close()
 	g.sinks.Store(sink, nil)
 	defer g.sinks.Delete(sink)
-	requests := &watchRequests{stream: g.backend.OpenWatch(sink, credentialOf(ctx), share.Holder{})}
+	requests := &watchRequests{stream: g.backend.OpenWatch(sink, credentialOf(ctx), sink.holder)}
 	defer requests.close()
 	go func() {
 		defer g.contain(sink.End)
@@ -122,13 +126,16 @@ func (r watchResponse) size() int { return len(r.head) + len(r.events) + respons
 
 // A watchSink is the queue between the replica's loop and one stream's sender.
 type watchSink struct {
-	wake chan struct{}
+	wake   chan struct{}
+	limit  *share.Limit
+	holder share.Holder
 
-	mu    sync.Mutex
-	queue []watchResponse
-	bytes int           // queued, or taken and not yet released
-	full  chan struct{} // not nil while over the limit; closed when there is room again
-	end   error
+	mu      sync.Mutex
+	queue   []watchResponse
+	bytes   int           // queued, or taken and not yet released
+	full    chan struct{} // not nil while over the limit; closed when there is room again
+	end     error
+	charged int // to the limit
 }
 
 func (s *watchSink) Send(head, events []byte) (room bool) {
@@ -138,7 +145,8 @@ func (s *watchSink) Send(head, events []byte) (room bool) {
 		s.queue = append(s.queue, r)
 		s.bytes += r.size()
 	}
-	if s.bytes > maxWatchBacklogBytes && s.full == nil {
+	shared := s.settle()
+	if (s.bytes > maxWatchBacklogBytes || !shared) && s.full == nil {
 		s.full = make(chan struct{})
 	}
 	room = s.full == nil
@@ -154,6 +162,27 @@ func (s *watchSink) End(err error) {
 	}
 	s.mu.Unlock()
 	signal(s.wake)
+}
+
+// settle charges the backlog to the holder, and reports whether there was room. It needs s.mu.
+func (s *watchSink) settle() bool {
+	due := min(s.bytes, maxWatchBacklogBytes) / backlogStepBytes * backlogStepBytes
+	switch change := int64(due - s.charged); {
+	case change < 0:
+		s.limit.Release(s.holder, -change)
+	case change > 0 && !s.limit.Take(s.holder, change):
+		return false
+	}
+	s.charged = due
+	return true
+}
+
+// close drops the backlog, and whatever the backend still sends.
+func (s *watchSink) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end, s.queue, s.bytes = errCallerLeft, nil, 0
+	s.settle()
 }
 
 // take returns the queued responses, and the error that follows them if the stream has ended.
@@ -172,7 +201,8 @@ func (s *watchSink) release(batch []watchResponse) (resume bool) {
 	for _, r := range batch {
 		s.bytes -= r.size()
 	}
-	if s.full == nil || s.bytes > maxWatchBacklogBytes/2 {
+	shared := s.settle()
+	if s.full == nil || s.bytes > maxWatchBacklogBytes/2 || !shared {
 		return false
 	}
 	close(s.full)

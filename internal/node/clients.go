@@ -5,13 +5,15 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/native"
 	"github.com/quarrystone/steadyhand/internal/ports"
 )
+
+// callsShare is the fraction of the memory budget that calls over gRPC and JSON may hold.
+const callsShare = 4
 
 // serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.
 func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
@@ -22,10 +24,8 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer.TrustRelays(n.cfg.RelayNetworks)
 	nativeServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)
-	httpServer := &http.Server{
-		Handler: n.httpHandler(etcdServer), ConnContext: gateway.ConnContext,
-		ReadHeaderTimeout: ports.GreetingTimeout, IdleTimeout: time.Minute,
-	}
+	etcdServer.LimitMemory(n.cfg.Budget.Total / callsShare)
+	httpServer := ports.NewHTTPServer(n.httpHandler(etcdServer))
 	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -41,7 +41,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {
 	mux := http.NewServeMux()
 	gateway.AddProbes(mux, n)
-	gateway.AddAPI(mux, etcdServer.Local(), n.cfg.Gateway)
+	gateway.AddAPI(mux, etcdServer, n.cfg.Gateway)
 	n.addDiagnostics(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "steadyhand: "+r.URL.Path+" is not implemented", http.StatusNotImplemented)

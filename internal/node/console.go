@@ -49,13 +49,13 @@ func (n *node) serveConsole() (stop func(), err error) {
 	board.Register(mux, "")
 	gateway.AddProbes(mux, n)
 	n.addDiagnostics(mux)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: ports.GreetingTimeout, IdleTimeout: time.Minute}
+	server := ports.NewHTTPServer(mux)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { board.Follow(ctx, func() console.Look { return console.Look{Report: n.report()} }) })
 	running.Go(func() {
-		ports.Accept(ctx, listeners, ports.ConsoleDescriptors(), nil, func(l net.Listener, socket net.Conn) {
+		ports.Accept(ctx, listeners, ports.ConsoleRoom(), nil, func(l net.Listener, socket net.Conn) {
 			if conn := ports.Handshake(ctx, l, socket); conn != nil {
 				ports.ServeHTTP(server, conn)
 			}

@@ -202,7 +202,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.transport.Run(running) })
 	others.Go(func() { n.backUpOnSchedule(running) })
 	others.Go(func() {
-		ports.Accept(running, peerListeners, ports.PeerDescriptors(), nil, func(l net.Listener, socket net.Conn) {
+		ports.Accept(running, peerListeners, ports.PeerRoom(), nil, func(l net.Listener, socket net.Conn) {
 			if conn := ports.Handshake(running, l, socket); conn != nil {
 				n.servePeer(running, conn)
 			}

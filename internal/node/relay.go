@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
@@ -39,11 +38,11 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	}
 	nativeServer, etcdServer, mux := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log), http.NewServeMux()
 	gateway.AddProbes(mux, r)
-	gateway.AddAPI(mux, etcdServer.Local(), cfg.Gateway)
+	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
 	if cfg.EnablePprof {
 		addProfiles(mux)
 	}
-	httpServer := &http.Server{Handler: mux, ConnContext: gateway.ConnContext, ReadHeaderTimeout: ports.GreetingTimeout, IdleTimeout: time.Minute}
+	httpServer := ports.NewHTTPServer(mux)
 
 	// The relay outlives its servers, so that the calls which they hold are answered.
 	relaying, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -8,11 +8,27 @@ import (
 // reservedDescriptors are kept from clients, for the log, checkpoints and peers.
 const reservedDescriptors = 256
 
-// ConsoleDescriptors is past the clients' limit, so that a crowd of them does not blind the operator.
-func ConsoleDescriptors() uint64 { return clientDescriptors() + reservedDescriptors/8 }
+// A Room is how many connections the ports of one kind may have.
+type Room struct {
+	descriptors uint64 // the first number that they may not hold
+	connections uint64 // which are divided among the addresses that they come from
+}
 
-// PeerDescriptors is past both, so that neither cuts the replica off.
-func PeerDescriptors() uint64 { return clientDescriptors() + reservedDescriptors/4 }
+// ConsoleRoom reaches past the clients' descriptors, so that a crowd of them does not blind the operator.
+// It is small, so that a crowd at the console does not shut clients out.
+func ConsoleRoom() Room { return Room{clientDescriptors() + reservedDescriptors/8, 512} }
+
+// PeerRoom reaches past both, so that neither cuts the replica off.
+func PeerRoom() Room { return Room{clientDescriptors() + reservedDescriptors/4, 1024} }
+
+// clientRoom takes the operator's limit, if that is positive.
+func clientRoom(limit int) Room {
+	room := Room{clientDescriptors(), clientDescriptors()}
+	if limit > 0 {
+		room.connections = uint64(limit)
+	}
+	return room
+}
 
 // clientDescriptors returns the first descriptor number that a client may not hold.
 func clientDescriptors() uint64 {

@@ -82,11 +82,12 @@ func CloseAll(listeners []net.Listener) {
 }
 
 // Accept serves each connection on its own goroutine, until ctx and all of them have ended.
-// It closes at once those whose descriptors are not below limit. Serve must begin with Handshake.
+// It closes at once those for which there is no room. Serve must begin with Handshake.
 // While busy, unless that is nil, connections are left waiting in the kernel.
-func Accept(ctx context.Context, listeners []net.Listener, limit uint64, busy func() bool, serve func(net.Listener, net.Conn)) {
+func Accept(ctx context.Context, listeners []net.Listener, room Room, busy func() bool, serve func(net.Listener, net.Conn)) {
 	defer context.AfterFunc(ctx, func() { CloseAll(listeners) })()
 	var wg sync.WaitGroup
+	addresses := newQuota(min(room.connections, room.descriptors))
 	for _, l := range listeners {
 		wg.Go(func() {
 			for {
@@ -94,7 +95,7 @@ func Accept(ctx context.Context, listeners []net.Listener, limit uint64, busy fu
 					time.Sleep(50 * time.Millisecond)
 				}
 				switch conn, err := l.Accept(); {
-				case err == nil && beyond(conn, limit):
+				case err == nil && (beyond(conn, room.descriptors) || !addresses.admit(conn)):
 					conn.Close()
 				case err == nil:
 					wg.Go(func() { serve(l, conn) })

@@ -21,12 +21,12 @@ import (
 	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	lockgw "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -43,13 +43,14 @@ type Config struct {
 	Hosts   []string // the names under which it answers; empty allows all
 }
 
-// AddAPI serves every etcd service under /v3/ and /v3beta/. Each call to conn has the HTTP
+// AddAPI serves every etcd service under /v3/ and /v3beta/. Each call to the server has the HTTP
 // client's address, certificate and headers in its context, just where gRPC puts them.
-func AddAPI(mux *http.ServeMux, conn grpc.ClientConnInterface, cfg Config) {
+func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 	if !cfg.Enabled {
 		return
 	}
-	calls := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, &boundedJSON{runtime.JSONPb{
+	conn := server.Local()
+	calls := runtime.NewServeMux(runtime.WithErrorHandler(reportError), runtime.WithMarshalerOption(runtime.MIMEWildcard, &boundedJSON{runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 	}}))
@@ -72,14 +73,29 @@ func AddAPI(mux *http.ServeMux, conn grpc.ClientConnInterface, cfg Config) {
 		if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old {
 			r.URL.Path = "/v3/" + rest
 		}
+		body := &meteredBody{ReadCloser: r.Body, ctx: r.Context(), meter: &meter{Meter: server.NewMeter(r.Context())}}
+		defer body.meter.release()
 		if r.URL.Path == "/v3/watch" || strings.HasSuffix(r.URL.Path, "/lease/keepalive") {
 			// Otherwise the first response would discard the requests not yet read.
-			_ = http.NewResponseController(w).EnableFullDuplex()
+			control := http.NewResponseController(w)
+			_ = control.EnableFullDuplex()
+			body.stream = control
 		}
-		calls.ServeHTTP(w, r)
+		r.Body = body
+		calls.ServeHTTP(&meteredWriter{ResponseWriter: w, meter: server.NewMeter(r.Context())}, r)
 	}
 	mux.HandleFunc("/v3/", serve)
 	mux.HandleFunc("/v3beta/", serve)
+}
+
+// reportError restores the code of a body's refusal, which the generated handlers report as bad JSON.
+func reportError(ctx context.Context, mux *runtime.ServeMux, m runtime.Marshaler, w http.ResponseWriter,
+	r *http.Request, err error,
+) {
+	if body, ok := r.Body.(*meteredBody); ok && body.stream == nil && body.refusal != nil {
+		err = body.refusal
+	}
+	runtime.DefaultHTTPErrorHandler(ctx, mux, m, w, r, err)
 }
 
 // admit keeps out web pages that a visitor's browser would let reach a private cluster. If it

@@ -25,6 +25,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -42,6 +43,14 @@ type fixture struct {
 }
 
 func (f *fixture) Status() (*service.Status, <-chan struct{}) { return f.status.Load(), nil }
+
+// Party takes every credential but alice's for a stranger's.
+func (f *fixture) Party(credential []byte, _ share.Party) share.Party {
+	if string(credential) == "alice" {
+		return share.User(1)
+	}
+	return share.Strangers
+}
 
 func (f *fixture) Submit(c *service.Call) {
 	f.last.Store(c.Command)
@@ -67,7 +76,7 @@ func start(t *testing.T, cfg Config) *fixture {
 	f.status.Store(&service.Status{MemberID: 1, Leader: 1, Serving: true})
 	f.answer.Store(new(service.Answer))
 	f.etcd = etcdapi.NewServer(f, slog.New(slog.DiscardHandler))
-	AddAPI(mux, f.etcd.Local(), cfg)
+	AddAPI(mux, f.etcd, cfg)
 	AddProbes(mux, f)
 	f.http = httptest.NewUnstartedServer(mux)
 	f.http.Listener, f.http.Config.ConnContext = certified{f.http.Listener}, ConnContext

@@ -20,13 +20,6 @@ const (
 	// maxControlBytes is far more than a client that reads can be owed in acknowledgements and
 	// refusals. Beyond it the connection is closed.
 	maxControlBytes = 512 << 10
-	// smallMessageBytes may pass the limits on bytes, since the number of calls is limited too.
-	smallMessageBytes = 1 << 10
-
-	// A call costs about callBytes and twice its headers, and a streaming one its goroutines' stacks
-	// too. A connection's calls may always cost freeCallBytes.
-	callBytes, stackBytes = 1 << 10, 16 << 10
-	freeCallBytes         = 128 << 10
 )
 
 // A conn is one client's connection.
@@ -43,15 +36,14 @@ type conn struct {
 	reader
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a Method.
-	mu                       sync.Mutex
-	streams                  map[uint32]*Stream
-	lastStream               uint32
-	lastReset                uint32 // see reset
-	final                    bool   // the client has been told that nothing after lastStream will be read
-	closing                  bool   // as soon as control has been sent
-	closed                   bool
-	unreadBytes, unsentBytes int
-	callBytes                int // what streams cost
+	mu            sync.Mutex
+	streams       map[uint32]*Stream
+	lastStream    uint32
+	lastReset     uint32 // see reset
+	final         bool   // the client has been told that nothing after lastStream will be read
+	closing       bool   // as soon as control has been sent
+	closed        bool
+	freeBytesUsed int // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn
@@ -69,6 +61,7 @@ func newConn(s *Server, socket Socket) *conn {
 	}
 	c.raw = poll.NewSocket(c.plain)
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
+	c.holder = s.limits.Identify(c.ctx)
 	c.preface = http2.ClientPreface
 	c.decoder = hpack.NewDecoder(4096, c.request.add) // HTTP/2's default; see dropTable
 	c.decoder.SetMaxStringLength(maxHeaderBytes)
@@ -83,35 +76,6 @@ func newConn(s *Server, socket Socket) *conn {
 
 // streamWindow has room for a whole message, so only reading one need ever extend it.
 func (l Limits) streamWindow() int { return messageHeadBytes + l.MessageBytes + creditBytes }
-
-// hold charges bytes, perhaps fewer than none, to one of the connection's accounts. It needs c.mu.
-func (c *conn) hold(account *int, bytes int) {
-	*account += bytes
-	c.server.heldBytes.Add(int64(bytes))
-}
-
-// hasRoom says whether an account may take a message. It needs c.mu.
-func (c *conn) hasRoom(account, bytes int) bool {
-	l, total := &c.server.limits, c.server.heldBytes.Load()
-	if account < writeBytes { // so that the greedy fail first
-		total /= 2
-	}
-	return bytes <= smallMessageBytes || account < l.ConnBytes && total < int64(l.TotalBytes)
-}
-
-// chargeCalls adds bytes, perhaps fewer than none, to what the calls cost. It needs c.mu.
-func (c *conn) chargeCalls(bytes int) {
-	if excess := max(c.callBytes+bytes, freeCallBytes) - max(c.callBytes, freeCallBytes); excess != 0 {
-		c.server.excessCallBytes.Add(int64(excess))
-	}
-	c.callBytes += bytes
-}
-
-// hasRoomForCall needs c.mu.
-func (c *conn) hasRoomForCall() bool {
-	l := &c.server.limits
-	return len(c.streams) < l.Streams && (c.callBytes < freeCallBytes || c.server.excessCallBytes.Load() < int64(l.TotalBytes))
-}
 
 // reset tells the client that a stream is closed. Frames that it has sent meanwhile must be ignored, while
 // on a stream that it closed itself they are an error. Rather than remember each closed stream, the

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/quarrystone/steadyhand/internal/poll"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 // A reader is the part of a connection that belongs to whoever reads it.
@@ -18,6 +19,9 @@ type reader struct {
 	broken    bool
 	visits    int64 // see visitsPerCall
 	ungranted int   // of the connection's window
+
+	holder share.Holder // of the latest call that was not a stranger's
+	work   int          // done in this turn
 
 	unacknowledged int  // of our SETTINGS
 	tableDropped   bool // see dropTable
@@ -39,7 +43,9 @@ func (c *conn) polled(in poll.Input) {
 		c.close()
 		return
 	}
-	c.receiveSealed(in.Data, in.Scratch)
+	if c.receiveSealed(in.Data, in.Scratch) && c.turnIsOver() {
+		c.unpark()
+	}
 }
 
 // readBlocking serves a connection that the poller cannot.
@@ -47,7 +53,7 @@ func (c *conn) readBlocking() {
 	defer c.close()
 	for buffer, opened := make([]byte, 4<<10), new([]byte); ; {
 		n, err := c.plain.Read(buffer)
-		if !c.receiveSealed(buffer[:n], opened) || err != nil {
+		if !c.receiveSealed(buffer[:n], opened) || !c.catchUp() || err != nil {
 			return
 		}
 	}
@@ -55,18 +61,25 @@ func (c *conn) readBlocking() {
 
 // receiveSealed handles bytes as they came from the socket. Opened is scratch space.
 func (c *conn) receiveSealed(data []byte, opened *[]byte) (open bool) {
-	if c.secure == nil {
-		return c.receive(data)
+	if c.holder.Party != share.Strangers {
+		c.work = 0
 	}
-	var err error
-	if *opened, err = c.secure.Open((*opened)[:0], data); err != nil {
-		c.close()
-		return false
+	plain := data
+	if c.secure != nil {
+		var err error
+		if *opened, err = c.secure.Open((*opened)[:0], data); err != nil {
+			c.close()
+			return false
+		}
+		plain = *opened
 	}
-	return c.receive(*opened)
+	open = c.receive(plain)
+	c.work += len(data) / bytesPerWork // afterwards, when a user's first call has been seen
+	return open
 }
 
 // receive handles some more of the client's bytes, of which it keeps no reference. It never blocks.
+// What is left when the turn is over stays in c.partial.
 func (c *conn) receive(data []byte) (open bool) {
 	if n := min(len(c.preface), len(data)); n > 0 {
 		if !strings.HasPrefix(c.preface, string(data[:n])) {
@@ -75,15 +88,17 @@ func (c *conn) receive(data []byte) (open bool) {
 		}
 		c.preface, data = c.preface[n:], data[n:]
 	}
-	if len(c.partial) > 0 {
+	owned := len(c.partial) > 0
+	if owned {
 		data = append(c.partial, data...)
 	}
-	for !c.broken && len(data) >= frameHeadBytes {
+	for !c.broken && len(data) >= frameHeadBytes && !c.turnIsOver() {
 		n, violation := frameBytes(data), http2.ErrCodeFrameSize
 		if n <= frameHeadBytes+maxFrameBytes {
 			if n > len(data) {
 				break
 			}
+			c.work += frameWork
 			violation, data = c.handle(parseFrame(data[:n])), data[n:]
 		}
 		if c.broken = violation != http2.ErrCodeNo; c.broken {
@@ -93,7 +108,9 @@ func (c *conn) receive(data []byte) (open bool) {
 	switch {
 	case c.broken || len(data) == 0:
 		c.partial = nil
-	case len(c.partial) > 0 && len(data) > len(c.partial) && &data[0] == &c.partial[0]:
+	case owned && c.turnIsOver():
+		c.partial = data // There may be many turns to come, and each must not cost a copy.
+	case owned && len(data) > len(c.partial) && &data[0] == &c.partial[0]:
 		c.partial = data // It has only grown, which must not cost a copy for each byte.
 	default:
 		c.partial = append([]byte(nil), data...)

@@ -26,7 +26,9 @@ func (c *conn) decodeHeaders(f frame) http2.ErrCode {
 		r.stream, r.ended = f.stream, f.flags.Has(http2.FlagHeadersEndStream)
 	}
 	r.sentBytes += frameHeadBytes + len(block)
+	before := r.decoded
 	_, err := c.decoder.Write(block)
+	c.work += (r.decoded - before) / headerBytesPerWork
 	if err == nil && f.flags.Has(http2.FlagHeadersEndHeaders) {
 		err = c.decoder.Close()
 	}
@@ -63,6 +65,7 @@ func (c *conn) applyHeaders(r *request) (started *Stream, violation http2.ErrCod
 // open begins a call, and returns it if it is ready to start. It needs c.mu.
 func (c *conn) open(r *request) (started *Stream) {
 	c.lastStream, c.visits = r.stream, c.visits+visitsPerCall
+	c.work += callWork
 	if !r.validHeaders() {
 		c.reset(r.stream, http2.ErrCodeProtocol)
 		return nil
@@ -78,15 +81,11 @@ func (c *conn) open(r *request) (started *Stream) {
 		s.deadline = time.Now().Add(timeout)
 	}
 	s.hasLength, s.lengthLeft = r.hasLength, r.length
-	if !c.hasRoomForCall() {
-		s.reset(http2.ErrCodeRefusedStream)
+	if !c.admit(s, r.decoded) {
+		c.reset(s.id, http2.ErrCodeRefusedStream)
 		return nil
 	}
-	if s.cost = callBytes + 2*r.decoded; method.Streaming {
-		s.cost += stackBytes
-	}
 	c.streams[s.id] = s
-	c.chargeCalls(s.cost)
 	switch {
 	case r.method != "POST" || !r.grpc:
 		s.notGRPC, s.wantsNoBody = true, r.method == "HEAD"
@@ -113,7 +112,6 @@ func (c *conn) dropTable() {
 func (s *Stream) explain() {
 	if !s.wantsNoBody {
 		s.unsent, s.unsentBytes = [][]byte{notGRPCBody}, len(notGRPCBody)
-		s.conn.hold(&s.conn.unsentBytes, s.unsentBytes)
 	}
 	s.fail(codes.InvalidArgument, "this is not a gRPC request")
 }

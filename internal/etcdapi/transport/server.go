@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 // A Method serves one kind of call.
@@ -26,6 +27,9 @@ type Method struct {
 	Start func(*Stream)
 	// Streaming methods start with the call. Others start once their one request is complete.
 	Streaming bool
+	// HandlerBytes is what the method's goroutines cost. If it is not 0, the latest request that they have
+	// read is charged to the call too. Otherwise the method must pass it to something that has its own limit.
+	HandlerBytes int
 }
 
 // Limits bound what clients can cost.
@@ -35,11 +39,18 @@ type Limits struct {
 	// Streams is how many calls a connection may have. Further ones are refused. A call counts
 	// until it is finished and sent, even if its client has given it up.
 	Streams int
-	// ConnBytes bounds a connection's unread requests, and also its unsent responses. TotalBytes
-	// bounds both together over all connections, or twice that for one that holds next to nothing.
-	// A call that would pass either fails, unless its message is small. TotalBytes also bounds what
-	// open calls cost in themselves, beyond a few on each connection. Further ones are refused.
-	ConnBytes, TotalBytes int
+	// Calls bounds, in bytes, what open calls cost in themselves, beyond a few on each connection.
+	// Further ones are refused.
+	Calls *share.Limit
+	// Bytes bounds the requests that are unread or that handlers keep, and the unsent responses. A call
+	// that would pass its caller's share fails, unless it holds next to nothing.
+	Bytes *share.Limit
+	// Strangers paces the reading of connections on which no user has made a call.
+	Strangers *share.Allowance
+	// Identify says whom a call counts against, given its Values. It must be quick.
+	Identify func(context.Context) share.Holder
+	// CallStall is how long a request may take to arrive, and a final response may go unread.
+	CallStall time.Duration
 	// WriteStall is how long a socket may accept nothing before it is closed.
 	WriteStall time.Duration
 }
@@ -70,10 +81,9 @@ type Server struct {
 	poller    *poll.Poller[*conn]
 	unflushed *queue.Queue[*conn] // each connection at most once
 	flushed   chan struct{}       // closed when the flusher comes to a nil
-	heldBytes atomic.Int64
+	extraTurn chan struct{}       // a lock whose waiters are served in order; see catchUp
+	closed    <-chan struct{}
 	abandoned atomic.Bool
-
-	excessCallBytes atomic.Int64 // over the connections' freeCallBytes
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
@@ -88,7 +98,8 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 		conns: map[*conn]struct{}{}, flushed: make(chan struct{}), drained: make(chan struct{}),
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
+	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)
+	s.running.Go(func() { s.expireStalled(ctx) })
 	s.running.Go(s.poller.Run)
 	s.running.Go(func() { s.flush(ctx) })
 	return s
@@ -108,8 +119,8 @@ func (s *Server) Serve(socket Socket) (taken bool) {
 	defer s.running.Done()
 
 	c.wake() // for our settings
-	if c.receive(socket.Received) && c.receiveSealed(nil, new([]byte)) && !c.park() {
-		s.running.Go(c.readBlocking)
+	if c.receive(socket.Received) && c.receiveSealed(nil, new([]byte)) && (c.turnIsOver() || !c.park()) {
+		s.running.Go(c.resume)
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,11 +20,21 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-var testLimits = Limits{MessageBytes: 1 << 20, Streams: 8, ConnBytes: 16 << 20, TotalBytes: 32 << 20, WriteStall: time.Minute}
+var testLimits = Limits{MessageBytes: 1 << 20, Streams: 8, WriteStall: time.Minute, CallStall: time.Hour}
+
+// identify takes the header "user" for the number of one, and other callers for a party without a name.
+func identify(ctx context.Context) share.Holder {
+	if user := metadata.ValueFromIncomingContext(ctx, "user"); len(user) > 0 {
+		return share.Holder{Party: share.User(uint32(user[0][0]))}
+	}
+	return share.Holder{}
+}
 
 type fixture struct {
 	*Server
@@ -34,8 +45,15 @@ type fixture struct {
 
 func newFixture(limits Limits) *fixture {
 	f := &fixture{held: make(chan *Stream, 1<<16)}
+	limits.Calls = cmp.Or(limits.Calls, share.NewLimit(32<<20))
+	limits.Bytes = cmp.Or(limits.Bytes, share.NewLimit(64<<20))
+	limits.Strangers = cmp.Or(limits.Strangers, new(share.Allowance))
+	if limits.Identify == nil {
+		limits.Identify = identify
+	}
 	f.Server = NewServer(map[string]Method{
 		"/t/Hold": {Start: func(s *Stream) { f.held <- s }},
+		"/t/Keep": {HandlerBytes: 1, Start: func(s *Stream) { f.held <- s }},
 		"/t/Echo": {Start: func(s *Stream) {
 			request, _ := s.Recv()
 			s.Reply(request[:len(request)/2], nil, request[len(request)/2:])
@@ -56,7 +74,7 @@ func newFixture(limits Limits) *fixture {
 func (f *fixture) close(t *testing.T) {
 	f.Close()
 	f.echoes.Wait()
-	if n := f.heldBytes.Load() | f.excessCallBytes.Load(); n != 0 || f.Conns() != 0 {
+	if n := f.limits.Bytes.Total() | f.limits.Calls.Total(); n != 0 || f.Conns() != 0 {
 		t.Errorf("%d bytes and %d connections are left", n, f.Conns())
 	}
 }
@@ -269,7 +287,7 @@ func TestCancelledCallsCountUntilTheyFinish(t *testing.T) {
 
 func TestCallsThatOnlyOpenShareALimit(t *testing.T) {
 	limits := testLimits
-	limits.Streams, limits.TotalBytes = 1000, 1<<20
+	limits.Streams, limits.Calls = 1000, share.NewLimit(1<<20)
 	f, s := start(t, limits, true), opening()
 	headers := appendField(headersFor("/t/Hold"), "padding", strings.Repeat("x", 10<<10))
 	for i := range uint32(200) {
@@ -325,16 +343,21 @@ func TestMalformedHeadersEndOnlyTheirCall(t *testing.T) {
 
 func TestAClientThatTakesNothingCostsLittle(t *testing.T) {
 	limits := testLimits
-	limits.ConnBytes = 1 << 20
+	limits.Bytes = share.NewLimit(2 << 20)
 	f, s := start(t, limits, true), script(appendSettings(opening(), http2.Setting{ID: http2.SettingInitialWindowSize}))
 	for i := range uint32(limits.Streams) {
 		s = s.call(2*i+1, "/t/Hold", nil)
 	}
 	f.play(t, s)
+	held := 0
 	for range limits.Streams {
-		(<-f.held).Reply(pattern(1 << 20))
+		stream := <-f.held
+		stream.Reply(pattern(1 << 20))
+		stream.conn.mu.Lock()
+		held += stream.unsentBytes
+		stream.conn.mu.Unlock()
 	}
-	if held := f.heldBytes.Load(); held > 2<<20 {
+	if held > 2<<20 {
 		t.Errorf("%d bytes are held", held)
 	}
 }
@@ -418,7 +441,7 @@ func FuzzClient(f *testing.F) {
 	f.Add(appendWords(narrow.call(1, "/t/Echo", pattern(9)).call(3, "/t/Hold", nil).cancel(3), http2.FrameWindowUpdate, 1, 99), uint8(7))
 	f.Add([]byte(script{}.call(1, "/t/Chat", pattern(9)).ping(bandwidthProbe).open(3, "/t/Chat").call(5, "/t/None", nil)), uint8(1))
 	f.Fuzz(func(t *testing.T, input []byte, step uint8) {
-		server := newFixture(Limits{MessageBytes: 100, Streams: 3, ConnBytes: 200, TotalBytes: 200, WriteStall: time.Minute})
+		server := newFixture(Limits{MessageBytes: 100, Streams: 3, Bytes: share.NewLimit(200), WriteStall: time.Minute, CallStall: time.Hour})
 		near, far := net.Pipe()
 		parsed := make(chan error)
 		go func() {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -31,15 +34,17 @@ type Stream struct {
 	metadata   metadata.MD
 	deadline   time.Time
 	etcdClient bool
+	caller     share.Holder
 
 	// The connection's mutex guards the rest.
 	changed           sync.Cond
 	started, finished bool // by the method
 	repeatable        bool
 	cancel            context.CancelFunc
-	cost              int // as charged to the connection
+	account
 
 	unread     []byte
+	consumed   int // bytes that have been read from the front of unread's array
 	ungranted  int // of its window
 	halfClosed bool
 	hasLength  bool  // the client gave a content-length,
@@ -61,6 +66,9 @@ type Stream struct {
 
 // EtcdClient reports whether the caller says that it is etcd's Go client.
 func (s *Stream) EtcdClient() bool { return s.etcdClient }
+
+// Caller returns what Limits.Identify said of the call.
+func (s *Stream) Caller() share.Holder { return s.caller }
 
 // Deadline is zero if the call has none.
 func (s *Stream) Deadline() time.Time { return s.deadline }
@@ -106,13 +114,12 @@ func (s *Stream) Recv() ([]byte, error) {
 		case s.over():
 			return nil, errEnded
 		case whole:
-			message := s.unread[messageHeadBytes:n:n]
-			if s.unread = s.unread[n:]; len(s.unread) == 0 {
-				s.unread = nil
+			message := s.consume(n)
+			if s.settle(0) {
+				return message, nil
 			}
-			s.conn.hold(&s.conn.unreadBytes, -n)
-			s.grant(n)
-			return message, nil
+			s.kept = 0
+			s.fail(codes.ResourceExhausted, "too many requests are being served")
 		case s.halfClosed && len(s.unread) > 0:
 			s.fail(codes.Internal, "the last request is cut short")
 		case s.halfClosed:
@@ -158,8 +165,9 @@ func (s *Stream) Finish(err error) {
 func (s *Stream) over() bool { return s.closed || s.trailers != nil }
 
 func (s *Stream) finish(trailers []byte) {
-	s.finished = true
+	s.finished, s.kept = true, 0
 	s.end(trailers)
+	s.settle(0)
 	s.forgetIfDone()
 }
 
@@ -182,15 +190,15 @@ func (s *Stream) reset(why http2.ErrCode) {
 
 // shut closes the stream without a word.
 func (s *Stream) shut() {
-	s.conn.hold(&s.conn.unsentBytes, -s.unsentBytes)
 	s.closed, s.unsent, s.unsentBytes, s.firstParts = true, nil, 0, [4][]byte{}
 	s.interrupt()
 	s.forgetIfDone()
 }
 
 func (s *Stream) interrupt() {
-	s.conn.hold(&s.conn.unreadBytes, -len(s.unread))
-	if s.unread = nil; s.cancel != nil {
+	s.unread = nil
+	s.settle(0)
+	if s.cancel != nil {
 		s.cancel()
 	}
 	s.changed.Broadcast()
@@ -199,9 +207,9 @@ func (s *Stream) interrupt() {
 // forgetIfDone keeps a call in the count while anything refers to it, so that a client gains
 // nothing by starting calls and cancelling them.
 func (s *Stream) forgetIfDone() {
-	if s.closed && s.started == s.finished && !s.scheduled {
+	if s.closed && s.started == s.finished && !s.scheduled && s.cost > 0 {
 		delete(s.conn.streams, s.id)
-		s.conn.chargeCalls(-s.cost)
+		s.discharge()
 		s.cost = 0
 	}
 }
@@ -225,6 +233,24 @@ func (s *Stream) nextMessage() (n int, whole bool) {
 	return 0, false
 }
 
+// consume takes a message of n bytes, with its head, from the unread ones.
+func (s *Stream) consume(n int) (message []byte) {
+	message, s.unread = s.unread[messageHeadBytes:n:n], s.unread[n:]
+	s.consumed += n
+	if s.consumed+cap(s.unread) > 2*max(n, smallMessageBytes) {
+		message = bytes.Clone(message) // A small message must not keep a large array alive,
+	}
+	if s.consumed > len(s.unread) {
+		s.unread, s.consumed = append([]byte(nil), s.unread...), 0 // and nor must a small remainder.
+	}
+	if s.method.HandlerBytes > 0 {
+		s.kept = keptCopies * n
+	}
+	s.stalls = 0
+	s.grant(n)
+	return message
+}
+
 // received takes the client's data, and returns the stream if that makes it ready to start.
 func (s *Stream) received(data []byte, padding int, last bool) (started *Stream) {
 	c, late := s.conn, s.halfClosed
@@ -243,11 +269,10 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 		return nil
 	case len(s.unread)+len(data) > c.server.limits.streamWindow():
 		s.reset(http2.ErrCodeFlowControl)
-	case !c.hasRoom(c.unreadBytes, len(s.unread)+len(data)):
+	case !s.settle(len(data)):
 		s.fail(codes.ResourceExhausted, "too many requests are waiting to be read")
 	default:
 		s.unread = append(s.unread, data...)
-		c.hold(&c.unreadBytes, len(data))
 		s.grant(padding)
 		s.changed.Broadcast()
 	}
@@ -261,19 +286,19 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 	return s
 }
 
-func (s *Stream) grant(bytes int) {
-	if s.ungranted += bytes; s.ungranted >= creditBytes && !s.halfClosed {
+func (s *Stream) grant(n int) {
+	if s.ungranted += n; s.ungranted >= creditBytes && !s.halfClosed {
 		s.conn.control, s.ungranted = appendWords(s.conn.control, http2.FrameWindowUpdate, s.id, uint32(s.ungranted)), 0
 		s.conn.wakeLocked()
 	}
 }
 
 func (s *Stream) queue(parts [][]byte) (ok bool) {
-	c, length := s.conn, 0
+	length := 0
 	for _, p := range parts {
 		length += len(p)
 	}
-	if !s.over() && !c.hasRoom(c.unsentBytes, length) {
+	if !s.over() && !s.settle(messageHeadBytes+length) {
 		// Reads and watches are repeated after this code. The outcome of a write is unknown.
 		s.fail(codes.Unavailable, fmt.Sprintf("no room for a response of %d bytes while so much is unsent", length))
 	}
@@ -287,7 +312,6 @@ func (s *Stream) queue(parts [][]byte) (ok bool) {
 	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))
 	s.unsent = append(s.unsent, parts...)
 	s.unsentBytes += messageHeadBytes + length
-	c.hold(&c.unsentBytes, messageHeadBytes+length)
 	s.schedule()
 	return true
 }

@@ -152,7 +152,8 @@ func (s *Stream) takeTurn(b []byte) []byte {
 func (s *Stream) appendData(b []byte, n int) []byte {
 	c := s.conn
 	s.window, c.window, s.unsentBytes = s.window-n, c.window-n, s.unsentBytes-n
-	c.hold(&c.unsentBytes, -n)
+	s.stalls = 0
+	s.settle(0)
 	for n > 0 {
 		part := s.unsent[0]
 		taken := min(n, len(part))

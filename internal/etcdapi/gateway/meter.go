@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+)
+
+const (
+	// A message costs so much memory for each of its bytes, in buffers and copies, and for each of its
+	// values, which may become a struct however short it is.
+	costOfByte, costOfValue = 8, 256
+	// costOfResponseByte is for the response in JSON, and the messages that it was made from.
+	costOfResponseByte = 3
+	// maxValues is more than the largest transaction that the store accepts can need.
+	maxValues = 1 << 16
+	// unpacedCost is what a stranger's request may cost without waiting: enough to log in.
+	unpacedCost = 16 << 10
+	// messageStall is how long a stream's message may take to arrive. The server limits other requests.
+	messageStall = time.Minute
+)
+
+var errTooManyValues = status.Errorf(codes.InvalidArgument,
+	"steadyhand: the request has more than %d JSON values", maxValues)
+
+// A gauge follows a sequence of JSON messages closely enough to say what the current one will cost to
+// decode. It does not validate them.
+type gauge struct {
+	depth, bytes, values int
+	inString, escaped    bool
+}
+
+// scan returns the highest cost that a message reached within data, and its number of values.
+func (g *gauge) scan(data []byte) (cost, values int) {
+	for _, b := range data {
+		g.bytes++
+		switch {
+		case g.escaped:
+			g.escaped = false
+		case g.inString:
+			g.inString, g.escaped = b != '"', b == '\\'
+		case b == '"':
+			g.inString = true
+		case b == ',':
+			g.values++
+		case b == '{' || b == '[':
+			g.depth++
+			g.values++
+		case (b == '}' || b == ']') && g.depth > 1:
+			g.depth--
+		case b == '}' || b == ']':
+			cost, values = max(cost, g.cost()), max(values, g.values)
+			*g = gauge{}
+		}
+	}
+	return max(cost, g.cost()), max(values, g.values)
+}
+
+func (g *gauge) cost() int { return g.bytes*costOfByte + g.values*costOfValue }
+
+// A meteredBody charges a request to its caller as it is read, and so before any of it is decoded. The
+// charge is that of its dearest message, and lasts as long as the call.
+type meteredBody struct {
+	io.ReadCloser
+	ctx    context.Context
+	meter  *meter
+	stream *http.ResponseController // nil unless the body is a stream of messages
+
+	gauge   gauge
+	unpaced int // cost
+	timed   bool
+	refusal error
+}
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	b.setDeadline()
+	n, err := b.ReadCloser.Read(p)
+	before := b.gauge
+	cost, values := b.gauge.scan(p[:n])
+	if b.gauge.bytes < before.bytes+n {
+		b.timed = false // A message has ended, and the next has its own time.
+	}
+	b.unpaced += n*costOfByte + max(values-before.values, 0)*costOfValue
+	b.refusal = b.admit(cost, values)
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	return n, err
+}
+
+func (b *meteredBody) admit(cost, values int) error {
+	if values > maxValues {
+		return errTooManyValues
+	}
+	if b.unpaced > unpacedCost {
+		if err := b.meter.Pace(b.ctx, b.unpaced/costOfByte); err != nil {
+			return err
+		}
+		b.unpaced = 0
+	}
+	return b.meter.hold(cost)
+}
+
+// setDeadline lets a stream rest for ever between messages, but not within one.
+func (b *meteredBody) setDeadline() {
+	switch {
+	case b.stream == nil || b.timed:
+	case b.gauge.depth > 0:
+		_ = b.stream.SetReadDeadline(time.Now().Add(messageStall))
+		b.timed = true
+	default:
+		_ = b.stream.SetReadDeadline(time.Time{})
+	}
+}
+
+// A meteredWriter charges a response to its caller for as long as the client takes to read it.
+type meteredWriter struct {
+	http.ResponseWriter
+	meter *etcdapi.Meter
+	begun bool
+}
+
+func (w *meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *meteredWriter) Write(p []byte) (int, error) {
+	defer w.meter.Release()
+	first := !w.begun
+	w.begun = true
+	if err := w.meter.Hold(int64(len(p)) * costOfResponseByte); err != nil {
+		if !first {
+			panic(http.ErrAbortHandler) // A stream must not go on with a message missing.
+		}
+		// As over gRPC, the outcome of a write is unknown.
+		http.Error(w.ResponseWriter, "steadyhand: no room for the response while so much is unsent",
+			http.StatusServiceUnavailable)
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// A meter may be released while the goroutine that reads a stream's body is still at work.
+type meter struct {
+	*etcdapi.Meter
+
+	mu       sync.Mutex
+	released bool
+}
+
+func (m *meter) hold(bytes int) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.released {
+		return http.ErrBodyReadAfterClose
+	}
+	return m.Hold(int64(bytes))
+}
+
+func (m *meter) release() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.released = true
+	m.Release()
+}

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestJSONCannotAmplifyMemory(t *testing.T) {
+	f := start(t, Config{Enabled: true})
+	body := `{"compare":[` + strings.Repeat("{},", 1_000_000) + "{}]}"
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.expect(http.StatusBadRequest, "JSON values", "/v3/kv/txn", body)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; used > uint64(len(body)) {
+		t.Errorf("%d bytes of JSON took %d of memory", len(body), used)
+	}
+}
+
+func TestAStrangersJSONIsNotDecodedBeyondTheAllowance(t *testing.T) {
+	f := start(t, Config{Enabled: true})
+	f.etcd.LimitMemory(32 << 20)
+	body := `{"key":"aw==","value":"` + strings.Repeat("dmFs", 50_000) + `"}`
+	f.expect(http.StatusUnauthorized, "invalid auth token", "/v3/kv/put", body, "Authorization: expired")
+	if f.last.Load() != nil {
+		t.Error("it was decoded and submitted")
+	}
+	f.expect(http.StatusOK, "header", "/v3/auth/authenticate", `{"name":"bob"}`, "Authorization: expired")
+	for range 20 { // more than the limit, unless each is given back
+		f.expect(http.StatusOK, "header", "/v3/kv/put", body)
+	}
+}
+
+func TestAGaugeCountsEachMessageAloneAndIgnoresStrings(t *testing.T) {
+	for text, want := range map[string]int{
+		`{"a":[{},{}]}`: 5, `{"a":"{[,\"{[,"}`: 1, `{"a":"\\","b":{}}`: 3, `{"a":1,"b":2} {} {}`: 2, `[[[[`: 4,
+	} {
+		g, most := new(gauge), 0
+		for i := range len(text) {
+			_, values := g.scan([]byte{text[i]})
+			most = max(most, values)
+		}
+		if _, whole := new(gauge).scan([]byte(text)); most != want || whole != want {
+			t.Errorf("%s has %d values, or %d byte by byte; want %d", text, whole, most, want)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+const (
+	// smallMessageBytes is what a call may hold, of requests and responses together, without asking.
+	// So ordinary calls never consult Limits.Bytes.
+	smallMessageBytes = 2 << 10
+	// A call costs about callBytes and twice its headers, besides its method's HandlerBytes.
+	callBytes = 1<<10 + smallMessageBytes
+	// A connection's first calls are part of its own cost, and cannot be refused. That is room for a
+	// watch, renewals and a few commands; or, for a stranger, to log in or learn that its token has expired.
+	freeCallBytes, strangersFreeCallBytes = 48 << 10, 8 << 10
+	// keptCopies is how many times its size a request costs a handler that decodes it and builds on it.
+	keptCopies = 4
+	// A response is huge beyond one part in hugePart of Limits.Bytes.
+	hugePart = 32
+)
+
+// An account is what one call holds of the shared limits. The connection's mutex guards it.
+type account struct {
+	holder  share.Holder
+	cost    int  // of the call itself
+	free    bool // the cost is within the connection's free allowance, and not taken from Limits.Calls
+	kept    int  // for the latest request that the handler has read
+	charged int  // to Limits.Bytes
+	stalls  int  // see expireStalled
+}
+
+// admit charges a new call to its caller, and reports whether there was room. It needs c.mu.
+func (c *conn) admit(s *Stream, headerBytes int) bool {
+	limits := &c.server.limits
+	if len(c.streams) >= limits.Streams {
+		return false
+	}
+	s.caller = limits.Identify(s.Values())
+	if s.caller.Party != share.Strangers {
+		// Once a user has spoken, it answers for the connection, even after its token has expired.
+		c.holder = s.caller
+	}
+	s.holder, s.cost = c.holder, callBytes+2*headerBytes+s.method.HandlerBytes
+	free := freeCallBytes
+	if c.holder.Party == share.Strangers {
+		free = strangersFreeCallBytes
+	}
+	s.free = c.freeBytesUsed+s.cost <= free
+	if s.free {
+		c.freeBytesUsed += s.cost
+		return true
+	}
+	return limits.Calls.Take(s.holder, int64(s.cost))
+}
+
+// discharge undoes admit. It needs the connection's mutex.
+func (s *Stream) discharge() {
+	if s.free {
+		s.conn.freeBytesUsed -= s.cost
+	} else {
+		s.conn.server.limits.Calls.Release(s.holder, int64(s.cost))
+	}
+}
+
+// settle brings the call's charge to what it holds, plus more bytes that it is about to. It reports
+// whether there was room, which there always is for less. It needs the connection's mutex.
+func (s *Stream) settle(more int) bool {
+	limit, held := s.conn.server.limits.Bytes, len(s.unread)+s.kept+s.unsentBytes+more
+	if held <= smallMessageBytes {
+		held = 0
+	}
+	if held == s.charged {
+		return true
+	}
+	// A limit admits one item of any size, and a huge one could take what is reserved for others. So
+	// it must leave a quarter free. None counts for more than half, so that any can be sent at some time.
+	capacity := limit.Capacity()
+	held = int(min(int64(held), capacity/2))
+	switch change := int64(held - s.charged); {
+	case change <= 0:
+		limit.Release(s.holder, -change)
+	case change > capacity/hugePart && limit.Total()+change > capacity/4*3:
+		return false
+	case !limit.Take(s.holder, change):
+		return false
+	}
+	s.charged = held
+	return true
+}
+
+// expireStalled ends the calls whose clients have, for Limits.CallStall, neither completed a request that
+// they began nor taken any of a final response. Looking now and then spares every call a timer.
+func (s *Server) expireStalled(ctx context.Context) {
+	const looks = 4
+	ticker := time.NewTicker(s.limits.CallStall / looks)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, c := range s.list(false) {
+			c.mu.Lock()
+			for _, stream := range c.streams {
+				stream.countStall(looks)
+			}
+			c.mu.Unlock()
+		}
+	}
+}
+
+// countStall needs the connection's mutex.
+func (s *Stream) countStall(most int) {
+	_, whole := s.nextMessage()
+	unfinished := !s.over() && (!s.started || len(s.unread) > 0 && !whole)
+	untaken := s.trailers != nil && s.unsentBytes > 0
+	switch {
+	case !unfinished && !untaken:
+		s.stalls = 0
+	case s.stalls < most:
+		s.stalls++
+	case unfinished:
+		s.fail(codes.DeadlineExceeded, "the rest of the request did not come in time")
+	default:
+		s.reset(http2.ErrCodeCancel)
+	}
+}
