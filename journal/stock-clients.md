@@ -44,7 +44,7 @@ All figures below are from single runs on a busy machine, with 300,000 keys. The
 At full size, 2 GB and 43 s, one run of dd11201 had a p99 of 6.6 ms and no stall.
 Of the table, only the cores are steady enough to trust. Two things were done for the clients' sake, and were not measured apart. grpc-go follows
 each response with a PING to estimate the bandwidth, and we answer that only after 48 KiB. And we ask for no header table, which
-every call's different timeout would churn.
+every call's different timeout would churn. (The PING is now answered at once: see [http2-limits](http2-limits.md).)
 
 ### Moving calls, not only connections
 

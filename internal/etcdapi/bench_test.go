@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -37,3 +39,24 @@ func BenchmarkReplaceHeader(b *testing.B) {
 
 // sentHead makes the buffer escape, as it does when it is sent.
 var sentHead []byte
+
+// BenchmarkPutAlone gives each caller a connection, so that no packet carries two calls.
+func BenchmarkPutAlone(b *testing.B) {
+	f := start(b)
+	f.answerAll(b, service.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 1 << 30}})})
+	b.SetParallelism(16)
+	b.RunParallel(func(calls *testing.PB) {
+		conn, err := grpc.NewClient("passthrough:///"+f.address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()))
+		if err != nil {
+			b.Error(err)
+			return
+		}
+		defer conn.Close()
+		for kv := pb.NewKVClient(conn); calls.Next(); {
+			if _, err := kv.Put(b.Context(), &pb.PutRequest{Key: []byte("k")}); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}

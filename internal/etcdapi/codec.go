@@ -45,7 +45,8 @@ func unmarshal(data []byte, into any) error {
 // maxFields is far more than any request that this package decodes has.
 const maxFields = 256
 
-var errTooManyFields = status.Errorf(codes.InvalidArgument, "steadyhand: the request has more than %d fields", maxFields)
+var errTooManyFields = status.Errorf(codes.InvalidArgument,
+	"steadyhand: the request has more than %d fields", maxFields)
 
 // hasFewFields guards against a field that is repeated a million times, each of which would be decoded into
 // a struct of its own. A malformed message passes, for the decoder to report.

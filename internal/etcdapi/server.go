@@ -63,7 +63,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
 	s.limits.Strangers, s.limits.Identify = new(share.Allowance), s.holderOf
-	s.LimitMemory(defaultMemoryBytes)
+	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })

@@ -11,22 +11,22 @@ import (
 )
 
 const (
-	// defaultMemoryBytes is for a server that is given no budget.
-	defaultMemoryBytes = 1 << 30
+	// These are for a server that is given no budget.
+	defaultMessageBytes, defaultCallBytes = 512 << 20, 512 << 20
 
 	// A handler costs its goroutines' stacks. One of the Lock and Election services runs a watch as well.
 	handlerBytes     = 16 << 10
 	lockHandlerBytes = 3 * handlerBytes
 )
 
-// LimitMemory sets what all calls may hold together, over gRPC and JSON: half for their requests and
-// responses, three eighths for the calls themselves, and the rest for the events that wait in watch
-// streams. Each part is divided among the callers. It must come before any call.
-func (s *Server) LimitMemory(bytes int64) {
+// LimitMemory sets what all calls may hold in requests and responses, over gRPC and JSON, and what they may
+// cost in themselves. Each is divided among the callers. It must come before any call.
+func (s *Server) LimitMemory(messageBytes, callBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.limits.Bytes, s.limits.Calls = share.NewLimit(bytes/2), share.NewLimit(bytes/8*3)
-	s.backlogs = share.NewLimit(bytes / 8)
+	s.limits.Bytes, s.limits.Calls = share.NewLimit(int64(messageBytes)), share.NewLimit(int64(callBytes))
+	// The events that wait in watch streams are the backend's, and mostly shared, so they are counted apart.
+	s.backlogs = share.NewLimit(int64(messageBytes) / 4)
 }
 
 // AddressOf returns the party of the address that a call came from.

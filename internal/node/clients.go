@@ -12,9 +12,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/ports"
 )
 
-// callsShare is the fraction of the memory budget that calls over gRPC and JSON may hold.
-const callsShare = 4
-
 // serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.
 func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(n, n.log)
@@ -24,7 +21,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer.TrustRelays(n.cfg.RelayNetworks)
 	nativeServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)
-	etcdServer.LimitMemory(n.cfg.Budget.Total / callsShare)
+	etcdServer.LimitMemory(n.cfg.Budget.EtcdBytes, n.cfg.Budget.EtcdCallBytes)
 	httpServer := ports.NewHTTPServer(n.httpHandler(etcdServer))
 	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})
 	var wg sync.WaitGroup

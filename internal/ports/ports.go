@@ -84,7 +84,9 @@ func CloseAll(listeners []net.Listener) {
 // Accept serves each connection on its own goroutine, until ctx and all of them have ended.
 // It closes at once those for which there is no room. Serve must begin with Handshake.
 // While busy, unless that is nil, connections are left waiting in the kernel.
-func Accept(ctx context.Context, listeners []net.Listener, room Room, busy func() bool, serve func(net.Listener, net.Conn)) {
+func Accept(ctx context.Context, listeners []net.Listener, room Room, busy func() bool,
+	serve func(net.Listener, net.Conn),
+) {
 	defer context.AfterFunc(ctx, func() { CloseAll(listeners) })()
 	var wg sync.WaitGroup
 	addresses := newQuota(min(room.connections, room.descriptors))

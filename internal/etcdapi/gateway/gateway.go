@@ -50,10 +50,12 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		return
 	}
 	conn := server.Local()
-	calls := runtime.NewServeMux(runtime.WithErrorHandler(reportError), runtime.WithMarshalerOption(runtime.MIMEWildcard, &boundedJSON{runtime.JSONPb{
+	codec := &boundedJSON{runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-	}}))
+	}}
+	calls := runtime.NewServeMux(runtime.WithErrorHandler(reportError),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec))
 	// These only add routes, and cannot fail.
 	ctx := context.Background()
 	_ = gw.RegisterKVHandlerClient(ctx, calls, pb.NewKVClient(conn))

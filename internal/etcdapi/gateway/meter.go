@@ -19,7 +19,7 @@ const (
 	costOfByte, costOfValue = 8, 256
 	// costOfResponseByte is for the response in JSON, and the messages that it was made from.
 	costOfResponseByte = 3
-	// maxValues is more than the largest transaction that the store accepts can need.
+	// maxValues is enough for a transaction of some ten thousand operations.
 	maxValues = 1 << 16
 	// unpacedCost is what a stranger's request may cost without waiting: enough to log in.
 	unpacedCost = 16 << 10

@@ -21,7 +21,7 @@ func TestJSONCannotAmplifyMemory(t *testing.T) {
 
 func TestAStrangersJSONIsNotDecodedBeyondTheAllowance(t *testing.T) {
 	f := start(t, Config{Enabled: true})
-	f.etcd.LimitMemory(32 << 20)
+	f.etcd.LimitMemory(16<<20, 16<<20)
 	body := `{"key":"aw==","value":"` + strings.Repeat("dmFs", 50_000) + `"}`
 	f.expect(http.StatusUnauthorized, "invalid auth token", "/v3/kv/put", body, "Authorization: expired")
 	if f.last.Load() != nil {

@@ -142,7 +142,9 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
 	before := oldestIn(p.name)
 	before.SortOrder, before.MaxCreateRevision, before.KeysOnly = pb.RangeRequest_DESCEND, p.created-1, true
-	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(before)}})
+	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
+		get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(before),
+	}})
 	if err != nil {
 		return nil, false, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 
@@ -92,6 +93,19 @@ func (s *Stream) settle(more int) bool {
 	}
 	s.charged = held
 	return true
+}
+
+// refuse ends a call for whose request there is no room. It needs the connection's mutex.
+func (s *Stream) refuse(why string) {
+	if s.holder.Party == share.Strangers {
+		s.conn.wasted += len(s.unread)
+	}
+	if s.holder.Party == share.Strangers && len(s.metadata[rpctypes.TokenFieldNameGRPC]) > 0 {
+		// Its token has most likely expired. Told only to wait, it might never log in again.
+		s.end(trailersOf(rpctypes.ErrGRPCInvalidAuthToken))
+		return
+	}
+	s.fail(codes.ResourceExhausted, why)
 }
 
 // expireStalled ends the calls whose clients have, for Limits.CallStall, neither completed a request that

@@ -39,8 +39,8 @@ func (f *fixture) settle(t *testing.T, s script) {
 	next[*http2.PingFrame](t, f.play(t, s.ping("are you?")))
 }
 
-// echoes checks that a user can have many calls at once, each with a message that is not small.
-func (f *fixture) echoes(t *testing.T, user string) {
+// checkServes checks that a user can have many calls at once, each with a message that is not small.
+func (f *fixture) checkServes(t *testing.T, user string) {
 	t.Helper()
 	const calls, length = 20, 3 << 10
 	s := opening()
@@ -98,7 +98,7 @@ func TestAUserWhoExhaustsALimitHurtsNobodyElse(t *testing.T) {
 			if held := hogged.Total(); held < limit/2 || held > limit {
 				t.Errorf("%d bytes are held, with a limit of %d", held, limit)
 			}
-			f.echoes(t, "b")
+			f.checkServes(t, "b")
 		})
 	}
 }
@@ -123,7 +123,7 @@ func TestARequestCountsWhileItsHandlerKeepsIt(t *testing.T) {
 	if kept == 0 || kept > limit {
 		t.Errorf("handlers keep %d bytes, with a limit of %d", kept, limit)
 	}
-	f.echoes(t, "b")
+	f.checkServes(t, "b")
 }
 
 // pipe connects a client within a bubble, where time passes only when nothing else can happen.
@@ -172,22 +172,30 @@ func TestStrangersAreReadOnlyAsFastAsTheirAllowance(t *testing.T) {
 		return share.Holder{Party: share.Strangers}
 	}
 	bubbled(t, limits, func(t *testing.T, f *fixture) {
-		took := func(user string, streams uint32, length int) time.Duration {
-			s, began := opening(), time.Now()
+		calls := func(user string, streams uint32, length int) (s script) {
+			s = opening()
 			for i := range streams {
 				s = s.openAs(user, 2*i+1, "/t/None").send(2*i+1, length, length)
 			}
-			next[*http2.PingFrame](t, f.pipe(s.ping("are you?")))
+			return s
+		}
+		took := func(user string, streams uint32, length int) time.Duration {
+			began := time.Now()
+			next[*http2.PingFrame](t, f.pipe(calls(user, streams, length).ping("are you?")))
 			return time.Since(began)
 		}
-		if d := took("x", 8, 1<<20); d < time.Second {
-			t.Errorf("a stranger's 8 MiB were read in %v", d)
+		if d := took("x", 3, 1<<20); d < 100*time.Millisecond {
+			t.Errorf("a stranger's 3 MiB were read in %v", d)
 		}
 		if d := took("x", 1, 100); d != 0 {
 			t.Errorf("a login on a new connection waited for %v", d)
 		}
 		if d := took("a", 8, 1<<20); d != 0 {
 			t.Errorf("a user waited for %v", d)
+		}
+		why := next[*http2.GoAwayFrame](t, f.pipe(calls("x", 8, 1<<20))).ErrCode
+		if why != http2.ErrCodeEnhanceYourCalm {
+			t.Errorf("a stranger that ignores refusals was told %v", why)
 		}
 	})
 }
@@ -206,9 +214,10 @@ func TestAGreedyConnectionDoesNotKeepThePoller(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, limits, true)
 			f.extraTurn <- struct{}{}
-			s := opening().frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, append(headersFor("/t/Echo"), table...))
+			first, block := append(headersFor("/t/Echo"), table...), append(headersFor("/t/Hold"), c.padding...)
+			s := opening().frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, first)
 			for i := range uint32(c.calls) {
-				s = s.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 2*i+3, append(headersFor("/t/Hold"), c.padding...))
+				s = s.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 2*i+3, block)
 				s = s.send(2*i+3, 0, 0)
 			}
 			greedy := f.play(t, nil)

@@ -43,6 +43,7 @@ type conn struct {
 	final         bool   // the client has been told that nothing after lastStream will be read
 	closing       bool   // as soon as control has been sent
 	closed        bool
+	wasted        int // bytes that a stranger has sent for calls that were refused
 	freeBytesUsed int // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'

@@ -202,6 +202,13 @@ func (c *conn) applyData(f frame) (*Stream, http2.ErrCode) {
 		c.wakeLocked()
 	}
 	s := c.streams[f.stream]
+	if c.holder.Party == share.Strangers && (s == nil || s.over()) {
+		// A window's worth may be on its way when a call is refused. More only wastes the strangers' allowance.
+		c.wasted += len(f.payload)
+		if c.wasted > connWindow {
+			return nil, http2.ErrCodeEnhanceYourCalm
+		}
+	}
 	if s == nil {
 		if f.stream > c.lastReset && f.stream <= c.lastStream {
 			c.reset(f.stream, http2.ErrCodeStreamClosed)

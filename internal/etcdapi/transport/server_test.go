@@ -441,7 +441,9 @@ func FuzzClient(f *testing.F) {
 	f.Add(appendWords(narrow.call(1, "/t/Echo", pattern(9)).call(3, "/t/Hold", nil).cancel(3), http2.FrameWindowUpdate, 1, 99), uint8(7))
 	f.Add([]byte(script{}.call(1, "/t/Chat", pattern(9)).ping(bandwidthProbe).open(3, "/t/Chat").call(5, "/t/None", nil)), uint8(1))
 	f.Fuzz(func(t *testing.T, input []byte, step uint8) {
-		server := newFixture(Limits{MessageBytes: 100, Streams: 3, Bytes: share.NewLimit(200), WriteStall: time.Minute, CallStall: time.Hour})
+		server := newFixture(Limits{
+			MessageBytes: 100, Streams: 3, Bytes: share.NewLimit(200), WriteStall: time.Minute, CallStall: time.Hour,
+		})
 		near, far := net.Pipe()
 		parsed := make(chan error)
 		go func() {

@@ -119,7 +119,7 @@ func (s *Stream) Recv() ([]byte, error) {
 				return message, nil
 			}
 			s.kept = 0
-			s.fail(codes.ResourceExhausted, "too many requests are being served")
+			s.refuse("too many requests are being served")
 		case s.halfClosed && len(s.unread) > 0:
 			s.fail(codes.Internal, "the last request is cut short")
 		case s.halfClosed:
@@ -270,7 +270,7 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 	case len(s.unread)+len(data) > c.server.limits.streamWindow():
 		s.reset(http2.ErrCodeFlowControl)
 	case !s.settle(len(data)):
-		s.fail(codes.ResourceExhausted, "too many requests are waiting to be read")
+		s.refuse("too many requests are waiting to be read")
 	default:
 		s.unread = append(s.unread, data...)
 		s.grant(padding)
