@@ -60,7 +60,7 @@ type Meter struct {
 func (s *Server) NewMeter(ctx context.Context) *Meter {
 	m := &Meter{holder: s.holderOf(ctx), limit: s.limits.Bytes, strangers: s.limits.Strangers}
 	m.refusal = rpctypes.ErrGRPCRequestTooManyRequests
-	if m.holder.Party == share.Strangers && len(credentialOf(ctx)) > 0 {
+	if m.IsStranger() && len(credentialOf(ctx)) > 0 {
 		// Its token has most likely expired. Told only to wait, it might never log in again.
 		m.refusal = rpctypes.ErrGRPCInvalidAuthToken
 	}
@@ -89,9 +89,12 @@ func (m *Meter) Release() {
 	}
 }
 
+// IsStranger reports whether authentication is on, and the caller has no valid credential.
+func (m *Meter) IsStranger() bool { return m.holder.Party == share.Strangers }
+
 // Pace waits, if the caller is a stranger, until the strangers' allowance covers work on so many bytes.
 func (m *Meter) Pace(ctx context.Context, bytes int) error {
-	if m.holder.Party != share.Strangers {
+	if !m.IsStranger() {
 		return nil
 	}
 	select {

@@ -77,6 +77,9 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		}
 		body := &meteredBody{ReadCloser: r.Body, ctx: r.Context(), meter: &meter{Meter: server.NewMeter(r.Context())}}
 		defer body.meter.release()
+		if paceRequest(r.Context(), body.meter.Meter) != nil {
+			return // The client has gone.
+		}
 		if r.URL.Path == "/v3/watch" || strings.HasSuffix(r.URL.Path, "/lease/keepalive") {
 			// Otherwise the first response would discard the requests not yet read.
 			control := http.NewResponseController(w)
@@ -144,6 +147,7 @@ func callerOf(r *http.Request) context.Context {
 // ConnContext must be that of the http.Server. It records the connection's address, which
 // carries the client's certificate.
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	ctx = context.WithValue(ctx, strangersRequestsKey{}, new(int))
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
 }
 

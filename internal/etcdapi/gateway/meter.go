@@ -23,12 +23,33 @@ const (
 	maxValues = 1 << 16
 	// unpacedCost is what a stranger's request may cost without waiting: enough to log in.
 	unpacedCost = 16 << 10
+	// A connection may make freeRequests in a row as a stranger. Each further one is like requestBytes of body.
+	freeRequests, requestBytes = 4, 2 << 10
 	// messageStall is how long a stream's message may take to arrive. The server limits other requests.
 	messageStall = time.Minute
 )
 
 var errTooManyValues = status.Errorf(codes.InvalidArgument,
 	"steadyhand: the request has more than %d JSON values", maxValues)
+
+// strangersRequestsKey holds the number of a connection's latest requests that were a stranger's. HTTP/1
+// serves one at a time, so it needs no lock.
+type strangersRequestsKey struct{}
+
+// paceRequest keeps strangers from costing more through many small requests than through a large one.
+func paceRequest(ctx context.Context, m *etcdapi.Meter) error {
+	inARow, _ := ctx.Value(strangersRequestsKey{}).(*int)
+	switch {
+	case inARow == nil:
+	case !m.IsStranger():
+		*inARow = 0
+	case *inARow < freeRequests:
+		*inARow++
+	default:
+		return m.Pace(ctx, requestBytes)
+	}
+	return nil
+}
 
 // A gauge follows a sequence of JSON messages closely enough to say what the current one will cost to
 // decode. It does not validate them.

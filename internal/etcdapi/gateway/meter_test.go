@@ -1,10 +1,18 @@
 package gateway
 
 import (
+	"log/slog"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 func TestJSONCannotAmplifyMemory(t *testing.T) {
@@ -46,4 +54,30 @@ func TestAGaugeCountsEachMessageAloneAndIgnoresStrings(t *testing.T) {
 			t.Errorf("%s has %d values, or %d byte by byte; want %d", text, whole, most, want)
 		}
 	}
+}
+
+func TestOnlyAConnectionsFirstRequestsAreFreeForStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, mux := new(fixture), http.NewServeMux()
+		f.status.Store(&service.Status{Leader: 1, Serving: true})
+		f.answer.Store(new(service.Answer))
+		server := etcdapi.NewServer(f, slog.New(slog.DiscardHandler))
+		defer server.Close()
+		AddAPI(mux, server, Config{Enabled: true})
+		took := func(requests int) time.Duration {
+			conn, _ := net.Pipe()
+			ctx, began := ConnContext(t.Context(), conn), time.Now()
+			for range requests {
+				// This path reaches no handler, and must be paid for all the same.
+				mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "POST", "/v3/none", nil))
+			}
+			return time.Since(began)
+		}
+		if d := took(5000); d < time.Second {
+			t.Errorf("a flood took %v", d)
+		}
+		if d := took(2); d != 0 {
+			t.Errorf("a login on a new connection waited for %v", d)
+		}
+	})
 }

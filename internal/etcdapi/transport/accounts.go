@@ -22,6 +22,8 @@ const (
 	freeCallBytes, strangersFreeCallBytes = 48 << 10, 8 << 10
 	// keptCopies is how many times its size a request costs a handler that decodes it and builds on it.
 	keptCopies = 4
+	// controlStepBytes is the unit in which a connection's unsent acknowledgements and refusals are charged.
+	controlStepBytes = 8 << 10
 	// A response is huge beyond one part in hugePart of Limits.Bytes.
 	hugePart = 32
 )
@@ -93,6 +95,37 @@ func (s *Stream) settle(more int) bool {
 	}
 	s.charged = held
 	return true
+}
+
+// A controlAccount is what a connection's control frames hold of Limits.Bytes.
+type controlAccount struct {
+	holder  share.Holder
+	charged int
+}
+
+// chargeControl reports whether the connection may go on owing its client so many frames. It needs c.mu.
+func (c *conn) chargeControl() bool {
+	account := &c.controlAccount
+	more := len(c.control)/controlStepBytes*controlStepBytes - account.charged
+	if more <= 0 || c.closed {
+		return true
+	}
+	if account.charged == 0 {
+		account.holder = c.holder
+	}
+	if len(c.control) > maxControlBytes || !c.server.limits.Bytes.Take(account.holder, int64(more)) {
+		return false
+	}
+	account.charged += more
+	return true
+}
+
+// dischargeControl follows the emptying of c.control. It needs c.mu.
+func (c *conn) dischargeControl() {
+	if account := &c.controlAccount; account.charged > 0 {
+		c.server.limits.Bytes.Release(account.holder, int64(account.charged))
+		account.charged = 0
+	}
 }
 
 // refuse ends a call for whose request there is no room. It needs the connection's mutex.

@@ -36,15 +36,16 @@ type conn struct {
 	reader
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a Method.
-	mu            sync.Mutex
-	streams       map[uint32]*Stream
-	lastStream    uint32
-	lastReset     uint32 // see reset
-	final         bool   // the client has been told that nothing after lastStream will be read
-	closing       bool   // as soon as control has been sent
-	closed        bool
-	wasted        int // bytes that a stranger has sent for calls that were refused
-	freeBytesUsed int // see freeCallBytes
+	mu             sync.Mutex
+	streams        map[uint32]*Stream
+	lastStream     uint32
+	lastReset      uint32 // see reset
+	final          bool   // the client has been told that nothing after lastStream will be read
+	closing        bool   // as soon as control has been sent
+	closed         bool
+	wasted         int // bytes that a stranger has sent for calls that were refused
+	controlAccount controlAccount
+	freeBytesUsed  int // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn
@@ -150,6 +151,7 @@ func (c *conn) close() {
 		return
 	}
 	c.closed, c.final, c.control, c.ready, c.ending = true, true, nil, nil, nil
+	c.dischargeControl()
 	for _, s := range c.streams {
 		s.scheduled = false
 		s.shut()

@@ -131,7 +131,7 @@ func (c *conn) handle(f frame) http2.ErrCode {
 	}
 	c.mu.Lock()
 	started, violation := c.apply(f)
-	if len(c.control) > maxControlBytes {
+	if !c.chargeControl() {
 		violation = http2.ErrCodeEnhanceYourCalm
 	}
 	c.mu.Unlock()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/share"
@@ -34,13 +35,9 @@ func (c *conn) turnIsOver() bool {
 func (c *conn) catchUp() (open bool) {
 	server := c.server
 	for open = true; open && c.turnIsOver(); {
-		if c.holder.Party == share.Strangers {
-			wait := server.limits.Strangers.Spend(time.Now(), c.work*bytesPerWork)
-			select {
-			case <-time.After(wait):
-			case <-server.closed:
-				return false
-			}
+		if c.holder.Party == share.Strangers && !c.awaitAllowance() {
+			c.close()
+			return false
 		}
 		server.extraTurn <- struct{}{}
 		c.work = 0
@@ -48,6 +45,26 @@ func (c *conn) catchUp() (open bool) {
 		<-server.extraTurn
 	}
 	return open
+}
+
+// awaitAllowance waits until a stranger's turn is paid for. It reports false if the server has closed, or
+// if strangers have no room for the input that the connection would hold meanwhile.
+func (c *conn) awaitAllowance() bool {
+	limits := &c.server.limits
+	if held := int64(len(c.partial)); held > smallMessageBytes {
+		if !limits.Bytes.Take(c.holder, held) {
+			return false
+		}
+		defer limits.Bytes.Release(c.holder, held)
+	} else {
+		c.partial = bytes.Clone(c.partial) // It may be the end of a large array.
+	}
+	select {
+	case <-time.After(limits.Strangers.Spend(time.Now(), c.work*bytesPerWork)):
+		return true
+	case <-c.server.closed:
+		return false
+	}
 }
 
 // resume reads a connection that the poller does not have, until the poller can take it.

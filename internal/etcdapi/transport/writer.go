@@ -90,6 +90,7 @@ func (c *conn) fill(b *batch) []byte {
 	if c.control = c.control[:0]; cap(c.control) > smallMessageBytes {
 		c.control = nil
 	}
+	c.dischargeControl()
 	frames = giveTurns(frames, &c.ending, func() bool { return true })
 	frames = giveTurns(frames, &c.ready, func() bool { return c.window > 0 })
 	c.mu.Unlock()
