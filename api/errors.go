@@ -20,13 +20,13 @@ var (
 	// ErrTooManyKeys answers a delete or a transaction whose ranges cover so many keys that it
 	// would hold up every other client. It changed nothing.
 	ErrTooManyKeys = status.Error(codes.InvalidArgument,
-		"steadyhand: the delete or transaction covers more keys than --max-write-keys allows (100,000 by default), and changed nothing; "+
-			"delete narrower prefixes or ranges one after another, or restart the replicas with a higher --max-write-keys (0 for no limit)")
+		"steadyhand: the delete or transaction covers more keys than --max-write-keys allows (60,000 by default), and changed nothing; "+
+			"a delete by itself and without prev_kv may be of any size, unless many such are under way")
 
 	// ErrLeaseFull answers a write that would attach a key to a lease whose end would already
 	// delete as many as one write may. It changed nothing.
 	ErrLeaseFull = status.Error(codes.InvalidArgument,
-		"steadyhand: the lease already has as many keys as --max-write-keys allows (100,000 by default); "+
+		"steadyhand: the lease already has as many keys as --max-write-keys allows (60,000 by default); "+
 			"grant another lease for further keys, or restart the replicas with a higher --max-write-keys (0 for no limit)")
 
 	// ErrSkipped answers a command that the operator had the replicas pass over. It changed nothing.

@@ -75,5 +75,6 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
 - [command-cost](command-cost.md): every command is priced before it runs; costly ones are deferred and paced.
+- [range-deletion](range-deletion.md): a range of any size is deleted at once, and its markers are written afterwards.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.

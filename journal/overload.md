@@ -56,7 +56,7 @@ In `greedy`, others send 20,000 a second at a p99 of 6.3 ms. With one client kee
 With one reading all 200 MB sixteen times at once it was **284 ms**. [huge-reads.md](huge-reads.md) has the causes and the cure. Later runs, on three cores a replica
 of a very busy machine, were much worse for the puts: 10 to 34 ms against a healthy 7 to 11, and once a change of leader.
 
-**Wide writes are bounded, not sliced.** Deleting 100,000 keys of 1 KB stops the loop for 46 to 59 ms (`BenchmarkWidestDelete`, three runs; 179 ms once, on a very busy machine),
+**Wide writes are bounded, not sliced** (since [changed for range deletes](range-deletion.md)). Deleting 100,000 keys of 1 KB stops the loop for 46 to 59 ms (`BenchmarkWidestDelete`, three runs; 179 ms once, on a very busy machine),
 and ending a lease that has as many, which sorts them first, for 91 to 124 ms (`BenchmarkFullestLease`). A lease's end cannot be refused, so the put that would overfill it is. Slicing would keep heartbeats going, but every later write and
 linearizable read waits for it all the same (reasoned about, not built). The leader puts the limit in each entry, so replicas with different flags agree, and old logs replay as they ran.
 The same goes for "no space" from the memory budget, which lets the leader use an estimate that need not be deterministic.

@@ -122,7 +122,7 @@ func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
 	f.Var((*budget.Bytes)(&w.MaxCommandCost), "max-command-cost",
 		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB)")
 	f.Uint32Var(&w.LinkMbit, "link-mbit", 0, "what this machine's network can send, in Mbit/s; a leader that would use half of it has the others pass writes to each other (default: no limit)")
-	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that one delete or transaction may cover, or one lease hold, or 0 for any number")
+	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that a transaction or a delete with prev_kv may cover, or one lease hold, or 0 for any number")
 }
 
 func gatewayFlags(f *pflag.FlagSet, cfg *node.Config) {

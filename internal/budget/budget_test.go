@@ -7,7 +7,7 @@ import (
 )
 
 func TestFiveGiBHoldTwoMillionKeysAtFullSpeed(t *testing.T) {
-	p, err := Share(Wishes{Total: 5 << 30, MaxWriteKeys: 100_000})
+	p, err := Share(Wishes{Total: 5 << 30, MaxWriteKeys: 60_000})
 	got, want := p.Limits, replica.DefaultLimits()
 	if footprint := int64(2_000_000 * 1320); err != nil || got.StateBytes < footprint {
 		t.Fatalf("%v, %v", p, err)

@@ -57,7 +57,7 @@ func (r *Replica) stepApply() {
 		return
 	}
 	before, commands := r.applied(), 0
-	logBytes, written := 0, r.store.Written()
+	logBytes, written, clock := 0, r.store.Written(), r.store.Clock()
 	r.applier.excess = 0
 	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
 		e := r.tail.at(r.applied() + 1)
@@ -65,6 +65,9 @@ func (r *Replica) stepApply() {
 		budget -= entryBytes(e)
 		logBytes += entryBytes(e)
 		r.noteFanOut(len(e.Data))
+		if r.store.Deleting() && r.store.Clock() != clock {
+			break // each tick may write a slice, and a backlog can hold hundreds
+		}
 	}
 	if r.applied() > before {
 		r.noteWrites(max(logBytes, int(r.store.Written()-written)))

@@ -127,6 +127,9 @@ type Limits struct {
 	// MaxCost bounds the work and memory of one command, in the store's units. The leader's applies
 	// to all. Zero means no limit.
 	MaxCost int64
+	// DeleteSliceKeys is the most keys of a range deletion that one step deals with. With zero, a
+	// deletion is done all at once, and held to MaxWriteKeys.
+	DeleteSliceKeys int64
 	// ResponseBytes bounds the responses that long reads are building. Zero means 2 GiB.
 	ResponseBytes int
 	// Memory bounds the store's own, and Watches the watch hub's. Zero leaves their defaults.
@@ -156,8 +159,9 @@ func DefaultLimits() Limits {
 		MaxLogBytes:      1 << 30,
 		HistoryBytes:     256 << 20,
 		QuotaBytes:       8 << 30,
-		MaxWriteKeys:     100_000,
+		MaxWriteKeys:     60_000,
 		MaxCost:          store.DefaultMaxCost,
+		DeleteSliceKeys:  4096,
 		BatchSpacing:     400 * time.Microsecond,
 		BusyProbeEvery:   5 * time.Millisecond,
 		IdleProbeEvery:   50 * time.Millisecond,
@@ -174,7 +178,7 @@ func (c *Config) check() error {
 		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
 		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
 		return errors.New("every limit must be positive")
-	case min(l.StateBytes, l.MaxWriteKeys, l.MaxCost, l.LinkBytesASecond, int64(l.ResponseBytes)) < 0:
+	case min(l.StateBytes, l.MaxWriteKeys, l.MaxCost, l.DeleteSliceKeys, l.LinkBytesASecond, int64(l.ResponseBytes)) < 0:
 		return errors.New("no limit may be negative")
 	case l.WindowBytes < 2*l.BatchBytes:
 		return errors.New("the window must hold two batches")

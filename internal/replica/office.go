@@ -141,6 +141,7 @@ func (r *Replica) propose(e *wire.Entry) {
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
 	e.DivideSessions = true
 	e.MaxCost = r.limits.MaxCost
+	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	size := e.SizeVT()
 	o.encoded = slices.Grow(o.encoded[:0], size)[:size]
 	if _, err := e.MarshalToSizedBufferVT(o.encoded); err != nil {

@@ -30,6 +30,8 @@ type Load struct {
 	Stock float64
 	// Jobs is the share of requests that create and delete keys whose names are never used again.
 	Jobs float64
+	// Ranges is the share of requests that fill, count and delete ranges of keys.
+	Ranges float64
 	// HedgeAfter is how long a native client waits before it asks a second replica as well.
 	HedgeAfter time.Duration
 	// FollowsMembers makes a native client move only to the founders and the voters that it has been told of, as a real one does.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -176,6 +177,7 @@ func (l *ledger) stepped(p *process) {
 			l.c.fail("equal states", "%s has the wrong state at %v", p.name, e.Position)
 		}
 	}
+	p.noteDeleting("step ends")
 	l.checkRoster(p)
 	if s.Serving {
 		l.requireCurrent(p, "serves")
@@ -230,6 +232,9 @@ func (l *ledger) commit(last *entry) {
 		l.store.Apply(e.Index, e.Term, decoded, nil)
 		e.hash, l.committed = l.store.Hash(), append(l.committed, e)
 		l.noteRoster()
+		for l.store.Deleting() {
+			l.store.Tidy(math.MaxInt32) // which frees nothing meanwhile
+		}
 		for change := range l.store.Changes(head) {
 			l.c.clients.noteChange(change)
 		}

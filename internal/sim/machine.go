@@ -140,6 +140,7 @@ func (m *Machine) exit(err error) {
 func (m *Machine) Kill() {
 	if m.process != nil {
 		m.c.trace(m.name, "ends")
+		m.noteDeleting("process ends")
 	}
 	m.process, m.pausedUntil = nil, 0
 	m.c.noteOutage()

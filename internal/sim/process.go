@@ -179,6 +179,7 @@ func (p *process) WriteChunk(chunk replica.Chunk) {
 		p.writeChunk()
 	}
 	p.c.ledger.chunkQueued(p)
+	p.noteDeleting("chunk written")
 }
 
 // DiskRoom implements replica.Effects.

@@ -39,6 +39,7 @@ type workload struct {
 	leases                   int64
 	jobsCreated, jobsDeleted history.Key
 	leasedAs                 map[history.Key]history.Op // the put of each leased key
+	rangedChanges            []rangedChange
 }
 
 func keyBytes(k history.Key) []byte { return binary.BigEndian.AppendUint32(nil, uint32(k)) }
@@ -98,6 +99,9 @@ func (cs *clients) requestOf(s *session) *request {
 }
 
 func (cs *clients) anyRequest() *request {
+	if cs.load.Ranges > 0 && cs.c.chance(cs.load.Ranges) {
+		return cs.rangeRequest()
+	}
 	if cs.c.chance(cs.load.Jobs) {
 		return cs.jobRequest()
 	}
@@ -260,6 +264,7 @@ func (cs *clients) noteChange(change store.Change) {
 	if cs.users != nil {
 		cs.users.noteChange(change)
 	}
+	cs.workload.noteRanged(change)
 	key := keyOf(change.Key())
 	put, isLeased := cs.workload.leasedAs[key]
 	switch now := cs.c.now; {

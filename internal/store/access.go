@@ -226,6 +226,7 @@ func (p *permissionCheck) txn(t *txn) bool {
 
 // lease checks every key of a lease. In a large one, it looks up one key for each permission that it needs.
 func (p *permissionCheck) lease(id int64, access auth.Access) bool {
+	p.releaseHidden(id)
 	index := p.largeLeases[id]
 	if index == nil {
 		// The order of the list differs between replicas, so the cost must not depend on where a refusal comes.

@@ -24,8 +24,8 @@ func (s *Store) HistoryLimit() int64 { return s.historyLimit }
 // HistoryBytes is how much of it there is now.
 func (s *Store) HistoryBytes() int64 { return max(0, s.spent-s.compactedSpent) }
 
-// checkReach refuses an operation whose ranges, in all its branches, cover too many keys. A
-// write is atomic and every later one waits for it, so slicing it would spare nobody.
+// checkReach refuses an operation whose ranges, in all its branches, cover too many keys. Only a
+// deletion by itself can be done in slices: see deletion.go.
 func (s *Store) checkReach(o *operation) error {
 	if left := s.maxKeys; left > 0 && !s.withinReach(o, &left) {
 		return api.ErrTooManyKeys
@@ -66,7 +66,11 @@ func (s *Store) spend(key, end []byte, left *int64) bool {
 // cover: they all go in one revision when it ends. Old is the key's present version, or nil. A
 // transaction is checked before any of it runs, so its other puts can take the lease a little further.
 func (s *Store) leaseIsFull(lease int64, old *record) bool {
-	return s.maxKeys > 0 && (old == nil || old.lease != lease) && s.attached[lease].keys >= s.maxKeys
+	if s.maxKeys <= 0 || old != nil && old.lease == lease || s.attached[lease].keys < s.maxKeys {
+		return false
+	}
+	s.releaseHidden(lease)
+	return s.attached[lease].keys >= s.maxKeys
 }
 
 // ResultOf returns the kept result of the command's identity, if it has run. It changes nothing.

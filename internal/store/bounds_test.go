@@ -109,7 +109,7 @@ func TestALeaseHoldsOnlySoManyKeys(t *testing.T) {
 
 // BenchmarkFullestLease is the longest that the default limit lets the end of a lease stop the loop.
 func BenchmarkFullestLease(b *testing.B) {
-	const keys = 100_000
+	const keys = 60_000
 	s := newStore(b)
 	for b.Loop() {
 		b.StopTimer()
@@ -127,7 +127,7 @@ func BenchmarkFullestLease(b *testing.B) {
 
 // BenchmarkWidestDelete is the longest that the default limit lets one write stop the loop.
 func BenchmarkWidestDelete(b *testing.B) {
-	const keys = 100_000
+	const keys = 60_000
 	s := newStore(b)
 	for b.Loop() {
 		b.StopTimer()

@@ -65,6 +65,7 @@ func TestACopyAndItsCheckpointsAgreeWithTheLog(t *testing.T) {
 	swept := 0
 	rapid.Check(t, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
+		c.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		var copiers []*copier
 		for _, s := range c.replicas {
 			defer s.Close()
@@ -81,7 +82,7 @@ func TestACopyAndItsCheckpointsAgreeWithTheLog(t *testing.T) {
 			case n < 9 && first.historyLimit != history:
 				e := &wire.Entry{Tick: &wire.Tick{FromMs: first.Clock(), ElapsedMs: 1, HistoryBytes: history}}
 				c.log, c.results = append(c.log, e), append(c.results, apply(first, e))
-				c.hashes = append(c.hashes, first.Hash())
+				c.hashes, c.costs = append(c.hashes, first.Hash()), append(c.costs, 0)
 			case n < 9:
 				c.extend()
 			case n < 10 && !x.copying:

@@ -10,6 +10,8 @@ import (
 const (
 	// extraTrimPerApply lets trimming catch up gradually after the history limit is lowered.
 	extraTrimPerApply = 256
+	// wideRevision is how many records of one revision trim visits before it searches for the last.
+	wideRevision = 256
 	// markerOverhead is the memory of a deleted key, beside the key itself.
 	markerOverhead = recordBytes + entryBytes + 96
 	// minHeldBytes is the least that unfinished readings may hold back from Tidy.
@@ -31,8 +33,8 @@ func (s *Store) compact(rev int64) error {
 	s.explicit = rev
 	if rev > s.compacted {
 		s.compacted, s.historySeq = rev, s.seqAfter(rev)
-		if last, ok := s.bySeq.get(s.historySeq - 1); ok {
-			s.compactedSpent = s.record(last).spent
+		if spent, ok := s.spentThrough(s.historySeq - 1); ok {
+			s.compactedSpent = spent
 		}
 	}
 	return nil
@@ -43,10 +45,7 @@ func (s *Store) compact(rev int64) error {
 func (s *Store) seqAfter(rev int64) uint64 {
 	// Searching backwards keeps the cost down for the recent revisions that are usual.
 	span := uint64(1)
-	after := func(back uint64) bool {
-		r, ok := s.bySeq.get(s.nextSeq - back)
-		return ok && s.record(r).rev > rev
-	}
+	after := func(back uint64) bool { return s.revisionOf(s.nextSeq-back) > max(rev, 0) }
 	for span < s.nextSeq && after(span) {
 		span *= 2
 	}
@@ -65,16 +64,43 @@ func (s *Store) trim(written int) {
 		ahead--
 		return ahead >= 0
 	})
+	end := s.trimLimit()
 	steps := 2*written + extraTrimPerApply
-	s.bySeq.ascend(s.historySeq, func(seq uint64, at ref) bool {
-		r := s.record(at)
-		if r.rev != s.compacted && (steps <= 0 || s.spent-s.compactedSpent <= s.historyLimit) {
-			return false
+	for wide := true; wide; {
+		wide = false
+		run := 0 // of records at one revision
+		s.bySeq.ascend(s.historySeq, func(seq uint64, at ref) bool {
+			r := s.record(at)
+			if seq >= end || r.rev != s.compacted && (steps <= 0 || s.spent-s.compactedSpent <= s.historyLimit) {
+				return false
+			}
+			if r.rev != s.compacted {
+				run = 0
+			}
+			s.compacted, s.historySeq, s.compactedSpent = r.rev, seq+1, r.spent
+			steps--
+			run++
+			wide = run == wideRevision
+			return !wide
+		})
+		if wide {
+			next := s.seqAfter(s.compacted)
+			steps -= int(next - s.historySeq)
+			s.historySeq = next
+			s.compactedSpent, _ = s.spentThrough(next - 1)
 		}
-		s.compacted, s.historySeq, s.compactedSpent = r.rev, seq+1, r.spent
-		steps--
-		return true
-	})
+	}
+}
+
+// trimLimit is where trimming must stop: at the next unsettled deletion, since replicas differ in
+// which of its markers they have.
+func (s *Store) trimLimit() uint64 {
+	for _, d := range s.deletions {
+		if d.first >= s.historySeq {
+			return d.first
+		}
+	}
+	return s.nextSeq
 }
 
 // obsolete reports whether compaction at a revision leaves no use for a record that was
@@ -84,14 +110,19 @@ func obsolete(rev, until, compacted int64) bool { return until <= compacted && r
 
 // Tidy frees the memory of about budget records that compaction has made obsolete, and
 // reports whether there is more to do. Nothing else frees records, so whoever reads Changes
-// before calling Tidy misses none.
+// before calling Tidy misses none. Before all that, it writes the changes that are Unwritten.
 //
 // It spares what unfinished readings need, up to MemoryLimits.HeldBytes; past that, they
 // fail. Deletion markers outlive the history, within a quarter of its limit. It may also move
 // records, to return memory to the system: see defragment.go.
 func (s *Store) Tidy(budget int) (more bool) {
-	limit := s.tidyLimit()
 	budget = max(budget, 1)
+	if s.Deleting() {
+		// Nothing is freed in this call, so that whoever waits for the markers can read them first.
+		s.writeMarkers(budget)
+		return true
+	}
+	limit := s.tidyLimit()
 	s.batch = s.batch[:0]
 	if s.tidiedSeq < s.historySeq || s.partial {
 		s.bySeq.ascend(s.tidiedSeq, func(_ uint64, at ref) bool {

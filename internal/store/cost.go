@@ -242,13 +242,16 @@ func (e *estimate) presentRange(o *operation, found *selection) {
 // of deleted keys there. Those that matter exist now, or were deleted after the revision.
 func (e *estimate) pastRange(o *operation, found *selection) {
 	o.candidates = []ref{}
+	if !e.markersAfter(o.rev) {
+		return
+	}
 	consider := func(at ref) bool {
 		e.charge(visitCost + e.entry(at).size())
 		version := e.entry(at).head
 		for version != 0 && e.record(version).rev > o.rev && e.charge(visitCost) {
 			version = e.record(version).prev
 		}
-		if version != 0 && !e.record(version).deleted() && e.err() == nil {
+		if version != 0 && !e.record(version).deleted() && e.hiddenBy(e.record(version), o.rev) == nil && e.err() == nil {
 			found.add(e.entry(at).size(), e.record(version).size())
 			o.candidates = append(o.candidates, at)
 		}

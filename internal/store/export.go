@@ -19,6 +19,9 @@ import (
 // goes on with its own newer records instead. No cursor is too old: see sweep.go.
 func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	at, detail := cursor{Seq: 1, Horizon: s.compacted}, cursorDetail{}
+	if s.Deleting() {
+		at.Horizon = min(at.Horizon, s.writing[0].rev) // its keys may yet be sent
+	}
 	if len(from) != 0 {
 		var ok bool
 		if at, detail, ok = decodeCursor(from); !ok {
@@ -35,6 +38,7 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	if s.partial || at.Index > s.index || at.Seq > s.nextSeq {
 		return Chunk{}, ErrCursorAhead
 	}
+	s.writeMarkers(1 + room/maxRecordPrefix)
 	listRoom := 0
 	if at.needs(s.forgotten) {
 		at.Horizon, listRoom = overtaken, room/16
@@ -46,7 +50,7 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
 		HistoryLimit: s.historyLimit, RecordBytes: uint64(len(b) - chunkHeaderBytes),
 	}
-	if next == s.nextSeq {
+	if next == s.nextSeq && !s.Deleting() {
 		return s.endWithSmallState(b, h, s.beginSmallExport(h), room), nil
 	}
 	if at.Horizon != overtaken {
@@ -87,8 +91,14 @@ func sealChunk(b []byte, h chunkHeader, detail cursorDetail) Chunk {
 
 func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next uint64, count int) {
 	next = s.nextSeq
+	if s.Deleting() {
+		next = max(from, s.writing[0].next) // a cursor must never pass a missing marker
+	}
 	used, unfetched := 0, from
 	s.bySeq.ascend(from, func(seq uint64, at ref) bool {
+		if seq >= next {
+			return false
+		}
 		if seq >= unfetched {
 			unfetched = s.prefetchFrom(seq)
 		}

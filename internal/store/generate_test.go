@@ -71,6 +71,11 @@ func (g generator) delete() *pb.DeleteRangeRequest {
 	return &pb.DeleteRangeRequest{Key: g.key(), RangeEnd: g.end(4), PrevKv: g.oneIn(2)}
 }
 
+// wideDelete is likely to be done in slices.
+func (g generator) wideDelete() *pb.DeleteRangeRequest {
+	return &pb.DeleteRangeRequest{Key: []byte{'a' + byte(g.pick(5))}, RangeEnd: g.end(1)}
+}
+
 func (g generator) compare() *pb.Compare {
 	c := &pb.Compare{Key: g.key(), RangeEnd: g.end(4), Result: pb.Compare_CompareResult(g.pick(4)), Target: pb.Compare_CompareTarget(g.pick(5))}
 	switch (int64(c.Target) + g.sometimes(10, 1)) % 5 {
@@ -113,7 +118,9 @@ func (g generator) txn(depth int) *pb.TxnRequest {
 }
 
 func (g generator) request() proto.Message {
-	switch n := g.pick(40); {
+	switch n := g.pick(42); {
+	case n >= 40:
+		return g.wideDelete()
 	case n < 14:
 		return g.put()
 	case n < 20:

@@ -9,12 +9,15 @@ func fold(h uint64) uint32 { return uint32(mix(h) >> 32) }
 
 // KeysHash is what HashKV answers for the present revision. It covers each key's value,
 // revisions, version and lease.
-func (s *Store) KeysHash() uint32 { return fold(s.liveHash) }
+func (s *Store) KeysHash() uint32 {
+	s.writeAllMarkers()
+	return fold(s.presentHash())
+}
 
 // contentHash answers etcd's Hash call. Unlike Store.Hash it leaves out what changes with mere
 // time, so replicas that are asked one after another agree.
 func (s *Store) contentHash() []byte {
-	h := fold(mix(s.liveHash, s.leases.grantedHash, s.auth.Hash(), uint64(s.rev), uint64(s.explicit)))
+	h := fold(mix(s.presentHash(), s.leases.grantedHash, s.auth.Hash(), uint64(s.rev), uint64(s.explicit)))
 	return appendInt(appendHeader(nil, s.rev), 2, int64(h))
 }
 
@@ -31,7 +34,7 @@ func (s *Store) newUndoing(rev int64) *longRead {
 	}
 	return &longRead{
 		oldest: rev, out: appendHeader(nil, s.rev),
-		undoing: &undoing{sum: s.liveHash, next: s.seqAfter(rev), end: s.nextSeq, compacted: s.compacted},
+		undoing: &undoing{sum: s.presentHash(), next: s.seqAfter(rev), end: s.nextSeq, compacted: s.compacted},
 	}
 }
 

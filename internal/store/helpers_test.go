@@ -68,10 +68,14 @@ func entryOf(commands ...*api.Command) *wire.Entry {
 	return &wire.Entry{Batches: []*wire.Batch{{Commands: commands}}}
 }
 
-// apply runs an entry as the store's next, and returns the last result.
+// apply runs an entry as the store's next, and returns the last result. The size of a deletion's
+// slices stays as the previous entry had it, unless this one sets it.
 func apply(s *Store, e *wire.Entry) (last Result) {
 	if e != nil {
 		e.DivideSessions = true
+		if e.DeleteSliceKeys == 0 {
+			e.DeleteSliceKeys = s.sliceKeys
+		}
 	}
 	s.Apply(s.index+1, 1, e, func(_ *wire.Batch, _ int, r Result) { last = r })
 	return last

@@ -81,8 +81,8 @@ func (s *Store) Tidied() uint64 { return s.tidiedSeq }
 func (s *Store) Hold(position uint64) (granted bool) {
 	s.heldSeq = 0
 	if first, ok := s.bySeq.get(position); ok && position < s.historySeq {
-		last, _ := s.bySeq.get(s.seqAfter(s.record(first).rev) - 1)
-		if s.compactedSpent-s.record(last).spent > s.heldLimit() {
+		spent, _ := s.spentThrough(s.seqAfter(s.record(first).rev) - 1)
+		if s.compactedSpent-spent > s.heldLimit() {
 			return false
 		}
 	}
@@ -103,7 +103,7 @@ func (s *Store) ChangeAt(position uint64) Change {
 // before Compacted.
 func (s *Store) PositionOf(rev int64) uint64 { return s.seqAfter(rev - 1) }
 
-// Changes yields the changes held, in order, from a position.
+// Changes yields the changes held, in order, from a position. It passes over any that are Unwritten.
 func (s *Store) Changes(from uint64) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
 		s.bySeq.ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.record(at)}) })

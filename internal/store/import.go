@@ -64,6 +64,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 		// The exporter checked only its own cursor, but this store may hold older keys.
 		return nil, false, ErrNotEmpty
 	}
+	s.dropDeletions()
 	s.partial, s.readings, s.sessions.exports, s.ending = true, nil, nil, nil
 	s.epoch++
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)

@@ -16,7 +16,6 @@ func (s *Store) assertApplied(before counters) {
 	invariant.Ordered("0 <= bytes of live keys", 0, s.liveBytes)
 	invariant.Ordered("0 <= bytes of deletion markers", 0, s.markerBytes)
 	if s.nextSeq > before.nextSeq {
-		newest, listed := s.bySeq.get(s.nextSeq - 1)
-		invariant.Holds("the newest record is at the revision", listed && s.record(newest).rev == s.rev)
+		invariant.Holds("the newest record is at the revision", s.revisionOf(s.nextSeq-1) == s.rev)
 	}
 }

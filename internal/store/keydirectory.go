@@ -31,6 +31,10 @@ type leafLink struct {
 // A leafPlace locates a leaf in the directory, until one is added or removed.
 type leafPlace struct{ branch, leaf int }
 
+func (p leafPlace) before(q leafPlace) bool {
+	return p.branch < q.branch || p.branch == q.branch && p.leaf < q.leaf
+}
+
 func (d *directory) link(p leafPlace) *leafLink { return &d.branches[p.branch].leaves[p.leaf] }
 
 func (d *directory) has(p leafPlace) bool {

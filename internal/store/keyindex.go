@@ -23,7 +23,7 @@ const (
 type keyIndex struct {
 	arena  *arena
 	leaves directory
-	// recent is where ascendLive last was. It is only a guess at what setLive will be asked about.
+	// recent is where setLive last was. Keys are often deleted in order, so it tries the next place first.
 	recent keyPlace
 }
 
@@ -137,17 +137,13 @@ func (x *keyIndex) ascendLive(from, end []byte, visit func(e ref) bool) {
 	}
 	start, stop := x.locate(from), x.locateEnd(end)
 	skip := start.slot
-	for p, ok := start.leafPlace, true; ok; p, ok = x.leaves.nextLive(p) {
-		if p.branch > stop.branch || p.branch == stop.branch && p.leaf > stop.leaf {
-			return
-		}
+	for p, ok := start.leafPlace, true; ok && !stop.before(p); p, ok = x.leaves.nextLive(p) {
 		l := x.leaf(p)
 		slots := l.len
 		if p == stop.leafPlace {
 			slots = stop.slot
 		}
 		for i := l.live.next(skip); i < slots; i = l.live.next(i + 1) {
-			x.recent = keyPlace{p, i}
 			if !visit(l.entries[i]) {
 				return
 			}
@@ -170,9 +166,25 @@ func (x *keyIndex) countLive(from, end []byte) int {
 		x.leaf(stop.leafPlace).live.before(stop.slot).count()
 }
 
+// clearLive notes that every key of a range, which has a live one, has been deleted.
+func (x *keyIndex) clearLive(from, end []byte) {
+	start, stop := x.locate(from), x.locateEnd(end)
+	for p, ok := start.leafPlace, true; ok && !stop.before(p); p, ok = x.leaves.nextLive(p) {
+		var kept slotSet
+		if p == start.leafPlace {
+			kept = x.leaf(p).live.before(start.slot)
+		}
+		if p == stop.leafPlace {
+			kept = kept.with(x.leaf(p).live.down(stop.slot).up(stop.slot))
+		}
+		x.setSlots(p, kept)
+	}
+}
+
 // setLive notes that a key has been deleted, or created again. It ignores an entry that has yet to be added.
 func (x *keyIndex) setLive(e ref, live bool) {
 	p := x.recent
+	p.slot++
 	if !x.holds(p, e) {
 		if x.empty() {
 			return
@@ -182,6 +194,7 @@ func (x *keyIndex) setLive(e ref, live bool) {
 			return
 		}
 	}
+	x.recent = p
 	l := x.leaf(p.leafPlace)
 	bit := slotSet{low: 1}.up(p.slot)
 	if live {

@@ -58,8 +58,10 @@ func (ls *leases) remove(l lease) {
 // Leases is the number of leases.
 func (s *Store) Leases() int { return len(s.leases.byID) }
 
-// Overdue reports whether expired leases are waiting for the next tick.
-func (s *Store) Overdue() bool {
+// Overdue reports whether expired leases, or a deletion, are waiting for the next tick.
+func (s *Store) Overdue() bool { return s.leaseExpired() || len(s.deletions) > 0 }
+
+func (s *Store) leaseExpired() bool {
 	first, ok := s.leases.byDeadline.Min()
 	return ok && first.deadline <= s.clock
 }
@@ -113,14 +115,14 @@ func (s *Store) revoke(id int64) error {
 func (s *Store) endLease(l lease) {
 	s.leases.remove(l)
 	s.writeRev = s.rev + 1
-	for _, e := range s.attachedTo(l.id) {
-		s.change(e, record{}, nil)
-	}
+	entries := s.attachedTo(l.id)
+	delete(s.largeLeases, l.id) // rather than take them out of it one by one
+	s.deleteEntries(entries)
 }
 
 func (s *Store) expireLeases() {
 	lastSeq := s.nextSeq + maxExpiriesPerTick
-	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.Overdue(); n++ {
+	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.leaseExpired(); n++ {
 		first, _ := s.leases.byDeadline.Min()
 		s.endLease(first)
 	}

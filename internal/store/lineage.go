@@ -13,6 +13,7 @@ func (s *Store) Lineage() lineage.Lineage { return s.lineage }
 
 // digest summarises the state with its old versions, which Hash leaves out. It visits every record.
 func (s *Store) digest() uint64 {
+	s.writeAllMarkers()
 	sum := mix(s.Hash(), s.index)
 	s.bySeq.ascend(1, func(seq uint64, at ref) bool {
 		r := s.record(at)

@@ -23,6 +23,9 @@ type listing struct {
 // newKeyListing begins a LeaseTimeToLive. The keys stay in memory for as long as any reading of this revision.
 func (s *Store) newKeyListing(id int64, withKeys bool) *longRead {
 	head, found := s.timeToLive(id)
+	if withKeys {
+		s.releaseHidden(id)
+	}
 	l := new(listing)
 	var entryAt func(i int) ref
 	switch index := s.largeLeases[id]; {

@@ -20,6 +20,7 @@ func TestAnswersMatchTheModel(t *testing.T) {
 		defer s.Close()
 		history := rapid.SampledFrom([]int64{1, 800, 3000, 1 << 20}).Draw(t, "history")
 		setLimits(s, history, 0)
+		apply(s, &wire.Entry{DeleteSliceKeys: rapid.Int64Range(0, 2).Draw(t, "slice")})
 		var slow *Reading // stays under way while other requests run
 		var slowWant proto.Message
 		for range 300 {
@@ -54,11 +55,14 @@ func TestAnswersMatchTheModel(t *testing.T) {
 					slow = nil
 				}
 			}
-			if s.Compacted() != m.compacted && history == 1<<20 || s.spent-s.compactedSpent > history {
+			// A deletion's cost is trimmed once it is settled, with the next record.
+			untrimmed := s.spent-s.compactedSpent > history && len(s.deletions) == 0 && s.historySeq < s.nextSeq
+			if s.Compacted() != m.compacted && history == 1<<20 || untrimmed {
 				t.Fatalf("compacted to %d, keeping %d of %d bytes", s.Compacted(), s.spent-s.compactedSpent, history)
 			}
 			m.compacted = s.Compacted()
 		}
+		settle(s)
 		audit(t, s)
 		var live int64
 		for _, kv := range m.keys([]byte{0}, []byte{0}, m.rev) {
@@ -75,9 +79,12 @@ type cluster struct {
 	t        *rapid.T
 	log      []*wire.Entry
 	hashes   []uint64
+	costs    []int64
 	results  []Result
 	replicas [3]*Store // the first writes the log
 	sequence uint64
+
+	sliceKeys, maxKeys, maxCost int64
 }
 
 func (c *cluster) extend() {
@@ -93,15 +100,25 @@ func (c *cluster) extend() {
 		cmd.LowestUnanswered = max(c.sequence, 6) - 6
 		e = entryOf(cmd)
 	}
+	e.DeleteSliceKeys, e.MaxWriteKeys = c.sliceKeys, c.maxKeys
+	e.MaxCost = c.maxCost
+	for _, b := range e.Batches {
+		b.CostAllowance = c.maxCost
+	}
+	defer first.writeAllMarkers() // the others write theirs as late as they may
 	c.log, c.results, c.hashes = append(c.log, e), append(c.results, apply(first, e)), append(c.hashes, 0)
 	c.hashes[len(c.log)-1] = first.Hash()
+	c.costs = append(c.costs, first.meter.spent)
 }
 
 func (c *cluster) follow(s *Store, entries int) {
 	for ; entries > 0 && s.Whole() && int(s.index) < len(c.log); entries-- {
 		i := s.index
 		got, want := apply(s, c.log[i]), c.results[i]
-		if got.Err != want.Err || !bytes.Equal(got.Body, want.Body) || s.Hash() != c.hashes[i] {
+		if s.meter.spent != c.costs[i] && len(c.log[i].Batches) > 0 {
+			c.t.Fatalf("entry %d cost %d, want %d", i+1, s.meter.spent, c.costs[i])
+		}
+		if !errors.Is(got.Err, want.Err) || !bytes.Equal(got.Body, want.Body) || s.Hash() != c.hashes[i] {
 			c.t.Fatalf("entry %d gave %v and hash %x; want %v and %x", i+1, got, s.Hash(), want, c.hashes[i])
 		}
 	}
@@ -118,6 +135,7 @@ func sameHistory(t failer, a, b *Store) {
 		}
 	}
 	events := func(s *Store) (b []byte) {
+		s.writeAllMarkers()
 		for c := range s.Changes(s.PositionOf(max(s.compacted, 1))) {
 			b = c.AppendEvent(b, c.Revision() > s.compacted)
 		}
@@ -152,9 +170,12 @@ func sameSurveys(t failer, s *Store, truth []position, keys []string) {
 }
 
 func TestTransferEndsWithTheExportersState(t *testing.T) {
-	var finals, sweeps, missed int
+	var finals, sweeps, missed, unsettled int
 	rapid.Check(t, func(t *rapid.T) {
 		c := &cluster{t: t, replicas: [3]*Store{New(), New(), New()}}
+		c.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
+		c.maxKeys = rapid.SampledFrom([]int64{0, 0, 2}).Draw(t, "limit")
+		c.maxCost = rapid.SampledFrom([]int64{0, 0, 14_000}).Draw(t, "cost")
 		for _, s := range c.replicas {
 			defer s.Close()
 		}
@@ -215,6 +236,7 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 						sweeps++
 						missed += int(boolInt(!rewound))
 					}
+					unsettled += len(importer.deletions)
 					unsafeStart, rewound = false, false
 					if importer.index != current || current > 0 && importer.Hash() != c.hashes[current-1] {
 						t.Fatalf("the importer is at entry %d, and should be just as after entry %d", importer.index, current)
@@ -229,6 +251,9 @@ func TestTransferEndsWithTheExportersState(t *testing.T) {
 		}
 		c.follow(c.replicas[2], len(c.log))
 	})
+	if unsettled == 0 {
+		t.Errorf("no transfer ended during a deletion")
+	}
 	if finals == sweeps || sweeps == missed || missed == 0 {
 		t.Errorf("%d transfers finished, %d of them with a sweep, and %d of those for a missed deletion; "+
 			"the test needs every kind", finals, sweeps, missed)

@@ -78,6 +78,9 @@ func (r *Reading) Step(budget int) (res Result, done bool) {
 		r.finish(Result{Err: api.ErrNotServing})
 	}
 	if !r.done && !r.started {
+		if r.waitsForMarkers(budget) {
+			return Result{}, false
+		}
 		r.start()
 	}
 	switch {
@@ -94,6 +97,19 @@ func (r *Reading) Step(budget int) (res Result, done bool) {
 		r.s.readings = append(r.s.readings, r)
 	}
 	return r.result, r.done
+}
+
+// waitsForMarkers holds back a hash until every deletion has its markers, and helps to write them.
+func (r *Reading) waitsForMarkers(budget int) bool {
+	switch {
+	case r.op != api.Op_OP_HASH && r.op != api.Op_OP_HASH_KV:
+		return false
+	case budget == unlimited:
+		r.s.writeAllMarkers()
+	default:
+		r.s.writeMarkers(max(budget, 1))
+	}
+	return r.s.Deleting()
 }
 
 // Close abandons a reading that is not done.

@@ -43,15 +43,44 @@ func (x *seqIndex) cells(b *block) *[blockCells]cell { return view[[blockCells]c
 func (x *seqIndex) add(at ref) {
 	seq := view[record](x.arena, at).seq
 	if len(x.order) == 0 || x.blocks[x.order[len(x.order)-1].number].used == blockCells {
-		if len(x.spare) == 0 {
-			x.spare, x.blocks = append(x.spare, uint32(len(x.blocks))), append(x.blocks, block{})
-		}
-		number := x.spare[len(x.spare)-1]
-		x.spare = x.spare[:len(x.spare)-1]
-		x.blocks[number] = block{cells: allocate[[blockCells]cell](x.arena, cellsSlot, 0), first: seq}
-		x.order = append(x.order, blockStart{seq, number})
+		x.addBlock(len(x.order), seq)
 	}
 	x.place(x.order[len(x.order)-1].number, cell{seq, at})
+}
+
+// insert lists a record whose number was reserved. An earlier record must be listed.
+func (x *seqIndex) insert(at ref) {
+	seq := view[record](x.arena, at).seq
+	i := x.search(seq)
+	number := x.order[i].number
+	b := &x.blocks[number]
+	cells := x.cells(b)[:b.used]
+	if cells[len(cells)-1].seq > seq { // the later records move to a block of their own
+		split := sort.Search(len(cells), func(j int) bool { return cells[j].seq > seq })
+		later := x.addBlock(i+1, cells[split].seq)
+		x.blocks[number].used = int32(split)
+		for _, c := range cells[split:] {
+			if c.record != 0 {
+				x.place(later, c)
+				x.blocks[number].live--
+			}
+		}
+	} else if len(cells) == blockCells {
+		number = x.addBlock(i+1, seq)
+	}
+	x.place(number, cell{seq, at})
+}
+
+// addBlock puts an empty block at a place in the order.
+func (x *seqIndex) addBlock(i int, first uint64) (number uint32) {
+	if len(x.spare) == 0 {
+		x.spare, x.blocks = append(x.spare, uint32(len(x.blocks))), append(x.blocks, block{})
+	}
+	number = x.spare[len(x.spare)-1]
+	x.spare = x.spare[:len(x.spare)-1]
+	x.blocks[number] = block{cells: allocate[[blockCells]cell](x.arena, cellsSlot, 0), first: first}
+	x.order = slices.Insert(x.order, i, blockStart{first, number})
+	return number
 }
 
 func (x *seqIndex) place(number uint32, c cell) {

@@ -57,7 +57,7 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.Leases()))
 	sessionsHead := appendNumbers(nil, int64(ss.minBorn), int64(ss.uses), int64(ss.table.len))
 	keptHead, stubsHead := appendNumbers(nil, int64(ss.kept.len)), appendNumbers(nil, int64(ss.stubs.len))
-	rest := s.alarms.export(s.exportRoster(s.exportFloorsAndSkips(s.exportLineage(nil))))
+	rest := s.alarms.export(s.exportRoster(s.exportDeletions(s.exportFloorsAndSkips(s.exportLineage(nil)))))
 	if s.auth != nil {
 		rest = appendNumbers(appendBlob(rest, s.auth.Encode()), 0)
 	}

@@ -156,7 +156,7 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	from, to := fleetStore(t, 100, 50), newStore(t)
 	chunk, _ := from.Export(nil, nil)
 	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes)
-	newer := from.exportFloorsAndSkips(from.exportLineage(nil)) // that format had none of these
+	newer := from.exportDeletions(from.exportFloorsAndSkips(from.exportLineage(nil))) // that format had none of these
 	at := bytes.LastIndex(old, newer)
 	old = slices.Delete(old, at, at+len(newer))
 	old[0] = version.OldestState

@@ -48,7 +48,8 @@ func (s *Store) importSmallState(data []byte, format uint8) error {
 	for n := d.count(); n > 0 && !d.short; n-- {
 		s.leases.add(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
 	}
-	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) && s.importRoster(d)
+	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) &&
+		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
 	if !ok || !s.importAccess(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
 		return fmt.Errorf("%w: malformed small state", ErrCorrupt)

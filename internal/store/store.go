@@ -83,14 +83,15 @@ type Store struct {
 	position    uint64 // of the latest command, in its entry
 	skipping    bool   // that command is not to be run
 
-	noSpace  bool  // as the latest entry says
-	maxKeys  int64 // likewise
-	writeRev int64 // the revision that the running command writes at
-	request  request
-	decided  *wire.Change // of the entry being applied
-	response []byte
-	batch    []ref
-	parsed   Parsed
+	noSpace   bool  // as the latest entry says
+	maxKeys   int64 // likewise
+	sliceKeys int64 // likewise
+	writeRev  int64 // the revision that the running command writes at
+	request   request
+	decided   *wire.Change // of the entry being applied
+	response  []byte
+	batch     []ref
+	parsed    Parsed
 }
 
 // counters is the replicated state that is neither key, lease nor session.
@@ -167,6 +168,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	s.ration.beginEntry(e)
+	s.sliceKeys = e.GetDeleteSliceKeys()
 	firstSeq := s.nextSeq
 	prefetched := 0
 	for j, b := range e.GetBatches() {
@@ -190,7 +192,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if tick := e.GetTick(); tick != nil && tick.FromMs == s.clock {
 		s.tick(tick)
 	}
-	s.trim(int(s.nextSeq - firstSeq))
+	s.trim(int(s.writtenSince(firstSeq)))
 	s.observeRest()
 }
 
@@ -201,7 +203,7 @@ func (s *Store) runCommand(c *api.Command, lent bool) Result {
 	firstSeq := s.nextSeq
 	result := s.run(c, lent)
 	// Deleted keys are not in the estimate, but those that come after pay for them.
-	result.Excess = max(s.meter.excess(), int64(s.nextSeq-firstSeq)*writeCost-s.meter.free)
+	result.Excess = max(s.meter.excess(), s.writtenSince(firstSeq)*writeCost-s.meter.free)
 	s.ration.spend(result.Excess)
 	return result
 }
@@ -231,6 +233,7 @@ func (s *Store) tick(t *wire.Tick) {
 	if t.QuotaBytes > 0 {
 		s.quotaLimit = t.QuotaBytes
 	}
+	s.advanceDeletions()
 	s.expireLeases()
 	s.noteRoom()
 	s.sessions.expire(s.clock)
@@ -246,13 +249,14 @@ func (s *Store) Revision() int64 { return s.rev }
 // Clock is the logged time, in milliseconds.
 func (s *Store) Clock() int64 { return s.clock }
 
-// Bytes is the size of the keys that exist and their present values.
+// Bytes is the size of the keys that exist and their present values. It falls only some ticks
+// after the deletion of a large range.
 func (s *Store) Bytes() int64 { return s.liveBytes }
 
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
-	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash()
+	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash() + s.deletionsHash()
 	return parts + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -68,14 +69,18 @@ type table struct {
 
 	largeLeases map[int64]*leaseKeys // exactly those with more than fewLeaseKeys
 
+	deletions []*deletion // those not settled, oldest first
+	writing   []*deletion // the last of those, which lack markers here
+
 	liveKeys  int64
-	liveBytes int64
-	liveHash  uint64 // sum over the keys that exist
+	liveBytes int64  // of the keys that exist, and those of unsettled deletions
+	liveHash  uint64 // sum over the same
 
 	scanned int64 // entries that each has visited, deleted or not; tests of cost read it
 }
 
-// An attachment is the list of a lease's entries, which is never empty.
+// An attachment is the list of a lease's entries, which is never empty. It may have keys that a
+// deletion hides, and more on one replica than on another: see releaseHidden.
 type attachment struct {
 	first ref
 	keys  int64
@@ -105,11 +110,14 @@ func (t *table) live(e ref) *record {
 	if e == 0 || t.entry(e).head == 0 {
 		return nil
 	}
-	if r := t.record(t.entry(e).head); !r.deleted() {
+	if r := t.record(t.entry(e).head); !r.deleted() && t.hiddenBy(r, latest) == nil {
 		return r
 	}
 	return nil
 }
+
+// latest is after every revision.
+const latest = math.MaxInt64
 
 // versionAt goes back from a record to the key's value at a revision, or 0 if it had none. It looks at
 // about budget records. If those are not enough, it returns the last of them, from which to go on.
@@ -122,7 +130,7 @@ func (t *table) versionAt(from ref, rev int64, budget *int) (_ ref, found bool) 
 			return at, false
 		case r.rev > rev:
 			at = r.prev
-		case r.deleted():
+		case r.deleted(), t.hiddenBy(r, rev) != nil:
 			return 0, true
 		default:
 			return at, true
@@ -193,8 +201,13 @@ func (t *table) addRecord(r *record, value []byte) {
 	listedLive := true // as a new entry is
 	if e.head != 0 {
 		old := t.record(e.head)
-		old.until, listedLive = r.rev, !old.deleted()
-		if !old.deleted() {
+		listedLive = false
+		if t.hiddenBy(old, latest) != nil {
+			t.release(old) // the rest is done when its marker is written
+		} else {
+			old.until, listedLive = r.rev, !old.deleted()
+		}
+		if listedLive {
 			oldLease = old.lease
 			t.liveKeys--
 			t.liveBytes -= e.size() + old.size()
@@ -268,6 +281,7 @@ func (t *table) detach(e ref, lease int64) {
 
 // attachedTo returns a lease's entries in key order.
 func (t *table) attachedTo(lease int64) []ref {
+	t.releaseHidden(lease)
 	if index := t.largeLeases[lease]; index != nil {
 		return index.entries.Items()
 	}

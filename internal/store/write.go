@@ -101,6 +101,9 @@ func (w *writer) checkedDelete(o *operation) error {
 	if err := cost.err(); err != nil {
 		return err
 	}
+	if w.deleteInSlices(o) {
+		return nil
+	}
 	if err := w.checkReach(o); err != nil {
 		return err
 	}
@@ -115,7 +118,11 @@ func (s *Store) change(e ref, r record, value []byte) {
 	cost := int64(len(value))
 	if head := s.entry(e).head; head != 0 {
 		old := s.record(head)
-		r.prevRev, cost = old.rev, max(cost, old.size())
+		if d := s.hiddenBy(old, latest); d != nil {
+			r.prevRev = d.rev
+		} else {
+			r.prevRev, cost = old.rev, max(cost, old.size())
+		}
 	}
 	s.nextSeq++
 	s.written += usualRecordPrefix + s.entry(e).size() + int64(len(value))
@@ -192,22 +199,36 @@ func (w *writer) put(o *operation, e ref) {
 func (w *writer) deleteRange(o *operation) {
 	s := w.Store
 	var victims []*record
-	var deleted int64
+	s.batch = s.batch[:0]
 	s.eachLive(o.key, o.end, func(e ref) bool {
-		if old := s.live(e); old != nil {
-			if o.prevKV {
-				victims = append(victims, old)
-			}
-			deleted++
-			s.change(e, record{}, nil)
+		s.batch = append(s.batch, e)
+		if o.prevKV {
+			victims = append(victims, s.live(e))
 		}
 		return true
 	})
-	w.out = appendInt(appendHeader(w.out, s.rev), 2, deleted)
+	s.deleteEntries(s.batch)
+	w.out = appendInt(appendHeader(w.out, s.rev), 2, int64(len(s.batch)))
 	for _, old := range victims {
 		if w.fits(int(old.size())) {
 			w.out = s.appendKV(w.out, 3, old, whole)
 		}
+	}
+}
+
+// deleteEntries deletes live keys, and asks for the memory of each some way ahead.
+func (s *Store) deleteEntries(entries []ref) {
+	const ahead = 8
+	for i, e := range entries {
+		if i+3*ahead < len(entries) {
+			s.arena.prefetchEntry(entries[i+3*ahead])
+			s.prefetchRecord(s.entry(entries[i+2*ahead]).head)
+			if soon := s.entry(entries[i+ahead]); s.record(soon.head).lease != 0 {
+				s.arena.prefetchEntry(soon.leasePrev)
+				s.arena.prefetchEntry(soon.leaseNext)
+			}
+		}
+		s.change(e, record{}, nil)
 	}
 }
 

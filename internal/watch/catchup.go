@@ -110,6 +110,9 @@ func (l *lane) catchUp(w *watcher, budget int) (cost int) {
 	case w.lag.encoding != nil || w.lag.resumeAt != 0:
 		cost = l.sendLarge(w, budget)
 	case w.next > l.revision:
+	case l.hub.awaitsChanges(w):
+		s.WriteChanges(budget)
+		cost = budget
 	case w.lag.held >= s.Tidied():
 		cost = l.readHistory(w, w.lag.held, budget)
 	case w.next < s.Compacted():

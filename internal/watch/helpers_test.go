@@ -15,7 +15,8 @@ import (
 // A rig is a store and its hub.
 type rig struct {
 	*Hub
-	index uint64
+	index     uint64
+	sliceKeys int64
 }
 
 func newRig(t interface{ Cleanup(func()) }, historyBytes int64) *rig {
@@ -30,6 +31,7 @@ func (r *rig) apply(op api.Op, request proto.Message) (result store.Result) {
 	body, _ := proto.Marshal(request)
 	r.index++
 	entry := &wire.Entry{Batches: []*wire.Batch{{Commands: []*api.Command{{Op: op, Body: body}}}}}
+	entry.DeleteSliceKeys = r.sliceKeys
 	r.store.Apply(r.index, 1, entry, func(_ *wire.Batch, _ int, got store.Result) { result = got })
 	return result
 }

@@ -164,6 +164,9 @@ func (l *lane) skipAhead() {
 func (l *lane) deliver(budget int) {
 	r := &l.round
 	if r.phase == idle {
+		if l.passUnwritten() {
+			return
+		}
 		*r = round{phase: matching, end: l.position, revision: l.revision, touched: r.touched[:0], left: -1}
 	}
 	if r.phase == matching {
@@ -187,7 +190,11 @@ func (l *lane) match(budget int) (left int) {
 	h, r := l.hub, &l.round
 	const lookupsPerRecord = 4 // a lookup is much cheaper than an event
 	lookups := lookupsPerRecord * budget
+	deletion, unwritten := h.store.UnwrittenAfter(l.revision)
 	for c := range h.store.Changes(r.end) {
+		if unwritten && c.Revision() >= deletion.Revision {
+			break
+		}
 		if c.Revision() != r.revision && (r.enough || lookups <= 0) {
 			break
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // A world writes to a store, keeps its own list of the events, and checks clients against it.
@@ -58,7 +59,9 @@ func (w *world) write() {
 		}
 		request.Success = append(request.Success, op)
 	}
-	if w.apply(api.Op_OP_TXN, request).Err != nil {
+	if d := request.Success[0].GetRequestDeleteRange(); d != nil && len(request.Success) == 1 {
+		w.apply(api.Op_OP_DELETE_RANGE, d) // by itself, it may be done in slices
+	} else if w.apply(api.Op_OP_TXN, request).Err != nil {
 		return
 	}
 	rev, before := w.store.Revision(), maps.Clone(w.keys)
@@ -159,11 +162,15 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			w.Limit(Limits{EventBytes: 40 << 10, WatcherBytes: 1 << 20})
 			w.store.LimitMemory(store.MemoryLimits{ArenaBytes: 1, SlackBytes: 64 << 10, HeldBytes: 30 << 10})
 		}
+		w.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		clients, watchers := []*client{w.client(), w.client(), w.client()}, make([][]*expectation, 3)
 		clients[0].For(share.Holder{Party: share.User(1)})
 		for range 1000 {
 			i := w.random.IntN(len(clients))
 			switch c, n := clients[i], w.random.IntN(100); {
+			case n < 3:
+				w.index++
+				w.store.Apply(w.index, 1, &wire.Entry{Tick: &wire.Tick{FromMs: w.store.Clock()}}, nil)
 			case n < 50:
 				w.write()
 			case n < 75:

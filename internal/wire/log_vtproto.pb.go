@@ -52,6 +52,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeleteSliceKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteSliceKeys))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.DivideSessions {
 		i--
 		if m.DivideSessions {
@@ -648,6 +655,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.DivideSessions {
 		n += 3
 	}
+	if m.DeleteSliceKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeleteSliceKeys))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1113,6 +1123,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DivideSessions = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteSliceKeys", wireType)
+			}
+			m.DeleteSliceKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeleteSliceKeys |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,10 @@
+package sim
+
+import "testing"
+
+var rareRanges = []string{
+	"step ends during a deletion", "process ends during a deletion", "chunk written during a deletion",
+	"log reset to copied state",
+}
+
+func TestSeedsWithRanges(t *testing.T) { testSeeds(t, SeedWithRanges, seedsToRun(50), rareRanges) }

@@ -1,0 +1,49 @@
+package watch
+
+import (
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+func TestOnlyWatchersOfItsRangeWaitForALargeDeletion(t *testing.T) {
+	const keys = 20_000
+	r := newRig(t, 1<<30)
+	r.sliceKeys = 100
+	for i := range keys {
+		r.put(fmt.Sprintf("k%05d", i), 1)
+	}
+	inside, outside := r.client(), r.client()
+	inside.watch(&pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("z")})
+	outside.watch(&pb.WatchCreateRequest{Key: []byte("other")})
+	inside.take()
+	outside.take()
+
+	deleted := r.delete("k", "l")
+	r.put("other", 1)
+	r.put("k00007", 1)
+	for range 3 {
+		r.Pump(r.now, 1000)
+	}
+	if got := outside.take(); len(got) != 1 || !r.store.Deleting() || len(inside.responses) > 0 {
+		t.Fatalf("the other key's watcher got %v, and the range's got %d responses", got, len(inside.responses))
+	}
+
+	// The watcher did nothing wrong, so a compaction meanwhile does not end it.
+	r.apply(api.Op_OP_COMPACT, &pb.CompactionRequest{Revision: r.store.Revision()})
+	for r.Pump(r.now, 1000) {
+		r.store.Tidy(1000)
+	}
+	got := inside.take()
+	if len(got) != 2 || len(got[0].Events) != keys || len(got[1].Events) != 2 {
+		t.Fatalf("got %d responses, want the deletion and then the puts", len(got))
+	}
+	for i, e := range got[0].Events {
+		if string(e.Kv.Key) != fmt.Sprintf("k%05d", i) || e.Kv.ModRevision != deleted || e.Kv.Version != 0 {
+			t.Fatalf("event %d is %v", i, e)
+		}
+	}
+}
