@@ -32,6 +32,8 @@ type attack struct {
 	prepare func(context.Context, *attacker) error // before the load begins; it may be nil
 	run     func(context.Context, *attacker)
 	target  target
+	// expected, if not empty, is what the attacker must meet with, or the trial shows nothing.
+	expected string
 }
 
 // attacks begins with none at all, to compare the others with. docs/lab.md describes them.
@@ -43,7 +45,7 @@ var attacks = []attack{
 	{name: "crowded-lease", prepare: storeOnOneLease, run: putOnCrowdedLease},
 	{name: "copies-under-limit", prepare: storeLarge, run: copyJustUnder},
 	{name: "visits-under-limit", prepare: storeMany, run: visitJustUnder},
-	{name: "huge-delete", prepare: storeHugeRange, run: deleteHugeRange},
+	{name: "huge-delete", prepare: storeHugeRange, run: deleteHugeRange, expected: "1 OK"},
 	{name: "fragmentation", run: fragment},
 	{name: "watch-fan-out", prepare: storeLarge, run: fanOut},
 	{name: "sessions", run: openSessions},
@@ -91,6 +93,7 @@ type Options struct {
 type outcome struct {
 	bystanders meter.Summary // of the commands that were due during the attack
 	elections  uint64
+	finished   bool  // or else the elections were not counted
 	peakBytes  int64 // of the replica that had the most resident
 	violations int
 	attacker   string // what it met with
@@ -148,13 +151,20 @@ func Run(ctx context.Context, names []string, o Options, out io.Writer) error {
 			fmt.Fprintln(out, err)
 			complaints = append(complaints, "error above")
 		}
+		if a.expected != "" && r.attacker != a.expected {
+			complaints = append(complaints, "not carried out")
+		}
 		verdict := "ok"
 		if len(complaints) > 0 {
 			verdict = strings.Join(complaints, ", ")
 			harmful = append(harmful, a.name)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n", a.name, millis(r.bystanders.P50),
-			millis(r.bystanders.P99), r.bystanders.Failed, r.elections, r.peakBytes>>20, verdict, r.attacker)
+		elections := "?"
+		if r.finished {
+			elections = fmt.Sprint(r.elections)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", a.name, millis(r.bystanders.P50),
+			millis(r.bystanders.P99), r.bystanders.Failed, elections, r.peakBytes>>20, verdict, r.attacker)
 	}
 	if err := table.Flush(); err != nil {
 		return err

@@ -131,7 +131,7 @@ func (t *trial) run(ctx context.Context, a attack) error {
 	if err != nil {
 		return err
 	}
-	t.elections = after.RaftTerm - before.RaftTerm
+	t.elections, t.finished = after.RaftTerm-before.RaftTerm, true
 	return nil
 }
 
