@@ -60,16 +60,16 @@ func hangUp(conn net.Conn) {
 	_, _ = io.CopyN(io.Discard, conn, maxHTTPHeaderBytes)
 }
 
-// answersAsHTTP1 reports whether a greeting begins with a method, or is TLS, whose clients can tell from
-// an HTTP error that they have the wrong scheme. Anything else may be a damaged HTTP/2 preface, which
-// RFC 9113 answers by closing the connection.
+// answersAsHTTP1 reports whether a greeting is HTTP/1, or so unlike it that an HTTP error is the most helpful
+// answer, as for TLS sent to a plain port. What remains is an unknown method. That is how a damaged HTTP/2
+// preface looks, and RFC 9113 answers one by closing the connection.
 func answersAsHTTP1(greeting []byte) bool {
-	const tlsHandshake = 0x16
-	switch method, _, _ := strings.Cut(string(greeting), " "); method {
+	method, _, _ := strings.Cut(string(greeting), " ")
+	switch method {
 	case "GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "CONNECT", "TRACE":
 		return true
 	}
-	return greeting[0] == tlsHandshake
+	return strings.ContainsFunc(method, func(r rune) bool { return r < 'A' || r > 'Z' })
 }
 
 // readGreeting reads the bytes that tell a connection's protocol. Once ctx has ended it fails even
