@@ -35,6 +35,9 @@ token from ever learning so during a flood; waiting serves connections in turn. 
 
 A command's credential follows its body, so a large frame needs room before its sender is known. The Go client and the relay send the credential ahead of one.
 
+Turns at bcrypt were not enough. With five replicas on one busy machine, `lab attack anon-relay-logins` still had 1,748 guesses checked in five seconds, and the other clients'
+p99 was 67 ms ([the runs](data/shares-attacks.txt)). So a processor now rests after a wrong password. That gave 503 guesses and 26.8 ms, which is still over the 25 that is wanted.
+
 ## Relays
 
 A relay cannot check a token, and believing its user number would let anyone spend that user's share. It remembers the credentials that a replica has accepted.

@@ -6,8 +6,10 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"runtime"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
@@ -22,6 +24,9 @@ const (
 	// maxWaiting is half of what the desk holds, so that guessing at passwords cannot shut out
 	// those whose password is remembered.
 	maxWaiting = deskBytes / callOverhead / 2
+	// After a wrong password its processor rests for restFactor times what the check took, so
+	// guessing gets only a small part of what honest logins may use.
+	restFactor = 4
 	// maxRemembered passwords are kept. Then all are forgotten.
 	maxRemembered = 1 << 17
 )
@@ -53,10 +58,11 @@ type waiter struct {
 	holder share.Holder
 	turn   chan struct{} // closed when it has one
 	gone   bool          // it gave up first
+	rest   time.Duration // that its processor is to have afterwards
 }
 
 // inTurn runs work once there is a processor. Parties take turns, so a flood of guesses delays a
-// login from elsewhere by one run of bcrypt.
+// login from elsewhere by one run of bcrypt and its rest.
 func (p *passwords) inTurn(ctx context.Context, holder share.Holder, work func() error) error {
 	if !p.waiting.Take(holder, 1) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
@@ -69,7 +75,12 @@ func (p *passwords) inTurn(ctx context.Context, holder share.Holder, work func()
 	defer p.leave(w)
 	select {
 	case <-w.turn:
-		return work()
+		began := time.Now()
+		err := work()
+		if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+			w.rest = restFactor * time.Since(began)
+		}
+		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -81,11 +92,17 @@ func (p *passwords) leave(w *waiter) {
 	defer p.mu.Unlock()
 	select {
 	case <-w.turn:
-		p.idle++
-		p.startWaiters()
+		time.AfterFunc(w.rest, p.freeProcessor)
 	default:
 		w.gone = true
 	}
+}
+
+func (p *passwords) freeProcessor() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle++
+	p.startWaiters()
 }
 
 // startWaiters needs p.mu.

@@ -2,9 +2,11 @@ package login
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -35,7 +37,9 @@ func TestAFloodOfGuessesIsBounded(t *testing.T) {
 	expect("a guess", p.check(ctx, anyone, user, "wrong"), rpctypes.ErrGRPCAuthFailed)
 	expect("a remembered password that has been changed", p.check(ctx, anyone, changed, "right"), rpctypes.ErrGRPCAuthFailed)
 
-	p.idle = 0
+	p.mu.Lock()
+	p.idle -= runtime.GOMAXPROCS(0)
+	p.mu.Unlock()
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
 	expect("a guess while all are busy", p.check(ended, anyone, user, "wrong"), context.Canceled)
@@ -61,13 +65,33 @@ func TestALoginGetsThroughAFloodFromElsewhere(t *testing.T) {
 		synctest.Wait()
 		ask(11, 0)
 		synctest.Wait()
-		p.mu.Lock()
-		p.idle = 1
-		p.startWaiters()
-		p.mu.Unlock()
+		p.freeProcessor()
+		time.Sleep(time.Second)
 		synctest.Wait()
 		if at := slices.Index(served, 11); at != 1 {
 			t.Errorf("the login was served at place %d of %d", at, len(served))
 		}
 	})
+}
+
+func TestGuessesGetLessTimeThanLogins(t *testing.T) {
+	for result, want := range map[error]int{nil: 100, rpctypes.ErrGRPCAuthFailed: 100 / (1 + restFactor)} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPasswords(bcrypt.MinCost)
+			p.idle = 1
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second-time.Millisecond)
+			defer cancel()
+			runs := 0
+			for ctx.Err() == nil {
+				_ = p.inTurn(ctx, share.Holder{}, func() error {
+					runs++
+					time.Sleep(10 * time.Millisecond)
+					return result
+				})
+			}
+			if runs != want {
+				t.Errorf("%d checks in a second gave %v; want %d", runs, result, want)
+			}
+		})
+	}
 }

@@ -26,7 +26,7 @@ const (
 const slotBytes = 8 << 10
 
 // slotsAVoter is each lane's window, for each voter that is fit.
-var slotsAVoter = [laneCount]int{ordinaryLane: 768, renewalLane: 224, passwordLane: 16, largeReadLane: 64}
+var slotsAVoter = [laneCount]int{ordinaryLane: 768, renewalLane: 224, passwordLane: 8, largeReadLane: 64}
 
 type lane struct {
 	waiting share.Turns[*call]
