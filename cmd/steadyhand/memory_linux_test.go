@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -43,7 +44,7 @@ func TestTheSmallestBudgetIsACeiling(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	}
-	cli, idle := connect(t, cluster.Endpoints()[0]), dial()
+	cli, idle, admin := connect(t, cluster.Endpoints()[0]), dial(), dial()
 	leaveUnread := func(method string, request any) {
 		stream, err := idle.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, method)
 		if err == nil { // a refusal is as good
@@ -75,9 +76,17 @@ func TestTheSmallestBudgetIsACeiling(t *testing.T) {
 			leaveUnread(pb.KV_Range_FullMethodName,
 				&pb.RangeRequest{Key: []byte("false/"), RangeEnd: []byte("false0"), Limit: int64(20 << 20 / size)})
 		}
-		deleted, err := pb.NewKVClient(dial()).DeleteRange(patient(t),
+		deleted, err := pb.NewKVClient(admin).DeleteRange(patient(t),
 			&pb.DeleteRangeRequest{Key: []byte("false/"), RangeEnd: []byte("false0")})
 		must(t, err)
+		// A large deletion counts towards the quota until it is settled.
+		for settling := patient(t); ; time.Sleep(10 * time.Millisecond) {
+			status, err := pb.NewMaintenanceClient(admin).Status(settling, new(pb.StatusRequest))
+			must(t, err)
+			if status.DbSize < budget.Least/20 {
+				break
+			}
+		}
 		if written := int(deleted.Deleted) * size; written < budget.Least/10 {
 			t.Fatalf("round %d wrote only %d bytes", round, written)
 		}

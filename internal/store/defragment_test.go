@@ -18,6 +18,7 @@ type twins struct {
 	t              *testing.T
 	limited, plain *Store
 	peak           int64
+	sliceKeys      int64 // for deletions
 }
 
 func newTwins(t *testing.T, limits MemoryLimits) *twins {
@@ -33,6 +34,10 @@ func newTwins(t *testing.T, limits MemoryLimits) *twins {
 func (w *twins) write(op api.Op, request proto.Message) {
 	body, _ := proto.Marshal(request)
 	entry := &wire.Entry{Batches: []*wire.Batch{{Commands: []*api.Command{{Op: op, Body: body}}}}}
+	entry.DeleteSliceKeys = w.sliceKeys
+	if w.plain.index%16 == 0 {
+		entry.Tick = &wire.Tick{FromMs: w.plain.clock}
+	}
 	for _, s := range []*Store{w.limited, w.plain} {
 		s.Apply(s.index+1, 1, entry, nil)
 		s.Tidy(512)
@@ -86,6 +91,7 @@ func TestSurvivorsDoNotPinTheArena(t *testing.T) {
 
 func TestMovingChangesNoResult(t *testing.T) {
 	w := newTwins(t, MemoryLimits{ArenaBytes: 1, SlackBytes: 1 << 20})
+	w.sliceKeys = 4
 	random := rand.New(rand.NewPCG(1, 2))
 	key := func() []byte {
 		n := random.IntN(3000)
