@@ -39,3 +39,24 @@ another door may hold a copy.
 - Renewals were at first exempt from rationing, so as never to cost a lease. With 200 permissions over one lease's keys, a hundred of them in an entry
   had an excess of 44 million units. They now wait their turn like any costly command, and are only exempt from refusal.
 - A delete went through the deleted keys in its range: five of them in a transaction of 146 bytes took 11 ms, free of charge. It now skips them.
+
+## Other wrong guesses
+
+- A party at first paid off its debt as fast as the cluster did. One that used a new connection for each command then kept another party's cheap
+  commands waiting for 16 ms, in `TestGreedHurtsOnlyTheGreedy`. Each level now pays more slowly than the one above.
+- A deferred write with a lent identity holds back the release of every later result in its door's session. The door now releases those gradually.
+
+## What a unit takes
+
+Single runs on a busy machine, in thread CPU time:
+
+| Command | Excess, millions of units | ms |
+|---|---|---|
+| 1,900 puts by a limited user, on a lease of 60,000 keys | 5.0 | 2.6 |
+| a nested range of 20,000 small keys | 6.7 | 2.9 |
+| five copies of 1.2 MB, into fresh memory | 6.1 | 4.5 |
+
+## Not bounded
+
+- Changes to users and roles are rationed, but one of them takes as long as it takes. Only root can make them.
+- A client with its own session can leave 262,144 results unacknowledged, and then have them all freed by one command.

@@ -58,7 +58,7 @@ range omits leases; a put followed by a deletion to the end of the keys passes t
 so a key can change twice in a revision. 18,376 random requests from this package's generator got
 the same answers from etcd 3.7.4. The deliberate differences:
 - A tree of transactions has at most 2,048 operations and comparisons in all.
-- A write whose response would pass 256 MiB takes effect, but answers `ErrResultDropped`.
+- A write whose response would pass 256 MiB takes effect, but answers `ErrResultDropped`. [The limit on cost](command-cost.md) now refuses it long before that.
 - Ties in a sort of over 1,024 results come in key order.
 - `Compact` succeeds at a revision that automatic trimming has already passed.
 

@@ -26,6 +26,9 @@ const (
 	sweepEvery = 50 * time.Millisecond
 	// leastWindow is how many full batches a door may always have on their way.
 	leastWindow = 4
+	// releasedAWrite is how many kept results one write with a lent identity lets the store free. A
+	// write that waits seconds for its turn holds back all later results, too many to free at once.
+	releasedAWrite = 256
 )
 
 // A door takes clients' calls. It forwards writes to the leader in batches, and answers
@@ -54,6 +57,7 @@ type door struct {
 
 	lent         []*call // writes under the door's own session, from the lowest unanswered on
 	lentSequence uint64
+	lentLowest   uint64 // the lowest unanswered, as far as the store has been told
 }
 
 type identity struct{ session, sequence uint64 }
@@ -193,12 +197,7 @@ func (r *Replica) takeWrite(c *call) {
 	d := &r.door
 	command := c.Command
 	if command.Session == 0 || command.Session == r.boot {
-		for len(d.lent) > 0 && answered(d.lent[0]) {
-			d.lent[0], d.lent = nil, d.lent[1:]
-		}
-		d.lent, d.lentSequence = append(d.lent, c), d.lentSequence+1
-		command.Session, command.Sequence, command.Born = r.boot, d.lentSequence, r.applied()
-		command.LowestUnanswered = d.lent[0].Command.Sequence
+		d.lend(c, r.boot, r.applied())
 	}
 	id := identity{command.Session, command.Sequence}
 	if first := d.calls[id]; first != nil && !sameSender(first.Command, command) {
@@ -215,6 +214,18 @@ func (r *Replica) takeWrite(c *call) {
 	} else {
 		d.waiting.push(c)
 	}
+}
+
+// lend gives a write an identity in the door's own session.
+func (d *door) lend(c *call, session, born uint64) {
+	for len(d.lent) > 0 && answered(d.lent[0]) {
+		d.lent[0], d.lent = nil, d.lent[1:]
+	}
+	d.lent = append(d.lent, c)
+	d.lentSequence++
+	c.Command.Session, c.Command.Sequence, c.Command.Born = session, d.lentSequence, born
+	d.lentLowest = min(d.lent[0].Command.Sequence, d.lentLowest+releasedAWrite)
+	c.Command.LowestUnanswered = d.lentLowest
 }
 
 func (c *call) isRenewal() bool { return service.IsRenewal(c.Command) }

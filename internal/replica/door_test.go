@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -21,5 +22,30 @@ func TestABadTokenIsNoRefusalOnceACopyMayHaveRunUnseen(t *testing.T) {
 	}
 	if a := c.answerFor(store.Result{Body: []byte("kept")}); a.Outcome != service.Final || string(a.Body) != "kept" {
 		t.Errorf("after a jump, a kept result gave %+v", a)
+	}
+}
+
+func TestResultsHeldBackByASlowWriteAreReleasedGradually(t *testing.T) {
+	var d door
+	write := func() *call {
+		c := &call{Call: &service.Call{Command: new(api.Command)}}
+		d.lend(c, 1, 0)
+		return c
+	}
+	slow := write()
+	for range 100 * releasedAWrite {
+		write().Call = nil
+	}
+	slow.Call = nil
+	lowest := uint64(1)
+	for range 102 {
+		c := write()
+		if next := c.Command.LowestUnanswered; next > lowest+releasedAWrite {
+			t.Fatalf("one write released %d results", next-lowest)
+		}
+		lowest, c.Call = c.Command.LowestUnanswered, nil
+	}
+	if lowest != d.lentSequence {
+		t.Errorf("results from %d on are still kept, at %d", lowest, d.lentSequence)
 	}
 }
