@@ -39,6 +39,11 @@ A transaction's later operations and `prev_kv` need the keys at once. A lease's 
 the default limit fell from 100,000 keys to 60,000. At that limit a delete takes 6 to 8 ms and a lease's end 10 to 15. At 100,000 they took 18 to 25 and 15 to 36, too near the 25 ms allowed.
 Cleaning one lease's list after a deletion is a step of the same kind, within the same limit, and it is not charged to the command that causes it.
 
+## What it costs
+
+Every marker is in memory, at about 110 bytes, until the deletion is settled and trimmed. The memory budget sets nothing aside for that. So deleting all of a store that is
+full of tiny keys can take about half as much again as the keys did, for some seconds (calculated, not measured).
+
 ## Wrong guesses
 
 - The first version counted the keys that a deletion had taken from each lease, and exported the counts. That fixed the lease's limit, but not the cost of checking its permissions, which follows the list. Cleaning the list replaced it, with less code.

@@ -90,7 +90,7 @@ func (cs *clients) rangeRequest() *request {
 			finish: func(_ *history.Op, a service.Answer) {
 				response := decode(a.Body, new(pb.RangeResponse))
 				if want := w.rangedCount(from, to, response.Header.Revision); response.Count != want {
-					c.fail("atomic deletion", "a read found %d keys at revision %d, not %d", response.Count, response.Header.Revision, want)
+					c.fail("atomic deletion", "a read found %d keys at %v, not %d", response.Count, response.Header, want)
 				}
 			},
 		}

@@ -15,7 +15,11 @@ const (
 // Footprint estimates the memory that the present keys and leases take, history aside. Unlike
 // Bytes it counts their overhead, which for small values is most of it.
 func (s *Store) Footprint() int64 {
-	return s.liveBytes + s.liveBytes/32 + s.liveKeys*keyOverhead + int64(s.Leases())*leaseOverhead
+	keys := s.liveKeys
+	for _, d := range s.deletions {
+		keys += d.keys // none of their memory can be freed until it is settled
+	}
+	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + int64(s.Leases())*leaseOverhead
 }
 
 // HistoryLimit is how much history is kept.

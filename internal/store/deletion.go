@@ -29,8 +29,9 @@ const (
 type deletion struct {
 	rev   int64
 	first uint64 // the number of its first marker
-	slice int64  // keys for each tick
-	due   int64  // keys that later ticks have yet to account for
+	keys  int64
+	slice int64 // keys for each tick
+	due   int64 // keys that later ticks have yet to account for
 
 	// These grow as the markers are written. They are whole in any export.
 	bytes int64
@@ -148,7 +149,7 @@ func (w *writer) deleteInSlices(o *operation) (done bool) {
 		return false
 	}
 	d := &deletion{
-		first: w.nextSeq, slice: w.sliceKeys, due: count, released: map[int64]bool{},
+		first: w.nextSeq, keys: count, slice: w.sliceKeys, due: count, released: map[int64]bool{},
 		key: bytes.Clone(o.key), end: bytes.Clone(o.end), rev: w.writeRev,
 		next: w.nextSeq, max: w.nextSeq + uint64(count), spent: w.spent,
 	}
@@ -167,7 +168,7 @@ func (s *Store) writtenSince(seq uint64) int64 {
 	n := int64(s.nextSeq - seq)
 	for _, d := range s.deletions {
 		if d.first >= seq {
-			n -= int64(d.max-d.first) - d.slice
+			n -= d.keys - d.slice
 		}
 	}
 	return n
@@ -332,7 +333,7 @@ func (s *Store) Deleting() bool { return len(s.writing) > 0 }
 func (s *Store) exportDeletions(b []byte) []byte {
 	b = appendNumbers(b, int64(len(s.deletions)))
 	for _, d := range s.deletions {
-		b = appendNumbers(b, d.rev, int64(d.first), d.slice, d.due, d.bytes, int64(d.hash))
+		b = appendNumbers(b, d.rev, int64(d.first), d.keys, d.slice, d.due, d.bytes, int64(d.hash))
 	}
 	return b
 }
@@ -342,7 +343,10 @@ func (s *Store) importDeletions(from *decoder, format uint8) (ok bool) {
 		return true
 	}
 	for n := from.count(); n > 0 && !from.short; n-- {
-		d := &deletion{rev: from.int(), first: from.uint(), slice: from.int(), due: from.int(), bytes: from.int(), hash: from.uint()}
+		d := &deletion{
+			rev: from.int(), first: from.uint(), keys: from.int(), slice: from.int(), due: from.int(),
+			bytes: from.int(), hash: from.uint(),
+		}
 		if d.slice <= 0 || d.due <= 0 || len(s.deletions) == maxDeletions {
 			return false
 		}

@@ -85,7 +85,11 @@ func TestALargeDeletionPassesTheLimitAndIsWrittenInSlices(t *testing.T) {
 	for i := range keys {
 		both(putOf(keyName(i*7919%keys), i%20))
 	}
+	footprint := sliced.Footprint()
 	both(deleteKeys(first, last))
+	if sliced.Footprint() < footprint {
+		t.Errorf("the footprint fell from %d to %d before anything was freed", footprint, sliced.Footprint())
+	}
 	d := sliced.writing[0]
 	if d.unwritten() != last-first {
 		t.Fatalf("the command left %d markers to be written", d.unwritten())
