@@ -39,6 +39,7 @@ another door may hold a copy.
 - Renewals were at first exempt from rationing, so as never to cost a lease. With 200 permissions over one lease's keys, a hundred of them in an entry
   had an excess of 44 million units. They now wait their turn like any costly command, and are only exempt from refusal.
 - A delete went through the deleted keys in its range: five of them in a transaction of 146 bytes took 11 ms, free of charge. It now skips them.
+- One finding was the fuzzer's own: a single small record took 5 ms, which was one fault on a huge page. A server takes those ahead of time, so the fuzzer now allows for one.
 
 ## Other wrong guesses
 
@@ -55,6 +56,9 @@ Single runs on a busy machine, in thread CPU time:
 | 1,900 puts by a limited user, on a lease of 60,000 keys | 5.0 | 2.6 |
 | a nested range of 20,000 small keys | 6.7 | 2.9 |
 | five copies of 1.2 MB, into fresh memory | 6.1 | 4.5 |
+
+Beside a stream of the costliest commands that are accepted, 20,000 ordinary commands a second had a p99 of 11.5 to 11.9 ms, against 7.5 ms alone
+([one short run](data/command-cost-attacks.txt)). So such a client does still show in others' p99, by about the time of one of its commands.
 
 ## Not bounded
 
