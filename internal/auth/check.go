@@ -138,6 +138,17 @@ func (s *State) AllowedUntil(u *User, access Access, key []byte) (end []byte, al
 	return end, end != nil
 }
 
+// ComparedBytes is the most that comparing a key of some length with one of a user's permissions goes over.
+func (s *State) ComparedBytes(u *User, keyBytes int) int {
+	longest := 0
+	for _, name := range u.record.Roles {
+		if r := s.role(name); r != nil {
+			longest = max(longest, r.longest)
+		}
+	}
+	return min(keyBytes, longest)
+}
+
 // Roles is how many roles a user has.
 func (u *User) Roles() int { return len(u.record.Roles) }
 

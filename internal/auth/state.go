@@ -77,6 +77,7 @@ type role struct {
 	record      *authpb.Role
 	encoded     []byte
 	read, write spans
+	longest     int // of the keys in its permissions
 }
 
 // Enabled reports whether credentials matter.
@@ -152,6 +153,9 @@ func (s *State) putRole(record *authpb.Role) {
 	r := &role{
 		record: record, encoded: marshal(nil, record),
 		read: newSpans(record.KeyPermission, authpb.Permission_READ), write: newSpans(record.KeyPermission, authpb.Permission_WRITE),
+	}
+	for _, p := range record.KeyPermission {
+		r.longest = max(r.longest, len(p.Key), len(p.RangeEnd))
 	}
 	s.roles.Set(string(record.Name), r)
 	s.count(r.encoded, +1)

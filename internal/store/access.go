@@ -187,7 +187,21 @@ func (p *permissionCheck) request(op api.Op, r *request) bool {
 
 func (p *permissionCheck) keys(access auth.Access, key, end []byte) bool {
 	allowed, lookups := p.auth.Allows(p.user, access, key, end)
-	return p.charge(int64(lookups)*lookupCost) && allowed
+	return p.charge(int64(lookups)*p.lookupCost(len(key)+len(end))) && allowed
+}
+
+// lookupCost is the cost of looking for a key of some length in one of the user's roles.
+func (p *permissionCheck) lookupCost(keyBytes int) int64 {
+	const shortKey = 256
+	if keyBytes <= shortKey {
+		return lookupCost
+	}
+	return lookupCost + int64(p.auth.ComparedBytes(p.user, keyBytes))/2
+}
+
+// keyCost is the cost of looking for an entry's key in all of them.
+func (p *permissionCheck) keyCost(e ref) int64 {
+	return visitCost + int64(p.user.Roles())*p.lookupCost(len(p.entry(e).key()))
 }
 
 func (p *permissionCheck) operation(o *operation) bool {
@@ -231,7 +245,10 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 	if index == nil {
 		// The order of the list differs between replicas, so the cost must not depend on where a refusal comes.
 		all, a := true, p.attached[id]
-		if !p.charge(a.keys * (visitCost + int64(p.user.Roles())*lookupCost)) {
+		for e := a.first; e != 0; e = p.entry(e).leaseNext {
+			p.charge(p.keyCost(e))
+		}
+		if p.err() != nil {
 			return false
 		}
 		for e := a.first; e != 0 && all; e = p.entry(e).leaseNext {
@@ -241,7 +258,7 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 	}
 	for e := index.first(nil); e != 0; {
 		end, allowed := p.auth.AllowedUntil(p.user, access, p.entry(e).key())
-		if !p.charge(2*seekCost+int64(p.user.Roles())*lookupCost) || !allowed {
+		if !p.charge(2*seekCost+int64(len(end))+p.keyCost(e)) || !allowed {
 			return false
 		}
 		if end == nil {
