@@ -37,7 +37,8 @@ another door may hold a copy.
 `FuzzCost` builds a state and a request from its input, and compares the heap, the arena and the thread's CPU time with what was charged.
 
 - Renewals were at first exempt from rationing, so as never to cost a lease. With 200 permissions over one lease's keys, a hundred of them in an entry
-  had an excess of 44 million units. They now wait their turn like any costly command, and are only exempt from refusal.
+  had an excess of 44 million units. Exempt only from refusal, one then reached 26 million. They are now treated like any
+  other command. Whoever can make a lease that costly to check may write all its keys, and so could revoke it anyway.
 - A delete went through the deleted keys in its range: five of them in a transaction of 146 bytes took 11 ms, free of charge. It now skips them.
 - Permission checks were charged the same for any length of key: a hundred renewals of a lease with very long keys took 35 ms. They now pay for the bytes compared.
 - One finding was the fuzzer's own: a single small record took 5 ms, which was one fault on a huge page. A server takes those ahead of time, so the fuzzer now allows for one.

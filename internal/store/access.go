@@ -67,9 +67,6 @@ func (s *Store) runAs(user *auth.User, c *api.Command) (result Result) {
 	if s.skipping {
 		return Result{Err: api.ErrSkipped}
 	}
-	if c.Op == api.Op_OP_LEASE_RENEW && s.meter.over != ErrDeferred {
-		s.meter.limit = math.MaxInt64 // A costly renewal waits for its turn, but a refusal would end its lease.
-	}
 	if err := s.authorize(user, c.Op, &s.request, &s.meter); err != nil {
 		return Result{Err: err}
 	}
