@@ -39,6 +39,8 @@ type Config struct {
 	Drift float64
 	Noise Noise
 	Load  Load
+	// Hardware, if not nil, limits what processors and network cards can do.
+	Hardware *Hardware
 
 	// Fail is told of the first broken promise, and must not return.
 	Fail func(Violation)
@@ -68,6 +70,7 @@ type Cluster struct {
 	agenda   agenda
 	founders *wire.Roster
 	links    [][]Link
+	rack     *rack  // nil without Hardware
 	digest   uint64 // of every message and its time
 	// eventful is the machine that last did something delicate, such as voting or copying state.
 	eventful *Machine
@@ -98,6 +101,9 @@ func New(cfg Config) *Cluster {
 		}
 	}
 	c.ledger.start(c)
+	if cfg.Hardware != nil {
+		c.installHardware()
+	}
 	for _, m := range c.Machines {
 		m.Start()
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/sim/cpu"
+	"github.com/quarrystone/steadyhand/internal/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -31,6 +33,11 @@ type Machine struct {
 	Fsync time.Duration
 	// Disk may be replaced while the machine is down.
 	Disk *disk.Mem
+
+	// Processor and Card are nil without Hardware.
+	Processor *cpu.Processor
+	Card      *nic.Card
+	threads   *threads
 
 	c     *Cluster
 	index int
@@ -179,7 +186,12 @@ func (m *Machine) FlipBit() {
 }
 
 // Pause freezes the process.
-func (m *Machine) Pause(d time.Duration) { m.pausedUntil = max(m.pausedUntil, m.c.now+d) }
+func (m *Machine) Pause(d time.Duration) {
+	m.pausedUntil = max(m.pausedUntil, m.c.now+d)
+	if m.Processor != nil {
+		m.Processor.Freeze(m.pausedUntil)
+	}
+}
 
 // HangDisk blocks every write.
 func (m *Machine) HangDisk(d time.Duration) {

@@ -112,10 +112,15 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	c.agenda.add(arrival, deliver)
 }
 
-// Packets implements replica.Effects, with a packet for each message.
+// Packets implements replica.Effects, with a packet for each message unless there is Hardware.
 func (p *process) Packets(to uint64) replica.Packets {
-	if peer := p.c.machine(to); peer != nil {
-		return p.c.Link(p.Machine, peer).packets
+	peer := p.c.machine(to)
+	switch {
+	case peer == nil:
+		return replica.Packets{}
+	case p.threads != nil:
+		sent, lost := p.threads.peers[peer.index][wire.Log].Packets()
+		return replica.Packets{Sent: sent, Lost: lost}
 	}
-	return replica.Packets{}
+	return p.c.Link(p.Machine, peer).packets
 }

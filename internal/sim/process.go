@@ -56,6 +56,8 @@ type process struct {
 	chunks     []replica.Chunk
 
 	calls, callBytes, renewalBytes int // taken and not answered
+
+	metering
 }
 
 // An input is a peer's message, or anything else that the loop should do.
@@ -91,6 +93,8 @@ func (p *process) wake(at time.Duration) {
 		}
 		if p.turnDue = false; at < p.pausedUntil {
 			p.wake(at)
+		} else if p.threads != nil {
+			p.meteredTurn()
 		} else {
 			p.turn()
 		}
@@ -149,7 +153,11 @@ func (p *process) close() {
 func (p *process) Send(to uint64, lane wire.Lane, m *wire.Message) {
 	p.boot = m.Boot
 	p.c.ledger.sent(p, to, m)
-	if recipient := p.c.machine(to); recipient != nil {
+	switch recipient := p.c.machine(to); {
+	case recipient == nil:
+	case p.threads != nil:
+		p.sendMetered(recipient, lane, m)
+	default:
 		p.c.transmit(p.Machine, recipient, lane, m, max(p.c.now, p.busyUntil))
 	}
 }
@@ -163,6 +171,9 @@ func (p *process) SetRoster(r *wire.Roster) {
 // WriteLog implements replica.Effects.
 func (p *process) WriteLog(number uint64, r wal.Record) {
 	p.c.ledger.logged(p, r)
+	if p.threads != nil {
+		p.chargeLogging(r)
+	}
 	p.records, p.lastRecord = append(p.records, r), number
 	p.startLogging()
 }
@@ -175,6 +186,9 @@ func (p *process) ReleaseLog(index uint64) {
 
 // WriteChunk implements replica.Effects.
 func (p *process) WriteChunk(chunk replica.Chunk) {
+	if p.threads != nil {
+		p.chargeChunk(chunk)
+	}
 	if p.chunks = append(p.chunks, chunk); len(p.chunks) == 1 {
 		p.writeChunk()
 	}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -26,7 +27,7 @@ func SeedWithRanges(seed uint64, trace io.Writer, verbose bool) Result {
 	cfg := randomConfig(seed)
 	r := rand.New(rand.NewPCG(seed, 1))
 	cfg.Load.Ranges, cfg.Limits.DeleteSliceKeys = 0.6, pick[int64](r, 1, 1, 3)
-	cfg.Load.Every = min(cfg.Load.Every, 10*ms)
+	cfg.Load.Every = min(cfg.Load.Every, 10*time.Millisecond)
 	return run(cfg, trace, verbose)
 }
 
