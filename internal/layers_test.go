@@ -32,12 +32,12 @@ var layers = []string{
 	"store wal checkpoint",
 	"members auth detour lineage",
 	"service wire disk queue poll pace",
-	"api latency chart version invariant share",
+	"routing api latency chart version invariant share",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
 var onlyImports = map[string]string{
-	"client":  "api",
+	"client":  "api routing",
 	"history": "",
 	"lab":     "api client history secure chart heap",
 	"etcdapi": "api service queue poll share",
@@ -45,7 +45,7 @@ var onlyImports = map[string]string{
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"replica", "health", "store", "watch", "latency", "auth", "detour", "lineage", "pace"}
+var pure = []string{"routing", "replica", "health", "store", "watch", "latency", "auth", "detour", "lineage", "pace"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {
@@ -64,7 +64,7 @@ func eachFile(t *testing.T, visit func(name string, file *ast.File)) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && !slices.Contains([]string{".", "api", "client", "cmd", "internal", "model"}, strings.Split(name, "/")[0]):
+		case entry.IsDir() && !slices.Contains([]string{".", "api", "client", "cmd", "internal", "model", "routing"}, strings.Split(name, "/")[0]):
 			return fs.SkipDir
 		case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
 			return nil

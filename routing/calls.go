@@ -1,0 +1,279 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A call is late after lateFactor times the median latency of its kind. The lower limit is above what
+	// scheduling alone adds on a healthy machine.
+	lateFactor    = 2.5
+	minHedgeDelay = 8 * time.Millisecond
+	maxHedgeDelay = time.Second
+	// delayPerByte allows for a large request's own transfer, at 50 MB/s.
+	delayPerByte = 20 * time.Nanosecond
+
+	// Each call earns hedgeShare of a hedge. A client can save what it earns in a second, or minBurst, so
+	// however busy it is, it can hedge all that is caught in a change of leader.
+	hedgeShare = 0.05
+	minBurst   = 10
+	// maxCopies is enough to get past two slow replicas.
+	maxCopies = 3
+)
+
+// A Kind is a class of calls with about the same latency.
+type Kind uint8
+
+// The kinds.
+const (
+	Read Kind = iota
+	Write
+	// A Costly call is never hedged. It is sent again only if its replica is lost or found slow.
+	Costly
+)
+
+// A Call is the routing state of one call. Its owner keeps it, and must not copy it after Begin.
+type Call[T any] struct {
+	id        uint64
+	kind      Kind
+	delay     time.Duration
+	copies    []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
+	refusedBy *Endpoint[T]
+	storage   [2]sentCopy[T]
+}
+
+type sentCopy[T any] struct {
+	to         *Endpoint[T]
+	generation int
+	at         time.Duration
+	paid       bool // from the budget for hedges
+}
+
+// Copies returns how many copies of c are unanswered.
+func (c *Call[T]) Copies() int { return len(c.copies) }
+
+// Awaits reports whether c has an unanswered copy on e's present connection.
+func (c *Call[T]) Awaits(e *Endpoint[T]) bool { return c.copyOn(e) >= 0 }
+
+// Prune forgets the copies whose connections have closed, and reports whether there were any. They may have run.
+func (c *Call[T]) Prune() bool {
+	before := len(c.copies)
+	c.copies = slices.DeleteFunc(c.copies, func(s sentCopy[T]) bool { return s.generation != s.to.generation })
+	return len(c.copies) < before
+}
+
+func (c *Call[T]) copyOn(e *Endpoint[T]) int {
+	return slices.IndexFunc(c.copies, func(s sentCopy[T]) bool { return s.to == e && s.generation == e.generation })
+}
+
+// hedging is the part of a router that times and pays for hedges.
+type hedging struct {
+	latency [Costly]median
+	tokens  float64
+	// promptSentAt is when the latest copy to be answered in good time was sent. The cluster was working then.
+	promptSentAt time.Duration
+}
+
+// Begin starts a call. Every copy of it is sent under id, which no other call has and which is not zero.
+func (r *Router[T]) Begin(c *Call[T], id uint64, kind Kind, requestBytes int) {
+	*c = Call[T]{id: id, kind: kind}
+	c.copies = c.storage[:0]
+	c.delay = r.hedgeDelay(min(kind, Write)) + time.Duration(requestBytes)*delayPerByte
+	r.begun++
+	r.earn(hedgeShare)
+}
+
+func (h *hedging) hedgeDelay(kind Kind) time.Duration {
+	return min(max(scale(h.latency[kind].value, lateFactor), minHedgeDelay), maxHedgeDelay)
+}
+
+func (r *Router[T]) burst() float64 { return max(minBurst, r.rate*hedgeShare) }
+
+func (r *Router[T]) earn(tokens float64) { r.tokens = min(r.tokens+tokens, r.burst()) }
+
+// A Filter reports whether an endpoint can take a call, as far as the owner's own limits go.
+type Filter[T any] func(*Endpoint[T]) bool
+
+// Route returns the endpoint to which the owner must now send a copy of c, or nil, and when to ask again.
+// The owner asks sooner if a plan says so. A call with no copy out gets one if any replica can take it:
+// pacing retries is the owner's job. Endpoints that allowed rejects are passed over; it may be nil.
+func (r *Router[T]) Route(c *Call[T], now time.Duration, allowed Filter[T]) (*Endpoint[T], time.Duration) {
+	c.Prune()
+	best := r.Best()
+	if slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool { return s.to.state <= best }) {
+		return r.hedge(c, now, allowed)
+	}
+	if best != Healthy && !r.urgent {
+		r.urgent, r.due = true, 0
+	}
+	to := r.pick(c, best, allowed)
+	if to == nil {
+		return nil, Never
+	}
+	return to, r.send(c, sentCopy[T]{to: to, at: now})
+}
+
+// hedge is Route for a call that has a copy on one of the best endpoints.
+func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*Endpoint[T], time.Duration) {
+	if c.kind == Costly {
+		return nil, Never
+	}
+	first, last := c.copies[0], c.copies[len(c.copies)-1]
+
+	// A replica acknowledges a hedge at once. If none has, waiting for the cluster is pointless.
+	unacknowledged := !slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool {
+		return s.to.state == Healthy && s.to.heardAt > last.at
+	})
+	acknowledgeBy := max(first.at+c.delay, last.at) + c.delay/2
+
+	// As the budget runs down hedges wait longer, up to twice as long, so that the latest calls get them.
+	hedgeAt := last.at + scale(c.delay, 2-r.tokens/r.burst())
+	free := !slices.ContainsFunc(c.copies, r.mayBeAnswered)
+	if free {
+		hedgeAt = last.at + c.delay
+	}
+	if unacknowledged && len(c.copies) > 1 {
+		hedgeAt = min(hedgeAt, acknowledgeBy)
+	}
+	if now < hedgeAt {
+		return nil, hedgeAt
+	}
+
+	to := r.pick(c, max(r.Best(), Slow), allowed)
+	if to != nil && len(c.copies) < maxCopies && (free || r.tokens >= 1) {
+		if !free {
+			r.tokens--
+		}
+		return to, r.send(c, sentCopy[T]{to: to, at: now, paid: !free})
+	}
+	if to == nil && unacknowledged {
+		if now < acknowledgeBy {
+			return nil, acknowledgeBy
+		}
+		r.considerSpare(last.at, now)
+	}
+	// In an outage every call is here, so each asks ever more rarely.
+	return nil, now + max(c.delay, now-first.at)
+}
+
+// mayBeAnswered reports whether nothing shows a copy's replica to be the cause of its delay. If something does,
+// a hedge is not speculation, and needs no budget.
+func (r *Router[T]) mayBeAnswered(s sentCopy[T]) bool {
+	overtaken := max(s.at, s.to.heardAt) < r.promptSentAt
+	return !overtaken && !s.to.suspect
+}
+
+// pick returns the best endpoint that has no copy of c and whose state is no worse than worst.
+func (r *Router[T]) pick(c *Call[T], worst State, allowed Filter[T]) *Endpoint[T] {
+	var best *Endpoint[T]
+	for _, e := range r.connected {
+		if e.state > worst || e.state >= Silent || e.surplus || c.Awaits(e) {
+			continue
+		}
+		if (best == nil || r.prefers(c, e, best)) && (allowed == nil || allowed(e)) {
+			best = e
+		}
+	}
+	return best
+}
+
+// prefers reports whether c should go to a rather than to b, which comes earlier in r.connected.
+func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
+	switch {
+	case a.state != b.state || a == c.refusedBy:
+		return false
+	case b == c.refusedBy:
+		return true
+	case a.suspect != b.suspect:
+		return b.suspect
+	}
+	return !r.config.Sticky && a.outstanding < b.outstanding
+}
+
+// send records a copy, and returns when to look at the call again.
+func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
+	s.generation = s.to.generation
+	s.to.outstanding++
+	c.copies = append(c.copies, s)
+	switch {
+	case c.kind == Costly:
+		return Never
+	case len(c.copies) == 1:
+		return s.at + c.delay
+	}
+	return s.at + c.delay/2
+}
+
+// An Outcome says what an answer did for its call.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// Final ends the call.
+	Final Outcome = iota
+	// Retry leaves the call to its other copies, or to a new one. It says nothing of the replica's latency.
+	Retry
+)
+
+// Answered records an answer on e's present connection. Every answer must be reported, since the one that loses
+// a race is the evidence; c is nil if the call has ended.
+func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outcome, now time.Duration) {
+	e.heardAt = now
+	e.outstanding = max(e.outstanding-1, 0)
+	if e.surplus && e.outstanding == 0 {
+		r.due = 0
+	}
+	if e.race.id == id {
+		r.finishRace(e, outcome, now)
+	}
+	if c == nil || !c.Awaits(e) {
+		return
+	}
+	i := c.copyOn(e)
+	answered := c.copies[i]
+	c.copies = slices.Delete(c.copies, i, i+1)
+	if outcome == Retry {
+		c.refusedBy = e
+		return
+	}
+	if c.kind == Costly {
+		return
+	}
+	// Only a call's newest copy is a sample, so that a slow replica does not put off the hedges that expose it.
+	if i == len(c.copies) {
+		r.latency[c.kind].observe(now-answered.at, now)
+	}
+	if now-answered.at < c.delay {
+		r.promptSentAt = max(r.promptSentAt, answered.at)
+		if answered.paid {
+			r.earn(1) // Only hedges that were of no use are charged.
+		}
+	}
+	r.startRaces(c, answered, now)
+}
+
+// A median follows the median of recent latencies. Its steps are in proportion to the time between samples, so
+// that the thousands of samples from one stall move it no further than the few that a quiet client has.
+type median struct {
+	value, sampledAt time.Duration
+}
+
+const (
+	// A median changes by a factor of e in medianTime at the quickest, and by maxMedianStep for one sample.
+	medianTime    = 250 * time.Millisecond
+	maxMedianStep = 0.125
+)
+
+func (m *median) observe(latency, now time.Duration) {
+	step := 1 + min(float64(now-m.sampledAt)/float64(medianTime), maxMedianStep)
+	m.sampledAt = now
+	switch {
+	case m.value == 0:
+		m.value = latency
+	case latency > m.value:
+		m.value = min(scale(m.value, step), latency)
+	default:
+		m.value = max(scale(m.value, 1/step), latency)
+	}
+}

@@ -1,0 +1,207 @@
+package routing
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Penalties are judged in units of a quarter of the hedge delay. One unit above twice the usual penalty makes
+	// an endpoint suspect, and slowUnits make it Slow. So a replica that paused for a few milliseconds is avoided
+	// for a second or two, and one that froze for a dozen seconds.
+	unitsPerDelay   = 4
+	slowUnits       = 16
+	maxUnits        = 64
+	penaltyHalfLife = 2 * time.Second
+
+	// A replica sends a notice every second. After silentAfter it is avoided, and after deadAfter its connection
+	// is closed even if there is no other.
+	silentAfter = 2500 * time.Millisecond
+	deadAfter   = 2 * silentAfter
+	// electionGrace is how long after any replica gains or loses its leader the others have to follow.
+	electionGrace = 500 * time.Millisecond
+)
+
+// evidence is the part of a router that judges endpoints.
+type evidence struct {
+	tolerance     float64 // this client's own factor on the unit, so that a fleet does not act in step
+	decayedAt     time.Duration
+	electionEnds  time.Duration
+	verdicts      []uint64
+	statesChanged bool // since the last plan
+	ranksChanged  bool // likewise, of which endpoints are suspect
+}
+
+// A race is a copy that is still unanswered although another replica has answered the same call. An endpoint has
+// one at a time, so calls that were held up together count once.
+type race[T any] struct {
+	id       uint64 // zero for none
+	kind     Kind
+	sentAt   time.Duration
+	delay    time.Duration
+	expectBy time.Duration // had it done as well as the winner
+	winner   *Endpoint[T]
+	// The winner was sent the call first and was late with it, so this copy is the hedge.
+	winnerLate bool
+	// The winner answered within the hedge delay.
+	winnerPrompt bool
+}
+
+func (c *race[T]) lag(now time.Duration) time.Duration {
+	if c.id == 0 {
+		return 0
+	}
+	return max(now-c.expectBy, 0)
+}
+
+// startRaces begins to time the copies of c that have lost to winner. Whatever the winner took beyond the hedge
+// delay was a stall of the whole cluster, and the losers get as long again to come out of it.
+func (r *Router[T]) startRaces(c *Call[T], winner sentCopy[T], now time.Duration) {
+	took := now - winner.at
+	for _, loser := range c.copies {
+		e := loser.to
+		if loser.generation != e.generation || e.race.id != 0 {
+			continue
+		}
+		e.race = race[T]{
+			id: c.id, kind: c.kind, sentAt: loser.at, delay: c.delay, winner: winner.to,
+			expectBy:     max(now, loser.at+took) + max(took-c.delay, 0),
+			winnerLate:   took >= c.delay && winner.at < loser.at,
+			winnerPrompt: took < c.delay,
+		}
+		r.due = min(r.due, e.race.expectBy+r.unit())
+	}
+}
+
+// finishRace charges the loser for its lag. A copy that was late while the other was prompt costs a little even
+// if it won: once, that may be the end of a shared stall, but again and again it is a mildly slow replica.
+func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duration) {
+	lost := e.race
+	e.race = race[T]{}
+	r.decay(now)
+	e.penalty += lost.lag(now)
+	r.due = 0
+	if outcome != Final {
+		return
+	}
+	took := now - lost.sentAt
+	if lost.winnerLate {
+		r.latency[lost.kind].observe(took, now)
+	}
+	switch {
+	case lost.winnerLate && took < lost.delay:
+		lost.winner.penalty += r.unit() / 2
+	case lost.winnerPrompt && took >= lost.delay:
+		e.penalty += r.unit() / 2
+	}
+}
+
+func (r *Router[T]) unit() time.Duration {
+	return scale(max(r.hedgeDelay(Read), r.hedgeDelay(Write)), r.tolerance/unitsPerDelay)
+}
+
+func (r *Router[T]) decay(now time.Duration) {
+	factor := math.Exp2(-float64(now-r.decayedAt) / float64(penaltyHalfLife))
+	r.decayedAt = now
+	limit := maxUnits * r.unit()
+	for _, e := range r.endpoints {
+		e.penalty = scale(min(e.penalty, limit), factor)
+	}
+}
+
+// judge gives every endpoint its state, and sorts the connected ones.
+func (r *Router[T]) judge(now time.Duration) {
+	r.decay(now)
+	r.collectVerdicts(now)
+	unit := r.unit()
+	r.connected = r.connected[:0]
+	for _, e := range r.endpoints {
+		if slices.Contains(r.verdicts, e.member) && e.penalty < 2*unit {
+			// This outlasts the verdict by a different time for each client, so that they return gradually.
+			e.penalty = r.between(2*unit, slowUnits*unit/2)
+		}
+		if e.phase != connected {
+			continue
+		}
+		state := r.stateOf(e, now)
+		if state == Healthy && e.state != Healthy {
+			r.urgent = false
+		}
+		r.statesChanged = r.statesChanged || state != e.state
+		e.state = state
+		r.connected = append(r.connected, e)
+		if e.race.id != 0 && e.race.lag(now) < slowUnits*unit {
+			r.pending(max(now, e.race.expectBy)+max(unit, e.race.lag(now)), now)
+		}
+	}
+	slices.SortStableFunc(r.connected, func(a, b *Endpoint[T]) int { return cmp.Compare(a.state, b.state) })
+
+	// On a noisy host every replica collects penalties, and only one that stands out is worth avoiding.
+	threshold := unit + 2*r.usualPenalty(now)
+	for _, e := range r.endpoints {
+		suspect := e.penalty+e.race.lag(now) >= threshold
+		r.ranksChanged = r.ranksChanged || suspect != e.suspect
+		e.suspect = suspect
+	}
+}
+
+// usualPenalty returns the lower median of the best endpoints' penalties.
+func (r *Router[T]) usualPenalty(now time.Duration) time.Duration {
+	penalties := make([]time.Duration, 0, 8)
+	for _, e := range r.connected {
+		if e.state == r.Best() {
+			penalties = append(penalties, e.penalty+e.race.lag(now))
+		}
+	}
+	if len(penalties) == 0 {
+		return 0
+	}
+	slices.Sort(penalties)
+	return penalties[(len(penalties)-1)/2]
+}
+
+func (r *Router[T]) stateOf(e *Endpoint[T], now time.Duration) State {
+	switch {
+	case !e.notice.Serving:
+		return NotServing
+	case !r.pending(e.heardAt+silentAfter, now):
+		return Silent
+	case !e.notice.HasLeader && !r.pending(r.electionEnds, now):
+		return Leaderless
+	}
+	return r.reputation(e, now)
+}
+
+// reputation is the state to expect of an endpoint, whether or not it is connected.
+func (r *Router[T]) reputation(e *Endpoint[T], now time.Duration) State {
+	if slices.Contains(r.verdicts, e.member) || e.penalty+e.race.lag(now) >= slowUnits*r.unit() {
+		return Slow
+	}
+	return Healthy
+}
+
+// collectVerdicts lists the members to treat as slow. One replica's report is enough, unless a better informed
+// one calls that replica slow: its news is old.
+func (r *Router[T]) collectVerdicts(now time.Duration) {
+	witnesses := make([]*Endpoint[T], 0, 8)
+	for _, e := range r.endpoints {
+		if e.phase == connected && len(e.notice.Slow) > 0 && now < e.heardAt+silentAfter {
+			witnesses = append(witnesses, e)
+		}
+	}
+	slices.SortStableFunc(witnesses, func(a, b *Endpoint[T]) int {
+		return cmp.Or(
+			cmp.Compare(b.notice.Term, a.notice.Term),
+			cmp.Compare(b.notice.Applied, a.notice.Applied),
+			cmp.Compare(b.noticedAt, a.noticedAt),
+		)
+	})
+	r.verdicts = r.verdicts[:0]
+	for _, w := range witnesses {
+		if !slices.Contains(r.verdicts, w.member) {
+			r.verdicts = append(r.verdicts, w.notice.Slow...)
+		}
+	}
+}

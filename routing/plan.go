@@ -1,0 +1,255 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A client holds one more connection for each callsPerConnection calls a second, so a fleet's connections are
+	// bounded by its size and its load. A connection is kept for extraLifetime after it was last needed.
+	callsPerConnection = 250
+	extraLifetime      = 5 * time.Second
+	rateWindow         = 250 * time.Millisecond
+
+	// A frozen replica accepts connections, and a lossy one can take a second to. So a dial that has brought no
+	// notice after urgentDialWait, or dialWait if no call is waiting, gets another beside it.
+	urgentDialWait = 40 * time.Millisecond
+	dialWait       = 400 * time.Millisecond
+	maxExtraDials  = 2
+
+	firstRedialDelay = 50 * time.Millisecond
+	maxRedialDelay   = time.Second
+	// replaceSpread is the longest that a dial is put off when nothing waits for it. Whatever took this client's
+	// connection has probably taken the whole fleet's.
+	replaceSpread = 1500 * time.Millisecond
+	// A client looks for a replica that it prefers to those it has after a time in this range. A replica that
+	// was connected and was no better is left alone for about the least of them.
+	minRebalanceDelay = 5 * time.Second
+	maxRebalanceDelay = 30 * time.Second
+)
+
+// pool is the part of a router that decides which connections to hold.
+type pool struct {
+	begun      int // calls since countedAt
+	countedAt  time.Duration
+	rate       float64 // calls a second
+	extra      int     // connections beyond the least
+	extraUntil time.Duration
+
+	urgent          bool          // a call is waiting for a connection
+	unansweredSince time.Duration // when a call last went to a replica that has not responded, or Never
+	replaceAt       time.Duration // when to dial for a missing connection, or Never if none is missing
+	rebalanceAt     time.Duration
+}
+
+// A Plan is what the owner must do now. The router takes it as done.
+type Plan[T any] struct {
+	// Close these connections, which are no longer wanted.
+	Close []*Endpoint[T]
+	// Expired connections and dials have brought nothing for too long. Close them too.
+	Expired []*Endpoint[T]
+	// Dial these, after closing the others.
+	Dial []*Endpoint[T]
+	// RouteCalls asks for Route to be called for every unanswered call.
+	RouteCalls bool
+	// CheckWatches asks for every watch to be moved, unless its endpoint is Suitable.
+	CheckWatches bool
+}
+
+// Plan derives every decision about connections afresh from what has been recorded. It may be called at any time.
+func (r *Router[T]) Plan(now time.Duration) Plan[T] {
+	var plan Plan[T]
+	r.expire(&plan, now)
+	r.judge(now)
+	want := r.wanted(now)
+	r.trim(&plan, want, now)
+
+	// Closing a connection asks for a plan, and this is it.
+	r.due = now + silentAfter
+	r.judge(now)
+	r.replenish(&plan, want, now)
+	r.rebalance(&plan, want, now)
+	r.pending(r.extraUntil, now)
+	for _, e := range r.endpoints {
+		r.pending(r.expiry(e), now)
+	}
+	plan.CheckWatches = r.statesChanged
+	plan.RouteCalls = r.statesChanged || r.ranksChanged
+	r.statesChanged, r.ranksChanged = false, false
+	return plan
+}
+
+func (r *Router[T]) expiry(e *Endpoint[T]) time.Duration {
+	switch e.phase {
+	case dialing:
+		return e.dialedAt + r.config.DialTimeout
+	case connected:
+		return e.heardAt + deadAfter
+	}
+	return Never
+}
+
+func (r *Router[T]) expire(plan *Plan[T], now time.Duration) {
+	for _, e := range r.endpoints {
+		if now >= r.expiry(e) {
+			r.Lost(e, now)
+			plan.Expired = append(plan.Expired, e)
+		}
+	}
+}
+
+// considerSpare has the next plan dial one more replica, unless a healthy one turns out to have been heard since
+// the given time. The owner thus gets a chance to report input that it has not read yet.
+func (r *Router[T]) considerSpare(since, now time.Duration) {
+	if r.extra == 0 || now >= r.extraUntil-extraLifetime/2 {
+		r.unansweredSince, r.due = since, 0
+	}
+}
+
+// wanted returns how many healthy connections to hold.
+func (r *Router[T]) wanted(now time.Duration) int {
+	if elapsed := now - r.countedAt; elapsed >= rateWindow {
+		saved := r.tokens / r.burst()
+		r.rate = float64(r.begun) / elapsed.Seconds()
+		r.begun, r.countedAt, r.tokens = 0, now, saved*r.burst()
+	}
+	needed := int(r.rate / callsPerConnection)
+	if r.config.Sticky {
+		needed = 0
+	}
+	heard := slices.ContainsFunc(r.connected, func(e *Endpoint[T]) bool {
+		return e.state == Healthy && e.heardAt > r.unansweredSince
+	})
+	if r.unansweredSince != Never && !heard {
+		needed, r.urgent = max(needed, 1), true
+	}
+	r.unansweredSince = Never
+	if needed > 0 && needed >= r.extra || now >= r.extraUntil {
+		r.extra, r.extraUntil = needed, now+extraLifetime
+	}
+	return min(r.config.Connections+r.extra, len(r.endpoints))
+}
+
+// trim closes all but the best connections, and the dials that are no longer needed.
+func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
+	for i := len(r.connected) - 1; i >= 0; i-- {
+		e := r.connected[i]
+		e.surplus = i >= want
+		if !e.surplus || e.state == Healthy && e.outstanding > 0 && e.race.id == 0 {
+			continue
+		}
+		if e.state >= Leaderless {
+			// It may be in the middle of electing a successor to the slow replicas that this client has.
+			rest := minRebalanceDelay
+			if e.state == Leaderless && r.Best() == Slow {
+				rest = electionGrace
+			}
+			e.redialAt = now + r.jitter(rest)
+		}
+		e.penalty += e.race.lag(now)
+		r.disconnect(e)
+		plan.Close = append(plan.Close, e)
+	}
+	if r.healthy() < want {
+		return
+	}
+	for _, e := range r.endpoints {
+		if e.phase == dialing && now >= e.dialedAt+dialWait {
+			e.redialAt = now + r.jitter(maxRedialDelay)
+			r.disconnect(e)
+			plan.Close = append(plan.Close, e)
+		}
+	}
+}
+
+func (r *Router[T]) healthy() int {
+	n := 0
+	for n < len(r.connected) && r.connected[n].state == Healthy {
+		n++
+	}
+	return n
+}
+
+// replenish dials for each of the wanted places that could be better filled.
+func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
+	healthy := r.healthy()
+	if healthy >= want {
+		r.replaceAt, r.urgent = Never, false
+		return
+	}
+	if r.replaceAt == Never {
+		r.replaceAt = now + r.between(0, replaceSpread)
+	}
+	// If there are connections and all are bad, watches are waiting even if no call is.
+	urgent := r.urgent || healthy == 0 && len(r.connected) > 0
+	wait := dialWait
+	if urgent {
+		wait = urgentDialWait
+	}
+	if r.pending(r.replaceAt, now) {
+		if !urgent {
+			return
+		}
+		want = healthy + 1
+	}
+
+	open, promising := len(r.connected), 0
+	for _, e := range r.endpoints {
+		if e.phase == dialing {
+			open++
+			if r.pending(e.dialedAt+wait, now) {
+				promising++
+			}
+		}
+	}
+	for place := healthy + promising; place < want && open < r.config.Connections+r.extra+maxExtraDials; place++ {
+		toBeat := Absent
+		if place < len(r.connected) {
+			toBeat = r.connected[place].state
+		}
+		if e := r.candidate(toBeat, now); e != nil {
+			r.dial(plan, e, now)
+			r.pending(now+wait, now)
+			open++
+		}
+	}
+}
+
+// candidate returns the best endpoint that can be dialled now, if it promises to beat a state.
+func (r *Router[T]) candidate(toBeat State, now time.Duration) *Endpoint[T] {
+	var best *Endpoint[T]
+	for _, e := range r.endpoints {
+		state := r.reputation(e, now)
+		if e.phase == disconnected && state < toBeat && !r.pending(e.redialAt, now) {
+			best, toBeat = e, state
+		}
+	}
+	return best
+}
+
+func (r *Router[T]) dial(plan *Plan[T], e *Endpoint[T], now time.Duration) {
+	e.phase, e.dialedAt = dialing, now
+	plan.Dial = append(plan.Dial, e)
+}
+
+// rebalance now and then dials an endpoint that this client prefers to one that it has, so that a fleet spreads
+// out again after a fault. Once that is connected, trim closes the other.
+func (r *Router[T]) rebalance(plan *Plan[T], want int, now time.Duration) {
+	if r.pending(r.rebalanceAt, now) {
+		return
+	}
+	r.rebalanceAt = now + r.between(minRebalanceDelay, maxRebalanceDelay)
+	if r.healthy() < want {
+		return
+	}
+	for _, e := range r.endpoints {
+		if e == r.connected[want-1] {
+			return
+		}
+		if e.phase == disconnected && !e.suspect && r.reputation(e, now) == Healthy && now >= e.redialAt {
+			r.dial(plan, e, now)
+			return
+		}
+	}
+}

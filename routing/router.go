@@ -1,0 +1,230 @@
+// Package routing decides, for one client or relay, where each call goes, when it is hedged, and which
+// connections to hold. It does no I/O, reads no clock and takes its randomness from the caller, so the
+// Go client, the relay and the simulator all run the same rules:
+//
+//   - A call goes to the healthy connection with the fewest unanswered calls. Ties follow an order that each
+//     client draws at random, so a fleet of quiet clients is spread evenly, and stays so whichever replicas fail.
+//   - A call that is late is sent to another replica as well, within a budget.
+//   - That race is the evidence. A replica is penalized by the time that it took beyond its rival for the same
+//     call, so a stall that all share counts against none. Penalties decay, and the calls come back.
+//   - The cluster's verdicts arrive in notices. They cover idle clients, and faults too mild to cause a hedge.
+//   - A client holds two connections, more when it is busy, and one more when none of them responds.
+//
+// The owner reports what happens with [Router.Noticed], [Router.Heard], [Router.Lost] and [Router.Answered],
+// asks [Router.Route] where to send each call, and carries out a [Router.Plan] whenever [Router.Due] has come.
+// Any other method may bring Due forward. Times are durations since an instant of the owner's choice.
+// A Router is not safe for concurrent use.
+package routing
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Never is a time that does not come.
+const Never = time.Duration(math.MaxInt64)
+
+// Config sets up a Router.
+type Config struct {
+	// Connections is the least number to hold, if there are that many endpoints.
+	Connections int
+	// DialTimeout is how long a dial has to bring its first notice.
+	DialTimeout time.Duration
+	// Sticky sends every call to one replica until that is penalized, and holds no more connections under load.
+	Sticky bool
+}
+
+// A Router holds one client's view of the replicas. T is what its owner keeps with each endpoint.
+type Router[T any] struct {
+	config Config
+	rng    *rand.Rand
+
+	endpoints []*Endpoint[T] // in this client's order of preference
+	connected []*Endpoint[T] // as of the last plan, by state and then by preference
+	due       time.Duration
+
+	evidence
+	pool
+	hedging
+}
+
+// An Endpoint is one address of a replica, with at most one connection at a time.
+type Endpoint[T any] struct {
+	// Value is the owner's.
+	Value T
+
+	phase       phase
+	generation  int // counts connections, so that a copy can tell that its own has gone
+	state       State
+	suspect     bool // its penalty stands out, so it gets only hedges
+	surplus     bool // it is to be closed once it has answered what it was sent
+	outstanding int  // requests on this connection without an answer
+	heardAt     time.Duration
+
+	member    uint64 // zero until known
+	notice    Notice
+	noticedAt time.Duration
+	penalty   time.Duration
+	race      race[T]
+
+	dialedAt, redialAt time.Duration
+	failures           int
+}
+
+type phase uint8
+
+const (
+	disconnected phase = iota
+	dialing
+	connected // a notice has come
+)
+
+// A State says how usable an endpoint is. Lower is better.
+type State uint8
+
+// The states. Only those below Silent are sent calls.
+const (
+	Healthy    State = iota
+	Slow             // by the cluster's verdict, or by a large penalty
+	Leaderless       // it has known no leader for longer than an election takes
+	Silent           // its notices have stopped
+	NotServing
+	Absent // not connected
+)
+
+// State returns e's state as of the last plan.
+func (e *Endpoint[T]) State() State { return e.state }
+
+// Failures returns how many times in a row e's connection has failed.
+func (e *Endpoint[T]) Failures() int { return e.failures }
+
+// A Notice is what a replica says of itself and its cluster.
+type Notice struct {
+	Member, Term, Applied uint64
+	Serving, HasLeader    bool
+	Slow                  []uint64 // the members that a majority has judged slow; the router keeps the slice
+}
+
+// New returns a router with no endpoints.
+func New[T any](config Config, rng *rand.Rand) *Router[T] {
+	r := &Router[T]{config: config, rng: rng}
+	r.urgent, r.replaceAt, r.unansweredSince = true, Never, Never
+	r.tokens = minBurst
+	r.tolerance = 1 + rng.Float64()/2
+	return r
+}
+
+// Add adds an endpoint, at a random place in the order of preference.
+func (r *Router[T]) Add(value T) *Endpoint[T] {
+	e := &Endpoint[T]{Value: value, state: Absent}
+	r.endpoints = slices.Insert(r.endpoints, r.rng.IntN(len(r.endpoints)+1), e)
+	r.due = 0
+	return e
+}
+
+// Remove forgets an endpoint. The owner closes its connection.
+func (r *Router[T]) Remove(e *Endpoint[T]) {
+	r.disconnect(e)
+	r.endpoints = slices.DeleteFunc(r.endpoints, func(other *Endpoint[T]) bool { return other == e })
+}
+
+// Reset records that the owner has closed e's connection, if it had one, through no fault of the replica's.
+// It may be dialled again at once.
+func (r *Router[T]) Reset(e *Endpoint[T]) {
+	r.disconnect(e)
+	e.failures, e.redialAt, e.penalty = 0, 0, 0
+	r.urgent = true
+}
+
+// Identify says which member an unconnected endpoint leads to, so that a slow one is not even dialled.
+func (r *Router[T]) Identify(e *Endpoint[T], member uint64) {
+	if e.phase == disconnected {
+		e.member = member
+	}
+}
+
+// Noticed records a notice. The first on a connection completes its dial.
+func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
+	if e.phase == disconnected {
+		return
+	}
+	if e.phase == connected && e.notice.HasLeader != n.HasLeader {
+		r.electionEnds = now + electionGrace
+	}
+	e.phase, e.member, e.notice, e.noticedAt = connected, n.Member, n, now
+	r.Heard(e, now)
+	r.due = 0
+}
+
+// Heard records that bytes came from e at some time. Notices and answers need not be reported here too.
+func (r *Router[T]) Heard(e *Endpoint[T], at time.Duration) { e.heardAt = max(e.heardAt, at) }
+
+// Lost records that e's dial or connection has failed.
+func (r *Router[T]) Lost(e *Endpoint[T], now time.Duration) {
+	if e.phase == disconnected {
+		return
+	}
+	if e.phase == connected && now-e.dialedAt > maxRedialDelay {
+		e.failures = 0
+	}
+	e.failures++
+	e.redialAt = now + r.jitter(min(firstRedialDelay<<min(e.failures-1, 16), maxRedialDelay))
+	e.penalty += e.race.lag(now)
+	r.disconnect(e)
+}
+
+func (r *Router[T]) disconnect(e *Endpoint[T]) {
+	if e.state != Absent {
+		r.connected = slices.DeleteFunc(r.connected, func(other *Endpoint[T]) bool { return other == e })
+		r.statesChanged = true
+	}
+	e.generation++
+	e.phase, e.state, e.surplus, e.outstanding, e.race = disconnected, Absent, false, 0, race[T]{}
+	r.due = 0
+}
+
+// Best returns the best state of any endpoint.
+func (r *Router[T]) Best() State {
+	if len(r.connected) == 0 {
+		return Absent
+	}
+	return r.connected[0].state
+}
+
+// Primary returns where a lone call or a new watch should go, or nil if no replica can take one.
+func (r *Router[T]) Primary() *Endpoint[T] {
+	var primary *Endpoint[T]
+	for _, e := range r.connected {
+		if r.Suitable(e) && (primary == nil || primary.suspect && !e.suspect) {
+			primary = e
+		}
+	}
+	return primary
+}
+
+// Suitable reports whether a watch may go to e, or stay there. Moving a watch costs a replica far more than
+// a call does, so a small penalty is no reason to.
+func (r *Router[T]) Suitable(e *Endpoint[T]) bool { return e.state < Silent && e.state == r.Best() }
+
+// Due returns when Plan should next be called.
+func (r *Router[T]) Due() time.Duration { return r.due }
+
+// pending reports whether t is still to come, and if so makes a plan due then.
+func (r *Router[T]) pending(t, now time.Duration) bool {
+	if now >= t {
+		return false
+	}
+	r.due = min(r.due, t)
+	return true
+}
+
+// jitter returns between half of d and all of it.
+func (r *Router[T]) jitter(d time.Duration) time.Duration { return r.between(d/2, d) }
+
+func (r *Router[T]) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(r.rng.Int64N(int64(high-low)+1))
+}
+
+func scale(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
