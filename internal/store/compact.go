@@ -171,7 +171,7 @@ func (s *Store) tidyLimit() int64 {
 		var held int64
 		s.bySeq.ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
 			if r := s.record(at); r.rev >= oldest.long.oldest { // else Tidy is merely behind
-				held = s.compactedSpent - r.spent
+				held = s.compactedAfter(r.seq, r.spent)
 			}
 			return false
 		})

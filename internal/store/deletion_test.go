@@ -263,3 +263,27 @@ func BenchmarkDeleteAMillionKeys(b *testing.B) {
 	b.ReportMetric(slices.Max(ticks).Seconds()*1000, "longest-slice-ms")
 	b.ReportMetric(slices.Max(tidies).Seconds()*1000, "longest-trim-ms")
 }
+
+// The read needs none of the deleted values, so it holds back only what is written meanwhile.
+func TestALongReadOutlastsTheSettlingOfAnEarlierDeletion(t *testing.T) {
+	const keys = 1000
+	s := newStore(t)
+	s.LimitMemory(MemoryLimits{HeldBytes: 64 << 10})
+	setLimits(s, 64<<10, 0)
+	apply(s, &wire.Entry{DeleteSliceKeys: keys / 4})
+	for i := range 2 * keys {
+		must[*pb.PutResponse](t, s, putOf(keyName(i), 1000))
+	}
+	must[*pb.DeleteRangeResponse](t, s, deleteKeys(0, keys))
+	reading := s.Read(api.Op_OP_RANGE, command(everything()).Body)
+	reading.Step(10)
+	for range 8 {
+		must[*pb.PutResponse](t, s, putOf([]byte("other"), 1))
+		instantTick(s)
+		tidy(s)
+	}
+	got, err := decode(t, finish(reading, 100), new(pb.RangeResponse))
+	if err != nil || len(got.(*pb.RangeResponse).Kvs) != keys {
+		t.Errorf("a read of the present ended with %v", err)
+	}
+}

@@ -81,8 +81,9 @@ func (s *Store) Tidied() uint64 { return s.tidiedSeq }
 func (s *Store) Hold(position uint64) (granted bool) {
 	s.heldSeq = 0
 	if first, ok := s.bySeq.get(position); ok && position < s.historySeq {
-		spent, _ := s.spentThrough(s.seqAfter(s.record(first).rev) - 1)
-		if s.compactedSpent-spent > s.heldLimit() {
+		last := s.seqAfter(s.record(first).rev) - 1
+		spent, _ := s.spentThrough(last)
+		if s.compactedAfter(last, spent) > s.heldLimit() {
 			return false
 		}
 	}

@@ -71,6 +71,7 @@ type Store struct {
 	responses responses
 	limits    MemoryLimits
 	heldSeq   uint64 // Tidy stops here, for watchers; 0 if nowhere
+	lateCosts []lateCost
 	defrag    defragmenter
 	awaited   func(*api.Command) bool
 

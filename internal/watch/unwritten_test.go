@@ -7,6 +7,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 func TestOnlyWatchersOfItsRangeWaitForALargeDeletion(t *testing.T) {
@@ -45,5 +47,42 @@ func TestOnlyWatchersOfItsRangeWaitForALargeDeletion(t *testing.T) {
 		if string(e.Kv.Key) != fmt.Sprintf("k%05d", i) || e.Kv.ModRevision != deleted || e.Kv.Version != 0 {
 			t.Fatalf("event %d is %v", i, e)
 		}
+	}
+}
+
+// The deleted values are far more than may be held back, but holding them takes no new memory.
+func TestAWatcherOutlastsTheSettlingOfALargeDeletion(t *testing.T) {
+	const keys = 2000
+	r := newRig(t, 64<<10)
+	r.store.LimitMemory(store.MemoryLimits{HeldBytes: 64 << 10})
+	r.sliceKeys = keys / 2
+	for i := range keys {
+		r.put(fmt.Sprintf("k%05d", i), 2000)
+	}
+	r.settle()
+	c := r.client()
+	c.watch(&pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), PrevKv: true, Fragment: true})
+	c.take()
+	c.room = 1
+
+	r.delete("k", "l")
+	r.settle()
+	for range 4 {
+		r.index++
+		r.store.Apply(r.index, 1, &wire.Entry{Tick: &wire.Tick{FromMs: r.store.Clock()}}, nil)
+		r.put("other", 1)
+		r.settle()
+	}
+	c.resume(1 << 30)
+	r.settle()
+	events := 0
+	for _, response := range c.take() {
+		events += len(response.Events)
+		if response.Canceled {
+			t.Fatalf("the watch ended after %d events, as compacted at %d", events, response.CompactRevision)
+		}
+	}
+	if events != keys {
+		t.Errorf("got %d events, want %d", events, keys)
 	}
 }
