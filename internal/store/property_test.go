@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -55,8 +56,11 @@ func TestAnswersMatchTheModel(t *testing.T) {
 					slow = nil
 				}
 			}
-			// A deletion's cost is trimmed once it is settled, with the next record.
-			untrimmed := s.spent-s.compactedSpent > history && len(s.deletions) == 0 && s.historySeq < s.nextSeq
+			// The history may pass its limit only if nothing can be trimmed: it is empty, or begins with
+			// a deletion that is not settled.
+			stuck := s.historySeq == s.nextSeq ||
+				slices.ContainsFunc(s.deletions, func(d *deletion) bool { return d.first == s.historySeq })
+			untrimmed := s.spent-s.compactedSpent > history && !stuck
 			if s.Compacted() != m.compacted && history == 1<<20 || untrimmed {
 				t.Fatalf("compacted to %d, keeping %d of %d bytes", s.Compacted(), s.spent-s.compactedSpent, history)
 			}
