@@ -103,6 +103,9 @@ func (cs *clients) start(c *Cluster) {
 	cs.startWorkload()
 	for range cs.load.Watchers {
 		cs.startWatcher()
+		if cs.load.Ranges > 0 {
+			cs.startRangedWatcher()
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/history"
@@ -28,6 +29,10 @@ func SeedWithRanges(seed uint64, trace io.Writer, verbose bool) Result {
 	r := rand.New(rand.NewPCG(seed, 1))
 	cfg.Load.Ranges, cfg.Limits.DeleteSliceKeys = 0.6, pick[int64](r, 1, 1, 3)
 	cfg.Load.Every = min(cfg.Load.Every, 10*time.Millisecond)
+	if r.IntN(2) == 0 {
+		// Records are moved all the time, and little is held back for watchers.
+		cfg.Limits.Memory = store.MemoryLimits{ArenaBytes: 1, SlackBytes: 16 << 10, HeldBytes: 8 << 10}
+	}
 	return run(cfg, trace, verbose)
 }
 
@@ -97,6 +102,66 @@ func (cs *clients) rangeRequest() *request {
 		}
 	}
 	return cs.put(history.Put, ranged+history.Key(c.rand.IntN(rangedKeys)), 0)
+}
+
+// A rangedWatch is what a watcher of those keys has been told. The ledger learns of an entry only after
+// the step in which it was applied, so the two are compared later.
+type rangedWatch struct {
+	events  []*mvccpb.Event // not yet compared
+	missed  [][2]int64      // the first and last revision of each gap that a cancellation announced
+	checked int             // of the workload's rangedChanges
+	putAt   [rangedKeys]int64
+}
+
+func (cs *clients) startRangedWatcher() {
+	w := &watcher{cs: cs, ranged: new(rangedWatch)}
+	w.from = ranged + history.Key(cs.c.rand.IntN(rangedKeys))
+	w.to = min(w.from+pick[history.Key](cs.c.rand, 2, rangedKeys/4, rangedKeys), ranged+rangedKeys)
+	cs.watchers = append(cs.watchers, w)
+	w.begin(1)
+	w.tend()
+}
+
+func (s *sink) noteRanged(e *mvccpb.Event) {
+	s.ranged.events = append(s.ranged.events, e)
+	s.next = e.Kv.ModRevision + 1
+	s.p.noteDeleting("range watched")
+}
+
+// checkRanged requires that the watcher has had every change before its next revision, once and in order.
+func (w *watcher) checkRanged() {
+	c, r, changes := w.cs.c, w.ranged, w.cs.workload.rangedChanges
+	if r == nil {
+		return
+	}
+	for ; r.checked < len(changes) && changes[r.checked].revision < w.next; r.checked++ {
+		want := changes[r.checked]
+		previous := r.putAt[want.key-ranged]
+		r.putAt[want.key-ranged] = want.revision
+		if want.deleted {
+			r.putAt[want.key-ranged] = 0
+		}
+		missed := func(gap [2]int64) bool { return gap[0] <= want.revision && want.revision <= gap[1] }
+		if want.key < w.from || want.key >= w.to || slices.ContainsFunc(r.missed, missed) {
+			continue
+		}
+		if len(r.events) == 0 {
+			c.fail("watch", "a watcher is at revision %d, and never got %+v", w.next, want)
+		}
+		e := r.events[0]
+		r.events = r.events[1:]
+		got := rangedChange{keyOf(e.Kv.Key), e.Kv.ModRevision, e.Type == mvccpb.DELETE}
+		// A previous value may have been compacted.
+		if got != want || e.PrevKv != nil && e.PrevKv.ModRevision != previous {
+			c.fail("watch", "a watcher got %v, and not %+v after a put at %d", e, want, previous)
+		}
+		if want.deleted {
+			c.Reached["deletion event checked"]++
+		}
+	}
+	if len(r.events) > 0 {
+		c.fail("watch", "a watcher got %v, which never happened or came twice", r.events[0])
+	}
 }
 
 func (m *Machine) noteDeleting(event string) {

@@ -19,6 +19,8 @@ type watcher struct {
 	id       uint64
 	next     int64 // the first revision not yet covered
 	sink     *sink // nil between streams
+
+	ranged *rangedWatch // nil unless the keys are those that are deleted in ranges
 }
 
 // A sink is one stream of a watcher.
@@ -38,6 +40,9 @@ func (cs *clients) startWatcher() {
 }
 
 func (w *watcher) record(op history.Op) {
+	if w.ranged != nil {
+		return // the history has no deletions among its events
+	}
 	op.Watch, op.Sent, op.Done = w.id, w.cs.c.now, w.cs.c.now
 	w.cs.history = append(w.cs.history, op)
 }
@@ -51,6 +56,7 @@ func (w *watcher) begin(revision int64) {
 func (w *watcher) tend() {
 	c := w.cs.c
 	c.After(c.around(100*time.Millisecond), w.tend)
+	w.checkRanged()
 	if s := w.sink; s != nil && s.p.alive() && !c.chance(0.03) {
 		return
 	}
@@ -69,7 +75,8 @@ func (w *watcher) tend() {
 		if s.stream = p.replica.OpenWatch(s); s.stream != nil {
 			c.Reached["watch resumed"]++
 			s.stream.As(presented).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-				Key: keyBytes(w.from), RangeEnd: keyBytes(w.to), StartRevision: w.next, ProgressNotify: true}}})
+				Key: keyBytes(w.from), RangeEnd: keyBytes(w.to), StartRevision: w.next, ProgressNotify: true,
+				PrevKv: w.ranged != nil}}})
 		}
 	}})
 }
@@ -105,6 +112,9 @@ func (s *sink) Send(head, events []byte) (room bool) {
 			c.fail("watch", "a watch from revision %d was ended with %v", s.next, response)
 		}
 		s.record(history.Op{Kind: history.WatchEnd, Outcome: history.Refused})
+		if s.ranged != nil {
+			s.ranged.missed = append(s.ranged.missed, [2]int64{s.next, response.CompactRevision})
+		}
 		s.begin(response.CompactRevision + 1)
 		s.leave()
 	case response.Created:
@@ -113,6 +123,10 @@ func (s *sink) Send(head, events []byte) (room bool) {
 		s.begin(response.Header.Revision + 1)
 	}
 	for _, e := range response.Events {
+		if s.ranged != nil {
+			s.noteRanged(e)
+			continue
+		}
 		s.record(history.Op{Kind: history.WatchEvent, Key: keyOf(e.Kv.Key), Revision: e.Kv.ModRevision, Value: binary.BigEndian.Uint64(e.Kv.Value)})
 		if s.next = e.Kv.ModRevision + 1; s.as != nil {
 			s.cs.users.shown(binary.BigEndian.Uint64(e.Kv.Value), *s.as)
@@ -133,5 +147,8 @@ func (s *sink) End(error) {
 }
 
 func (cs *clients) watchersReach(revision int64) bool {
+	for _, w := range cs.watchers {
+		w.checkRanged()
+	}
 	return !slices.ContainsFunc(cs.watchers, func(w *watcher) bool { return w.next <= revision })
 }
