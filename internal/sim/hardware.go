@@ -24,6 +24,7 @@ const (
 
 	// On other threads.
 	wakeWork         = 20 * time.Microsecond // each time that one of them wakes
+	peerWakeWork     = 12 * time.Microsecond
 	peerPacketWork   = 8 * time.Microsecond
 	clientPacketWork = 9 * time.Microsecond
 	copyKilobyteWork = 500 * time.Nanosecond // to or from a socket or a file
@@ -34,6 +35,7 @@ const (
 // These are as in packages node and peer.
 const (
 	clientSlice = 500 * time.Microsecond
+	socketBytes = 4 << 20
 	peerTimeout = 11 * time.Millisecond // TCP's least, as tuned
 )
 
@@ -73,12 +75,17 @@ type entryCost struct {
 // threads are those of a server. They and its connections outlast a process, for simplicity.
 type threads struct {
 	loop                  *cpu.Thread
-	peersIn, peersOut     *cpu.Thread
 	clientsIn, clientsOut *cpu.Thread
 	background            *cpu.Thread // the runtime and the disk's writers, for which nothing waits
 
-	peers   [][wire.Lanes]*nic.Conn // by the recipient's index
+	peers   [][wire.Lanes]peerLane // by the recipient's index
 	clients []*Connection
+}
+
+// A peerLane is one connection to a peer, with the goroutines at its two ends.
+type peerLane struct {
+	conn           *nic.Conn
+	writer, reader *cpu.Thread
 }
 
 // metering is what a process needs on Hardware.
@@ -107,20 +114,22 @@ func (c *Cluster) installHardware() {
 	for _, m := range c.Machines {
 		card := c.rack.Card
 		m.Card = &card
-		m.Processor = cpu.New(c, c.upTo(cpu.Period))
-		thread := m.Processor.NewThread
+		m.Cores = cpu.New(c, c.upTo(cpu.Period))
+		thread := m.Cores.NewThread
 		m.threads = &threads{
 			loop: thread(0), background: thread(0),
-			peersIn: thread(wakeWork), peersOut: thread(wakeWork),
 			clientsIn: thread(wakeWork), clientsOut: thread(wakeWork),
 		}
 	}
 	for _, from := range c.Machines {
-		from.threads.peers = make([][wire.Lanes]*nic.Conn, len(c.Machines))
+		from.threads.peers = make([][wire.Lanes]peerLane, len(c.Machines))
 		for _, to := range c.Machines {
 			for lane, limit := range laneBytes {
-				options := nic.Options{MinTimeout: peerTimeout, BufferBytes: limit}
-				from.threads.peers[to.index][lane] = c.rack.network.Connect(from.Card, to.Card, options)
+				options := nic.Options{MinTimeout: peerTimeout, BufferBytes: limit + socketBytes, ReceiveBytes: socketBytes}
+				from.threads.peers[to.index][lane] = peerLane{
+					conn:   c.rack.network.Connect(from.Card, to.Card, options),
+					writer: from.Cores.NewThread(peerWakeWork), reader: to.Cores.NewThread(peerWakeWork),
+				}
 			}
 		}
 	}
@@ -129,8 +138,14 @@ func (c *Cluster) installHardware() {
 // Steal has the host take each of the machine's cores away for a share of the time, independently.
 func (m *Machine) Steal(seed uint64, mean time.Duration, share float64) {
 	t := m.threads
-	for i, thread := range []*cpu.Thread{t.loop, t.peersIn, t.peersOut, t.clientsIn, t.clientsOut} {
-		thread.Steal = cpu.NewPauses(m.c, seed<<8+uint64(i), mean, share)
+	core := func(n uint64) *cpu.Pauses { return cpu.NewPauses(m.c, seed<<8+n, mean, share) }
+	t.loop.Steal, t.clientsIn.Steal, t.clientsOut.Steal = core(0), core(1), core(2)
+	writers, readers := core(3), core(4)
+	for _, peer := range m.c.Machines {
+		for lane := range wire.Lanes {
+			t.peers[peer.index][lane].writer.Steal = writers
+			peer.threads.peers[m.index][lane].reader.Steal = readers
+		}
 	}
 }
 
@@ -271,7 +286,9 @@ func (p *process) sendMetered(to *Machine, lane wire.Lane, m *wire.Message) {
 	}
 	bytes := len(data) + (c.rack.Scale-1)*payloadBytes(m)
 	work := peerPacketWork + copyWork(bytes)
+	way := p.threads.peers[to.index][lane]
 	read := func() {
+		way.conn.Read(bytes)
 		received := new(wire.Message)
 		if err := received.UnmarshalVTUnsafe(data); err != nil {
 			panic(err)
@@ -280,9 +297,9 @@ func (p *process) sendMetered(to *Machine, lane wire.Lane, m *wire.Message) {
 			to.process.post(input{from: p.id, message: received})
 		}
 	}
-	arrive := func() { to.threads.peersIn.Do(work, read) }
-	write := func() { p.threads.peers[to.index][lane].Send(bytes, arrive) }
-	p.outputs = append(p.outputs, output{p.threads.peersOut, work, write})
+	arrive := func() { way.reader.Do(work, read) }
+	write := func() { way.conn.Send(bytes, arrive) }
+	p.outputs = append(p.outputs, output{way.writer, work, write})
 }
 
 // payloadBytes is the part of a message that grows with the number of commands.

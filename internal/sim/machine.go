@@ -34,10 +34,10 @@ type Machine struct {
 	// Disk may be replaced while the machine is down.
 	Disk *disk.Mem
 
-	// Processor and Card are nil without Hardware.
-	Processor *cpu.Processor
-	Card      *nic.Card
-	threads   *threads
+	// Cores and Card are nil without Hardware.
+	Cores   *cpu.Processor
+	Card    *nic.Card
+	threads *threads
 
 	c     *Cluster
 	index int
@@ -188,8 +188,8 @@ func (m *Machine) FlipBit() {
 // Pause freezes the process.
 func (m *Machine) Pause(d time.Duration) {
 	m.pausedUntil = max(m.pausedUntil, m.c.now+d)
-	if m.Processor != nil {
-		m.Processor.Freeze(m.pausedUntil)
+	if m.Cores != nil {
+		m.Cores.Freeze(m.pausedUntil)
 	}
 }
 

@@ -119,7 +119,7 @@ func (p *process) Packets(to uint64) replica.Packets {
 	case peer == nil:
 		return replica.Packets{}
 	case p.threads != nil:
-		sent, lost := p.threads.peers[peer.index][wire.Log].Packets()
+		sent, lost := p.threads.peers[peer.index][wire.Log].conn.Packets()
 		return replica.Packets{Sent: sent, Lost: lost}
 	}
 	return p.c.Link(p.Machine, peer).packets

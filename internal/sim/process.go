@@ -58,6 +58,7 @@ type process struct {
 	calls, callBytes, renewalBytes int // taken and not answered
 
 	metering
+	gauges
 }
 
 // An input is a peer's message, or anything else that the loop should do.

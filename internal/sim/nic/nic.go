@@ -95,6 +95,8 @@ type Options struct {
 	MinTimeout time.Duration
 	// BufferBytes, if not zero, is how much may wait to be sent. Beyond it messages are dropped.
 	BufferBytes int
+	// ReceiveBytes, if not zero, is the receive window: how much may be sent that has not been Read.
+	ReceiveBytes int
 	// Weight, if above one, is how many like connections this one stands for on its card.
 	Weight int
 }
@@ -109,6 +111,7 @@ type Conn struct {
 	unsentBytes int
 	flights     []flight // segments that are not acknowledged, oldest first
 	flightBytes int
+	unreadBytes int // of whole messages that have been sent
 
 	window, threshold int
 	shrunkAt          time.Duration
@@ -121,8 +124,8 @@ type Conn struct {
 }
 
 type message struct {
-	bytes   int // that are left
-	deliver func()
+	size, bytes int // in all, and left to send
+	deliver     func()
 }
 
 type flight struct {
@@ -148,12 +151,18 @@ func (c *Conn) Send(bytes int, deliver func()) {
 		return
 	}
 	bytes = max(bytes, 1)
-	c.unsent = append(c.unsent, message{bytes, deliver})
+	c.unsent = append(c.unsent, message{bytes, bytes, deliver})
 	c.unsentBytes += bytes
 	if c.losses == 1 && c.window > packetBytes {
 		// This message's acknowledgement will show that the one before it is missing.
 		c.stalledUntil = min(c.stalledUntil, c.net.Clock.Now()+c.roundTrip())
 	}
+	c.pump()
+}
+
+// Read says that the receiver has taken a message of this size from its socket.
+func (c *Conn) Read(bytes int) {
+	c.unreadBytes -= bytes
 	c.pump()
 }
 
@@ -165,7 +174,7 @@ func (c *Conn) roundTrip() time.Duration {
 func (c *Conn) pump() {
 	now := c.net.Clock.Now()
 	c.takeAcknowledgements(now)
-	for len(c.unsent) > 0 {
+	for len(c.unsent) > 0 && (c.options.ReceiveBytes == 0 || c.unreadBytes < c.options.ReceiveBytes) {
 		at := c.nextChance(now)
 		if at <= now {
 			c.sendSegment(now)
@@ -233,6 +242,7 @@ func (c *Conn) sendSegment(now time.Duration) {
 		m.bytes -= part
 		if m.bytes == 0 {
 			n.Clock.After(c.lastArrival-now, m.deliver)
+			c.unreadBytes += m.size
 			*m = message{}
 			c.unsent = c.unsent[1:]
 		}

@@ -110,9 +110,9 @@ func (r *run) inject(f Fault, m *sim.Machine, lasts time.Duration) {
 	case Fsync:
 		setFor(r.cluster, lasts, &m.Fsync, m.Fsync+time.Duration(f.Amount*float64(ms)))
 	case Quota:
-		setFor(r.cluster, lasts, &m.Processor.Quota, f.Amount)
+		setFor(r.cluster, lasts, &m.Cores.Quota, f.Amount)
 	case Slowdown:
-		setFor(r.cluster, lasts, &m.Processor.Slowdown, f.Amount)
+		setFor(r.cluster, lasts, &m.Cores.Slowdown, f.Amount)
 	case Loss:
 		setFor(r.cluster, lasts, &m.Card.Loss, f.Amount/100)
 	case Bandwidth:

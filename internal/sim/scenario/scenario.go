@@ -73,12 +73,12 @@ type run struct {
 	handedOver  bool // an operator has asked for the next change
 }
 
-// Run plays the scenario. Trace, if not nil, gets the replicas' logs.
-func (s Scenario) Run(trace io.Writer) (*Result, error) {
+// Run plays the scenario. Trace, if not nil, gets the replicas' logs; with verbose, every message too.
+func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	s.Scale = cmp.Or(s.Scale, DefaultScale)
 	var violation error
 	c := sim.New(sim.Config{
-		Seed: s.Seed, Replicas: replicas, Limits: limits(s.Scale), Trace: trace,
+		Seed: s.Seed, Replicas: replicas, Limits: limits(s.Scale), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
 		Hardware: &sim.Hardware{Scale: s.Scale, Cores: cores, Jitter: s.Machines.Jitter, Card: s.Machines.Card},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
@@ -130,10 +130,10 @@ func (r *run) addNoise() {
 		shared = append(shared, cpu.NewPauses(c, r.rand.Uint64(), n.Mean, n.Share))
 	}
 	for _, m := range c.Machines {
-		m.Processor.Quota = machines.Quota
-		m.Processor.Pauses = slices.Clone(shared)
+		m.Cores.Quota = machines.Quota
+		m.Cores.Pauses = slices.Clone(shared)
 		if n := machines.Pauses; n.Share > 0 {
-			m.Processor.Pauses = append(m.Processor.Pauses, cpu.NewPauses(c, r.rand.Uint64(), n.Mean, n.Share))
+			m.Cores.Pauses = append(m.Cores.Pauses, cpu.NewPauses(c, r.rand.Uint64(), n.Mean, n.Share))
 		}
 		if n := machines.Steal; n.Share > 0 {
 			m.Steal(r.rand.Uint64(), n.Mean, n.Share)
@@ -150,7 +150,7 @@ func (r *run) playSecond(clients *load.Load) {
 	var second Second
 	tally := func(sign float64) {
 		for i, m := range r.cluster.Machines {
-			second.Cores[i] += sign * m.Processor.Used().Seconds()
+			second.Cores[i] += sign * m.Cores.Used().Seconds()
 			second.SentBytes[i] += sign * float64(m.Card.Sent)
 			second.Dropped += int(sign) * m.Card.Dropped
 		}

@@ -22,6 +22,7 @@ var (
 	table    = flag.Bool("table", false, "run every chosen scenario, known failures too, and print a table of them")
 	timeline = flag.Bool("timeline", false, "the same, and print each run second by second")
 	trace    = flag.Bool("logs", false, "print the replicas' logs; choose one scenario and one seed")
+	messages = flag.Bool("messages", false, "the same, with every message between them")
 	seeds    = flag.Int("seeds", 0, "how many seeds to run each scenario with, if not its usual number")
 	first    = flag.Uint64("seed", 1, "the first seed")
 	scale    = flag.Int("scale", DefaultScale, "how many real commands a simulated one stands for")
@@ -64,10 +65,10 @@ func eachSeed(t *testing.T, usual int, draw func(seed uint64) Scenario, check fu
 		t.Run(fmt.Sprint(s.Name, "/", seed), func(t *testing.T) {
 			t.Parallel()
 			var logs io.Writer
-			if *trace {
+			if *trace || *messages {
 				logs = os.Stdout
 			}
-			r, err := s.Run(logs)
+			r, err := s.Run(logs, *messages)
 			if err != nil {
 				t.Fatal(err)
 			}
