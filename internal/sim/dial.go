@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -112,10 +113,16 @@ func (p *process) runTasks() {
 	}
 }
 
-// notify sends the status to every connection if it has changed, and otherwise to those whose
-// turn has come since the last call, so that each gets it once in noticeEvery.
-func (p *process) notify(changed bool) {
+// notify sends the status to every connection if it gives clients a reason to move, and otherwise to
+// those whose turn has come since the last call, so that each gets it once in noticeEvery.
+func (p *process) notify() {
 	t, now := p.threads, p.c.now
+	equallySlow := func(a, b service.Member) bool { return (a.Slow == "") == (b.Slow == "") }
+	changed := p.announced == nil || p.announced.Serving != p.status.Serving ||
+		!slices.EqualFunc(p.announced.Members, p.status.Members, equallySlow)
+	if changed {
+		p.announced = p.status
+	}
 	open := t.clients[:0]
 	for i, conn := range t.clients {
 		if conn.closed {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/wal"
@@ -95,6 +96,7 @@ type metering struct {
 	outputs   []output // of the turn in progress
 	charged   uint64   // the last entry whose applying has been paid for
 	noticeAt  time.Duration
+	announced *service.Status // the last that went to every connection
 }
 
 // An output is something that the loop hands to another thread.
@@ -187,10 +189,9 @@ func (p *process) meteredTurn() {
 	now = p.loopClock()
 	next := p.replica.Step(now)
 	p.chargeApplying()
-	changed := p.replica.StatusChanged()
-	if changed || now-p.statusAt >= statusEvery {
+	if p.replica.StatusChanged() || now-p.statusAt >= statusEvery {
 		p.status, p.statusAt = p.replica.Status(), now
-		p.notify(changed)
+		p.notify()
 	}
 	p.flushOutputs()
 	if len(p.tasks) > 0 {
