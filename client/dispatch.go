@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-
 	"github.com/quarrystone/steadyhand/api"
 )
 
@@ -203,8 +201,8 @@ func (r *router) pick(c *call, now time.Time) (fallback *link, next time.Time) {
 			continue
 		}
 		until := l.awayUntil[c.lane()]
-		if c.class != renewal && !now.Before(until) && l.throttle.free(1, now) == 0 {
-			if until = l.throttle.ends(); len(c.copies) == 0 {
+		if c.class != renewal && !now.Before(until) && r.throttle.free(l, 1) == 0 {
+			if until = now.Add(throttleLasts); len(c.copies) == 0 {
 				r.holdBack(c)
 			}
 		}
@@ -247,7 +245,7 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 	}
 	r.laneOf(c).leave(c)
 	r.unhold(c)
-	l.throttle.inFlight++
+	l.inFlight++
 	c.copies = append(c.copies, sentCopy{l, now})
 	c.paid, c.notUntil = false, now.Add(c.delay)
 	return c.notUntil
@@ -271,8 +269,11 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		l.owedSince = now
 		l.release()
 	}
-	if l.throttle.inFlight--; a.RetryAfterMs > 0 && a.Failure.GetCode() == uint32(codes.ResourceExhausted) {
-		l.throttle.refused(now.Add(time.Duration(a.RetryAfterMs) * time.Millisecond))
+	l.inFlight--
+	if refusedForLoad(a) {
+		r.throttle.refused(l.inFlight, now)
+	} else {
+		r.throttle.answered(len(r.held) > 0, now)
 	}
 	r.releaseHeld(l)
 	c := r.calls[a.Id]
@@ -318,7 +319,11 @@ func (r *router) turnedDown(c *call, l *link, a *api.Answer, now time.Time) {
 	c.mayRun = c.mayRun || a.Outcome != api.Outcome_OUTCOME_REFUSED
 	c.failures++
 	c.failedOn, c.notUntil = l, now.Add(jitter(backoff(firstRetryDelay, maxRetryDelay, c.failures)))
-	r.laneOf(c).budget.failed(now)
+	if refusedForLoad(a) && c.class != renewal {
+		c.paid = len(c.copies) == 0 // The throttle paces it, and keeps it ahead of younger calls.
+	} else {
+		r.laneOf(c).budget.failed(now)
+	}
 
 	pause := time.Duration(a.RetryAfterMs) * time.Millisecond
 	if errors.Is(a.Failure.Err(), api.ErrNotServing) {

@@ -38,8 +38,8 @@ type link struct {
 	leaderNews  time.Time // when the replica last gained or lost its leader; zero if never
 	grade       grade
 	awayUntil   [laneCount]time.Time // as asked by the replica
-	throttle    throttle
-	owedSince   time.Time // when the first request since the last answer was sent
+	inFlight    int                  // every request gets one answer, whether or not its call still waits
+	owedSince   time.Time            // when the first request since the last answer was sent
 	out         *buffer
 	unsentBytes int
 	flushing    bool

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 // lookSpacing is the least time between two rounds of looks, so that what they send shares packets.
@@ -96,9 +94,9 @@ func (r *router) look(c *call, now time.Time) {
 	if c.done || c.stopped != nil {
 		return
 	}
-	giveUpAt := r.giveUpAt(c, now)
+	giveUpAt := r.giveUpAt(c)
 	if c.stopped = r.reasonToStop(c); c.stopped == nil && !giveUpAt.IsZero() && now.After(giveUpAt) {
-		c.stopped = rpctypes.ErrGRPCRequestTooManyRequests
+		r.giveUp(c)
 	}
 	if c.stopped != nil {
 		signal(c.wake)

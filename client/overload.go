@@ -1,48 +1,75 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 const (
-	// A throttle stays as it is for throttleHolds after the replica's pause, then widens by its
-	// first size every throttleWidens, and is gone at throttleLasts.
-	throttleHolds  = 400 * time.Millisecond
-	throttleWidens = 100 * time.Millisecond
-	throttleLasts  = 1500 * time.Millisecond
-	// A call that overload keeps out is given up after this fraction of its time.
-	patienceShare = 4
+	// A throttle widens by one command a round trip, but only after so many answers, which bounds the
+	// share of commands that are refused. After throttleLasts without a refusal it doubles in each.
+	answersAWidening = 16
+	throttleLasts    = 1500 * time.Millisecond
+	// A call that overload keeps out is given up when it has this fraction of its time left, which is
+	// too little to be worth sending. From then on, others are given up when they have used that much.
+	patienceShare = 8
 )
 
-// A throttle keeps a link to as many commands in flight as its replica had room for when it last
-// refused one. A refusal costs a replica half as much as an answer, so the excess must wait here.
+// A throttle keeps each link to as many commands in flight as there was room for when a replica last
+// refused one. A refusal costs a replica half as much as an answer, so the excess must wait here. It
+// covers every link, or the backlog would only be thrown at the next replica, and it stays until the
+// backlog has gone. The zero value is off.
 type throttle struct {
-	inFlight int // every request gets one answer, whether or not its call still waits
-	room     int
-	from     time.Time
+	room      int
+	answers   int // since it last changed
+	refusedAt time.Time
+	shedding  bool // a call has been given up since the throttle came on
 }
 
-// refused narrows the throttle, from the end of the pause that the replica asked for.
-func (t *throttle) refused(pauseEnds time.Time) { t.room, t.from = max(t.inFlight, 1), pauseEnds }
+func refusedForLoad(a *api.Answer) bool {
+	return a.RetryAfterMs > 0 && a.Failure.GetCode() == uint32(codes.ResourceExhausted)
+}
 
-func (t *throttle) ends() time.Time { return t.from.Add(throttleLasts) }
+func (t *throttle) on() bool { return t.room > 0 }
 
-func (t *throttle) on(now time.Time) bool { return t.room > 0 && now.Before(t.ends()) }
+// refused narrows the throttle to the commands that the replica has taken.
+func (t *throttle) refused(inFlight int, now time.Time) {
+	t.room, t.answers, t.refusedAt = max(inFlight, 1), 0, now
+}
 
-// free returns how many more commands may go, up to most.
-func (t *throttle) free(most int, now time.Time) int {
-	if !t.on(now) {
+// answered is told of any other answer, and whether calls are being held back.
+func (t *throttle) answered(holding bool, now time.Time) {
+	calm := now.Sub(t.refusedAt) >= throttleLasts
+	switch {
+	case calm && !holding:
+		*t = throttle{}
+	case t.on() && holding:
+		t.answers++
+		if calm || t.answers >= max(t.room, answersAWidening) {
+			t.room, t.answers = t.room+1, 0
+		}
+	}
+}
+
+// free returns how many more commands may go on l, up to most.
+func (t *throttle) free(l *link, most int) int {
+	if !t.on() {
 		return most
 	}
-	widenings := int(max(now.Sub(t.from)-throttleHolds, 0) / throttleWidens)
-	return min(most, max(t.room*(1+widenings)-t.inFlight, 0))
+	return min(most, max(t.room-l.inFlight, 0))
 }
 
 // holdBack lists a call that a throttle has stopped. Each is a blocked caller.
 func (r *router) holdBack(c *call) {
 	if !c.held {
-		r.held, c.held = append(r.held, c), true
+		i, _ := slices.BinarySearchFunc(r.held, c, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
+		r.held, c.held = slices.Insert(r.held, i, c), true
 	}
 }
 
@@ -58,7 +85,7 @@ func (r *router) releaseHeld(l *link) {
 	if len(r.held) == 0 {
 		return
 	}
-	n := l.throttle.free(len(r.held), time.Now())
+	n := r.throttle.free(l, len(r.held))
 	for _, c := range r.held[:n] {
 		c.held = false
 		r.nudge(c)
@@ -66,16 +93,30 @@ func (r *router) releaseHeld(l *link) {
 	r.held = slices.Delete(r.held, 0, n)
 }
 
-// giveUpAt returns when c should stop waiting to be let in, or zero. Calls left to wait for their
-// deadlines would each be retried by their callers, and the backlog would prolong an overload long
-// after its cause. Renewals never give up, nor do calls without a deadline.
-func (r *router) giveUpAt(c *call, now time.Time) time.Time {
-	if len(c.copies) > 0 || c.class == renewal || r.home == nil || !r.home.throttle.on(now) {
+// giveUpAt returns when c should stop waiting to be let in, or zero. No call fails early until one
+// has had to fail anyway, so a stall or a burst that drains in time fails none. After that, calls
+// left to wait for their deadlines would only prolong the overload long after its cause. Renewals
+// never give up, nor do calls without a deadline.
+func (r *router) giveUpAt(c *call) time.Time {
+	if len(c.copies) > 0 || c.class == renewal || r.home == nil || !r.throttle.on() {
 		return time.Time{}
 	}
 	deadline, ok := c.ctx.Deadline()
 	if !ok {
 		return time.Time{}
 	}
-	return c.began.Add(deadline.Sub(c.began) / patienceShare)
+	share := deadline.Sub(c.began) / patienceShare
+	if r.throttle.shedding {
+		return c.began.Add(share)
+	}
+	return deadline.Add(-share)
+}
+
+// giveUp stops a call whose time to do so has come, and has the others that wait look at their own.
+func (r *router) giveUp(c *call) {
+	c.stopped = rpctypes.ErrGRPCRequestTooManyRequests
+	if !r.throttle.shedding {
+		r.throttle.shedding = true
+		r.nudgeAll()
+	}
 }

@@ -47,6 +47,18 @@ func TestOverloadIsKeptAtTheClient(t *testing.T) {
 	})
 }
 
+func TestABurstThatDrainsInTimeFailsNoCall(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		c.connected(cli)
+		overload(c)
+		// Two replicas need over two seconds for these.
+		if failed := offer(cli, 200, time.Millisecond, 5*time.Second)(); failed > 0 {
+			t.Errorf("%d failed", failed)
+		}
+	})
+}
+
 func TestPatientCallsOutlastAnOverload(t *testing.T) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
 		cli := c.client()

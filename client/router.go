@@ -53,7 +53,8 @@ type router struct {
 
 	readPace, writePace pace
 	hedges              bucket
-	held                []*call // by a throttle, oldest first
+	throttle            throttle
+	held                []*call // by the throttle, oldest first
 	scout               *call   // the latest to be hedged, until it ends
 	lanes               [laneCount]lane
 }

@@ -71,6 +71,7 @@ func (r *Replica) stepApply() {
 	}
 	if r.applied() > before {
 		r.noteWrites(max(logBytes, int(r.store.Written()-written)))
+		r.noteClockMoved(clock)
 		r.tally.applied += commands
 		r.markProgress()
 		r.tail.trim(r.applied(), r.limits.TailBytes)

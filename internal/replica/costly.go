@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -65,7 +66,7 @@ func (r *Replica) noteCost(c *call, excess int64) {
 // so if it times out here its outcome is unknown.
 func (r *Replica) deferCall(c *call) {
 	if !c.deferred {
-		c.deferred, c.paced = true, true
+		c.deferred = true
 		r.door.costly.Push(c.Holder(), c)
 		r.again()
 	}
@@ -89,6 +90,6 @@ func (r *Replica) stepCostly() {
 	default:
 		d.number++
 		batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: []*api.Command{c.Command}, CostAllowance: math.MaxInt64}
-		r.sendBatch(batch, sentBatch{number: d.number, bytes: callBytes(c.Call), calls: []*call{c}})
+		r.sendBatch(batch, []*call{c}, admission.Bytes{admission.Ordinary: callBytes(c.Call)})
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -24,8 +24,9 @@ const (
 	// an empty batch, whose arrival in the log shows that earlier ones were lost.
 	nudgeAfter = 100 * time.Millisecond
 	sweepEvery = 50 * time.Millisecond
-	// leastWindow is how many full batches a door may always have on their way.
-	leastWindow = 4
+	// remeasureEvery is how much logged time passes between two chances for the doors to drain the log's
+	// pipeline together. The logged clock is the one that they all share.
+	remeasureEvery = time.Second
 	// releasedAWrite is how many kept results one write with a lent identity lets the store free. A
 	// write that waits seconds for its turn holds back all later results, too many to free at once.
 	releasedAWrite = 256
@@ -38,22 +39,16 @@ const (
 // Only a window of writes is on its way at a time. The rest wait here, where they can still be
 // dropped and overtaken, and not in the leader's queues, ahead of heartbeats and renewals.
 type door struct {
-	bytes        int    // of all unanswered calls, reads included
-	renewalBytes int    // the part of that which is lease renewals
-	offered      uint64 // bytes of all calls but repeats, taken or not
-	admission    admission
-	// room divides DoorBytes among the callers, and renewalRoom RenewalBytes.
-	room, renewalRoom *share.Ledger
+	offered   uint64 // bytes of all calls but repeats, taken or not
+	admission *admission.Controller
 
-	calls     map[identity]*call // the unanswered writes
-	waiting   writeQueue         // for the next batch
-	renewals  []*call            // for the next batch, whatever the window
-	costly    *pace.Queue[*call] // deferred by the store, reads included
-	sentBytes int                // in sent
-	sent      []sentBatch        // in order, and not yet seen in the log
-	number    uint64
-	sentAt    time.Duration
-	sweptAt   time.Duration
+	calls   map[identity]*call            // the unanswered writes
+	waiting [admission.Classes]writeQueue // for a batch
+	costly  *pace.Queue[*call]            // deferred by the store, reads included
+	sent    []sentBatch                   // in order, and not yet seen in the log
+	number  uint64
+	sentAt  time.Duration
+	sweptAt time.Duration
 
 	lent         []*call // writes under the door's own session, from the lowest unanswered on
 	lentSequence uint64
@@ -64,7 +59,7 @@ type identity struct{ session, sequence uint64 }
 
 type sentBatch struct {
 	number uint64
-	bytes  int
+	flight admission.Flight
 	calls  []*call
 }
 
@@ -78,7 +73,6 @@ type call struct {
 	doubted       bool  // a copy may run unseen: the state has jumped past it, or it comes after the answer
 	twin          *call // a later copy of the same write, which waits for the same result
 
-	paced    bool      // it has been deferred
 	deferred bool      // it is in door.costly
 	turn     pace.Turn // from there, until it has run
 }
@@ -100,7 +94,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	if refusal := r.admit(request); refusal != nil {
 		r.tally.refused++
 		r.traffic.Refused++
-		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: r.door.admission.rest(r.now), Index: r.applied()})
+		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: admission.RetryAfter, Index: r.applied()})
 		return
 	}
 	timeout := r.limits.CallTimeout
@@ -108,7 +102,6 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 		timeout = min(timeout, request.Timeout)
 	}
 	c := &call{Call: request, write: kind == store.Write, takenAt: now, deadline: now + timeout}
-	r.door.hold(request)
 	if kind == store.Write {
 		r.takeWrite(c)
 	} else {
@@ -116,30 +109,16 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	}
 }
 
-// hold counts a call against the limits, until release.
-func (d *door) hold(c *service.Call) {
-	d.bytes += callBytes(c)
+func classOf(c *service.Call) admission.Class {
 	if service.IsRenewal(c.Command) {
-		d.renewalBytes += callBytes(c)
+		return admission.Renewal
 	}
-	d.roomFor(c).Force(c.Holder(), int64(callBytes(c)))
-	d.admission.took(c.Client, callBytes(c))
+	return admission.Ordinary
 }
 
-func (d *door) release(c *service.Call) {
-	d.bytes -= callBytes(c)
-	if service.IsRenewal(c.Command) {
-		d.renewalBytes -= callBytes(c)
-	}
-	d.roomFor(c).Release(c.Holder(), int64(callBytes(c)))
-	d.admission.released(c.Client, callBytes(c))
-}
-
-func (d *door) roomFor(c *service.Call) *share.Ledger {
-	if service.IsRenewal(c.Command) {
-		return d.renewalRoom
-	}
-	return d.room
+// heldBytes is the size of all unanswered calls, reads included.
+func (d *door) heldBytes() int {
+	return d.admission.Held(admission.Ordinary) + d.admission.Held(admission.Renewal)
 }
 
 // answerRepeat answers a copy of a write that has already been applied here, if it is one.
@@ -155,39 +134,12 @@ func (r *Replica) answerRepeat(c *service.Call) (answered bool) {
 	return ran
 }
 
-// reviewAdmission tells admission what the rest of the replica knows of the load.
-func (r *Replica) reviewAdmission() {
-	d, surging := &r.door, r.health.Surging(r.now)
-	d.admission.calibrate(r.health.UsualDisk(r.now), r.health.UsualReply(r.now), surging)
-	if !surging {
-		return
-	}
-	if d.waiting.len() > 0 {
-		d.admission.queuedInSurge(r.now-d.waiting.peek().takenAt, r.now)
-	}
-	refusing := 0
-	for _, p := range r.peers {
-		if p.present(r.now) && p.report.Overloaded {
-			refusing++
-		}
-	}
-	if r.role == raft.StateLeader && refusing > 0 && 2*refusing >= len(r.peers) {
-		d.admission.spareLeader(r.now)
-	}
-}
-
-// admit returns why a call is refused, if it is. Renewals have a limit of their own, which no
-// other load counts against: they are small, and the cost of refusing one can be a lost lease.
+// admit counts a call against the limits until it is answered, or returns why it is refused.
 func (r *Replica) admit(c *service.Call) error {
 	if !r.serving {
 		return api.ErrNotServing
 	}
-	d := &r.door
-	room := d.roomFor(c).Admits(c.Holder(), int64(callBytes(c)))
-	if room && !service.IsRenewal(c.Command) {
-		room = d.admission.allows(c.Client, d.bytes, r.now)
-	}
-	if !room {
+	if !r.door.admission.Admit(classOf(c), c.Holder(), callBytes(c), r.now) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return nil
@@ -209,11 +161,8 @@ func (r *Replica) takeWrite(c *call) {
 		r.tally.twins++
 		return
 	}
-	if d.calls[id] = c; c.isRenewal() {
-		d.renewals = append(d.renewals, c)
-	} else {
-		d.waiting.push(c)
-	}
+	d.calls[id] = c
+	d.waiting[classOf(c.Call)].push(c)
 }
 
 // lend gives a write an identity in the door's own session.
@@ -227,8 +176,6 @@ func (d *door) lend(c *call, session, born uint64) {
 	d.lentLowest = min(d.lent[0].Command.Sequence, d.lentLowest+releasedAWrite)
 	c.Command.LowestUnanswered = d.lentLowest
 }
-
-func (c *call) isRenewal() bool { return service.IsRenewal(c.Command) }
 
 // sameSender reports whether two copies of a write may share an answer. Otherwise each must cross
 // the log for itself, where the store checks that the session is its user's.
@@ -246,7 +193,7 @@ func (r *Replica) answerCopy(c *call, a service.Answer) {
 	a.Index = r.applied()
 	request := c.Call
 	c.Call = nil
-	r.door.release(request)
+	r.door.admission.Release(classOf(request), request.Holder(), callBytes(request), r.now)
 	r.countAnswer(c, a.Outcome)
 	request.Done(a)
 }
@@ -272,9 +219,6 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 		}
 	default:
 		delete(r.door.calls, id)
-		if !c.paced { // Its wait says nothing about the queues that others are in.
-			r.door.admission.served(callBytes(c.Call), r.now-c.takenAt, r.now)
-		}
 		r.answer(c, c.answerFor(result))
 	}
 }
@@ -305,54 +249,67 @@ func (r *Replica) noteBatchApplied(b *wire.Batch) {
 	for n < len(r.door.sent) && r.door.sent[n].number <= b.Number {
 		n++
 	}
-	r.resendBatches(n)
+	r.endBatches(n, b.Number)
 }
 
-func (r *Replica) resendCalls() { r.resendBatches(len(r.door.sent)) }
-
-// resendBatches puts what is unanswered in the n oldest batches at the head of the queue.
-func (r *Replica) resendBatches(n int) {
-	d := &r.door
-	if !r.windowOpen() {
-		r.again()
+// noteClockMoved is told that a tick has moved the logged clock on from a time, in milliseconds.
+func (r *Replica) noteClockMoved(from int64) {
+	if every := remeasureEvery.Milliseconds(); r.store.Clock()/every != from/every {
+		r.door.admission.Remeasure(r.now)
 	}
-	var again []*call
+}
+
+// resendCalls starts afresh with all unanswered writes, as after a change of leader.
+func (r *Replica) resendCalls() {
+	r.endBatches(len(r.door.sent), 0)
+	r.door.admission.NewLeader()
+}
+
+// endBatches stops waiting for the n oldest batches, of which only the one numbered applied has been
+// seen in the log. What is unanswered in them goes to the head of the queue.
+func (r *Replica) endBatches(n int, applied uint64) {
+	d := &r.door
+	var again [admission.Classes][]*call
 	for _, b := range d.sent[:n] {
-		d.sentBytes -= b.bytes
+		if b.number == applied {
+			d.admission.Applied(b.flight, r.now)
+		} else {
+			d.admission.Lost(b.flight)
+		}
 		for _, c := range slices.DeleteFunc(b.calls, answered) {
 			if c.deferred {
 				continue
 			}
-			if c.isRenewal() {
-				d.renewals = append(d.renewals, c)
-			} else {
-				again = append(again, c)
-			}
+			class := classOf(c.Call)
+			again[class] = append(again[class], c)
 			c.doubted = c.doubted || c.Command.Session != r.boot
 			r.tally.resent++
-			r.again()
 		}
 	}
 	clear(d.sent[:n])
-	if d.sent = d.sent[n:]; len(again) > 0 {
-		d.waiting.pushFront(again)
+	d.sent = d.sent[n:]
+	for class, calls := range again {
+		d.waiting[class].pushFront(calls)
+	}
+	if n > 0 && d.canForward() {
+		r.again()
 	}
 }
 
 func (r *Replica) stepDoor() {
 	d := &r.door
-	if at := d.sweptAt + sweepEvery; r.now >= at || d.bytes > 0 && r.due(at) {
+	if at := d.sweptAt + sweepEvery; r.now >= at || d.heldBytes() > 0 && r.due(at) {
 		d.sweptAt = r.now
 		r.expireWrites()
 		r.expireReads()
-		r.reviewAdmission()
+		d.admission.SetSyncTime(min(r.health.UsualDisk(r.now), r.limits.CallTimeout))
 	}
 	r.stepCostly()
 	switch {
 	case r.leader == raft.None || r.puller.importing():
-	case r.canForward():
-		if r.due(d.sentAt + r.spacing()) {
-			for r.canForward() {
+	case d.canForward():
+		if r.due(d.sentAt + r.limits.BatchSpacing) {
+			for d.canForward() {
 				r.forward()
 			}
 		}
@@ -361,50 +318,47 @@ func (r *Replica) stepDoor() {
 	}
 }
 
-func (r *Replica) windowOpen() bool {
-	d := &r.door
-	return d.sentBytes < leastWindow*r.limits.BatchBytes || d.sentBytes < d.admission.capacity()
+func (d *door) canForward() bool {
+	for class := range admission.Classes {
+		if d.waiting[class].len() > 0 && d.admission.Room(class) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
-func (r *Replica) canForward() bool {
-	return len(r.door.renewals) > 0 || r.door.waiting.len() > 0 && r.windowOpen()
-}
-
-// spacing is the least time between two batches, entries or read rounds.
-func (r *Replica) spacing() time.Duration {
-	return r.door.admission.spacing(r.limits.BatchSpacing, r.now)
-}
-
-// forward sends the leader one batch: renewals, and then what the window allows.
+// forward sends the leader one batch of what the windows allow, renewals first.
 func (r *Replica) forward() {
 	d := &r.door
 	d.number++
 	d.sentAt = r.now
-	room := min(len(d.renewals)+d.waiting.len(), 256)
+	room := min(d.waiting[admission.Renewal].len()+d.waiting[admission.Ordinary].len(), 256)
 	batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: make([]*api.Command, 0, room)}
 	batch.CostAllowance = r.ordinaryAllowance()
-	sent := sentBatch{number: d.number, calls: make([]*call, 0, room)}
-	take := func(c *call) {
-		if !r.expireWrite(c) {
-			batch.Commands, c.forwarded = append(batch.Commands, c.Command), true
-			sent.calls, sent.bytes = append(sent.calls, c), sent.bytes+callBytes(c.Call)
+	calls := make([]*call, 0, room)
+	var bytes admission.Bytes
+	free := r.limits.BatchBytes
+	for _, class := range []admission.Class{admission.Renewal, admission.Ordinary} {
+		most := min(free, d.admission.Room(class))
+		for bytes[class] < most && d.waiting[class].len() > 0 {
+			c := d.waiting[class].pop()
+			if r.expireWrite(c) {
+				continue
+			}
+			c.forwarded = true
+			batch.Commands = append(batch.Commands, c.Command)
+			calls = append(calls, c)
+			bytes[class] += callBytes(c.Call)
 		}
+		free -= bytes[class]
 	}
-	n := 0
-	for ; n < len(d.renewals) && sent.bytes < r.limits.BatchBytes; n++ {
-		take(d.renewals[n])
-	}
-	d.renewals = slices.Delete(d.renewals, 0, n)
-	for open := r.windowOpen(); open && d.waiting.len() > 0 && sent.bytes < r.limits.BatchBytes; {
-		take(d.waiting.pop())
-	}
-	r.sendBatch(batch, sent)
+	r.sendBatch(batch, calls, bytes)
 }
 
-func (r *Replica) sendBatch(batch *wire.Batch, sent sentBatch) {
+func (r *Replica) sendBatch(batch *wire.Batch, calls []*call, bytes admission.Bytes) {
 	d := &r.door
-	if len(sent.calls) > 0 {
-		d.sent, d.sentBytes = append(d.sent, sent), d.sentBytes+sent.bytes
+	if len(calls) > 0 {
+		d.sent = append(d.sent, sentBatch{number: batch.Number, flight: d.admission.Sent(bytes, r.now), calls: calls})
 	}
 	if p := r.peer(r.leader); p != nil {
 		r.send(p, wire.Log, &wire.Message{Forward: batch, Holders: r.spreadBatch(batch)})
@@ -453,13 +407,14 @@ func (r *Replica) expireWrite(c *call) bool {
 
 func (r *Replica) expireWrites() {
 	d := &r.door
-	d.waiting.deleteFunc(r.expireWrite)
-	d.renewals = slices.DeleteFunc(d.renewals, r.expireWrite)
+	for class := range d.waiting {
+		d.waiting[class].deleteFunc(r.expireWrite)
+	}
 	d.costly.Sweep(r.now, func(c *call) bool { return c.write && r.expireWrite(c) })
 	for i := range d.sent {
 		b := &d.sent[i]
 		if b.calls = slices.DeleteFunc(b.calls, r.expireWrite); len(b.calls) == 0 {
-			d.sentBytes -= b.bytes
+			d.admission.Lost(b.flight)
 		}
 	}
 	d.sent = slices.DeleteFunc(d.sent, func(b sentBatch) bool { return len(b.calls) == 0 })

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -46,8 +47,8 @@ func (r *Replica) queues() []service.Queue {
 		chunks.Limit = int64(2 * l.FetchBytes / l.BatchBytes)
 	}
 	queues := []service.Queue{
-		service.Bytes("door", r.door.bytes-r.door.renewalBytes, l.DoorBytes),
-		service.Bytes("renewals", r.door.renewalBytes, l.RenewalBytes),
+		service.Bytes("door", r.door.admission.Held(admission.Ordinary), l.DoorBytes),
+		service.Bytes("renewals", r.door.admission.Held(admission.Renewal), l.RenewalBytes),
 		service.Bytes("proposals", r.office.batchBytes+r.tail.bytesAfter(applied), l.WindowBytes),
 		service.Bytes("unapplied", r.tail.total(r.commit)-r.tail.total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.journal.backlog, l.BacklogBytes),

@@ -108,7 +108,7 @@ func (r *Replica) report() *wire.Report {
 		WantsChange:  r.replacement.wantsIn,
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
-		Offered: r.door.offered, Overloaded: r.door.admission.overloaded(r.now), Spreading: r.spreading(),
+		Offered: r.door.offered, Overloaded: r.door.admission.Overloaded(r.now), Spreading: r.spreading(),
 		Unheard: r.routes.Unheard(r.now),
 	}
 	if r.fenced(r.term) {
@@ -249,7 +249,7 @@ func (r *Replica) assessHealth() {
 	if r.now >= g.windowEnd {
 		g.loopDelays, g.windowEnd = [2]time.Duration{0, g.loopDelays[0]}, r.now+loopDelayWindow
 	}
-	r.health.Offered(r.cfg.ID, int(r.door.offered-g.offered), r.door.admission.overloaded(r.now), r.now)
+	r.health.Offered(r.cfg.ID, int(r.door.offered-g.offered), r.door.admission.Overloaded(r.now), r.now)
 	g.offered = r.door.offered
 	accusations, changed := r.health.Update(r.diskDelay(), r.loopDelay(), r.now)
 	g.urgent = g.urgent || accusations || len(changed) > 0

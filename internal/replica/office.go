@@ -107,7 +107,7 @@ func (r *Replica) stepOffice() {
 
 	// Reads and writes leave together, so that they share system calls.
 	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()
-	if (len(o.batches) > 0 || canRead) && r.due(o.proposedAt+r.spacing()) {
+	if (len(o.batches) > 0 || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
 		o.proposedAt = r.now
 		if canRead {
 			r.startReadRound()

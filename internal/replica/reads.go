@@ -91,7 +91,7 @@ func (r *Replica) stepReadRounds() {
 		return
 	case len(q.waiting) > 0:
 		// A round goes with a batch if there is one, to share its system call.
-		if r.door.sentAt != r.now && !r.due(max(q.askedAt, r.door.sentAt)+r.spacing()) {
+		if r.door.sentAt != r.now && !r.due(max(q.askedAt, r.door.sentAt)+r.limits.BatchSpacing) {
 			return
 		}
 	case !unconfirmed || !q.askNow && !r.due(q.askedAt+nudgeAfter):
@@ -241,7 +241,6 @@ func (r *Replica) continueRead(read longRead, budget int) (done bool) {
 		if read.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil {
 			result.Body = members.ListResponse(r.roster)
 		}
-		r.door.admission.count(callBytes(read.Call), r.now)
 		r.answer(read.call, service.Answer{Body: result.Body, Err: result.Err})
 	}
 	return done

@@ -17,12 +17,12 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/detour"
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/invariant"
 	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/watch"
@@ -96,9 +96,9 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	}
 	st.AnswerOnly(r.awaits)
 	r.door.costly = pace.New[*call](r.costUnit())
-	r.door.calls, r.door.admission = map[identity]*call{}, admission{byClient: map[uint64]int{}, wait: tolerableWait}
-	r.door.room = share.NewLedger(int64(r.limits.DoorBytes))
-	r.door.renewalRoom = share.NewLedger(int64(r.limits.RenewalBytes))
+	r.door.calls = map[identity]*call{}
+	room := admission.Bytes{admission.Ordinary: r.limits.DoorBytes, admission.Renewal: r.limits.RenewalBytes}
+	r.door.admission = admission.New(room, r.limits.BatchBytes)
 	r.applier.tickAt, r.gossip.busyAt = now, longAgo
 	r.startJournal(from)
 	r.startStanding(from)
@@ -203,7 +203,7 @@ func (r *Replica) Stop() { r.stopping, r.gossip.urgent = true, true }
 
 // Idle reports whether the replica could now vanish unnoticed.
 func (r *Replica) Idle() bool {
-	return r.door.bytes == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
+	return r.door.heldBytes() == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
 }
 
 // Close ends every call and watch. The replica must not be used afterwards.

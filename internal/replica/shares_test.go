@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -11,17 +12,14 @@ import (
 func TestOneUserCannotFillTheDoor(t *testing.T) {
 	const limit = 1 << 20
 	for _, op := range []api.Op{api.Op_OP_PUT, api.Op_OP_LEASE_RENEW} {
-		r := &Replica{serving: true, door: door{room: share.NewLedger(limit), renewalRoom: share.NewLedger(limit)}}
-		r.door.admission.byClient = map[uint64]int{}
+		r := &Replica{serving: true, door: door{admission: admission.New(admission.Bytes{limit, limit}, limit)}}
 		for client := range uint64(10_000) {
 			c := &service.Call{Command: &api.Command{Op: op}, Party: share.User(1), Client: client}
-			if r.admit(c) == nil {
-				r.door.hold(c)
-			}
+			_ = r.admit(c)
 		}
 		err := r.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
-		if err != nil || r.door.bytes < limit*4/5 || r.door.bytes > limit {
-			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, r.door.bytes, limit, err)
+		if err != nil || r.door.heldBytes() < limit*4/5 || r.door.heldBytes() > limit {
+			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, r.door.heldBytes(), limit, err)
 		}
 	}
 }
@@ -50,7 +48,7 @@ func TestPartiesTakeTurnsAtABatch(t *testing.T) {
 	q.push(other)
 	q.pushFront([]*call{lost})
 	for i, want := range []*call{lost, first, other} {
-		if q.peek() != want || q.pop() != want {
+		if q.pop() != want {
 			t.Errorf("the wrong write is in place %d", i)
 		}
 	}

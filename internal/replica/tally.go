@@ -14,9 +14,9 @@ func (r *Replica) stepTally() {
 	if t := &r.tally; r.now-t.since >= time.Second {
 		r.log.Debug("traffic", "received", t.received, "refused", t.refused, "twins", t.twins, "resent", t.resent,
 			"timed_out", t.timedOut, "applied", t.applied, "gaps_filled", t.filled, "gaps_missed", t.missed,
-			"door_bytes", r.door.bytes, "backlog_bytes", r.journal.backlog,
+			"door_bytes", r.door.heldBytes(), "backlog_bytes", r.journal.backlog,
 			"unapplied_bytes", r.tail.bytesAfter(r.applied()), "loop_delay", r.loopDelay(),
-			"overloaded", r.door.admission.overloaded(r.now), "surging", r.health.Surging(r.now))
+			"overloaded", r.door.admission.Overloaded(r.now))
 		*t = tally{since: r.now}
 	}
 }

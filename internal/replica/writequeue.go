@@ -7,8 +7,7 @@ import (
 )
 
 // A writeQueue holds the writes that wait at the door for a batch. Those to be sent again come first, and
-// then parties take turns. A party's own writes keep their order, since admission learns that a queue
-// stands from all its answers being late.
+// then parties take turns, and within a party its clients.
 type writeQueue struct {
 	again []*call
 	fresh share.Turns[*call]
@@ -16,16 +15,13 @@ type writeQueue struct {
 
 func (q *writeQueue) len() int { return len(q.again) + q.fresh.Len() }
 
-func (q *writeQueue) push(c *call) { q.fresh.Push(share.Holder{Party: c.Party}, c) }
+func (q *writeQueue) push(c *call) { q.fresh.Push(c.Holder(), c) }
 
 // pushFront takes over calls.
-func (q *writeQueue) pushFront(calls []*call) { q.again = append(calls, q.again...) }
-
-func (q *writeQueue) peek() *call {
-	if len(q.again) > 0 {
-		return q.again[0]
+func (q *writeQueue) pushFront(calls []*call) {
+	if len(calls) > 0 {
+		q.again = append(calls, q.again...)
 	}
-	return q.fresh.Peek()
 }
 
 func (q *writeQueue) pop() *call {

@@ -50,6 +50,14 @@ func (l *Ledger) Admits(h Holder, n int64) bool {
 	return room > 0 && (roomFor(own, room, held+room) > 0 || n <= room && isSmall(own+n, held+room))
 }
 
+// OverShare reports whether the total is over a lower limit than the ledger's own, and h is among
+// the causes: its party holds more than an equal part of that limit, and so does h.
+func (l *Ledger) OverShare(h Holder, limit int64) bool {
+	return l.total > limit &&
+		l.parties[h.Party] > limit/int64(max(len(l.parties), 1)) &&
+		l.clients[h] > limit/int64(max(len(l.clients), 1))
+}
+
 // roomFor returns how much more a holder could take before it reached its threshold.
 func roomFor(held, free, limit int64) int64 {
 	return (multiple*(free-limit/reservedPart) - held + multiple) / (multiple + 1)

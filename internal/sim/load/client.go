@@ -22,6 +22,7 @@ const (
 	standbyJitter    = 2 * time.Second
 	minShun, maxShun = 5 * time.Second, 30 * time.Second
 	throttleLasts    = 1500 * time.Millisecond
+	answersAWidening = 16
 	firstRetryDelay  = 5 * time.Millisecond
 )
 
@@ -43,6 +44,10 @@ type client struct {
 	lostAt   time.Duration
 	driftAt  time.Duration
 	replaces bool // a new standby is planned
+
+	room, answers int // of the throttle, which is off at zero
+	refusedAt     time.Duration
+	shedding      bool // a held call has been given up since the throttle came on
 }
 
 type endpoint struct {
@@ -52,8 +57,8 @@ type endpoint struct {
 	heardAt      time.Duration
 	shunnedUntil time.Duration
 
-	awayUntil, throttledUntil time.Duration
-	inFlight, room            int
+	awayUntil time.Duration
+	inFlight  int
 }
 
 type call struct {
@@ -183,7 +188,7 @@ func (k *call) copyOn(e *endpoint) int {
 }
 
 func (c *client) takes(e *endpoint, k *call) bool {
-	throttled := c.now() < e.awayUntil || c.now() < e.throttledUntil && e.inFlight >= e.room
+	throttled := c.now() < e.awayUntil || c.room > 0 && e.inFlight >= c.room
 	return k.copyOn(e) < 0 && c.grade(e) <= max(c.grade(c.home), 1) && (k.isRenewal() || !throttled)
 }
 
@@ -208,7 +213,8 @@ func (c *client) lookLater(k *call, after time.Duration) {
 		switch {
 		case k.done == nil:
 			return
-		case waited >= Timeout, k.held && waited >= Timeout/4:
+		case waited >= Timeout, k.held && waited >= c.patience():
+			c.shedding = c.shedding || k.held
 			c.end(k, nil)
 			return
 		case k.held:
@@ -219,6 +225,14 @@ func (c *client) lookLater(k *call, after time.Duration) {
 		}
 		c.lookLater(k, min(waited, 100*time.Millisecond))
 	})
+}
+
+// patience is how long a call may be held back by a throttle.
+func (c *client) patience() time.Duration {
+	if c.shedding {
+		return Timeout / 8
+	}
+	return Timeout - Timeout/8
 }
 
 func (c *client) hedge(k *call) {
@@ -251,10 +265,7 @@ func (c *client) answered(k *call, from sentCopy, a service.Answer) {
 	e.inFlight--
 	e.heardAt, c.born = now, max(c.born, a.Index)
 	k.copies = slices.DeleteFunc(k.copies, func(s sentCopy) bool { return s == from })
-	if errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests) {
-		e.awayUntil = now + c.between(a.RetryAfter, a.RetryAfter*3/2)
-		e.room, e.throttledUntil = max(e.inFlight, 1), now+a.RetryAfter+throttleLasts
-	}
+	c.throttle(e, a)
 	switch {
 	case k.done == nil:
 	case a.Outcome == service.Final:
@@ -265,8 +276,31 @@ func (c *client) answered(k *call, from sentCopy, a service.Answer) {
 		delay := firstRetryDelay << min(k.failures-1, 6)
 		c.load.cluster.After(c.between(delay/2, delay), func() { c.attempt(k) })
 	}
-	if i := slices.IndexFunc(c.calls, func(other *call) bool { return other.held }); i >= 0 {
-		c.attempt(c.calls[i])
+	for _, other := range c.calls {
+		if other.held {
+			c.attempt(other)
+		}
+		if other.held {
+			break
+		}
+	}
+}
+
+// throttle narrows the throttle after a refusal, and widens it after other answers.
+func (c *client) throttle(e *endpoint, a service.Answer) {
+	calm := c.now()-c.refusedAt >= throttleLasts
+	holding := c.room > 0 && slices.ContainsFunc(c.calls, func(k *call) bool { return k.held })
+	switch {
+	case errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests):
+		e.awayUntil = c.now() + c.between(a.RetryAfter, a.RetryAfter*3/2)
+		c.room, c.answers, c.refusedAt = max(e.inFlight, 1), 0, c.now()
+	case calm && !holding:
+		c.room, c.shedding = 0, false
+	case holding:
+		c.answers++
+		if calm || c.answers >= max(c.room, answersAWidening) {
+			c.room, c.answers = c.room+1, 0
+		}
 	}
 }
 
