@@ -45,6 +45,7 @@ type checkpoints struct {
 type checkpointFile struct {
 	base, begun bool
 	bytes       int64
+	began       time.Duration
 	// The state that it ends with, and what logBytes was then.
 	index, term uint64
 	covers      int64
@@ -156,7 +157,7 @@ func (r *Replica) checkpointsIdle() bool {
 func (r *Replica) beginFile(base bool) store.Cursor {
 	c := &r.checkpoints
 	base = base || len(c.latest.Cursor) == 0
-	c.file, c.failed, c.exporting = checkpointFile{base: base}, false, false
+	c.file, c.failed, c.exporting = checkpointFile{base: base, began: r.now}, false, false
 	if base {
 		return nil
 	}
@@ -201,6 +202,7 @@ func (r *Replica) ChunkWritten(err error, rest, now time.Duration) {
 		}
 		c.latest, c.chainBytes, c.logBytes = *done.Commit, c.chainBytes+c.file.bytes, c.logBytes-c.file.covers
 		r.cfg.Effects.ReleaseLog(c.latest.Index)
-		r.log.Info("checkpoint written", "index", c.latest.Index, "bytes", c.file.bytes, "base", c.file.base)
+		r.log.Info("checkpoint written", "index", c.latest.Index, "bytes", c.file.bytes, "base", c.file.base,
+			"took", (r.now - c.file.began).Round(time.Millisecond))
 	}
 }
