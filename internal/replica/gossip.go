@@ -222,6 +222,9 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	if report.Leading {
 		r.noteElectors(report.Term, report.Electors)
 	}
+	if report.YouAreBehind {
+		r.correctLeader(p)
+	}
 	if report.YouAreLeaving && report.Term >= r.term {
 		r.leave()
 	}

@@ -336,6 +336,15 @@ func (r *Replica) repeatAck() {
 	}
 }
 
+// correctLeader answers a report that this replica is beyond the leader's tail, if it is not. The
+// leader may have missed an acknowledgement, or have taken Raft's empty answer to a message of an
+// earlier term for one. It sends nothing until it hears better, and no donor need have anything to give.
+func (r *Replica) correctLeader(p *peer) {
+	if p.ID == r.leader && p == r.reportedLeader() && r.leaderCanSend() && !r.gossip.diverged {
+		r.repeatAck()
+	}
+}
+
 func (r *Replica) importChunk(data []byte) {
 	p := &r.puller
 	next, final, err := r.store.Receive(data)
