@@ -115,15 +115,16 @@ func labCheckCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	var o lab.CheckOptions
-	cmd.Flags().DurationVar(&o.ClockError, "clock-error", 50*time.Millisecond, "the most by which the recorders' clocks differed; ignored for one file")
+	clockError := cmd.Flags().Duration("clock-error", 0,
+		"take the recorders' clocks as they are, and allow this much between them (default: measure their offsets)")
 	cmd.Flags().BoolVar(&o.Exclusive, "exclusive", false, "nothing else wrote to the cluster, so account for every revision")
 	cmd.Flags().BoolVar(&o.Faults, "faults", false, "lab replica injected the scenario's faults, so measure each")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
-		if o.ClockError < 0 {
+		if *clockError < 0 {
 			return errors.New("--clock-error must not be negative")
 		}
-		if len(files) == 1 {
-			o.ClockError = 0
+		if cmd.Flags().Changed("clock-error") {
+			o.ClockError = clockError
 		}
 		result, err := lab.Check(files, o, cmd.OutOrStdout())
 		if err != nil {

@@ -244,7 +244,7 @@ func (t *trial) loadBeside(ctx context.Context, hostile *process, endpoints []st
 	if err := errors.Join(err, history.Close()); err != nil {
 		return err
 	}
-	verdict, err := record.Check([]string{path}, 0, false)
+	verdict, err := record.Check([]string{path}, record.Clocks{}, false)
 	t.violations = verdict.Violations
 	for _, example := range verdict.Examples {
 		fmt.Fprintf(t.out, "VIOLATION %s: %s\n", example.Promise, example.Detail)

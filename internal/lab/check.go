@@ -4,18 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/lab/drift"
 	"github.com/quarrystone/steadyhand/internal/lab/meter"
 	"github.com/quarrystone/steadyhand/internal/lab/record"
 )
 
 // CheckOptions say what is known of how records were made.
 type CheckOptions struct {
-	ClockError time.Duration // the most by which the generators' clocks differed
-	Exclusive  bool          // nothing else wrote to the cluster
-	Faults     bool          // the scenario's faults were injected, on its schedule
+	// ClockError is the most by which the generators' clocks differed. If it is nil, their offsets are measured.
+	ClockError *time.Duration
+	Exclusive  bool // nothing else wrote to the cluster
+	Faults     bool // the scenario's faults were injected, on its schedule
 }
 
 // Reach is how long the changes to the watched keys took to reach 99% of their watchers.
@@ -28,12 +31,16 @@ type Reach struct {
 // Check judges the records of one experiment, and merges their figures. It prints a line for
 // each second, about the commands that were due in it.
 func Check(paths []string, o CheckOptions, out io.Writer) (*Result, error) {
-	verdict, err := record.Check(paths, o.ClockError, o.Exclusive)
+	clocks, err := o.clocks(paths, out)
+	if err != nil {
+		return nil, err
+	}
+	verdict, err := record.Check(paths, clocks, o.Exclusive)
 	if err != nil {
 		return nil, err
 	}
 	r := &Result{Verdict: &verdict}
-	merged, err := record.Merge(paths)
+	merged, err := record.Merge(paths, clocks)
 	if err != nil {
 		return nil, errors.Join(r.Print(out), r.Err(), err)
 	}
@@ -54,6 +61,23 @@ func Check(paths []string, o CheckOptions, out io.Writer) (*Result, error) {
 	r.Unfinished, r.Reach = merged.Unfinished, reachOf(merged.Changes)
 	printSeconds(out, merged)
 	return r, nil
+}
+
+// clocks returns what the user has said of the clocks, or else measures them and prints the result.
+func (o CheckOptions) clocks(paths []string, out io.Writer) (record.Clocks, error) {
+	if o.ClockError != nil && len(paths) > 1 {
+		return record.Clocks{Error: *o.ClockError}, nil
+	}
+	clocks, err := record.MeasureClocks(paths)
+	if errors.Is(err, drift.ErrUnmeasured) || errors.Is(err, drift.ErrInconsistent) {
+		return clocks, fmt.Errorf("%w; if you know how far they differed, give --clock-error", err)
+	}
+	for _, part := range slices.Sorted(maps.Keys(clocks.Offsets)) {
+		s := clocks.Offsets[part].Summary()
+		fmt.Fprintf(out, "part %d's clock was ahead of part 1's by %.2f ms at first and %.2f ms at last, within %.2f ms\n",
+			part, meter.Millis(s.First), meter.Millis(s.Last), meter.Millis(s.Within))
+	}
+	return clocks, err
 }
 
 func reachOf(changes []record.Change) *Reach {

@@ -54,7 +54,7 @@ func Conduct(ctx context.Context) error {
 		return err
 	}
 	c.line("checking the record")
-	verdict, err := record.Check([]string{path}, 0, true)
+	verdict, err := record.Check([]string{path}, record.Clocks{}, true)
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,9 @@ type patient struct {
 	cli     *clientv3.Client
 	process *supervise.Process
 	group   *cgroup.Group
+
+	positions map[uint64]int // of the members among the endpoints, by ID
+	missed    []error        // the faults that found no leader
 }
 
 // Replica runs a server until ctx ends, and injects the faults that fall to it. Nothing is sent
@@ -73,7 +76,7 @@ func Replica(ctx context.Context, o ReplicaOptions, log *os.File) (err error) {
 	if err := o.validate(); err != nil {
 		return err
 	}
-	p := &patient{ReplicaOptions: o, progress: progress{out: log}}
+	p := &patient{ReplicaOptions: o, progress: progress{out: log}, positions: map[uint64]int{}}
 	has := func(kind scenario.Kind) bool {
 		return slices.ContainsFunc(o.Load.Scenario.Faults, func(f scenario.Fault) bool { return f.Kind == kind })
 	}
@@ -102,7 +105,7 @@ func Replica(ctx context.Context, o ReplicaOptions, log *os.File) (err error) {
 	if <-running.Done(); ctx.Err() == nil {
 		return errors.New("the server exited")
 	}
-	return nil
+	return errors.Join(p.missed...)
 }
 
 func (p *patient) follow(ctx context.Context) error {
@@ -116,11 +119,26 @@ func (p *patient) follow(ctx context.Context) error {
 		return err
 	}
 	p.line("lab: the load starts at %s", start.Format(time.StampMilli))
+	p.latestStatus(ctx, len(p.Load.Endpoints)) // learns every ID while all are healthy
+	return p.inject(ctx, start)
+}
+
+// inject goes through the scenario's faults, and suffers those that fall to this replica.
+func (p *patient) inject(ctx context.Context, start time.Time) error {
 	for _, f := range p.Load.Scenario.Plan(nil) {
 		waitUntil(ctx, start.Add(f.Start()-askAhead))
-		leader, term := p.leader(ctx)
+		asking, cancel := context.WithDeadline(ctx, start.Add(f.End()))
+		leader, term := p.leader(asking)
+		cancel()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		if leader < 0 {
-			return fmt.Errorf("%v: no replica says that it leads", f)
+			// The server must outlive this, or the load could not finish and its record would be lost.
+			missed := fmt.Errorf("at %g s, %v: SKIPPED, since no replica knows of a leader", f.At, f)
+			p.line("lab: %v", missed)
+			p.missed = append(p.missed, missed)
+			continue
 		}
 		chosen := targets(f, p.Load.Endpoints, leader)
 		p.line("lab: at %g s, %v: %s; %s leads term %d", f.At, f, strings.Join(chosen, " "), p.Load.Endpoints[leader], term)
@@ -141,35 +159,6 @@ func waitUntil(ctx context.Context, t time.Time) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(time.Until(t)):
-	}
-}
-
-// leader returns the position of the replica that says that it leads, or -1 if none does for a
-// long time. Machines can disagree if the leader changes as they ask, which their logs then show.
-func (p *patient) leader(ctx context.Context) (position int, term uint64) {
-	const patience = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	type claim struct {
-		position int
-		term     uint64
-	}
-	claims := make(chan claim, len(p.Load.Endpoints))
-	for i, endpoint := range p.Load.Endpoints {
-		go func() {
-			for ; ctx.Err() == nil; time.Sleep(askAhead / 5) {
-				if s, err := p.cli.Status(ctx, endpoint); err == nil && s.Leader == s.Header.GetMemberId() {
-					claims <- claim{i, s.RaftTerm}
-					return
-				}
-			}
-		}()
-	}
-	select {
-	case c := <-claims:
-		return c.position, c.term
-	case <-ctx.Done():
-		return -1, 0
 	}
 }
 

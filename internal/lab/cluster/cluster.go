@@ -202,23 +202,33 @@ func (c *Cluster) dialDirect(url string) (*clientv3.Client, error) {
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * time.Second})}})
 }
 
-// poll asks the replica whether it leads. A leader that is too sick to say so is soon replaced by one that can.
+// poll asks the replica who leads. Any replica's word counts, since a slow leader turns etcd's clients away.
 func (r *replica) poll() {
 	c, maintenance := r.cluster, pb.NewMaintenanceClient(r.direct.ActiveConnection())
 	for ; c.ctx.Err() == nil; time.Sleep(pollInterval) {
 		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
 		status, err := maintenance.Status(ctx, &pb.StatusRequest{})
 		cancel()
-		c.mu.Lock()
-		if err == nil && status.Leader != 0 && status.Leader == status.Header.GetMemberId() && status.RaftTerm > c.term {
-			if c.leader != nil {
-				c.changes = append(c.changes, Change{time.Now(), r.name})
-			}
-			c.leader, c.term = r, status.RaftTerm
-			c.Note("%s leads term %d", r.name, c.term)
+		if err == nil {
+			c.noteStatus(r, status)
 		}
-		c.mu.Unlock()
 	}
+}
+
+func (c *Cluster) noteStatus(from *replica, status *pb.StatusResponse) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	from.id = status.Header.GetMemberId()
+	i := slices.IndexFunc(c.replicas, func(r *replica) bool { return r.id == status.Leader })
+	if status.Leader == 0 || i < 0 || status.RaftTerm <= c.term {
+		return
+	}
+	leader := c.replicas[i]
+	if c.leader != nil {
+		c.changes = append(c.changes, Change{time.Now(), leader.name})
+	}
+	c.leader, c.term = leader, status.RaftTerm
+	c.Note("%s leads term %d", leader.name, c.term)
 }
 
 // Leader names the replica that led most recently, if any has.

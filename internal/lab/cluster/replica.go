@@ -42,8 +42,9 @@ type replica struct {
 	sampledCPU, earlierCPU time.Duration
 
 	// Guarded by cluster.mu.
-	member    bool // not a spare, and not replaced
-	claimed   bool // by a fault, which alone may then change the host, the volume and the group
+	id        uint64 // 0 until it has answered
+	member    bool   // not a spare, and not replaced
+	claimed   bool   // by a fault, which alone may then change the host, the volume and the group
 	lastClaim int
 	damages   int // the faults that destroyed synced data, and that it has not yet recovered from
 

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/quarrystone/steadyhand/internal/history"
 )
@@ -86,33 +85,44 @@ func (w *Writer) Close() error {
 	return <-w.done
 }
 
-// Check judges the files of one experiment together. They must all be there, and complete:
-// otherwise a value whose write is missing would look like a wrong answer.
-func Check(paths []string, clockError time.Duration, exclusive bool) (history.Verdict, error) {
-	var first Header
+// readHeaders requires that the files are all the parts of one experiment.
+func readHeaders(paths []string) ([]Header, error) {
+	var headers []Header
 	parts := map[int]bool{}
-	for i, path := range paths {
+	for _, path := range paths {
 		h, _, err := read(path, func(history.Op) bool { return false })
 		if err != nil {
-			return history.Verdict{}, err
+			return nil, err
 		}
-		if i == 0 {
-			first = h
-		}
-		if h.Prefix != first.Prefix || h.Parts != len(paths) || parts[h.Part] {
-			return history.Verdict{}, fmt.Errorf("%s is part %d of %d under %s: give each part of one experiment once", path, h.Part, h.Parts, h.Prefix)
+		headers = append(headers, h)
+		if h.Prefix != headers[0].Prefix || h.Parts != len(paths) || h.Part < 1 || h.Part > h.Parts || parts[h.Part] {
+			return nil, fmt.Errorf("%s is part %d of %d under %s: give each part of one experiment once",
+				path, h.Part, h.Parts, h.Prefix)
 		}
 		parts[h.Part] = true
 	}
-	var err error
-	verdict := history.Check(history.History{ClockError: clockError, Exclusive: exclusive, Ops: func(yield func(history.Op) bool) {
+	return headers, nil
+}
+
+// Check judges the files of one experiment together. They must all be there, and complete:
+// otherwise a value whose write is missing would look like a wrong answer.
+func Check(paths []string, clocks Clocks, exclusive bool) (history.Verdict, error) {
+	headers, err := readHeaders(paths)
+	if err != nil {
+		return history.Verdict{}, err
+	}
+	ops := func(yield func(history.Op) bool) {
 		more := true
-		for _, path := range paths {
+		for i, path := range paths {
 			if err == nil && more {
-				_, _, err = read(path, func(o history.Op) bool { more = yield(o); return more })
+				_, _, err = read(path, func(o history.Op) bool {
+					more = yield(clocks.correct(headers[i].Part, o))
+					return more
+				})
 			}
 		}
-	}})
+	}
+	verdict := history.Check(history.History{ClockError: clocks.Error, Exclusive: exclusive, Ops: ops})
 	if err != nil {
 		return history.Verdict{}, err
 	}

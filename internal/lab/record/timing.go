@@ -38,16 +38,21 @@ type Change struct {
 
 // Merge joins the timings of files that Check has accepted. No latency is rounded or dropped, so
 // a percentile is that of all commands, and not an average of the parts'.
-func Merge(paths []string) (*Merged, error) {
+func Merge(paths []string, clocks Clocks) (*Merged, error) {
+	headers, err := readHeaders(paths)
+	if err != nil {
+		return nil, err
+	}
 	m := &Merged{Stats: load.Stats{Failures: map[string]int{}}}
 	sent, arrived := map[uint64]time.Duration{}, map[uint64][]time.Duration{}
 	var start time.Duration
-	for _, path := range paths {
+	for i, path := range paths {
+		part := headers[i].Part
 		_, t, err := read(path, func(o history.Op) bool {
 			if o.Kind == history.WatchEvent {
-				arrived[o.Value] = append(arrived[o.Value], o.Done)
+				arrived[o.Value] = append(arrived[o.Value], clocks.estimate(part, o.Done))
 			} else if o.Kind == history.Put && load.Watched(o.Key) {
-				sent[o.Value] = o.Sent
+				sent[o.Value] = clocks.estimate(part, o.Sent)
 			}
 			return true
 		})
