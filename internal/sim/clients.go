@@ -32,6 +32,8 @@ type Load struct {
 	Jobs float64
 	// Ranges is the share of requests that fill, count and delete ranges of keys.
 	Ranges float64
+	// Costly is the share of requests that have so many comparisons that they may have to wait for a turn.
+	Costly float64
 	// HedgeAfter is how long a native client waits before it asks a second replica as well.
 	HedgeAfter time.Duration
 	// FollowsMembers makes a native client move only to the founders and the voters that it has been told of, as a real one does.

@@ -102,6 +102,9 @@ func (cs *clients) anyRequest() *request {
 	if cs.load.Ranges > 0 && cs.c.chance(cs.load.Ranges) {
 		return cs.rangeRequest()
 	}
+	if cs.load.Costly > 0 && cs.c.chance(cs.load.Costly) {
+		return cs.costlyRequest()
+	}
 	if cs.c.chance(cs.load.Jobs) {
 		return cs.jobRequest()
 	}
