@@ -158,6 +158,7 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 		c.result.Faults = append(c.result.Faults, d)
 	}
 	c.result.LeaderChanges = c.cluster.LeaderChanges() - changesBefore
+	c.result.judge(c.Scenario.Expect)
 	c.recordCourse(&g.Meter, changesBefore)
 	return nil
 }

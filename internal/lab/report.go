@@ -46,6 +46,9 @@ type Result struct {
 	Unfinished    string        `json:"unfinished,omitempty"` // why the read-back or the comparison could not be done
 
 	Reach *Reach `json:"watch_reach,omitempty"`
+	Creep *Creep `json:"creep,omitempty"`
+
+	Expected []Expectation `json:"expected,omitempty"`
 
 	SampleSeconds int            `json:"sample_s,omitempty"` // each figure over time is the peak of this many seconds
 	Replicas      []ReplicaUsage `json:"replicas,omitempty"`
@@ -66,6 +69,7 @@ type Disturbance struct {
 	Replicas      []string `json:"replicas,omitempty"`
 	Skipped       string   `json:"skipped,omitempty"`
 	Recovery      float64  `json:"recovery"`    // from its start until p99 is within 2x healthy
+	P99           float64  `json:"p99"`         // over the whole of it
 	SettledP99    float64  `json:"settled_p99"` // from 5 s in (or halfway, if sooner) to its end
 	Stalled       float64  `json:"stalled"`
 	Goodput       float64  `json:"goodput_per_s"`
@@ -88,7 +92,7 @@ type ReplicaUsage struct {
 // Err says why the run failed, if it did. Slowness and failed commands are figures, not failures,
 // unless the scenario says otherwise.
 func (r *Result) Err() error {
-	reasons := r.late()
+	reasons := append(r.late(), r.unmet()...)
 	if r.Verdict != nil && r.Violations > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d violations %v", r.Violations, r.ByPromise))
 	}
@@ -148,6 +152,7 @@ func (m *ruler) measure(d *Disturbance, span scenario.Span, onset time.Duration,
 	d.Recovery, d.Stalled = m.recovery(onset, end), meter.Millis(m.Stalled(onset, end))
 	d.SettledP99 = meter.Millis(m.Between(onset+min(settleTime, (end-onset)/2), end).P99)
 	d.Goodput = m.Goodput(onset, end)
+	d.P99 = meter.Millis(m.Between(onset, end).P99)
 	if after := m.next(span.End() - 1); span.End() < after {
 		d.RecoveryAfter = m.recovery(span.End(), after)
 	}
@@ -180,6 +185,7 @@ func (r *Result) measure(s *scenario.Scenario, latencies *meter.Meter, stats loa
 	r.Failed = all.Failed + m.Between(0, warmUp).Failed
 	r.HealthyP50, r.HealthyP99 = meter.Millis(healthy.P50), meter.Millis(healthy.P99)
 	r.P99, r.P999, r.Stalled = meter.Millis(all.P99), meter.Millis(all.P999), meter.Millis(m.Stalled(warmUp, m.length))
+	r.Creep = m.measureCreep(s)
 	for _, b := range s.Bursts {
 		d := Disturbance{What: fmt.Sprintf("burst x%g", b.Factor), At: float64(b.At)}
 		m.measure(&d, b.Span, b.Start(), false)
@@ -259,4 +265,8 @@ func (r *Result) printFigures(w io.Writer) {
 	if len(r.Replicas) > 0 {
 		fmt.Fprintf(w, "%d leader changes, %d crashes, %d replicas stuck, %d leases lost\n", r.LeaderChanges, r.Crashes, len(r.Stuck), r.LeasesLost)
 	}
+	if r.Creep != nil {
+		r.Creep.print(w)
+	}
+	printExpectations(w, r.Expected)
 }

@@ -36,6 +36,12 @@ func (c *Cluster) Inject(ctx context.Context, f scenario.Fault, start time.Time)
 	if !wait(ctx, time.Until(start.Add(f.Start()))) {
 		return Injection{Skipped: "the run ended first"}, nil
 	}
+	end := start.Add(min(f.End(), c.Scenario.Seconds.Duration()))
+	if f.Kind == scenario.MoveLeader { // it goes round the replicas, and so claims none
+		in := Injection{Onset: time.Since(start)}
+		c.moveLeaders(ctx, f, end)
+		return in, nil
+	}
 	targets, err := c.claim(f)
 	if err != nil {
 		c.Note("skipped %v: %v", f, err)
@@ -50,7 +56,6 @@ func (c *Cluster) Inject(ctx context.Context, f scenario.Fault, start time.Time)
 	c.Note("+ %v: %s", f, names)
 	defer c.Note("- %s: %s", f.Kind, names)
 
-	end := start.Add(min(f.End(), c.Scenario.Seconds.Duration()))
 	if f.Kind == scenario.Restart {
 		in.ServingAgain, err = c.restartInTurn(ctx, targets, end)
 		return in, err

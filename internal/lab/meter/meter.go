@@ -149,6 +149,19 @@ func (m *Meter) Recovery(onset, end, limit time.Duration) time.Duration {
 	return Never
 }
 
+// Lasted mirrors Recovery. It is the longest time after start, up to end, for which p99 was within
+// limit, both over its last second and over the whole of it.
+func (m *Meter) Lasted(start, end, limit time.Duration) time.Duration {
+	whole := m.excess(start, end, limit)
+	for at := end; at-time.Second >= start; at -= recoveryStep {
+		if whole <= 0 && m.excess(at-time.Second, at, limit) <= 0 {
+			return at - start
+		}
+		whole -= m.excess(at-recoveryStep, at, limit)
+	}
+	return 0
+}
+
 // Stalled is the total length of the 100 ms windows in [from, to) whose p99 is above Stall.
 func (m *Meter) Stalled(from, to time.Duration) (total time.Duration) {
 	for at := from; at < to; at += stallWindow {

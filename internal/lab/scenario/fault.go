@@ -39,6 +39,9 @@ const Restart Kind = "restart"
 // Replace swaps the target for a new machine, with `steadyhand member replace`. It is planned work too.
 const Replace Kind = "replace-member"
 
+// MoveLeader has whoever leads hand over to the next member, once in each Period. It is planned work too.
+const MoveLeader Kind = "move-leader"
+
 // Kinds lists them all.
 var Kinds = []Kind{CPU, Loss, Delay, Bandwidth, Partition, Mute, Deaf, Partial, Fsync, Write, FailSync, Full,
 	Pause, Kill, Power, Wipe, Rollback, Corrupt}
@@ -69,7 +72,7 @@ type Fault struct {
 	Target string  `json:"target"`
 	Count  int     `json:"count,omitempty"` // 0 means 1
 	Amount float64 `json:"amount,omitempty"`
-	Period Millis  `json:"period_ms,omitempty"` // of a CPU limit; 0 means 100
+	Period Millis  `json:"period_ms,omitempty"` // of a CPU limit (0 means 100), or of handovers (1000)
 	On     Millis  `json:"on_ms,omitempty"`     // with Off, makes the fault intermittent
 	Off    Millis  `json:"off_ms,omitempty"`
 }
@@ -102,8 +105,10 @@ func (f Fault) Size(n int) int {
 func (f Fault) validate(s *Scenario) error {
 	size := f.Size(s.Replicas)
 	switch {
-	case !slices.Contains(Kinds, f.Kind) && f.Kind != Restart && f.Kind != Replace:
-		return fmt.Errorf("kind must be %s, %s or one of %v", Restart, Replace, Kinds)
+	case !slices.Contains(Kinds, f.Kind) && f.Kind != Restart && f.Kind != Replace && f.Kind != MoveLeader:
+		return fmt.Errorf("kind must be %s, %s, %s or one of %v", Restart, Replace, MoveLeader, Kinds)
+	case f.Kind == MoveLeader && (f.Target != Leader || size > 1 || f.On > 0 || s.Replicas < 2):
+		return errors.New("its target is the leader alone, of two or more replicas, and period_ms says how often")
 	case f.Kind == Replace && (size > 1 || f.On > 0):
 		return errors.New("one fault replaces one member, once")
 	case f.Target != Leader && f.Target != Follower && f.Target != All:
@@ -115,7 +120,7 @@ func (f Fault) validate(s *Scenario) error {
 	case f.Kind.hasAmount() && f.Amount <= 0, f.Kind == Loss && f.Amount > 100:
 		return errors.New("amount must be positive, and a loss at most 100")
 	case f.Period != 0 && (f.Period < 1 || f.Period > 1000):
-		return errors.New("the kernel takes a period_ms from 1 to 1000")
+		return errors.New("period_ms must be from 1 to 1000")
 	case f.On < 0 || f.Off < 0 || (f.On > 0) != (f.Off > 0):
 		return errors.New("on_ms and off_ms must both be positive, or both left out")
 	case f.Kind == Partial && size < 2:

@@ -63,6 +63,8 @@ type Scenario struct {
 	// ServeWithin, if not 0, is how soon after the end of a fault its replicas must serve again.
 	ServeWithin Seconds `json:"serve_within_s"`
 
+	Expect Expectations `json:"expect"`
+
 	Faults []Fault `json:"faults"`
 	Random bool    `json:"random"` // Plan adds faults drawn from Seed
 }
@@ -83,6 +85,17 @@ func (s Span) End() time.Duration { return (s.At + s.For).Duration() }
 type Burst struct {
 	Span
 	Factor float64 `json:"factor"`
+	// Creep makes the rate rise steadily, reach Factor halfway, and fall in the same way.
+	Creep bool `json:"creep,omitempty"`
+}
+
+// factorAt is for a time within the burst.
+func (b Burst) factorAt(t time.Duration) float64 {
+	if !b.Creep {
+		return b.Factor
+	}
+	fromNearerEnd := min(t-b.Start(), b.End()-t)
+	return 1 + (b.Factor-1)*2*fromNearerEnd.Seconds()/float64(b.For)
 }
 
 // A Hog is one more client, which keeps so many commands in flight. It is not timed.
@@ -187,7 +200,7 @@ func (s *Scenario) Validate() error {
 			return fmt.Errorf("fault %d (%v): %w", i+1, f, err)
 		}
 	}
-	return nil
+	return s.validateExpectations()
 }
 
 // Share returns what falls to one of several generators, counted from 1.
@@ -212,7 +225,7 @@ func (s *Scenario) RateAt(t time.Duration) float64 {
 	}
 	for _, b := range s.Bursts {
 		if t >= b.Start() && t < b.End() {
-			rate *= b.Factor
+			rate *= b.factorAt(t)
 		}
 	}
 	return rate
