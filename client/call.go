@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // maxIdleCalls is how many finished calls a client keeps for reuse.
@@ -53,17 +54,16 @@ type call struct {
 	began            time.Time
 	logins, refusals int // the account's when it got its token; and of its tokens
 
-	copies   []sentCopy // unanswered, oldest first, at most one a link
-	mayRun   bool       // a copy that is no longer in copies may have been applied
+	route    routing.Call[*endpoint] // its unanswered copies
+	sentAt   time.Time               // of the latest
+	mayRun   bool                    // a copy that is no longer among them may have been applied
 	failures int
 	failedOn *link
-	notUntil time.Time // no further copy before this, unless rushed
+	notUntil time.Time // no further copy before this
 	paid     bool      // the next copy is the first, or the retry budget has allowed it
 	queued   bool      // waiting in a lane for that
 	held     bool      // waiting for room in a throttle
-	rush     bool      // home has changed: send there now, whatever the budget
-	delay    time.Duration
-	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
+	place    int       // in the minder's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
 	stopped error // why it ended without an answer
@@ -72,15 +72,6 @@ type call struct {
 	// A large response is left for the caller to decode, so that it holds up no other.
 	undecoded []byte
 	origin    *api.Notice // of the replica that sent it
-}
-
-type sentCopy struct {
-	link *link
-	at   time.Time
-}
-
-func (c *call) copyOn(l *link) int {
-	return slices.IndexFunc(c.copies, func(s sentCopy) bool { return s.link == l })
 }
 
 type response interface {
@@ -130,8 +121,9 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	now := time.Now()
 	c := r.begin(class, now)
 	defer r.recycle(c)
-	c.ctx, c.out, c.requireLeader, c.delay = ctx, out, needsLeader, r.paceOf(c).hedgeDelay(len(body))
+	c.ctx, c.out, c.requireLeader = ctx, out, needsLeader
 	c.command.Op, c.command.Body = op, body
+	r.beginRouting(c)
 	c.command.Credential, c.logins = r.credential(now), r.account.logins
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
@@ -187,6 +179,7 @@ func (r *router) noteResult(c *call) {
 func (r *router) await(c *call) {
 	r.look(c, c.began)
 	r.minder.keepAgenda(c.began, time.Now())
+	r.schedulePlan(c.began)
 	for cancelled := c.ctx.Done(); !c.done && c.stopped == nil; {
 		r.unlock()
 		select {
@@ -213,10 +206,6 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 	r.lastID++
 	c.id, c.class, c.paid, c.began = r.lastID, class, true, now
 	r.calls[c.id] = c
-	if now.Before(r.dialAt) {
-		r.reroute(now)
-	}
-	r.hedges.earn(1)
 	r.laneOf(c).budget.earn(1)
 	r.release(r.laneOf(c), now)
 	return c
@@ -227,14 +216,10 @@ func (r *router) recycle(c *call) {
 	if delete(r.calls, c.id); len(r.calls) == 0 {
 		r.minder.rest()
 	}
-	if r.scout == c {
-		r.scout = nil
-	}
 	r.laneOf(c).leave(c)
 	r.unhold(c)
 	if len(r.idle) < maxIdleCalls {
-		clear(c.copies)
-		*c = call{wake: c.wake, copies: c.copies[:0]}
+		*c = call{wake: c.wake}
 		r.idle = append(r.idle, c)
 	}
 }
@@ -255,7 +240,7 @@ func (r *router) reasonToStop(c *call) error {
 
 // abandon ends a call that has no result, and returns its error.
 func (r *router) abandon(c *call, cause error) error {
-	if c.class != write || !c.mayRun && len(c.copies) == 0 {
+	if c.class != write || !c.mayRun && c.route.Copies() == 0 {
 		c.settle()
 		return cause
 	}
@@ -282,9 +267,14 @@ func (r *router) retire(s *session) {
 	}
 }
 
-func (r *router) paceOf(c *call) *pace {
-	if c.class == read {
-		return &r.readPace
+// beginRouting starts c afresh under its present ID.
+func (r *router) beginRouting(c *call) {
+	kind := routing.Write
+	switch {
+	case r.noHedging:
+		kind = routing.Costly
+	case c.class == read:
+		kind = routing.Read
 	}
-	return &r.writePace
+	r.policy.Begin(&c.route, c.id, kind, len(c.command.Body))
 }

@@ -84,7 +84,7 @@ func TestRetriesKeepTheIdentityAndShortenTheTimeout(t *testing.T) {
 
 func TestOnlyUnansweredWritesHoldResultsBack(t *testing.T) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
-		cli := c.client(withoutHedging)
+		cli := c.client(withoutHedging, withOneEndpoint)
 		home := c.home(cli)
 		lowestNow := func() uint64 {
 			home.follow(nil)

@@ -3,9 +3,9 @@
 // Replace clientv3.New with New and nothing else changes, etcd's concurrency and namespace
 // packages included. What is gained:
 //
-//   - A slow replica goes unnoticed. A client keeps a home and a standby connection. It sends a
-//     late command to both, and leaves a replica that the cluster judges slow or that keeps
-//     losing that race. Watches and keep-alives move with it.
+//   - A slow replica goes unnoticed. A client keeps two connections, or more when it is busy. It sends a
+//     late command to a second replica, and avoids one that loses that race or that the cluster judges
+//     slow; see package routing. Watches and keep-alives move too.
 //   - Writes are retried until their context ends, and applied exactly once. When the context
 //     ends first, an [UnknownOutcomeError] says so, and [WithIdentity] can settle the question.
 //     A context's error on its own means that the write did not happen and never will.

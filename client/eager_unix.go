@@ -45,3 +45,16 @@ func (w *eagerWriter) write(p []byte) int {
 	w.bytes = nil
 	return w.written
 }
+
+// hasInput reports whether the socket has bytes that have yet to be read. It may be called during a write.
+func (w *eagerWriter) hasInput() bool {
+	if w == nil {
+		return false
+	}
+	n := 0
+	_ = w.raw.Control(func(fd uintptr) {
+		// The socket does not block, and an error leaves n below one.
+		n, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+	})
+	return n > 0
+}

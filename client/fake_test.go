@@ -27,6 +27,17 @@ import (
 
 const fakeLatency = 3 * time.Millisecond
 
+// What package routing, and the replicas' notices, promise.
+const (
+	noticePeriod      = time.Second
+	urgentDialWait    = 40 * time.Millisecond
+	electionGrace     = 500 * time.Millisecond
+	replaceSpread     = 1500 * time.Millisecond
+	silentAfter       = 2500 * time.Millisecond
+	extraLifetime     = 5 * time.Second
+	maxRebalanceDelay = 30 * time.Second
+)
+
 // A fakeCluster is real native servers over scripted backends that share one tiny store. Tests
 // run it in a synctest bubble, so every duration in them is simulated and exact.
 type fakeCluster struct {
@@ -93,7 +104,7 @@ func (c *fakeCluster) locked(f func()) {
 // client returns a client that has its home and its standby.
 func (c *fakeCluster) client(opts ...func(*clientv3.Config, *options)) *clientv3.Client {
 	cli := c.newClient(opts...)
-	time.Sleep(time.Second)
+	time.Sleep(replaceSpread)
 	return cli
 }
 
@@ -115,6 +126,8 @@ func (c *fakeCluster) newClient(opts ...func(*clientv3.Config, *options)) *clien
 
 func withoutHedging(_ *clientv3.Config, o *options) { o.noHedging = true }
 
+func withOneEndpoint(cfg *clientv3.Config, _ *options) { cfg.Endpoints = cfg.Endpoints[:1] }
+
 func (c *fakeCluster) named(name string) *fakeReplica {
 	return c.replicas[slices.IndexFunc(c.replicas, func(r *fakeReplica) bool { return r.name == name })]
 }
@@ -126,7 +139,11 @@ func (c *fakeCluster) connected(cli *clientv3.Client) (replicas []*fakeReplica) 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, l := range r.links {
-		replicas = append(replicas, c.named(l.endpoint.name))
+		if l == r.primary() {
+			replicas = slices.Insert(replicas, 0, c.named(l.endpoint.name))
+		} else {
+			replicas = append(replicas, c.named(l.endpoint.name))
+		}
 	}
 	return replicas
 }

@@ -11,7 +11,7 @@ import (
 
 func TestCommandsGatherOnlyBehindAnOverdueAnswerAndNotForLong(t *testing.T) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
-		cli := c.client(withoutHedging)
+		cli := c.client(withoutHedging, withOneEndpoint)
 		home := c.home(cli)
 		home.follow(ignore)
 		var callers sync.WaitGroup

@@ -9,6 +9,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // ErrHistoryChanged ends a watch, or a write whose outcome is unknown, that began before the cluster was
@@ -41,7 +42,9 @@ func (r *router) checkHistory(l *link, n *api.Notice, now time.Time) error {
 	return fmt.Errorf("it is in %v, and this client uses %v", theirs, r.history)
 }
 
-func (l *link) knowsLeader() bool { return l.notice.GetLeader() != 0 && l.grade != silent }
+func (l *link) knowsLeader() bool {
+	return l.notice.GetLeader() != 0 && l.endpoint.route.State() != routing.Silent
+}
 
 func (r *router) rival(history api.History, now time.Time) api.Rival {
 	rival := api.Rival{History: history, Configured: len(r.names), Leaderless: now.Sub(r.ledAt)}
@@ -58,18 +61,18 @@ func (r *router) rival(history api.History, now time.Time) api.Rival {
 func (r *router) changeHistory(to api.History, now time.Time) {
 	r.cli.GetLogger().Warn("the cluster's history has changed", zap.Stringer("was", r.history), zap.Stringer("now", to))
 	for len(r.links) > 0 {
-		r.drop(r.links[0])
+		r.reset(r.links[0])
 	}
 	r.history, r.ledAt = to, now
 	r.session, r.directory, r.changed = nil, api.Directory{}, true
 	r.useEndpoints(r.names)
 	for _, e := range r.endpoints {
 		if e.history == to {
-			e.failures, e.redialAt = 0, time.Time{}
+			r.policy.Reset(e.route)
 		}
 	}
 	for _, c := range r.calls {
-		if !c.done && (c.class != write || !c.mayRun && len(c.copies) == 0) {
+		if !c.done && (c.class != write || !c.mayRun && c.route.Copies() == 0) {
 			c.history, c.session, c.command.Session = api.History{}, nil, 0
 		}
 	}

@@ -23,8 +23,7 @@ type link struct {
 	router   *router
 	endpoint *endpoint
 	cancel   context.CancelFunc // closes the connection
-	dialed   time.Time
-	heard    atomic.Int64 // when bytes last arrived, as time since dialed
+	heard    atomic.Int64       // when bytes last arrived, on the policy's clock
 
 	// Set before the link is ready. Only whoever set flushing may write.
 	conn   net.Conn // for reading
@@ -34,9 +33,7 @@ type link struct {
 
 	// Guarded by router.mu.
 	closed      bool
-	notice      testimony // the link is ready once it has one
-	leaderNews  time.Time // when the replica last gained or lost its leader; zero if never
-	grade       grade
+	notice      *api.Notice          // the latest; the link is ready once it has one
 	awayUntil   [laneCount]time.Time // as asked by the replica
 	inFlight    int                  // every request gets one answer, whether or not its call still waits
 	owedSince   time.Time            // when the first request since the last answer was sent
@@ -45,11 +42,9 @@ type link struct {
 	flushing    bool
 }
 
-func (l *link) ready() bool { return l.notice.Notice != nil }
+func (l *link) ready() bool { return l.notice != nil }
 
 func (l *link) full() bool { return l.unsentBytes >= maxUnsentBytes }
-
-func (l *link) lastHeard() time.Time { return l.dialed.Add(time.Duration(l.heard.Load())) }
 
 // run connects, and reads until the connection ends.
 func (l *link) run(ctx context.Context) {
@@ -68,7 +63,7 @@ func (l *link) run(ctx context.Context) {
 // Read notes signs of life by bytes, so that one long frame does not pass for silence.
 func (l *link) Read(p []byte) (int, error) {
 	n, err := l.conn.Read(p)
-	l.heard.Store(int64(time.Since(l.dialed)))
+	l.heard.Store(int64(time.Since(l.router.epoch)))
 	return n, err
 }
 

@@ -125,10 +125,11 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 		return c.err
 	}
 	// An answer names only its call, so another replica's to the old token could pass for the new one's.
-	c.mayRun = c.mayRun || len(c.copies) > 0
+	c.mayRun = c.mayRun || c.route.Copies() > 0
 	delete(r.calls, c.id)
 	r.lastID++
-	c.id, c.copies = r.lastID, c.copies[:0]
+	c.id = r.lastID
+	r.beginRouting(c)
 	r.calls[c.id] = c
 	if err := r.awaitLogin(ctx, c.logins); err != nil {
 		return err

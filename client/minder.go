@@ -13,8 +13,7 @@ const lookSpacing = time.Millisecond
 // until its call has ended. With a timer for each call, a stall woke every caller again and
 // again, and a busy client had the least CPU to spare just when it had a backlog to clear.
 type minder struct {
-	alarm  alarm
-	setFor time.Time // zero if it is not running
+	due    deadline
 	agenda agenda
 	nudged []*call // to be looked at now; some may have ended
 	spare  []*call // the other list, for reuse
@@ -26,7 +25,7 @@ func (r *router) nudge(c *call) {
 		c.nudged, r.minder.nudged = true, append(r.minder.nudged, c)
 		if len(r.minder.nudged) == 1 {
 			now := time.Now()
-			r.minder.set(now, now)
+			r.minder.due.advanceTo(now, now)
 		}
 	}
 }
@@ -34,14 +33,6 @@ func (r *router) nudge(c *call) {
 func (r *router) nudgeAll() {
 	for _, c := range r.calls {
 		r.nudge(c)
-	}
-}
-
-// set makes the timer fire no later than at.
-func (m *minder) set(at, now time.Time) {
-	if m.setFor.IsZero() || at.Before(m.setFor) {
-		m.setFor = at
-		m.alarm.set(at, now)
 	}
 }
 
@@ -53,14 +44,14 @@ func (m *minder) keepAgenda(soonest, now time.Time) {
 	if first := m.agenda[0].at; first.After(soonest) {
 		soonest = first
 	}
-	m.set(soonest, now)
+	m.due.advanceTo(soonest, now)
 }
 
 // rest stops the timer once there are no calls.
 func (m *minder) rest() {
-	m.alarm.stop()
+	m.due.cancel()
 	clear(m.nudged)
-	m.setFor, m.nudged = time.Time{}, m.nudged[:0]
+	m.nudged = m.nudged[:0]
 }
 
 // mind runs on the timer. It takes the calls oldest first, and what they send leaves together.
@@ -68,10 +59,10 @@ func (r *router) mind() {
 	r.mu.Lock()
 	defer r.unlock()
 	m, now := &r.minder, time.Now()
-	m.alarm.rang()
-	r.noteWake(m.setFor, now)
+	m.due.passed()
+	r.reportHeard()
 	due := m.nudged
-	m.setFor, m.nudged = time.Time{}, m.spare
+	m.nudged = m.spare
 	for len(m.agenda) > 0 && !m.agenda[0].at.After(now) {
 		c := m.agenda[0].call
 		if m.agenda.book(c, time.Time{}); !c.nudged {
@@ -87,6 +78,7 @@ func (r *router) mind() {
 	clear(due)
 	m.spare = due[:0]
 	m.keepAgenda(now.Add(lookSpacing), now)
+	r.schedulePlan(now)
 }
 
 // look sends c's next copy if one is due, or stops c if it should not go on.
@@ -103,7 +95,7 @@ func (r *router) look(c *call, now time.Time) {
 		return
 	}
 	next := r.advance(c, now)
-	if !giveUpAt.IsZero() && len(c.copies) == 0 && (next.IsZero() || next.After(giveUpAt)) {
+	if !giveUpAt.IsZero() && c.route.Copies() == 0 && (next.IsZero() || next.After(giveUpAt)) {
 		next = giveUpAt.Add(time.Millisecond)
 	}
 	r.minder.agenda.book(c, next)

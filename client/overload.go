@@ -98,7 +98,7 @@ func (r *router) releaseHeld(l *link) {
 // left to wait for their deadlines would only prolong the overload long after its cause. Renewals
 // never give up, nor do calls without a deadline.
 func (r *router) giveUpAt(c *call) time.Time {
-	if len(c.copies) > 0 || c.class == renewal || r.home == nil || !r.throttle.on() {
+	if c.route.Copies() > 0 || c.class == renewal || !r.throttle.on() || r.primary() == nil {
 		return time.Time{}
 	}
 	deadline, ok := c.ctx.Deadline()

@@ -11,18 +11,18 @@ func TestIdleClientsComeBackSpreadOut(t *testing.T) {
 		for range clients {
 			c.client()
 		}
-		time.Sleep(standbyJitter)
+		time.Sleep(replaceSpread)
 		for _, r := range c.replicas[:4] {
 			r.kill()
 		}
 		survivor := c.replicas[4]
 		connections := func() (n int) { c.locked(func() { n = len(survivor.conns) }); return n }
 		stranded := clients - connections()
-		time.Sleep(reconnectSpread / 10)
+		time.Sleep(replaceSpread / 10)
 		if waiting := clients - connections(); waiting < stranded/2 {
 			t.Errorf("only %d of %d clients are still to come, after a tenth of the time", waiting, stranded)
 		}
-		time.Sleep(reconnectSpread)
+		time.Sleep(replaceSpread)
 		if waiting := clients - connections(); waiting > 0 {
 			t.Errorf("%d clients did not come back", waiting)
 		}

@@ -15,6 +15,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // bornLifetime is how long a log index serves as a new write's birth. An older one could be from
@@ -28,7 +29,6 @@ type router struct {
 	options
 	cli                        *clientv3.Client
 	tls                        *tls.Config
-	dialTimeout                time.Duration
 	maxSendBytes, maxRecvBytes int
 	readers                    sync.WaitGroup
 
@@ -51,40 +51,33 @@ type router struct {
 	minder  minder
 	watches map[uint64]*watch
 
-	readPace, writePace pace
-	hedges              bucket
-	throttle            throttle
-	held                []*call // by the throttle, oldest first
-	scout               *call   // the latest to be hedged, until it ends
-	lanes               [laneCount]lane
+	floors   [2]latencyFloor // of reads, and of the rest
+	throttle throttle
+	held     []*call // by the throttle, oldest first
+	lanes    [laneCount]lane
 }
 
 func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router {
 	r := &router{
 		options: opts, cli: cli, tls: cfg.TLS,
-		dialTimeout:  cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
 		maxSendBytes: min(cmp.Or(max(cfg.MaxCallSendMsgSize, 0), api.MaxBodyBytes), api.MaxBodyBytes),
 		maxRecvBytes: cmp.Or(max(cfg.MaxCallRecvMsgSize, 0), math.MaxInt32),
 		calls:        map[uint64]*call{},
 		account:      account{token: []byte(cfg.Token)},
 		watches:      map[uint64]*watch{},
-		hedges:       bucket{burst: hedgeBurst},
 	}
 	for i := range r.lanes {
 		r.lanes[i].budget.burst = retryBurst
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.minder.alarm.ring = r.mind
-	r.alarm.ring = func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		now := time.Now()
-		r.alarm.rang()
-		r.noteWake(r.timerAt, now)
-		r.reroute(now)
-	}
-	r.reroute(time.Now())
+	r.epoch = time.Now()
+	r.policy = routing.New[*endpoint](routing.Config{
+		Connections: leastConnections,
+		DialTimeout: cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
+	}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	r.minder.due.run, r.rerouteDue.run = r.mind, r.rerouteOnTime
+	r.reroute(r.epoch)
 	return r
 }
 
@@ -109,9 +102,9 @@ func (r *router) unlock() {
 func (r *router) close() {
 	r.mu.Lock()
 	r.closed = true
-	r.alarm.stop()
+	r.rerouteDue.cancel()
 	for len(r.links) > 0 {
-		r.drop(r.links[0])
+		r.reset(r.links[0])
 	}
 	r.nudgeAll()
 	r.mu.Unlock()
@@ -119,40 +112,40 @@ func (r *router) close() {
 }
 
 // connect starts dialling e.
-func (r *router) connect(e *endpoint, now time.Time) {
+func (r *router) connect(e *endpoint) {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{router: r, endpoint: e, cancel: cancel, dialed: now, grade: absent}
+	l := &link{router: r, endpoint: e, cancel: cancel}
 	e.link = l
 	r.links = append(r.links, l)
 	r.readers.Go(func() { l.run(ctx) })
-	r.lookAgain(now.Add(raceDelay))
 }
 
-// drop closes a link. The next reroute tells the calls and watches that were using it.
+// drop closes a link that the policy knows to be gone. The next reroute tells the calls and watches that were using it.
 func (r *router) drop(l *link) {
 	l.cancel()
 	l.closed, l.endpoint.link = true, nil
 	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
-	r.changed = r.changed || l.ready()
 	if !slices.ContainsFunc(r.links, (*link).ready) {
 		// The cluster that answers next may have been restored to an earlier state.
 		r.born, r.bornAt, r.revision = 0, time.Time{}, 0
 	}
 }
 
+// reset drops a link through no fault of its replica's.
+func (r *router) reset(l *link) {
+	r.policy.Reset(l.endpoint.route)
+	r.drop(l)
+}
+
 // fail drops a link, and puts off the next attempt on its endpoint.
 func (r *router) fail(l *link, now time.Time, err error) {
+	r.policy.Lost(l.endpoint.route, r.clock(now))
 	r.drop(l)
-	if l.ready() && len(r.links) == 0 {
-		r.lostAll(now)
-	}
-	e := l.endpoint
-	if l.ready() && now.Sub(l.dialed) > maxRedialDelay {
-		e.failures = 0
-	}
-	e.failures++
-	e.redialAt = now.Add(jitter(backoff(firstRedialDelay, maxRedialDelay, e.failures)))
-	if e.failures == 1 {
+	r.logFailure(l.endpoint, err)
+}
+
+func (r *router) logFailure(e *endpoint, err error) {
+	if e.route.Failures() == 1 {
 		r.cli.GetLogger().Warn("connection failed", zap.String("endpoint", e.name), zap.Error(err))
 	}
 }
@@ -182,9 +175,6 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	if l.closed {
 		return
 	}
-	if l.ready() && (l.notice.Leader == 0) != (n.Leader == 0) {
-		l.leaderNews = now
-	}
 	if r.directory.Foreign(n) && !slices.Contains(r.names, l.endpoint.name) {
 		r.fail(l, now, fmt.Errorf("it is now in another cluster, %x", n.ClusterId))
 		return
@@ -196,7 +186,10 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	}
 	r.identify(n.Members)
 	n.Members = nil
-	l.notice, l.endpoint.member = testimony{n, now}, n.MemberId
+	l.notice = n
+	r.policy.Noticed(l.endpoint.route, routing.Notice{
+		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
+	}, r.clock(now))
 	r.hearIndex(l, n.Applied, now)
 }
 
@@ -206,8 +199,8 @@ func (r *router) identify(members []*api.Member) {
 		for _, url := range m.ClientUrls {
 			target := parseAddress(url, nil).target
 			for _, e := range r.endpoints {
-				if e.link == nil && e.address.target == target {
-					e.member = m.Id
+				if e.address.target == target {
+					r.policy.Identify(e.route, m.Id)
 				}
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -24,7 +25,7 @@ func TestHealthyClientHoldsTwoConnectionsAndSendsOnce(t *testing.T) {
 	})
 }
 
-func TestBadNewsMovesOutstandingCommandsAtOnce(t *testing.T) {
+func TestBadNewsMovesOutstandingCommands(t *testing.T) {
 	for name, news := range map[string]func(home, standby *fakeReplica){
 		"the standby says that home is slow": func(home, standby *fakeReplica) { home.freeze(); standby.update(verdict(home)) },
 		"home says that it is slow":          func(home, _ *fakeReplica) { home.update(verdict(home)) },
@@ -44,10 +45,14 @@ func TestBadNewsMovesOutstandingCommandsAtOnce(t *testing.T) {
 				wait := offer(cli, 50, time.Millisecond, time.Minute) // far more than the retry budget
 				start := time.Now()
 				news(was[0], was[1])
-				if failed := wait(); failed > 0 || time.Since(start) != fakeLatency || c.revision() != 50 {
-					t.Errorf("%d failed and %d were applied, in %v; want 0 and 50 in %v", failed, c.revision(), time.Since(start), fakeLatency)
+				limit := fakeLatency
+				if strings.Contains(name, "slow") {
+					limit += noticePeriod // These calls are not hedged, so nothing brings the verdict sooner.
 				}
-				time.Sleep(standbyJitter)
+				if failed := wait(); failed > 0 || time.Since(start) > limit || c.revision() != 50 {
+					t.Errorf("%d failed and %d were applied, in %v; want 0 and 50 in %v", failed, c.revision(), time.Since(start), limit)
+				}
+				time.Sleep(noticePeriod + replaceSpread)
 				if now := c.connected(cli); len(now) != 2 || slices.Contains(now, was[0]) {
 					t.Errorf("%d connections, want two to other replicas", len(now))
 				}
@@ -75,6 +80,7 @@ func TestAnElectionDoesNotKeepAClientOnTwoSlowReplicas(t *testing.T) {
 			time.Sleep(election - time.Millisecond)
 			c.update(verdict(was...))
 			time.Sleep(time.Millisecond)
+			put(t, cli, "k", "v") // Its answer brings the verdict.
 			setLeader(2)
 			if time.Sleep(limit); slices.Contains(was, c.home(cli)) {
 				t.Errorf("still on a slow replica %v after an election of %v", limit, election)
@@ -85,13 +91,28 @@ func TestAnElectionDoesNotKeepAClientOnTwoSlowReplicas(t *testing.T) {
 
 func TestSlowMembersAreNotDialled(t *testing.T) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
+		for range 20 {
+			c.client()
+		}
+		a, b := c.replicas[0], c.replicas[1]
+		c.update(verdict(a, b))
+		before := a.dials + b.dials
+		time.Sleep(2 * maxRebalanceDelay)
+		if more := a.dials + b.dials - before; more != 0 {
+			t.Errorf("the slow replicas were dialled %d more times", more)
+		}
+	})
+}
+
+func TestAVerdictComesWithTheNextAnswer(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
 		cli := c.client()
 		was := c.connected(cli)
-		next := c.named(cli.Watcher.(*watcher).r.endpoints[2].name)
-		c.update(verdict(was[0], next))
-		time.Sleep(2 * maxDriftDelay)
-		if next.dials != 0 || was[0].dials != 1 {
-			t.Errorf("the slow replicas were dialled %d and %d more times", next.dials, was[0].dials-1)
+		c.update(verdict(was[0]))
+		synctest.Wait()
+		put(t, cli, "k", "v")
+		if member, _ := put(t, cli, "k", "v"); member != was[1].id {
+			t.Errorf("answered by %d, want %d", member, was[1].id)
 		}
 	})
 }
@@ -101,11 +122,13 @@ func TestFrozenReplicasOldVerdictDoesNotCount(t *testing.T) {
 		cli := c.client(func(cfg *clientv3.Config, _ *options) { cfg.Endpoints = cfg.Endpoints[:2] })
 		a, b := c.replicas[0], c.replicas[1]
 		c.update(verdict(b))
+		time.Sleep(noticePeriod)
 		if c.home(cli) != a {
 			t.Fatal("home is the slow replica")
 		}
 		a.freeze()
 		b.update(verdict(a))
+		time.Sleep(noticePeriod)
 		if c.home(cli) != b {
 			t.Error("home is the frozen replica")
 		}
@@ -118,20 +141,20 @@ func TestHedgesHideAFrozenHomeAndThenLeaveIt(t *testing.T) {
 		put(t, cli, "k", "v")
 		was := c.connected(cli)
 		was[0].freeze()
-		for i := range 3 {
-			if c.home(cli) != was[0] {
-				t.Fatalf("moved after only %d late answers", i)
-			}
-			if member, took := put(t, cli, "k", "v"); member != was[1].id || took > 13*time.Millisecond {
-				t.Errorf("answered by %d in %v, want the standby in about 12 ms", member, took)
+		if member, took := put(t, cli, "k", "v"); member != was[1].id || took > 13*time.Millisecond {
+			t.Errorf("answered by %d in %v, want the standby in about 12 ms", member, took)
+		}
+		for range 3 {
+			if _, took := put(t, cli, "k", "v"); took != fakeLatency {
+				t.Errorf("a later write took %v", took)
 			}
 		}
 		if _, took := put(t, cli, "k", "v"); c.home(cli) != was[1] || took != fakeLatency {
 			t.Errorf("still at the frozen replica, and a write took %v", took)
 		}
 		was[0].thaw()
-		if time.Sleep(time.Second); c.revision() != 5 {
-			t.Errorf("5 writes made %d revisions", c.revision())
+		if time.Sleep(time.Second); c.revision() != 6 {
+			t.Errorf("6 writes made %d revisions", c.revision())
 		}
 	})
 }
@@ -142,12 +165,12 @@ func TestThirdReplicaRescuesWhenBothAreFrozen(t *testing.T) {
 		was := c.connected(cli)
 		was[0].freeze()
 		was[1].freeze()
-		for i, limit := range []time.Duration{65, 25, 25, 3} {
+		for i, limit := range []time.Duration{20, 3, 3, 3} {
 			if _, took := put(t, cli, "k", "v"); took > limit*time.Millisecond {
 				t.Errorf("write %d took %v, want at most %d ms", i, took, limit)
 			}
 		}
-		time.Sleep(2 * spareLifetime)
+		time.Sleep(2 * extraLifetime)
 		if now := c.connected(cli); slices.Contains(was, now[0]) || slices.Contains(was, now[1]) {
 			t.Error("still relying on a frozen replica")
 		}
@@ -199,7 +222,7 @@ func TestDialsAreRaced(t *testing.T) {
 		c.replicas[0].freeze()
 		c.replicas[1].freeze()
 		for range 30 {
-			if _, took := put(t, c.newClient(), "k", "v"); took > 2*raceDelay+fakeLatency {
+			if _, took := put(t, c.newClient(), "k", "v"); took > 2*urgentDialWait+fakeLatency {
 				t.Errorf("a new client's first write took %v", took)
 			}
 		}
@@ -221,10 +244,10 @@ func TestClientsDriftBackGradually(t *testing.T) {
 		c.update(verdict(sick))
 		time.Sleep(time.Second)
 		c.update(verdict())
-		if time.Sleep(minDriftDelay - 2*time.Second); atHome() != 0 {
+		if time.Sleep(extraLifetime - 2*time.Second); atHome() != 0 {
 			t.Errorf("%d clients rushed back", atHome())
 		}
-		if time.Sleep(maxDriftDelay); atHome() != len(movers) {
+		if time.Sleep(maxRebalanceDelay); atHome() != len(movers) {
 			t.Errorf("only %d of %d clients came back", atHome(), len(movers))
 		}
 		for _, cli := range movers {

@@ -30,7 +30,7 @@ const (
 
 var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 
-// A watch is one call of Watch. It has a goroutine, and a stream to itself on the home connection,
+// A watch is one call of Watch. It has a goroutine, and a stream to itself on one connection,
 // so a reader that stops holds up no other watch.
 type watch struct {
 	r              *router
@@ -196,7 +196,7 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 			w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: w.id, Credit: uint64(w.consumed)})
 			w.consumed = 0
 		}
-		return body, w.link.notice.Notice, next, err
+		return body, w.link.notice, next, err
 	}
 	if err == nil {
 		err = w.tend(now)
@@ -207,9 +207,8 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 	return nil, nil, w.probeAt, err
 }
 
-// tend keeps a stream open on the home connection, and its place fresh.
+// tend keeps a stream open on a suitable replica, and its place fresh.
 func (w *watch) tend(now time.Time) error {
-	home := w.r.home
 	switch {
 	case w.history.Differs(w.r.history):
 		return ErrHistoryChanged
@@ -220,12 +219,12 @@ func (w *watch) tend(now time.Time) error {
 	case w.ended != nil:
 		w.detach()
 		w.reopenAt = now.Add(jitter(reopenDelay))
-	case w.link != nil && w.link != home:
+	case w.link != nil && (w.link.closed || !w.r.policy.Suitable(w.link.endpoint.route)):
 		w.detach()
 	}
-	if w.link == nil && home != nil && home.grade < silent && !now.Before(w.reopenAt) {
+	if l := w.r.primary(); w.link == nil && l != nil && !now.Before(w.reopenAt) {
 		w.probeAt = now.Add(jitter(probeQuiet))
-		return w.attach(home)
+		return w.attach(l)
 	}
 	if now.Before(w.probeAt) {
 		return nil

@@ -104,14 +104,20 @@ func (r *Router[T]) Route(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	if slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool { return s.to.state <= best }) {
 		return r.hedge(c, now, allowed)
 	}
-	if best != Healthy && !r.urgent {
-		r.urgent, r.due = true, 0
-	}
+	r.Await()
 	to := r.pick(c, best, allowed)
 	if to == nil {
 		return nil, Never
 	}
 	return to, r.send(c, sentCopy[T]{to: to, at: now})
+}
+
+// Await records that a call is waiting, so that dials are not put off if no replica is healthy. Route does so
+// itself; this is for a call that the owner cannot send yet.
+func (r *Router[T]) Await() {
+	if r.Best() != Healthy && !r.urgent {
+		r.urgent, r.due = true, 0
+	}
 }
 
 // hedge is Route for a call that has a copy on one of the best endpoints.
@@ -123,7 +129,7 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 
 	// A replica acknowledges a hedge at once. If none has, waiting for the cluster is pointless.
 	unacknowledged := !slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool {
-		return s.to.state == Healthy && s.to.heardAt > last.at
+		return s.to.state == Healthy && s.to.heardAt >= last.at
 	})
 	acknowledgeBy := max(first.at+c.delay, last.at) + c.delay/2
 

@@ -119,7 +119,7 @@ func (r *Router[T]) wanted(now time.Duration) int {
 		needed = 0
 	}
 	heard := slices.ContainsFunc(r.connected, func(e *Endpoint[T]) bool {
-		return e.state == Healthy && e.heardAt > r.unansweredSince
+		return e.state == Healthy && e.heardAt >= r.unansweredSince
 	})
 	if r.unansweredSince != Never && !heard {
 		needed, r.urgent = max(needed, 1), true
@@ -179,7 +179,10 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 		return
 	}
 	if r.replaceAt == Never {
-		r.replaceAt = now + r.between(0, replaceSpread)
+		r.replaceAt = now
+		if r.config.Connections != All {
+			r.replaceAt += r.between(0, replaceSpread)
+		}
 	}
 	// If there are connections and all are bad, watches are waiting even if no call is.
 	urgent := r.urgent || healthy == 0 && len(r.connected) > 0

@@ -26,6 +26,10 @@ import (
 // Never is a time that does not come.
 const Never = time.Duration(math.MaxInt64)
 
+// All, as Config.Connections, holds a connection to every endpoint and puts off no dial. It is for relays, of
+// which there are few.
+const All = 1 << 16
+
 // Config sets up a Router.
 type Config struct {
 	// Connections is the least number to hold, if there are that many endpoints.
