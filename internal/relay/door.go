@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // doorBytes limits the unanswered calls. Of that, renewalBytes are for renewals only.
@@ -22,8 +23,9 @@ const (
 // A door holds the unanswered calls. A voter answers each that has been sent within its timeout, or
 // else its link fails.
 type door struct {
-	calls map[uint64]*call // by the ID of the request that is out
-	lanes [laneCount]lane
+	calls  map[uint64]*call // that have been sent, by ID
+	lookAt time.Duration    // when the first of them may need another copy, on the policy's clock
+	lanes  [laneCount]lane
 
 	request api.Request // scratch space
 
@@ -37,13 +39,15 @@ type door struct {
 func newDoor() door { return door{calls: map[uint64]*call{}, seed: maphash.MakeSeed()} }
 
 type call struct {
-	*service.Call // nil once answered
-	link          *link
-	takenAt       time.Time
-	lane          laneKind
-	isWrite       bool // known only of a command without an identity
-	slots         int  // of its lane's window, once it has been sent
-	mayRun        bool // an earlier copy got no answer
+	*service.Call          // nil once answered
+	id              uint64 // of all its copies; zero until it has its turn
+	route           routing.Call[*voter]
+	lookAt          time.Duration // when to route it again
+	takenAt         time.Time
+	lane            laneKind
+	isWrite, isRead bool // known only of a command without an identity
+	slots           int  // of its lane's window, once it has been sent
+	mayRun          bool // an earlier copy got no answer
 }
 
 func callBytes(c *service.Call) int64 { return int64(len(c.Command.Body) + overheadBytes) }
@@ -65,9 +69,11 @@ func (r *Relay) Submit(request *service.Call) {
 	}
 	command.Credential = r.credential(command.Credential)
 	c := &call{Call: request, lane: laneOf(command)}
-	if command.Session == 0 && command.Op != api.Op_OP_RANGE {
+	c.isRead = command.Op == api.Op_OP_RANGE
+	if command.Session == 0 && !c.isRead {
 		kind, err := store.Check(command.Op, command.Body)
 		c.isWrite = err == nil && kind == store.Write
+		c.isRead = err == nil && !c.isWrite && command.Op == api.Op_OP_TXN
 	}
 	room := r.roomFor(request)
 	if !room.Take(request.Holder(), callBytes(request)) {
@@ -102,32 +108,75 @@ func (d *door) sessionFor(credential []byte) uint64 {
 	return maphash.Bytes(d.seed, credential) | 1
 }
 
-// forward sends a copy of c, which has none out.
-func (r *Relay) forward(c *call) {
-	if r.chosen == nil || r.chosen.calls >= slotsAVoter[ordinaryLane] {
-		r.chosen = r.pick(func(l *link) int { return l.calls })
-	}
-	left := c.Timeout - r.now.Sub(c.takenAt)
-	switch {
-	case r.chosen == nil:
-		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
-		return
-	case c.Timeout == 0:
-		left = 0
-	case left <= 0:
-		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Refused})
-		return
-	}
+// begin sends a call whose turn has come.
+func (r *Relay) begin(c *call) {
 	r.lastID++
-	c.link, r.calls[r.lastID] = r.chosen, c
-	c.link.calls++
+	c.id, r.calls[r.lastID] = r.lastID, c
+	r.policy.Begin(&c.route, c.id, c.kind(), len(c.Command.Body))
+	r.forward(c)
+}
+
+// kind allows hedges only for what is cheap, and safe to send twice.
+func (c *call) kind() routing.Kind {
+	switch {
+	case c.lane == passwordLane || c.lane == largeReadLane:
+		return routing.Costly
+	case c.isRead:
+		return routing.Read
+	case c.Command.Session != 0:
+		return routing.Write
+	}
+	return routing.Costly
+}
+
+// routeCalls forwards the calls that were to be looked at by some time.
+func (r *Relay) routeCalls(by time.Duration) {
+	r.lookAt = routing.Never
+	for _, c := range r.calls {
+		if c.lookAt <= by {
+			r.forward(c)
+		} else {
+			r.lookAt = min(r.lookAt, c.lookAt)
+		}
+	}
+	r.lookAt = max(r.lookAt, r.clock()+lookSpacing)
+}
+
+// forward sends a copy of c if one is due. It refuses a call that has no copy out and can get none.
+func (r *Relay) forward(c *call) {
+	if c.route.Prune() {
+		c.mayRun = true
+	}
+	var to *route
+	var left time.Duration
+	if c.Timeout > 0 {
+		left = c.Timeout - r.now.Sub(c.takenAt)
+	}
+	inTime := c.Timeout == 0 || left > 0
+	c.lookAt = routing.Never
+	if inTime {
+		to, c.lookAt = r.policy.Route(&c.route, r.clock(), nil)
+	}
+	r.lookAt = min(r.lookAt, c.lookAt)
+	switch {
+	case to != nil:
+		r.send(c, to.Value.link, left)
+	case c.route.Copies() > 0:
+	case inTime:
+		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+	default:
+		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Refused})
+	}
+}
+
+func (r *Relay) send(c *call, out *link, left time.Duration) {
+	hedge := c.route.Copies() > 1
 	r.request = api.Request{
-		Id: r.lastID, Command: c.Command, Origin: uint32(c.Client), Repeat: c.Repeat || c.mayRun,
+		Id: c.id, Command: c.Command, Origin: uint32(c.Client), Hedge: hedge, Repeat: c.Repeat || c.mayRun || hedge,
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 	}
-	out := c.link
 	if c.lane == largeReadLane {
-		out = r.sideOf(c.link)
+		out = r.sideOf(out)
 	}
 	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {
 		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
@@ -135,18 +184,18 @@ func (r *Relay) forward(c *call) {
 	out.enqueue(api.Kind_KIND_REQUEST, &r.request)
 }
 
-func (r *Relay) withdraw(id uint64, c *call) {
-	delete(r.calls, id)
-	c.link.calls--
-}
-
 func (r *Relay) answered(l *link, a *api.Answer) {
 	l.applied = max(l.applied, a.Index)
+	outcome := routing.Final
+	if a.Outcome != api.Outcome_OUTCOME_FINAL {
+		outcome = routing.Retry
+	}
 	c := r.calls[a.Id]
-	if c == nil || c.link != l {
+	if c == nil || !c.route.Awaits(l.voter.route) {
+		r.policy.Answered(l.voter.route, a.Id, nil, outcome, r.clock())
 		return
 	}
-	r.withdraw(a.Id, c)
+	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
 	answer := service.Answer{Body: a.Body, Err: a.Failure.Err(), Index: a.Index, RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond}
 	switch a.Outcome {
 	case api.Outcome_OUTCOME_FINAL:
@@ -158,9 +207,19 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	if answer.Outcome != service.Final && errors.Is(answer.Err, api.ErrNotServing) && l.notice != nil {
 		// The voter is stopping, and its notice has yet to say so.
 		l.notice.Serving, c.mayRun = false, c.mayRun || answer.Outcome == service.Unknown
+		r.reportNotice(l)
 		r.reroute()
-		r.forward(c)
+		if c.Call != nil {
+			r.forward(c)
+		}
 		return
+	}
+	if c.route.Copies() > 0 {
+		if answer.Outcome != service.Final {
+			c.mayRun = c.mayRun || answer.Outcome == service.Unknown
+			return // The other copy may do better.
+		}
+		c.mayRun = c.mayRun || !c.isRead
 	}
 	r.learn(c.Call, answer)
 	r.answer(c, answer)
@@ -173,22 +232,8 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	}
 	request := c.Call
 	c.Call = nil
+	delete(r.calls, c.id)
 	r.lanes[c.lane].slots -= c.slots
 	r.roomFor(request).Release(request.Holder(), callBytes(request))
 	request.Done(a)
-}
-
-// moveCalls sends again what is waiting at a voter worth leaving.
-func (r *Relay) moveCalls() {
-	var stranded []*call
-	for id, c := range r.calls {
-		if r.worthLeaving(c.link) {
-			r.withdraw(id, c)
-			c.mayRun, stranded = true, append(stranded, c)
-		}
-	}
-	for _, c := range stranded {
-		r.chosen = nil
-		r.forward(c)
-	}
 }

@@ -91,7 +91,7 @@ func (f *feed) resumption() *pb.WatchCreateRequest {
 
 // open starts f at a voter.
 func (r *Relay) open(f *feed) {
-	l := r.pick(func(l *link) int { return l.feeds })
+	l := r.linkForFeed()
 	if l == nil {
 		f.end(api.ErrNotServing)
 		return
@@ -259,10 +259,10 @@ func (f *feed) finish(response []byte) {
 	}
 }
 
-// moveFeeds reopens elsewhere the feeds at a voter worth leaving.
+// moveFeeds reopens elsewhere the feeds at a voter that is no longer suitable.
 func (r *Relay) moveFeeds() {
 	for _, f := range slices.Collect(maps.Values(r.feeds)) {
-		if !r.worthLeaving(f.link) {
+		if r.suitable(f.link) {
 			continue
 		}
 		if f.shut(); f.create != nil {

@@ -25,7 +25,7 @@ const (
 // slotBytes of a request take one slot of a window, and so does the smallest.
 const slotBytes = 8 << 10
 
-// slotsAVoter is each lane's window, for each voter that is fit.
+// slotsAVoter is each lane's window, for each voter that is suitable.
 var slotsAVoter = [laneCount]int{ordinaryLane: 768, renewalLane: 224, passwordLane: 8, largeReadLane: 64}
 
 type lane struct {
@@ -50,7 +50,7 @@ func laneOf(c *api.Command) laneKind {
 func (r *Relay) dispatch() {
 	voters := 0
 	for _, v := range r.voters {
-		if v.link != nil && !r.worthLeaving(v.link) {
+		if r.suitable(v.link) {
 			voters++
 		}
 	}
@@ -63,7 +63,7 @@ func (r *Relay) dispatch() {
 			if c.Command.Session == 0 && c.isWrite {
 				r.lend(c)
 			}
-			r.forward(c)
+			r.begin(c)
 		}
 	}
 }

@@ -18,10 +18,17 @@ func linked(t *testing.T) (*Relay, *link) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &link{voter: r.voters[0], notice: &api.Notice{Serving: true, Leader: 1, AuthEnabled: true}}
-	r.voters[0].link = l
+	r.policy.Plan(0)
+	l := attach(r, r.voters[0], &api.Notice{Serving: true, Leader: 1, AuthEnabled: true})
 	r.reroute()
 	return r, l
+}
+
+// attach completes the dial that the policy has planned for v.
+func attach(r *Relay, v *voter, n *api.Notice) *link {
+	v.link = &link{voter: v, notice: n, cancel: func() {}}
+	r.reportNotice(v.link)
+	return v.link
 }
 
 func submit(r *Relay, party share.Party, command *api.Command) {
@@ -37,8 +44,8 @@ func TestOneClientCannotFillALink(t *testing.T) {
 	}
 	submit(r, 11, &api.Command{Op: api.Op_OP_AUTHENTICATE})
 	submit(r, 11, &api.Command{Op: api.Op_OP_RANGE})
-	if want := slotsAVoter[passwordLane] + 1; l.calls != want {
-		t.Fatalf("%d calls are on the link; want a window of logins and the read, %d", l.calls, want)
+	if want := slotsAVoter[passwordLane] + 1; len(r.calls) != want {
+		t.Fatalf("%d calls are on the link; want a window of logins and the read, %d", len(r.calls), want)
 	}
 	for id := range uint64(2) {
 		r.answered(l, &api.Answer{Id: id + 1, Failure: api.NewFailure(rpctypes.ErrGRPCAuthFailed)})

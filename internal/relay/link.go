@@ -25,7 +25,7 @@ type voter struct {
 	url, address string
 	tls          *tls.Config // nil for plain text
 	link         *link       // nil between attempts
-	redialAt     time.Time
+	route        *route
 	failing      bool
 	history      api.History // that it was last heard serving
 }
@@ -57,18 +57,16 @@ type link struct {
 	ctx    context.Context // ends with the link
 	cancel context.CancelFunc
 	outbox *queue.Queue[[]byte]
-	heard  atomic.Bool // since the loop last looked
-	main   *link       // nil unless this is its side link
+	heard  atomic.Int64 // when bytes last arrived, on the policy's clock
+	main   *link        // nil unless this is its side link
 
 	// The loop's.
-	side         *link // see sideOf
-	closed       bool
-	notice       *api.Notice // nil until the first
-	applied      uint64
-	heardAt      time.Time
-	grade        grade
-	calls, feeds int
-	out          []byte // frames of this pass of the loop
+	side    *link // see sideOf
+	closed  bool
+	notice  *api.Notice // nil until the first
+	applied uint64
+	feeds   int
+	out     []byte // frames of this pass of the loop
 }
 
 func (l *link) enqueue(kind api.Kind, m api.Message) {
@@ -89,8 +87,8 @@ func (r *Relay) sideOf(l *link) *link {
 
 func (r *Relay) connect(ctx context.Context, v *voter) *link {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &link{voter: v, ctx: ctx, cancel: cancel, outbox: queue.New[[]byte](unsentBytes), grade: unusable}
-	l.heardAt = r.now
+	l := &link{voter: v, ctx: ctx, cancel: cancel, outbox: queue.New[[]byte](unsentBytes)}
+	l.heard.Store(int64(r.clock()))
 	r.running.Go(func() {
 		err := r.converse(ctx, l)
 		r.inbox.Force(event{do: func() { r.fail(l, err) }})
@@ -116,7 +114,7 @@ func (r *Relay) converse(ctx context.Context, l *link) error {
 		defer l.cancel()
 		l.write(ctx, conn)
 	})
-	for frames := api.NewFrameReader(listener{conn, &l.heard}, api.MaxServerFrameBytes); ; {
+	for frames := api.NewFrameReader(listener{conn, r.epoch, &l.heard}, api.MaxServerFrameBytes); ; {
 		kind, message, err := frames.Next()
 		if err != nil {
 			return err
@@ -130,21 +128,17 @@ func (r *Relay) converse(ctx context.Context, l *link) error {
 // A listener notes signs of life by bytes, so that one long frame does not pass for silence.
 type listener struct {
 	io.Reader
-	heard *atomic.Bool
+	epoch time.Time
+	heard *atomic.Int64
 }
 
 func (l listener) Read(p []byte) (int, error) {
-	defer l.heard.Store(true)
-	return l.Reader.Read(p)
+	n, err := l.Reader.Read(p)
+	l.heard.Store(int64(time.Since(l.epoch)))
+	return n, err
 }
 
-// silent reports whether l or its side link has been quiet for too long.
-func (l *link) silent(now time.Time) bool {
-	if l.heard.Swap(false) {
-		l.heardAt = now
-	}
-	return now.Sub(l.heardAt) > silentAfter || l.side != nil && l.side.silent(now)
-}
+func (l *link) lastHeard() time.Duration { return time.Duration(l.heard.Load()) }
 
 // flush hands what is queued to the writers, and reports whether they had room.
 func (l *link) flush() bool {

@@ -3,8 +3,8 @@
 // and a second for reads of many keys.
 //
 // A command keeps its client's identity and credential, so it is checked and run once by the voters,
-// just as if it had come directly. Nothing is cached. Each command goes to the healthy voter with
-// the fewest unanswered, and is sent again elsewhere if that one is judged slow or is lost.
+// just as if it had come directly. Nothing is cached. Package routing says which voter gets each
+// command, and when another gets a copy.
 //
 // One goroutine, the loop, owns all the state. Each link has two more, to read and to write.
 package relay
@@ -27,6 +27,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 const (
@@ -36,7 +37,9 @@ const (
 	// overheadBytes is about what an event or a call costs in memory beyond its body.
 	overheadBytes = 256
 	tickEvery     = 100 * time.Millisecond
-	refusalRest   = 100 * time.Millisecond
+	// lookSpacing is the least time between two passes over the unanswered calls.
+	lookSpacing = time.Millisecond
+	refusalRest = 100 * time.Millisecond
 )
 
 // Config says where the voters are.
@@ -57,6 +60,7 @@ type Relay struct {
 	room, renewalRoom *share.Limit
 
 	// The loop's.
+	ctx    context.Context // of Run, from which the links' contexts descend
 	now    time.Time
 	lastID uint64 // of requests and streams
 	routes
@@ -88,12 +92,14 @@ func New(cfg Config) (*Relay, error) {
 	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
 	}
+	r.epoch = time.Now()
+	r.now = r.epoch
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	r.policy = routing.New[*voter](routing.Config{Connections: routing.All, DialTimeout: dialTimeout}, random)
 	for _, url := range cfg.Endpoints {
-		v, err := newVoter(url, cfg.TLS)
-		if err != nil {
+		if err := r.addVoter(url); err != nil {
 			return nil, err
 		}
-		r.voters = append(r.voters, v)
 	}
 	r.publish()
 	return r, nil
@@ -103,26 +109,35 @@ func New(cfg Config) (*Relay, error) {
 func (r *Relay) Run(ctx context.Context) {
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	r.now = time.Now()
-	r.tendLinks(ctx)
+	timer, timerAt := time.NewTimer(0), time.Duration(0)
+	defer timer.Stop()
+	r.ctx = ctx
 	var events []event
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
 			r.now = time.Now()
-			r.tendLinks(ctx)
+			r.tendSideLinks()
 			r.tendFeeds()
 			r.expireWaiting()
+		case <-timer.C:
+			// Answers that are waiting make hedges needless.
+			events, timerAt = r.handle(events), routing.Never
 		case <-r.inbox.Ready():
 			events = r.handle(events)
 		}
+		r.followPolicy()
 		r.dispatch()
 		r.flush()
+		if due := min(r.policy.Due(), r.lookAt); due < timerAt {
+			timerAt = due
+			timer.Reset(due - r.clock())
+		}
 	}
 	r.inbox.Close()
 	for _, v := range r.voters {
-		r.drop(v, nil)
+		r.removeVoter(v)
 	}
 	r.reroute()
 	r.handle(events)
@@ -130,8 +145,19 @@ func (r *Relay) Run(ctx context.Context) {
 	r.running.Wait()
 }
 
+// followPolicy does whatever routing has fallen due.
+func (r *Relay) followPolicy() {
+	if r.clock() >= r.lookAt {
+		r.reportHeard()
+		r.routeCalls(r.clock())
+	}
+	if r.clock() >= r.policy.Due() {
+		r.reroute()
+	}
+}
+
 func (r *Relay) handle(events []event) []event {
-	r.now, r.chosen = time.Now(), nil
+	r.now = time.Now()
 	events = r.inbox.Take(events)
 	for _, e := range events {
 		switch {

@@ -1,19 +1,19 @@
 package relay
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 const (
-	// A voter sends a notice every second, so a link that has been quiet for this long is dead.
-	silentAfter = 2500 * time.Millisecond
-	redialDelay = 250 * time.Millisecond
+	dialTimeout = 2500 * time.Millisecond
+	// A voter sends a notice every second, so a side link that has been quiet for this long is dead.
+	sideSilentAfter = 2500 * time.Millisecond
 )
 
 var (
@@ -22,35 +22,42 @@ var (
 	errNotReading   = errors.New("the replica has stopped reading")
 )
 
-// A grade is how good a link looks. Lower is better.
-type grade uint8
+// A route is the routing package's view of a voter.
+type route = routing.Endpoint[*voter]
 
-const (
-	fit      grade = iota
-	cutOff         // it knows of no leader, which is the better place to wait for an election
-	slow           // by the cluster's verdict
-	unusable       // not connected, or not serving
-)
-
-// routes is the part of a relay that decides where things go.
+// routes is the part of a relay that holds the links. Package routing decides what goes where.
 type routes struct {
 	voters    []*voter // those configured, and then those found
 	directory api.Directory
 	history   api.History // zero until a voter has been heard serving
 	ledAt     time.Time   // when a voter of that history last knew a leader
-	best      grade       // of any link
-	moved     bool        // some link's grade has changed since calls and watches were last moved
-	chosen    *link       // for the calls of this pass of the loop, which then share a packet
-	turn      int
+	policy    *routing.Router[*voter]
+	epoch     time.Time // of the policy's clock
 }
 
-// tendLinks dials the voters that have no link, and gives up on silent ones.
-func (r *Relay) tendLinks(ctx context.Context) {
+// clock returns the time of this pass of the loop, on the policy's clock.
+func (r *Relay) clock() time.Duration { return r.now.Sub(r.epoch) }
+
+func (r *Relay) addVoter(url string) error {
+	v, err := newVoter(url, r.cfg.TLS)
+	if err != nil {
+		return err
+	}
+	v.route = r.policy.Add(v)
+	r.voters = append(r.voters, v)
+	return nil
+}
+
+func (r *Relay) removeVoter(v *voter) {
+	r.policy.Remove(v.route)
+	r.drop(v, nil)
+}
+
+// tendSideLinks gives up on the voters whose side links are silent.
+func (r *Relay) tendSideLinks() {
 	for _, v := range r.voters {
-		if v.link == nil && !r.now.Before(v.redialAt) {
-			v.link = r.connect(ctx, v)
-		} else if v.link != nil && v.link.silent(r.now) {
-			r.fail(v.link, errSilent)
+		if l := v.link; l != nil && l.side != nil && r.clock()-l.side.lastHeard() > sideSilentAfter {
+			r.fail(l, errSilent)
 		}
 	}
 }
@@ -67,19 +74,19 @@ func (r *Relay) flush() {
 
 func (r *Relay) fail(l *link, err error) {
 	if !l.closed {
+		r.policy.Lost(l.voter.route, r.clock())
 		r.drop(l.voter, err)
 		r.reroute()
 	}
 }
 
-// drop closes v's link. The next reroute moves what was using it.
+// drop closes v's link, which the policy knows to be gone. The next reroute moves what was using it.
 func (r *Relay) drop(v *voter, why error) {
 	if l := v.link; l != nil {
 		if l.cancel(); l.side != nil {
 			l.side.closed = true
 		}
-		l.closed, l.grade, l.out, v.link, v.redialAt = true, unusable, nil, nil, r.now.Add(redialDelay)
-		r.moved = true
+		l.closed, l.out, v.link = true, nil, nil
 	}
 	if why != nil && !v.failing {
 		v.failing = true
@@ -107,11 +114,19 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 		n.Members = l.notice.GetMembers()
 	}
 	l.notice, l.applied, l.voter.failing = n, n.Applied, false
+	r.reportNotice(l)
 	if r.directory.Hear(r.cfg.Endpoints, n) {
 		r.followDirectory()
 	}
 	r.reroute()
 	return nil
+}
+
+func (r *Relay) reportNotice(l *link) {
+	n := l.notice
+	r.policy.Noticed(l.voter.route, routing.Notice{
+		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
+	}, r.clock())
 }
 
 // meetStranger returns the reason to leave a voter of another history, which has a leader. If that has
@@ -133,8 +148,12 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	}
 	r.cfg.Log.Warn("the endpoints now have another history; serving that",
 		"was", r.history.String(), "now", history.String())
-	for _, each := range r.voters {
-		r.drop(each, nil)
+	for _, configured := range r.voters[:len(r.cfg.Endpoints)] {
+		r.policy.Reset(configured.route)
+		r.drop(configured, nil)
+	}
+	for _, found := range r.voters[len(r.cfg.Endpoints):] {
+		r.removeVoter(found)
 	}
 	r.voters, r.directory = r.voters[:len(r.cfg.Endpoints)], api.Directory{}
 	r.history, r.ledAt = history, r.now
@@ -142,87 +161,87 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	return nil
 }
 
-// mayKnowLeader is asked of every voter, since one that is cut off has a better grade than a slow one.
 func mayKnowLeader(v *voter) bool {
-	return v.link != nil && (v.link.grade == fit || v.link.grade == slow)
+	return v.route.State() < routing.Silent && v.link.notice.Leader != 0
 }
 
 func (r *Relay) followDirectory() {
 	r.voters = slices.DeleteFunc(r.voters, func(v *voter) bool {
 		gone := !slices.Contains(r.cfg.Endpoints, v.url) && !slices.Contains(r.directory.Found, v.url)
 		if gone {
-			r.drop(v, nil)
+			r.removeVoter(v)
 		}
 		return gone
 	})
 	for _, url := range r.directory.Found {
-		if v, err := newVoter(url, r.cfg.TLS); err == nil && !slices.ContainsFunc(r.voters, func(v *voter) bool { return v.url == url }) {
-			r.voters = append(r.voters, v)
+		if !slices.ContainsFunc(r.voters, func(v *voter) bool { return v.url == url }) {
+			_ = r.addVoter(url) // A member with a malformed URL cannot be used.
 		}
 	}
 }
 
-// reroute grades the links afresh, and moves calls and watches off all but the best.
+// reroute carries out the policy's plan, and moves the calls and watches that it affects.
 func (r *Relay) reroute() {
-	r.best, r.chosen = unusable, nil
-	for _, v := range r.voters {
-		if l := v.link; l != nil {
-			grade := r.gradeLink(l)
-			r.moved = r.moved || grade != l.grade
-			l.grade, r.best = grade, min(r.best, grade)
-		}
+	r.reportHeard()
+	plan := r.policy.Plan(r.clock())
+	for _, e := range plan.Expired {
+		r.drop(e.Value, errSilent)
 	}
-	if r.moved {
-		r.moved = false
-		r.moveCalls()
+	for _, e := range plan.Close {
+		r.drop(e.Value, nil)
+	}
+	for _, e := range plan.Dial {
+		e.Value.link = r.connect(r.ctx, e.Value)
+	}
+	if plan.RouteCalls {
+		r.routeCalls(routing.Never)
+	}
+	if plan.CheckWatches {
 		r.moveFeeds()
 	}
 	r.publish()
 }
 
-// gradeLink believes a verdict that two voters report, or one if it has no more. A slow voter's
-// own news is old, and this way it cannot turn the relay from a healthy one.
-func (r *Relay) gradeLink(l *link) grade {
-	if !l.notice.GetServing() {
-		return unusable
-	}
-	witnesses, accusers := 0, 0
+func (r *Relay) reportHeard() {
 	for _, v := range r.voters {
-		if v.link != nil && v.link.notice != nil {
-			if witnesses++; slices.Contains(v.link.notice.Slow, l.notice.MemberId) {
-				accusers++
-			}
+		if v.link != nil {
+			r.policy.Heard(v.route, v.link.lastHeard())
 		}
 	}
-	switch {
-	case accusers >= min(2, witnesses):
-		return slow
-	case l.notice.Leader == 0:
-		return cutOff
-	}
-	return fit
 }
 
-// worthLeaving reports whether what is on l should move.
-func (r *Relay) worthLeaving(l *link) bool { return l.grade == unusable || l.grade > r.best }
+// suitable reports whether l is open, and among the best links.
+func (r *Relay) suitable(l *link) bool {
+	return l != nil && !l.closed && r.policy.Suitable(l.voter.route)
+}
 
-// pick returns the least loaded of the best links, or nil if none is usable.
-func (r *Relay) pick(load func(*link) int) (best *link) {
-	r.turn++
-	for i := range r.voters {
-		l := r.voters[(r.turn+i)%len(r.voters)].link
-		if l != nil && !r.worthLeaving(l) && (best == nil || load(l) < load(best)) {
+// linkForFeed returns the suitable link with the fewest feeds, or nil.
+func (r *Relay) linkForFeed() (best *link) {
+	for _, v := range r.voters {
+		if l := v.link; r.suitable(l) && (best == nil || l.feeds < best.feeds) {
 			best = l
 		}
 	}
 	return best
 }
 
+// bestInformed returns a suitable link that knows a leader if any does, and has applied the most, or nil.
 func (r *Relay) bestInformed() (best *link) {
 	for _, v := range r.voters {
-		if l := v.link; l != nil && !r.worthLeaving(l) && (best == nil || l.applied > best.applied) {
+		l := v.link
+		if !r.suitable(l) {
+			continue
+		}
+		if best == nil || l.betterInformed(best) {
 			best = l
 		}
 	}
 	return best
+}
+
+func (l *link) betterInformed(other *link) bool {
+	if led := l.notice.Leader != 0; led != (other.notice.Leader != 0) {
+		return led
+	}
+	return l.applied > other.applied
 }

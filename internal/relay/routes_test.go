@@ -1,8 +1,8 @@
 package relay
 
 import (
+	"context"
 	"log/slog"
-	"slices"
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -10,27 +10,51 @@ import (
 
 var own, other = api.History{Cluster: 1}, api.History{Cluster: 2}
 
+// What the voters of the relay's own cluster may be saying. Member 9 is the slow one.
+var (
+	fit      = &api.Notice{MemberId: 8, Serving: true, Leader: 1}
+	slow     = &api.Notice{MemberId: 9, Serving: true, Leader: 1, Slow: []uint64{9}}
+	cutOff   = &api.Notice{MemberId: 7, Serving: true}
+	unusable = &api.Notice{MemberId: 6}
+)
+
+// unlinked returns a relay whose dials all fail, and which has found some voters beside its endpoints.
+func unlinked(t *testing.T, endpoints []string, found int) *Relay {
+	r, err := New(Config{Endpoints: endpoints, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	r.ctx, r.history, r.ledAt = ctx, own, r.now
+	for range found {
+		if err := r.addVoter("found:1"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.policy.Plan(0)
+	return r
+}
+
 func TestARelayLeavesItsClusterOnlyForAMajorityAndWithoutALeader(t *testing.T) {
 	for name, c := range map[string]struct {
 		strangers int
-		links     []grade // to its own cluster
+		links     []*api.Notice // to its own cluster
 		want      api.History
 	}{
-		"half of the endpoints":        {2, []grade{unusable}, own},
-		"its own has a leader":         {3, []grade{fit}, own},
-		"its own is slow":              {3, []grade{slow}, own},
-		"one is slow, and one cut off": {3, []grade{cutOff, slow}, own},
-		"its own has no leader":        {3, []grade{cutOff}, other},
-		"its own is gone":              {3, []grade{unusable}, other},
+		"half of the endpoints":        {2, []*api.Notice{unusable}, own},
+		"its own has a leader":         {3, []*api.Notice{fit}, own},
+		"its own is slow":              {3, []*api.Notice{slow}, own},
+		"one is slow, and one cut off": {3, []*api.Notice{cutOff, slow}, own},
+		"its own has no leader":        {3, []*api.Notice{cutOff}, other},
+		"its own is gone":              {3, []*api.Notice{unusable}, other},
 	} {
-		r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1", "d:1"}, Log: slog.New(slog.DiscardHandler)})
-		if err != nil {
-			t.Fatal(err)
+		r := unlinked(t, []string{"a:1", "b:1", "c:1", "d:1"}, len(c.links))
+		for i, n := range c.links {
+			attach(r, r.voters[4+i], n)
 		}
-		r.history, r.best = own, slices.Min(c.links)
-		for _, g := range c.links {
-			r.voters = append(r.voters, &voter{link: &link{grade: g, cancel: func() {}}})
-		}
+		r.policy.Plan(0)
+		var err error
 		for _, v := range r.voters[:c.strangers] {
 			err = r.meetStranger(v, other)
 		}
@@ -45,11 +69,7 @@ func TestOnlyConfiguredEndpointsInOneClusterMoveARelay(t *testing.T) {
 		"they are in different clusters": {2, 3, 4, 0, 0},
 		"the others were only found":     {2, 0, 0, 2, 2},
 	} {
-		r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, Log: slog.New(slog.DiscardHandler)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		r.history, r.best, r.voters = own, unusable, append(r.voters, new(voter), new(voter))
+		r := unlinked(t, []string{"a:1", "b:1", "c:1"}, 2)
 		for i, v := range r.voters {
 			if clusters[i] != 0 && r.meetStranger(v, api.History{Cluster: clusters[i]}) == nil {
 				t.Errorf("%s: voter %d moved it to %v", name, i, r.history)
@@ -59,11 +79,9 @@ func TestOnlyConfiguredEndpointsInOneClusterMoveARelay(t *testing.T) {
 }
 
 func TestOneConfiguredEndpointWithALeaderKeepsARelay(t *testing.T) {
-	r, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, Log: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	r.history, r.best, r.voters[2].link = own, fit, &link{grade: fit, cancel: func() {}}
+	r := unlinked(t, []string{"a:1", "b:1", "c:1"}, 0)
+	attach(r, r.voters[2], fit)
+	r.policy.Plan(0)
 	for i, v := range r.voters[:2] {
 		if r.meetStranger(v, other) == nil {
 			t.Errorf("voter %d moved it to %v", i, r.history)
