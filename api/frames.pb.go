@@ -378,8 +378,9 @@ func (x *Failure) GetMessage() string {
 	return ""
 }
 
-// A Notice tells a client where it stands. It is sent on connecting, at once when the leader,
-// the term, serving or a verdict changes, and otherwise about once a second.
+// A Notice tells a client where it stands. It is sent on connecting, at once when serving, having a
+// leader, the history or the members change, ahead of the next frame when a verdict changes, and otherwise about
+// once a second.
 type Notice struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -389,7 +390,7 @@ type Notice struct {
 	Applied   uint64                 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Serving   bool                   `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
 	Waiting   string                 `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the replica is not serving, or has no leader
-	// The members that the cluster has judged slow.
+	// The members that the cluster has judged slow, unless they are half of the voters or more.
 	Slow []uint64 `protobuf:"fixed64,8,rep,packed,name=slow,proto3" json:"slow,omitempty"`
 	// Left out unless the members or their URLs changed since the last notice.
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`

@@ -60,6 +60,7 @@ type conn struct {
 	unsentBytes      int // in queue, or with the writer
 	// Only the newest notice matters, so notices replace each other instead of queueing.
 	fullNotice, briefNotice []byte
+	verdictChanges          uint64 // the server's, when it last added a hint
 	streams                 map[uint64]*stream
 	stalled                 map[*stream]struct{} // streams waiting for congestion to end
 }
@@ -296,10 +297,10 @@ func (c *conn) submit(message []byte, w waiting) error {
 	c.mu.Lock()
 	c.calls++
 	c.callBytes += call.bytes
-	c.mu.Unlock()
-	if notice := c.server.latest.Load(); c.request.Hedge && notice != nil {
-		c.notify(*notice, false)
+	if c.request.Hedge {
+		c.acknowledge()
 	}
+	c.mu.Unlock()
 	c.server.backend.Submit(&call.Call)
 	return nil
 }

@@ -38,8 +38,11 @@ func (s *Server) announce() {
 	}
 }
 
-// broadcast sends the current status to everyone if it gives clients a reason to move, and
+// broadcast sends the current status to everyone if it changes whether this replica can serve them, and
 // otherwise to those whose turn it is. It returns the channel that reports the next change.
+//
+// A verdict is only a hint, and is not worth a packet to every client at the moment when the cluster has least
+// to spare. A connection learns of it with the next frame that it is sent anyway; see addHint.
 func (s *Server) broadcast(turn int) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -47,11 +50,15 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 	before, audience := s.announced, s.turns[turn:turn+1]
 	withMembers := before == nil || !slices.EqualFunc(before.Members, status.Members, sameAddress)
 	if withMembers || before.Serving != status.Serving || (before.Leader == 0) != (status.Leader == 0) ||
-		before.HistoryID != status.HistoryID || !slices.EqualFunc(before.Members, status.Members, equallySlow) {
+		before.HistoryID != status.HistoryID {
 		audience, s.announced = s.turns[:], status
 	}
 	frame := noticeFrame(status, withMembers)
 	s.latest.Store(&frame)
+	if slow := slowMembers(status); !slices.Equal(slow, s.slow) {
+		s.slow = slow
+		s.verdictChanges.Add(1)
+	}
 	for _, conns := range audience {
 		for c := range conns {
 			c.notify(frame, withMembers)
@@ -61,8 +68,7 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 }
 
 // statusForClients is the backend's status, but with the last leader for the first electionTime
-// without one. New connections need that most: the verdict that starts an election also sends
-// clients looking for a better replica. The caller holds s.mu.
+// without one. The caller holds s.mu.
 func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
 	status, changed := s.backend.Status()
 	if status.Leader != 0 {
@@ -78,17 +84,48 @@ func sameAddress(a, b service.Member) bool {
 	return a.ID == b.ID && a.Name == b.Name && a.Learner == b.Learner && slices.Equal(a.ClientURLs, b.ClientURLs)
 }
 
-func equallySlow(a, b service.Member) bool { return (a.Slow == "") == (b.Slow == "") }
+// slowMembers returns the verdicts that clients should act on. If they cover half of the voters there are none,
+// since every command needs one of those anyway, and the rest would get all the clients.
+func slowMembers(s *service.Status) []uint64 {
+	var slow []uint64
+	voters := 0
+	for _, m := range s.Members {
+		if !m.Learner {
+			voters++
+		}
+		if m.Slow != "" {
+			slow = append(slow, m.ID)
+		}
+	}
+	if 2*len(slow) >= voters {
+		return nil
+	}
+	return slow
+}
+
+// addHint has the newest notice sent ahead of the queue, if the verdicts have changed since c's last hint.
+// It needs c.mu.
+func (c *conn) addHint() {
+	if changes := c.server.verdictChanges.Load(); changes != c.verdictChanges {
+		c.briefNotice, c.verdictChanges = *c.server.latest.Load(), changes
+	}
+}
+
+// acknowledge tells a client at once that its hedge has reached a replica that is running. It needs c.mu.
+func (c *conn) acknowledge() {
+	if notice := c.server.latest.Load(); notice != nil {
+		c.briefNotice = *notice
+		c.wakeWriter(prompt)
+	}
+}
 
 func noticeFrame(s *service.Status, withMembers bool) []byte {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
 		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
+		Slow: slowMembers(s),
 	}
 	for _, m := range s.Members {
-		if m.Slow != "" {
-			n.Slow = append(n.Slow, m.ID)
-		}
 		if withMembers {
 			n.Members = append(n.Members, wireMember(m))
 		}

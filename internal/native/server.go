@@ -68,8 +68,9 @@ type Server struct {
 	allowances                     allowances
 	unsentRoom, frameRoom, streams *share.Limit
 
-	unsentBytes atomic.Int64           // over all connections
-	latest      atomic.Pointer[[]byte] // the newest notice
+	unsentBytes    atomic.Int64           // over all connections
+	latest         atomic.Pointer[[]byte] // the newest notice
+	verdictChanges atomic.Uint64          // raised after latest has the change
 
 	mu        sync.Mutex
 	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
@@ -77,6 +78,7 @@ type Server struct {
 	accepted  int
 	ledAt     time.Time       // when a leader was last known
 	announced *service.Status // the last that went to every connection
+	slow      []uint64        // the verdicts in latest
 }
 
 // NewServer returns a server for b. It must be closed.
@@ -134,6 +136,7 @@ func (s *Server) add(c *conn) bool {
 	s.running.Add(1)
 	s.accepted++
 	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
+	c.verdictChanges = s.verdictChanges.Load()
 	c.identify(c.caller.Credential(nil))
 	s.turns[c.turn][c] = struct{}{}
 	status, _ := s.statusForClients()

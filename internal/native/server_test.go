@@ -193,14 +193,47 @@ func TestNotices(t *testing.T) {
 		}
 		start = time.Now()
 		slow := service.Member{ID: 1, Name: "a", Slow: "disk", Evidence: "300 ms"}
-		become(slow)
-		if n := p.notice(); !slices.Equal(n.Slow, []uint64{1}) || len(n.Members) != 0 || time.Since(start) != 0 {
-			r.Errorf("after a verdict: %v after %v", n, time.Since(start))
-		}
 		slow.ClientURLs = []string{"http://a"}
 		become(slow)
 		if n := p.notice(); len(n.Members) != 1 || n.Members[0].Evidence != "300 ms" || time.Since(start) != 0 {
 			r.Errorf("after a new address: %v after %v", n, time.Since(start))
+		}
+	})
+}
+
+func TestAVerdictWaitsForAFrameThatIsSentAnyway(t *testing.T) {
+	simulate(t, func(r rig) {
+		judge := func(verdicts ...string) {
+			r.mu.Lock()
+			r.status.Members = nil
+			for i, verdict := range verdicts {
+				r.status.Members = append(r.status.Members, service.Member{ID: uint64(i + 1), Slow: verdict})
+			}
+			close(r.changed)
+			r.changed = make(chan struct{})
+			r.mu.Unlock()
+			synctest.Wait()
+		}
+		judge("", "", "")
+		busy, idle := r.connect(), r.connect()
+		busy.notice()
+		idle.notice()
+		busy.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Id: 7, Command: &api.Command{}}))
+
+		start := time.Now()
+		judge("", "disk", "")
+		r.calls[0].Done(service.Answer{})
+		if n := busy.notice(); !slices.Equal(n.Slow, []uint64{2}) || time.Since(start) != 0 {
+			r.Errorf("with an answer: %v after %v", n, time.Since(start))
+		}
+		busy.answer()
+		if n := idle.notice(); !slices.Equal(n.Slow, []uint64{2}) || time.Since(start) == 0 {
+			r.Errorf("to an idle client: %v after %v, want it in its turn", n, time.Since(start))
+		}
+
+		judge("cpu", "disk", "")
+		if n := idle.notice(); len(n.Slow) != 0 {
+			r.Errorf("verdicts on a majority were passed on: %v", n)
 		}
 	})
 }

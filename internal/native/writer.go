@@ -43,6 +43,7 @@ func (c *conn) enqueue(o outgoing) {
 	}
 	c.queue = append(c.queue, o)
 	c.addUnsent(o.cost())
+	c.addHint()
 	if o.kind == api.Kind_KIND_WATCH_DATA {
 		c.wakeWriter(background)
 	} else {
