@@ -65,6 +65,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [scripted-tests](scripted-tests.md): each guard around Raft has a script that fails without it, and writing them found a lost write.
 - [http2-limits](http2-limits.md): the HTTP/2 server passes all of h2spec, and charges what a call holds to its caller.
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
+- [simulated-load](simulated-load.md): with processors and links of limited capacity, the simulator shows a fault at peak and a noisy machine.
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
 - [baseline](baseline.md): the runs against which later versions are measured.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
