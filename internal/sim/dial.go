@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 const (
@@ -17,8 +18,10 @@ const (
 	clientTimeout = 200 * time.Millisecond
 	// frameBytes is what the native protocol adds to a body, and noticeBytes the size of a notice.
 	frameBytes  = 40
-	noticeBytes = 300
+	noticeBytes = 60
 	noticeEvery = time.Second
+	// electionTime is how long a server hides the lack of a leader from its clients.
+	electionTime = 200 * time.Millisecond
 	// backlogBytes is how much a server lets wait for its loop, renewals aside.
 	backlogBytes = 32 << 20
 	// backlogRest is how long a client is asked to stay away when that is full.
@@ -30,8 +33,11 @@ const (
 type Connection struct {
 	machine  *Machine
 	up, down *nic.Conn
-	notice   func(*service.Status)
+	notice   func(routing.Notice)
 	closed   bool
+
+	turn           time.Duration // its offset for periodic notices
+	verdictChanges int           // the machine's, as of its last notice
 }
 
 // A task is a call that waits for the loop.
@@ -40,23 +46,25 @@ type task struct {
 	bytes int
 }
 
-// Dial connects a client, whose own machine has no limits. Unless notice is nil, it gets the replica's
-// status at once, every second, and whenever the status changes in a way that clients act on.
-func (m *Machine) Dial(notice func(*service.Status)) *Connection {
+// Dial connects a client, whose own machine has no limits. It gets a notice after the handshake,
+// and from then on as a native client does.
+func (m *Machine) Dial(notice func(routing.Notice)) *Connection {
 	r, card := m.c.rack, new(nic.Card)
 	options := nic.Options{MinTimeout: clientTimeout, Weight: r.Scale}
 	conn := &Connection{
-		machine: m, notice: notice,
+		machine: m, notice: notice, turn: m.c.upTo(noticeEvery),
 		up: r.network.Connect(card, m.Card, options), down: r.network.Connect(m.Card, card, options),
 	}
-	if notice != nil {
+	accept := func() {
 		m.threads.clients = append(m.threads.clients, conn)
-		conn.up.Send(frameBytes, func() { conn.sendNotice(m.Status()) })
+		conn.sendNotice()
 	}
+	greet := func() { conn.up.Send(frameBytes, func() { m.threads.clientsIn.Do(r.scaled(1, acceptWork), accept) }) }
+	conn.up.Send(1, func() { conn.down.Send(1, greet) })
 	return conn
 }
 
-// Close ends the notices. Calls that were made are still answered.
+// Close ends the notices and the answers. Calls that were made still run.
 func (conn *Connection) Close() { conn.closed = true }
 
 // work is what a frame costs the machine to read or write.
@@ -65,14 +73,12 @@ func (conn *Connection) work(bytes int) time.Duration {
 }
 
 // Call sends a call, whose Done is called when the answer has come back. A machine that is down
-// refuses it, and one whose process ends never answers.
-func (conn *Connection) Call(call service.Call) {
+// refuses it, and one whose process ends never answers. A hedge is acknowledged with a notice.
+func (conn *Connection) Call(call service.Call, hedge bool) {
 	m, done := conn.machine, call.Done
 	bytes := frameBytes + len(call.Command.Body)
 	reply := func(a service.Answer) output {
-		size := frameBytes + len(a.Body)
-		write := func() { conn.down.Send(size, func() { done(a) }) }
-		return output{m.threads.clientsOut, conn.work(size), write}
+		return output{m.threads.clientsOut, conn.work(frameBytes + len(a.Body)), func() { conn.writeAnswer(a, done) }}
 	}
 	refuse := func(a service.Answer) {
 		o := reply(a)
@@ -80,6 +86,9 @@ func (conn *Connection) Call(call service.Call) {
 	}
 	read := func() {
 		p := m.process
+		if hedge {
+			conn.sendNotice()
+		}
 		switch {
 		case p == nil:
 			refuse(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
@@ -113,37 +122,61 @@ func (p *process) runTasks() {
 	}
 }
 
-// notify sends the status to every connection if it gives clients a reason to move, and otherwise to
-// those whose turn has come since the last call, so that each gets it once in noticeEvery.
+// notify brings the notice up to date, as package native does. It goes to every connection if the
+// replica's ability to serve has changed, and otherwise to those whose turn has come since the last
+// call, so that each gets one in noticeEvery.
 func (p *process) notify() {
-	t, now := p.threads, p.c.now
-	equallySlow := func(a, b service.Member) bool { return (a.Slow == "") == (b.Slow == "") }
-	changed := p.announced == nil || p.announced.Serving != p.status.Serving ||
-		!slices.EqualFunc(p.announced.Members, p.status.Members, equallySlow)
-	if changed {
-		p.announced = p.status
+	t, s, now := p.threads, p.status, p.c.now
+	if s.Leader != 0 {
+		p.ledAt = now
 	}
-	open := t.clients[:0]
-	for i, conn := range t.clients {
-		if conn.closed {
-			continue
-		}
-		open = append(open, conn)
-		offset := noticeEvery * time.Duration(i) / time.Duration(len(t.clients))
-		if changed || (now+offset)/noticeEvery != (p.noticeAt+offset)/noticeEvery {
-			conn.sendNotice(p.status)
+	before := t.notice
+	t.notice = routing.Notice{
+		Member: p.id, Term: s.Term, Applied: s.Applied, Serving: s.Serving, HasLeader: now-p.ledAt < electionTime,
+	}
+	for _, member := range s.Members {
+		if member.Slow != "" {
+			t.notice.Slow = append(t.notice.Slow, member.ID)
 		}
 	}
-	t.clients, p.noticeAt = open, now
+	if !slices.Equal(before.Slow, t.notice.Slow) {
+		t.verdictChanges++
+	}
+	toAll := before.Serving != t.notice.Serving || before.HasLeader != t.notice.HasLeader
+	t.clients = slices.DeleteFunc(t.clients, func(conn *Connection) bool { return conn.closed })
+	for _, conn := range t.clients {
+		if toAll || (now+conn.turn)/noticeEvery != (p.noticeAt+conn.turn)/noticeEvery {
+			conn.sendNotice()
+		}
+	}
+	p.noticeAt = now
 }
 
-func (conn *Connection) sendNotice(s *service.Status) {
-	deliver := func() {
+func (conn *Connection) sendNotice() {
+	conn.machine.threads.clientsOut.Do(conn.work(noticeBytes), conn.writeNotice)
+}
+
+func (conn *Connection) writeNotice() {
+	t := conn.machine.threads
+	notice := t.notice
+	conn.verdictChanges = t.verdictChanges
+	conn.down.Send(noticeBytes, func() {
 		if !conn.closed {
-			conn.notice(s)
+			conn.notice(notice)
 		}
+	})
+}
+
+// writeAnswer sends an answer, behind a notice if the verdicts have changed since the last.
+func (conn *Connection) writeAnswer(a service.Answer, done func(service.Answer)) {
+	if conn.verdictChanges != conn.machine.threads.verdictChanges {
+		conn.writeNotice()
 	}
-	conn.machine.threads.clientsOut.Do(conn.work(noticeBytes), func() { conn.down.Send(noticeBytes, deliver) })
+	conn.down.Send(frameBytes+len(a.Body), func() {
+		if !conn.closed {
+			done(a)
+		}
+	})
 }
 
 // MoveLeader has this machine, if it leads, make one attempt to hand over to another.

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // What work costs on a healthy core. These are fitted to real replicas, and
@@ -28,6 +28,7 @@ const (
 	peerWakeWork     = 12 * time.Microsecond
 	peerPacketWork   = 8 * time.Microsecond
 	clientPacketWork = 9 * time.Microsecond
+	acceptWork       = 60 * time.Microsecond
 	copyKilobyteWork = 500 * time.Nanosecond // to or from a socket or a file
 	runtimeWork      = 55 * time.Microsecond // Go's scheduler, each time that the loop wakes
 	garbageWork      = 2 * time.Microsecond  // the collector, for each command applied
@@ -79,8 +80,11 @@ type threads struct {
 	clientsIn, clientsOut *cpu.Thread
 	background            *cpu.Thread // the runtime and the disk's writers, for which nothing waits
 
-	peers   [][wire.Lanes]peerLane // by the recipient's index
-	clients []*Connection
+	peers [][wire.Lanes]peerLane // by the recipient's index
+
+	clients        []*Connection
+	notice         routing.Notice // the latest
+	verdictChanges int
 }
 
 // A peerLane is one connection to a peer, with the goroutines at its two ends.
@@ -96,7 +100,7 @@ type metering struct {
 	outputs   []output // of the turn in progress
 	charged   uint64   // the last entry whose applying has been paid for
 	noticeAt  time.Duration
-	announced *service.Status // the last that went to every connection
+	ledAt     time.Duration // when a leader was last known
 }
 
 // An output is something that the loop hands to another thread.

@@ -94,7 +94,7 @@ func New(c *sim.Cluster, cfg Config, scale int, seed uint64) (*Load, error) {
 	for i := range max(cfg.Clients/scale, 1) {
 		l.clients = append(l.clients, newClient(l, uint64(i+1)))
 	}
-	c.Run(100 * time.Millisecond)
+	c.Run(2 * time.Second) // in which each makes its second connection
 	return l, l.prepare()
 }
 
