@@ -42,13 +42,14 @@ type door struct {
 	offered   uint64 // bytes of all calls but repeats, taken or not
 	admission *admission.Controller
 
-	calls   map[identity]*call            // the unanswered writes
-	waiting [admission.Classes]writeQueue // for a batch
-	costly  *pace.Queue[*call]            // deferred by the store, reads included
-	sent    []sentBatch                   // in order, and not yet seen in the log
-	number  uint64
-	sentAt  time.Duration
-	sweptAt time.Duration
+	calls       map[identity]*call            // the unanswered writes
+	waiting     [admission.Classes]writeQueue // for a batch
+	costly      *pace.Queue[*call]            // deferred by the store, reads included
+	sent        []sentBatch                   // in order, and not yet seen in the log
+	number      uint64
+	sentAt      time.Duration
+	renewalWait time.Duration // of the oldest renewal, at the last sweep
+	sweptAt     time.Duration
 
 	lent         []*call // writes under the door's own session, from the lowest unanswered on
 	lentSequence uint64
@@ -302,6 +303,7 @@ func (r *Replica) stepDoor() {
 		d.sweptAt = r.now
 		r.expireWrites()
 		r.expireReads()
+		d.renewalWait = d.oldestRenewal(r.now)
 		d.admission.SetSyncTime(min(r.health.UsualDisk(r.now), r.limits.CallTimeout))
 	}
 	r.stepCostly()
@@ -316,6 +318,20 @@ func (r *Replica) stepDoor() {
 	case len(d.calls) > 0 && r.due(d.sentAt+nudgeAfter):
 		r.forward()
 	}
+}
+
+// oldestRenewal returns how long the oldest unanswered renewal has waited. One that is deferred for its
+// cost waits by its sender's own doing, and does not count.
+func (d *door) oldestRenewal(now time.Duration) (waited time.Duration) {
+	if d.admission.Held(admission.Renewal) == 0 {
+		return 0
+	}
+	for _, c := range d.calls {
+		if !c.deferred && classOf(c.Call) == admission.Renewal {
+			waited = max(waited, now-c.takenAt)
+		}
+	}
+	return waited
 }
 
 func (d *door) canForward() bool {

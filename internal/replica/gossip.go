@@ -109,7 +109,7 @@ func (r *Replica) report() *wire.Report {
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Offered: r.door.offered, Overloaded: r.door.admission.Overloaded(r.now), Spreading: r.spreading(),
-		Unheard: r.routes.Unheard(r.now),
+		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait),
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term

@@ -198,11 +198,25 @@ func (r *Replica) nextTick() *wire.Tick {
 	tick := &wire.Tick{
 		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
 		HistoryBytes: r.limits.HistoryBytes, QuotaBytes: r.limits.QuotaBytes,
+		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
 	}
 	if !r.store.Lineage().Named() {
 		tick.HistoryName = r.boot
 	}
 	return tick
+}
+
+// usualRenewalWait is how long renewals have waited at a majority of the doors. Expiry lags by that much,
+// so a lease outlasts a renewal that reached a door in time. A slow minority cannot delay it.
+func (r *Replica) usualRenewalWait() time.Duration {
+	waits := []time.Duration{r.door.renewalWait}
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			waits = append(waits, time.Duration(p.report.RenewalWait))
+		}
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)/2]
 }
 
 func (r *Replica) startReadRound() {

@@ -117,7 +117,7 @@ func TestOtherFoldersAreRefusedAndLeftAlone(t *testing.T) {
 		"another replica": {Identity{self.ClusterID, 9, "b"}, func(disk.FS) {}},
 		"replica a1 of":   {Identity{self.ClusterID, 9, "b"}, func(fs disk.FS) { put(fs, identityName, nil) }},
 		"etcd":            {self, func(fs disk.FS) { put(fs, "member", nil) }},
-		"format 3":        {self, func(fs disk.FS) { put(fs, identityName, encodeLabel(label{3, self})) }},
+		"format 99":       {self, func(fs disk.FS) { put(fs, identityName, encodeLabel(label{99, self})) }},
 		"restore":         {self, func(fs disk.FS) { put(fs, foundingName, nil) }},
 	} {
 		mem := disk.NewMem()

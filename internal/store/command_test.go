@@ -143,6 +143,26 @@ func TestMassExpiryIsSpreadOverTicks(t *testing.T) {
 	}
 }
 
+func TestLateRenewalsPutOffExpiryWithinABound(t *testing.T) {
+	s := newStore(t)
+	for id := range int64(2) {
+		must[*pb.LeaseGrantResponse](t, s, &pb.LeaseGrantRequest{ID: id + 1, TTL: 2})
+	}
+	tickUntil := func(clock int64) {
+		for s.Clock() < clock {
+			s.tick(&wire.Tick{ElapsedMs: 1, RenewalWaitMs: 1 << 40})
+		}
+	}
+	tickUntil(2000 + leaseSlackMillis + MaxRenewalWaitMillis - 1)
+	if ttl := must[*pb.LeaseKeepAliveResponse](t, s, &pb.LeaseKeepAliveRequest{ID: 1}).TTL; ttl != 2 || s.Leases() != 2 {
+		t.Errorf("a late renewal got a TTL of %d, and there are %d leases", ttl, s.Leases())
+	}
+	tickUntil(s.Clock() + 1)
+	if s.Leases() != 1 {
+		t.Errorf("%d leases outlasted the bound", s.Leases())
+	}
+}
+
 func TestExpiryCountsKeysToo(t *testing.T) {
 	s := newStore(t)
 	for id := range 3 {

@@ -59,11 +59,11 @@ func (ls *leases) remove(l lease) {
 func (s *Store) Leases() int { return len(s.leases.byID) }
 
 // Overdue reports whether expired leases, or a deletion, are waiting for the next tick.
-func (s *Store) Overdue() bool { return s.leaseExpired() || len(s.deletions) > 0 }
+func (s *Store) Overdue() bool { return s.leaseExpired(s.clock) || len(s.deletions) > 0 }
 
-func (s *Store) leaseExpired() bool {
+func (s *Store) leaseExpired(by int64) bool {
 	first, ok := s.leases.byDeadline.Min()
-	return ok && first.deadline <= s.clock
+	return ok && first.deadline <= by
 }
 
 func (s *Store) startLease(id, ttl int64) {
@@ -120,9 +120,9 @@ func (s *Store) endLease(l lease) {
 	s.deleteEntries(entries)
 }
 
-func (s *Store) expireLeases() {
+func (s *Store) expireLeases(by int64) {
 	lastSeq := s.nextSeq + maxExpiriesPerTick
-	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.leaseExpired(); n++ {
+	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.leaseExpired(by); n++ {
 		first, _ := s.leases.byDeadline.Min()
 		s.endLease(first)
 	}

@@ -21,6 +21,8 @@ import (
 const (
 	// MaxTickMillis is the most that one tick can advance the clock.
 	MaxTickMillis = 500
+	// MaxRenewalWaitMillis is the most by which late renewals can put off the expiry of a lease.
+	MaxRenewalWaitMillis = 5000
 	// DefaultHistoryBytes and DefaultQuotaBytes hold until a tick carries other limits.
 	DefaultHistoryBytes = 256 << 20
 	DefaultQuotaBytes   = 8 << 30
@@ -235,7 +237,7 @@ func (s *Store) tick(t *wire.Tick) {
 		s.quotaLimit = t.QuotaBytes
 	}
 	s.advanceDeletions()
-	s.expireLeases()
+	s.expireLeases(s.clock - min(max(t.RenewalWaitMs, 0), MaxRenewalWaitMillis))
 	s.noteRoom()
 	s.sessions.expire(s.clock)
 	s.sessions.expireExports(s.clock)

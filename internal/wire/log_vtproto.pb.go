@@ -597,6 +597,11 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.RenewalWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalWaitMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.QuotaBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
 		i--
@@ -850,6 +855,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.QuotaBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
+	}
+	if m.RenewalWaitMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewalWaitMs))
 	}
 	if m.HistoryName != 0 {
 		n += 9
@@ -2286,6 +2294,25 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuotaBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalWaitMs", wireType)
+			}
+			m.RenewalWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewalWaitMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

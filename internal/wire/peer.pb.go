@@ -921,8 +921,9 @@ type Report struct {
 	Unheard       []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"` // the peers whose direct link to the sender is silent
 	Accusations   []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	Convicts      []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
-	Offered       uint64        `protobuf:"varint,43,opt,name=offered,proto3" json:"offered,omitempty"`       // bytes of calls that this run has been sent, leaving out repeats
-	Overloaded    bool          `protobuf:"varint,44,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // its door is refusing calls
+	Offered       uint64        `protobuf:"varint,43,opt,name=offered,proto3" json:"offered,omitempty"`                            // bytes of calls that this run has been sent, leaving out repeats
+	Overloaded    bool          `protobuf:"varint,44,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                      // its door is refusing calls
+	RenewalWait   int64         `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"` // how long the oldest renewal at its door has waited
 	HashIndex     uint64        `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64        `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
 	RosterVersion uint64        `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -1157,6 +1158,13 @@ func (x *Report) GetOverloaded() bool {
 		return x.Overloaded
 	}
 	return false
+}
+
+func (x *Report) GetRenewalWait() int64 {
+	if x != nil {
+		return x.RenewalWait
+	}
+	return 0
 }
 
 func (x *Report) GetHashIndex() uint64 {
@@ -1633,7 +1641,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcc\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xef\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1669,7 +1677,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aoffered\x18+ \x01(\x04R\aoffered\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18, \x01(\bR\n" +
-	"overloaded\x12\x1d\n" +
+	"overloaded\x12!\n" +
+	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
 	"\x04hash\x18\x16 \x01(\x06R\x04hash\x12%\n" +

@@ -777,6 +777,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewalWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalWait))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Unheard) > 0 {
 		for iNdEx := len(m.Unheard) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1766,6 +1773,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if len(m.Unheard) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Unheard)*8)) + len(m.Unheard)*8
+	}
+	if m.RenewalWait != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalWait))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4514,6 +4524,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalWait", wireType)
+			}
+			m.RenewalWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewalWait |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
