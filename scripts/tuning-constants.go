@@ -1,0 +1,160 @@
+//go:build ignore
+
+// Tuning-constants counts the named numeric constants of the policy code at a commit.
+//
+// Usage: go run scripts/tuning-constants.go [-list] [commit]
+//
+// It counts every constant outside tests and generated code, local ones included, except strings,
+// booleans, enumerations and the abbreviation ms. Sizes and limits count. So that moving a constant
+// cannot lower the total, the policy code is the five packages below and every package that they
+// import, directly or through another such package, that did not exist at the baseline (251 then).
+package main
+
+import (
+	"flag"
+	"fmt"
+	"go/ast"
+	"go/constant"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"log"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+)
+
+const (
+	module   = "github.com/quarrystone/steadyhand/"
+	baseline = "9e4ca84"
+)
+
+var policy = []string{"internal/replica", "client", "internal/node", "internal/health", "internal/etcdapi"}
+
+func git(args ...string) string {
+	cmd := exec.Command("git", args...)
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		log.Fatalf("git %s: %v", strings.Join(args, " "), err)
+	}
+	return string(out)
+}
+
+// A tree reads the packages of one commit.
+type tree struct {
+	commit   string
+	files    *token.FileSet
+	standard types.Importer
+	packages map[string]*parsed
+}
+
+type parsed struct {
+	files []*ast.File
+	info  types.Info
+	types *types.Package
+}
+
+// Import leaves out other modules. The type checker carries on without them.
+func (t *tree) Import(path string) (*types.Package, error) {
+	if folder, ours := strings.CutPrefix(path, module); ours {
+		return t.load(folder).types, nil
+	}
+	if strings.Contains(path, ".") {
+		return nil, os.ErrNotExist
+	}
+	return t.standard.Import(path)
+}
+
+func (t *tree) load(folder string) *parsed {
+	if p := t.packages[folder]; p != nil {
+		return p
+	}
+	p := &parsed{info: types.Info{Defs: map[*ast.Ident]types.Object{}}}
+	t.packages[folder] = p
+	for _, name := range strings.Fields(git("ls-tree", "--full-tree", "--name-only", t.commit, folder+"/")) {
+		if !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
+			continue
+		}
+		file, err := parser.ParseFile(t.files, name, git("show", t.commit+":"+name), parser.ParseComments)
+		if err != nil {
+			log.Fatal(err)
+		}
+		p.files = append(p.files, file)
+	}
+	config := types.Config{Importer: t, Error: func(error) {}}
+	p.types, _ = config.Check(module+folder, t.files, p.files, &p.info)
+	return p
+}
+
+func contains(node ast.Node, name string) (found bool) {
+	ast.Inspect(node, func(n ast.Node) bool {
+		ident, isIdent := n.(*ast.Ident)
+		found = found || isIdent && ident.Name == name
+		return !found
+	})
+	return found
+}
+
+// constants returns those that count.
+func (p *parsed) constants() (counted []*types.Const) {
+	for _, file := range p.files {
+		if ast.IsGenerated(file) {
+			continue
+		}
+		ast.Inspect(file, func(n ast.Node) bool {
+			spec, isSpec := n.(*ast.ValueSpec)
+			if !isSpec || len(spec.Values) == 0 || contains(spec, "iota") {
+				return true
+			}
+			for _, name := range spec.Names {
+				c, isConst := p.info.Defs[name].(*types.Const)
+				if isConst && c.Name() != "ms" && c.Val().Kind() != constant.String && c.Val().Kind() != constant.Bool {
+					counted = append(counted, c)
+				}
+			}
+			return true
+		})
+	}
+	return counted
+}
+
+func main() {
+	list := flag.Bool("list", false, "print each constant too")
+	flag.Parse()
+	t := &tree{commit: append(flag.Args(), "HEAD")[0], files: token.NewFileSet(), standard: importer.Default()}
+	t.packages = map[string]*parsed{}
+	old := strings.Fields(git("ls-tree", "--full-tree", "-d", "-r", "--name-only", baseline))
+
+	const row = "%-28s %9v %9v\n"
+	fmt.Printf(row, "package", "constants", "durations")
+	folders := slices.Clone(policy)
+	var all, allDurations int
+	for i := 0; i < len(folders); i++ {
+		p := t.load(folders[i])
+		for _, imported := range p.types.Imports() {
+			folder, ours := strings.CutPrefix(imported.Path(), module)
+			if ours && !slices.Contains(old, folder) && !slices.Contains(folders, folder) {
+				folders = append(folders, folder)
+			}
+		}
+		constants, durations := p.constants(), 0
+		for _, c := range constants {
+			if c.Type().String() == "time.Duration" {
+				durations++
+			}
+			if *list {
+				fmt.Printf("  %v: %s = %v\n", t.files.Position(c.Pos()), c.Name(), c.Val())
+			}
+		}
+		fmt.Printf(row, folders[i], len(constants), durations)
+		all += len(constants)
+		allDurations += durations
+		if i == len(policy)-1 {
+			fmt.Printf(row, "these five", all, allDurations)
+		}
+	}
+	fmt.Printf(row, "in all", all, allDurations)
+}
