@@ -67,6 +67,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [simulator](simulator.md): the real replica, store and log run under seeded faults in simulated time.
 - [simulated-load](simulated-load.md): with processors and links of limited capacity, the simulator shows a fault at peak and a noisy machine.
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
+- [lab-clocks](lab-clocks.md): the offsets between machines' clocks are measured from the record, which replaces a fixed allowance.
 - [baseline](baseline.md): the runs against which later versions are measured.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
