@@ -103,25 +103,47 @@ func (s remoteStream) RecvMsg(m any) error {
 // A remoteCommand gathers what one everyday command needs into a single allocation.
 type remoteCommand struct {
 	service.Call
-	command    api.Command
+	request    remoteRequest
+	command    api.Command // which the backend may change
 	generation *generation
 	stream     *transport.Stream
 	write      bool
 	counted    atomic.Bool // the usher has been told that the write began, and not yet that it ended
 }
 
+// A remoteRequest is what lasts from one attempt at a command to the next.
+type remoteRequest struct {
+	op          api.Op
+	body        []byte
+	resubmitted bool
+	refuseAt    time.Time // when it stops waiting for room; zero until it has begun, or without a deadline
+}
+
 // startCommand does not block.
 func (g *generation) startCommand(op api.Op, s *transport.Stream) {
 	defer g.contain(s.Finish)
-	ctx := s.Values()
 	body, err := s.Recv()
-	c := &remoteCommand{command: api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}, generation: g, stream: s}
+	if err != nil {
+		s.Finish(err)
+		return
+	}
+	g.submitRequest(remoteRequest{op: op, body: body}, s)
+}
+
+// submitRequest makes one attempt at a command. It does not block.
+func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
+	defer g.contain(s.Finish)
+	ctx, op, body := s.Values(), request.op, request.body
+	c := &remoteCommand{request: request, generation: g, stream: s}
+	c.command = api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}
 	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
 	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, Done: c.done}
+	c.Repeat = request.resubmitted // so that it does not count as new demand
 	if op == api.Op_OP_AUTHENTICATE {
 		c.Party = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
 	}
-	if err == nil && c.write {
+	var err error
+	if c.write {
 		err = identify(ctx, &c.command)
 	}
 	if err == nil {
@@ -178,6 +200,9 @@ func (c *remoteCommand) enter() {
 func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
 	c.uncount(a.Outcome == service.Final)
+	if c.awaitRoom(a) {
+		return
+	}
 	if a.Err != nil {
 		c.stream.Finish(clientError(a))
 		return

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -49,6 +50,8 @@ type Server struct {
 	running  sync.WaitGroup
 	sinks    sync.Map     // the keys are the open streams' *watchSink
 	backlogs *share.Limit // of those sinks
+
+	resubmitAt atomic.Int64 // by the usher's clock, the last turn that a write waiting for room has reserved
 
 	mu      sync.Mutex
 	limits  transport.Limits

@@ -130,6 +130,20 @@ func (s *Stream) Recv() ([]byte, error) {
 	}
 }
 
+// Keep charges the call for so many bytes that its method holds, in place of any earlier charge. It
+// reports whether there was room, and the call is not over. Finish ends the charge.
+func (s *Stream) Keep(bytes int) bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.kept = bytes
+	if !s.over() && s.settle(0) {
+		return true
+	}
+	s.kept = 0
+	s.settle(0)
+	return false
+}
+
 // Send queues a response made of parts, which must never change. It waits while the client is behind.
 func (s *Stream) Send(parts ...[]byte) error {
 	s.conn.mu.Lock()

@@ -1,0 +1,83 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+var noRoom = service.Answer{
+	Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: time.Millisecond,
+}
+
+func putOfSize(ctx context.Context, kv pb.KVClient, bytes int) <-chan error {
+	request := &pb.PutRequest{Key: []byte("k"), Value: make([]byte, bytes)}
+	return async(func() (*pb.PutResponse, error) { return kv.Put(ctx, request) })
+}
+
+func TestOnlyALargeWriteThatCertainlyDidNotRunIsSubmittedAgain(t *testing.T) {
+	f := start(t)
+	kv := pb.NewKVClient(f.dial(t))
+	unknown := noRoom
+	unknown.Outcome = service.Unknown
+	for bytes, answer := range map[int]service.Answer{100: noRoom, largeWriteBytes: unknown} {
+		done := putOfSize(t.Context(), kv, bytes)
+		(<-f.calls).Done(answer)
+		select {
+		case <-done:
+		case <-f.calls:
+			t.Fatalf("a write of %d bytes was submitted again after %+v", bytes, answer)
+		}
+	}
+
+	done := putOfSize(t.Context(), kv, largeWriteBytes)
+	for range 3 {
+		call := <-f.calls
+		if call.Command.Session != 0 {
+			t.Fatal("the write kept an identity that was lent to a refused copy")
+		}
+		call.Command.Session = 7
+		call.Done(noRoom)
+	}
+	(<-f.calls).Done(service.Answer{Body: encode(&pb.PutResponse{Header: new(pb.ResponseHeader)})})
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWritesThatWaitForRoomShareALimit(t *testing.T) {
+	const limit = 4 << 20
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	kv := pb.NewKVClient(f.dial(t))
+	f.server.resubmitAt.Store(int64(f.server.usher.now() + time.Hour))
+	for range 2 * limit / largeWriteBytes {
+		done := putOfSize(t.Context(), kv, largeWriteBytes)
+		select {
+		case call := <-f.calls:
+			call.Done(noRoom)
+		case <-done:
+		}
+	}
+	if held := f.server.limits.Bytes.Total(); held < limit/2 || held > limit {
+		t.Errorf("%d bytes are held, with a limit of %d", held, limit)
+	}
+}
+
+func TestAWriteWhoseTurnWouldComeTooLateIsRefused(t *testing.T) {
+	f := start(t)
+	f.server.resubmitAt.Store(int64(f.server.usher.now() + time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
+	defer cancel()
+	done := putOfSize(ctx, pb.NewKVClient(f.dial(t)), largeWriteBytes)
+	(<-f.calls).Done(noRoom)
+	if err := <-done; !errors.Is(err, noRoom.Err) {
+		t.Error(err)
+	}
+}
