@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,19 +60,35 @@ func TestTheSmallestBudgetIsACeiling(t *testing.T) {
 				&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 		}
 		value := strings.Repeat("v", size)
-		var writers sync.WaitGroup
-		for writer := range 32 {
-			writers.Go(func() {
-				for i := 0; i < budget.Least/32/size; i++ {
-					survives := writer == 0 && i%(1+100_000/size) == 0 && size < 100_000
-					_, err := cli.Put(patient(t), fmt.Sprint(survives, "/", round, "/", writer, "/", i), value)
-					if errors.Is(err, rpctypes.ErrNoSpace) {
-						return
+		fill := func() (bytes int64) {
+			var writers sync.WaitGroup
+			var written atomic.Int64
+			for writer := range 32 {
+				writers.Go(func() {
+					for i := 0; i < budget.Least/32/size; i++ {
+						survives := writer == 0 && i%(1+100_000/size) == 0 && size < 100_000
+						_, err := cli.Put(patient(t), fmt.Sprint(survives, "/", round, "/", writer, "/", i), value)
+						if errors.Is(err, rpctypes.ErrNoSpace) {
+							return
+						}
+						written.Add(int64(size))
 					}
-				}
-			})
+				})
+			}
+			writers.Wait()
+			return written.Load()
 		}
-		writers.Wait()
+		// The last round's deletion counts towards the quota until it is settled. So the state is filled
+		// at once, while that may be under way, and again afterwards.
+		early := fill()
+		for settling := patient(t); ; time.Sleep(10 * time.Millisecond) {
+			status, err := pb.NewMaintenanceClient(admin).Status(settling, new(pb.StatusRequest))
+			must(t, err)
+			if status.DbSize < early+budget.Least/20 {
+				break
+			}
+		}
+		fill()
 		for range 20 {
 			leaveUnread(pb.KV_Range_FullMethodName,
 				&pb.RangeRequest{Key: []byte("false/"), RangeEnd: []byte("false0"), Limit: int64(20 << 20 / size)})
@@ -79,14 +96,6 @@ func TestTheSmallestBudgetIsACeiling(t *testing.T) {
 		deleted, err := pb.NewKVClient(admin).DeleteRange(patient(t),
 			&pb.DeleteRangeRequest{Key: []byte("false/"), RangeEnd: []byte("false0")})
 		must(t, err)
-		// A large deletion counts towards the quota until it is settled.
-		for settling := patient(t); ; time.Sleep(10 * time.Millisecond) {
-			status, err := pb.NewMaintenanceClient(admin).Status(settling, new(pb.StatusRequest))
-			must(t, err)
-			if status.DbSize < budget.Least/20 {
-				break
-			}
-		}
 		if written := int(deleted.Deleted) * size; written < budget.Least/10 {
 			t.Fatalf("round %d wrote only %d bytes", round, written)
 		}

@@ -200,6 +200,22 @@ func TestTwoRisksAcceptedFromOneStateStayApart(t *testing.T) {
 	}
 }
 
+// The abandoned member has run all along, and hears only the empty one, so it cannot know better.
+func TestAnEmptyMemberIgnoresAnAbandonedOneThatHearsOnlyIt(t *testing.T) {
+	for wiped := range 4 {
+		c := founded(t, Config{Limits: shortTail()})
+		mustPut(t, c, c.Leader(), 1)
+		missing, m := forgetWrites(t, c, 0), c.Machines[wiped]
+		putMany(t, c, 1, 5)
+		m.Replace(disk.NewMem())
+		c.Link(m, missing).Cut, c.Link(missing, m).Cut = false, false
+		m.Start()
+		within(t, c, 5*time.Second, "the return", serve(m))
+		missing.PowerOff()
+		audit(t, c)
+	}
+}
+
 // The empty member finds no good donor, and so turns to the peer that has applied the most.
 func TestAnEmptyMemberNeverCopiesFromAnAbandonedOne(t *testing.T) {
 	c := founded(t, Config{Limits: shortTail()})

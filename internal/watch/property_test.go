@@ -157,7 +157,8 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), keys: map[string]*mvccpb.KeyValue{},
 		}
 		w.ProgressEvery = 20
-		if rapid.Bool().Draw(t, "short of memory") { // so many revisions count as large, and some must wait
+		short := rapid.Bool().Draw(t, "short of memory")
+		if short { // so many revisions count as large, and some must wait
 			w.padding = 1500
 			w.Limit(Limits{EventBytes: 40 << 10, WatcherBytes: 1 << 20})
 			w.store.LimitMemory(store.MemoryLimits{ArenaBytes: 1, SlackBytes: 64 << 10, HeldBytes: 30 << 10})
@@ -194,9 +195,12 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 			}
 		}
 		for _, c := range clients {
-			c.resume(1 << 30) // all of them, since one may wait for the memory that another has
+			if short { // only then may one wait for the memory that another has
+				c.resume(1 << 30)
+			}
 		}
 		for i, c := range clients {
+			c.resume(1 << 30)
 			w.settle()
 			w.check(c, watchers[i])
 			for _, x := range watchers[i] {
