@@ -41,7 +41,7 @@ another door may hold a copy.
   other command. Whoever can make a lease that costly to check may write all its keys, and so could revoke it anyway.
 - A delete went through the deleted keys in its range: five of them in a transaction of 146 bytes took 11 ms, free of charge. It now skips them.
 - Permission checks were charged the same for any length of key: a hundred renewals of a lease with very long keys took 35 ms. They now pay for the bytes compared.
-- One finding was the fuzzer's own: a single small record took 5 ms, which was one fault on a huge page. A server takes those ahead of time, so the fuzzer now allows for one.
+- One finding was the fuzzer's own: a single small record took 5 ms, which was one fault on a huge page. A server takes those ahead of time, so the fuzzer runs without huge pages.
 
 ## Other wrong guesses
 

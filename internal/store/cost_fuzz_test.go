@@ -263,9 +263,6 @@ const (
 	timePerUnit  = 8 * time.Nanosecond
 	// slackCost allows for tables that grow by doubling, and for the first use of a page.
 	slackCost = 512 << 10
-	// faultTime is what the kernel may take over a huge page or two, even for one byte of a fresh slot.
-	// A server has that done ahead, on another thread.
-	faultTime = 20 * time.Millisecond
 )
 
 // A finding is some work that was out of proportion to its cost.
@@ -287,13 +284,9 @@ func runRecipe(t *testing.T, data []byte) (found *finding) {
 	judge := func(what string, u usage, cost int64) {
 		cost += slackCost
 		text := fmt.Sprintf("%s of %v in %d bytes took %+v (%v) for a cost of %d", what, c.Op, len(c.Body), u, u.time, cost)
-		allowed := time.Duration(cost) * timePerUnit
-		if u.arena > 0 {
-			allowed += faultTime
-		}
 		if u.heap > heapPerUnit*cost || u.arena > arenaPerUnit*cost || u.scanned*visitCost > cost {
 			found = &finding{text: text}
-		} else if u.time > allowed && found == nil {
+		} else if u.time > time.Duration(cost)*timePerUnit && found == nil {
 			found = &finding{text: text, timeOnly: true}
 		}
 	}
@@ -360,6 +353,10 @@ func FuzzCost(f *testing.F) {
 		f.Add(append(seed[0], seed[1]...))
 	}
 	fuzzing := flag.Lookup("test.fuzz").Value.String() != ""
+	if fuzzing {
+		// The first byte of a huge page costs milliseconds, which a server spends ahead, on another thread.
+		forbidHugePages(f)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		found := runRecipe(t, data)
 		for try := 1; fuzzing && try < 3 && found != nil && found.timeOnly; try++ {
