@@ -229,7 +229,11 @@ func (l *ledger) commit(last *entry) {
 		if err := decoded.UnmarshalVTUnsafe(e.data); err != nil {
 			panic(err)
 		}
-		l.store.Apply(e.Index, e.Term, decoded, nil)
+		l.store.Apply(e.Index, e.Term, decoded, func(_ *wire.Batch, _ int, result store.Result) {
+			if result.Err == store.ErrDeferred {
+				l.c.Reached["command deferred"]++
+			}
+		})
 		e.hash, l.committed = l.store.Hash(), append(l.committed, e)
 		l.noteRoster()
 		for l.store.Deleting() {

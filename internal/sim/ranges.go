@@ -33,6 +33,7 @@ func SeedWithRanges(seed uint64, trace io.Writer, verbose bool) Result {
 		// Records are moved all the time, and little is held back for watchers.
 		cfg.Limits.Memory = store.MemoryLimits{ArenaBytes: 1, SlackBytes: 16 << 10, HeldBytes: 8 << 10}
 	}
+	cfg.Limits.MaxCost = pick[int64](r, 0, 128<<10)
 	return run(cfg, trace, verbose)
 }
 
@@ -101,7 +102,21 @@ func (cs *clients) rangeRequest() *request {
 			},
 		}
 	}
-	return cs.put(history.Put, ranged+history.Key(c.rand.IntN(rangedKeys)), 0)
+	r := cs.put(history.Put, ranged+history.Key(c.rand.IntN(rangedKeys)), 0)
+	if c.cfg.Limits.MaxCost > 0 && c.chance(0.2) {
+		r.command = costly(decode(r.command.Body, new(pb.PutRequest)))
+	}
+	return r
+}
+
+// costly wraps a put in a transaction that is always deferred at first, for the operations that do not run.
+// Its response begins as a put's does.
+func costly(put *pb.PutRequest) *api.Command {
+	idle := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte{0}}}}
+	return command(api.Op_OP_TXN, &pb.TxnRequest{
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
+		Failure: slices.Repeat([]*pb.RequestOp{idle}, 70),
+	})
 }
 
 // A rangedWatch is what a watcher of those keys has been told. The ledger learns of an entry only after
