@@ -282,3 +282,41 @@ The restorations and the new tests remove no check, and have had no separate rev
   **Not fixed:** that story ends by waiting for an operator, because a member that has voted but has no entry yet counts as newly restored.
 - *Detours and the deadlines of copies* were only read, and nothing was found. But both bugs above need a dead run's message, which a paused intermediary can deliver at any later time.
   A replica still takes any report with another boot number for the newest.
+
+## Fourteenth reading
+
+Of every change to an existing test or checker from `416e032` to `d2988dd`, and of later edits to the tests added meanwhile, in a review apart
+from the work concerned. **Five checks were weaker, and are restored. In two, a limit or a workload had been eased.** The system passes all five.
+The restorations and the new tests have had no separate review.
+
+| Weaker | How | Now |
+|---|---|---|
+| `FuzzCost`, in `73a26d4` | A huge page's fault was taken for a finding, so **every write got 20 ms more**, on a least limit of 4. | The first limit, with huge pages off. Two minutes found nothing. |
+| `TestTheSmallestBudgetIsACeiling`, in `780cd25` | It waited for a deletion to leave the quota, so **nothing was written meanwhile**. | It fills the state at once, and again after the wait. |
+| The store's model | Any excess of history was excused while any deletion was unsettled. | Only while the history is empty, or begins with such a deletion. |
+| The watch property | All streams were resumed before any was checked, so a full one could have held up the others unseen. | That is so only when memory is short. |
+| `TestAnEmptyMemberNeverCopiesFromAnAbandonedOne` | Its story was replaced, in the commit that deleted the rule for it. | The old story is back beside the new. |
+
+| Accepted | Why |
+|---|---|
+| The removal that opens a tenth of the seeds with changing members | It shifts those seeds' faults, but hides nothing: without it 400 seeds break no promise, and only miss that refusal. |
+| `TestEveryPingIsAnswered`, for the test of the bandwidth probe | The old test held what RFC 9113 forbids. [http2-limits.md](http2-limits.md) has the price. |
+| `TestAClientThatTakesNothingCostsLittle` | The limit on a connection is gone. The bound is the same, under twice the limit, and is counted from the streams. |
+| Strangers send 3 MiB in at least 100 ms, not 8 in a second | Given the second that they may save up, that is a lower rate. Sending 8 must now end the connection. |
+| `security_test.go` asks for the status as root | Guests are now refused it, which is checked. |
+| Seven ported planted bugs | The same bugs, and each was caught again. |
+| `f7ba86c` and `7bbe3ee`; the ledger; the simulator's hardware | They only add checks, or change nothing unless asked. |
+| 60,000 keys for 100,000, in benchmarks and the budget's test | They follow the default, which [was lowered](range-deletion.md). A lease with more keys used to be allowed. |
+
+The four fixes to consensus (`a7827c0`, `52fdfff`, `b2db577`, `3daa3eb`) were read, and nothing was found.
+
+**The new limits were then tried together.**
+
+- *A deletion's values are charged to the history when it is settled*, and so counted as newly written. After a deletion larger than the history, a read of the present
+  and a watch in the middle of it ended as compacted. Both are fixed. **Not fixed:** that charge still trims the seconds of history between the deletion and its settling.
+- *Large writes from etcd's client* were refused when the door was full, as at `9e4ca84`: at a budget of 1 GiB, 66 of 100 puts of 1 MB, sent ten at a time. They now wait, and none fails.
+  **Not fixed:** of a hundred at once on one connection, 49 find no room to be read (92 failed before). That would take a small HTTP/2 window, extended as there is room.
+- *Old logs.* 200 random logs and 2,087 exports were made by `9e4ca84`, with users, lent sessions and drawn lease IDs. Replayed from the start and from each export,
+  they gave the same hashes and results, but for the wording of errors. That program is not kept.
+- `sim.TestSeedsWithRanges` now watches the deleted ranges, moves records, and defers commands among hedges and retries. 1,500 seeds found nothing.
+  Planted and caught: a watcher that does not wait for a deletion's markers, and a deferred command that runs.
