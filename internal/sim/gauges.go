@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // usageEvery is how often a process looks at what it has used, as a server reads its cgroup.
 const usageEvery = 100 * time.Millisecond
@@ -21,8 +18,8 @@ type gauges struct {
 
 // Usage is what the kernel and the loop's own clock say about a process, lately.
 type Usage struct {
-	// Limit is the cores that it may use, and Used those that it did. Steal and slow cores do not show
-	// in Limit. Both are zero without Hardware.
+	// Limit is its quota in cores, or zero, and Used the cores that it used. Steal and slow cores do
+	// not show in Limit. Both are zero without Hardware.
 	Limit, Used float64
 	// LoopBusy is the share of the time in which the loop was in the middle of its work.
 	LoopBusy float64
@@ -36,7 +33,7 @@ func (p *process) Usage() Usage {
 	}
 	used, busy := p.Cores.Used(), p.threads.loop.Busy()
 	p.usage = Usage{
-		Limit:    min(cmp.Or(p.Cores.Quota, p.c.rack.Cores), p.c.rack.Cores),
+		Limit:    p.Cores.Quota,
 		Used:     float64(used-p.usedBefore) / float64(span),
 		LoopBusy: min(1, float64(busy-p.busyBefore)/float64(span)),
 	}

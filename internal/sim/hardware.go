@@ -53,8 +53,6 @@ type Hardware struct {
 	// costs processors and cards, so a run at a tenth of the rate with a Scale of ten loads them
 	// alike, and takes far less time. Limits in bytes should be divided by it.
 	Scale int
-	// Cores is what a machine has, without a quota.
-	Cores float64
 	// Jitter is the mean of an exponential extra on Config.Latency.
 	Jitter time.Duration
 	// Card is what each machine starts with.

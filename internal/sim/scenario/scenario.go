@@ -22,7 +22,6 @@ import (
 const (
 	ms       = time.Millisecond
 	replicas = 5
-	cores    = 4
 	// DefaultScale leaves 600 commands in a window at full load. A constant of the replica's that is in
 	// bytes or commands, and not among its Limits, sees a load that much smaller than the real one.
 	DefaultScale = 10
@@ -80,7 +79,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	c := sim.New(sim.Config{
 		Seed: s.Seed, Replicas: replicas, Limits: limits(s.Scale), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
-		Hardware: &sim.Hardware{Scale: s.Scale, Cores: cores, Jitter: s.Machines.Jitter, Card: s.Machines.Card},
+		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
 	})
 	defer c.Close()

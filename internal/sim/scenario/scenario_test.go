@@ -260,3 +260,18 @@ func TestRandomFaultsAndBursts(t *testing.T) {
 	knownToFail(t)
 	eachSeed(t, 6, Random, recovers(5*second))
 }
+
+func TestClientsEndUpEvenlySpread(t *testing.T) {
+	t.Parallel()
+	s := Steady("spread", Quiet(), Writes(20_000), Fault{Kind: Freeze}, Fault{Target: Follower, Kind: Freeze})
+	s.Lasts = 45 * second
+	play(t, s, func(t *testing.T, r *Result) {
+		during, after := r.Seconds[8], r.Seconds[len(r.Seconds)-1]
+		if during.Imbalance() > 1.4 {
+			t.Errorf("with two replicas frozen, the calls were spread as %d", during.Copies)
+		}
+		if after.Imbalance() > 1.4 || slices.Min(after.Copies[:]) < slices.Max(after.Copies[:])/2 {
+			t.Errorf("long after the faults, the calls were spread as %d", after.Copies)
+		}
+	})
+}
