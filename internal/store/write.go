@@ -186,7 +186,7 @@ func (w *writer) put(o *operation, e ref) {
 		if o.ignoreLease {
 			r.lease = old.lease
 		}
-		if o.prevKV && w.fits(int(old.size())) {
+		if o.prevKV && w.fits(nestedSize(w.kvSize(old, whole))) {
 			w.out = w.appendKV(w.out, 2, old, whole)
 		}
 	}
@@ -199,18 +199,21 @@ func (w *writer) put(o *operation, e ref) {
 func (w *writer) deleteRange(o *operation) {
 	s := w.Store
 	var victims []*record
+	victimBytes := 0 // in the response
 	s.batch = s.batch[:0]
 	s.eachLive(o.key, o.end, func(e ref) bool {
 		s.batch = append(s.batch, e)
 		if o.prevKV {
-			victims = append(victims, s.live(e))
+			old := s.live(e)
+			victims = append(victims, old)
+			victimBytes += nestedSize(s.kvSize(old, whole))
 		}
 		return true
 	})
 	s.deleteEntries(s.batch)
 	w.out = appendInt(appendHeader(w.out, s.rev), 2, int64(len(s.batch)))
-	for _, old := range victims {
-		if w.fits(int(old.size())) {
+	if len(victims) > 0 && w.fits(victimBytes) {
+		for _, old := range victims {
 			w.out = s.appendKV(w.out, 3, old, whole)
 		}
 	}
