@@ -17,9 +17,11 @@ const (
 	// Each call earns hedgeShare of a hedge. A client can save what it earns in a second, or minBurst, so
 	// however busy it is, it can hedge all that is caught in a change of leader.
 	hedgeShare = 0.05
-	minBurst   = 10
+	minBurst   = 4
 	// maxCopies is enough to get past two slow replicas.
 	maxCopies = 3
+	// An endpoint goes on getting calls until it has runFactor times as many unanswered as another.
+	runFactor = 4
 )
 
 // A Kind is a class of calls with about the same latency.
@@ -194,13 +196,23 @@ func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
 	case a.suspect != b.suspect:
 		return b.suspect
 	}
-	return !r.config.Sticky && a.outstanding < b.outstanding
+	return !r.config.Sticky && r.load(a) < r.load(b)
+}
+
+// load ranks endpoints by their unanswered calls. The last one used is favoured, so that a busy client's calls
+// go in runs, which share packets and system calls at both ends.
+func (r *Router[T]) load(e *Endpoint[T]) int {
+	if e == r.lastUsed {
+		return e.outstanding
+	}
+	return e.outstanding * runFactor
 }
 
 // send records a copy, and returns when to look at the call again.
 func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	s.generation = s.to.generation
 	s.to.outstanding++
+	r.lastUsed = s.to
 	c.copies = append(c.copies, s)
 	switch {
 	case c.kind == Costly:
@@ -253,7 +265,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	if now-answered.at < c.delay {
 		r.promptSentAt = max(r.promptSentAt, answered.at)
 		if answered.paid {
-			r.earn(1) // Only hedges that were of no use are charged.
+			r.earn(1) // A hedge that is answered promptly has met no overload, so it is not charged.
 		}
 	}
 	r.startRaces(c, answered, now)

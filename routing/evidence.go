@@ -39,6 +39,7 @@ type evidence struct {
 type race[T any] struct {
 	id       uint64 // zero for none
 	kind     Kind
+	paid     bool
 	sentAt   time.Duration
 	delay    time.Duration
 	expectBy time.Duration // had it done as well as the winner
@@ -66,7 +67,7 @@ func (r *Router[T]) startRaces(c *Call[T], winner sentCopy[T], now time.Duration
 			continue
 		}
 		e.race = race[T]{
-			id: c.id, kind: c.kind, sentAt: loser.at, delay: c.delay, winner: winner.to,
+			id: c.id, kind: c.kind, paid: loser.paid, sentAt: loser.at, delay: c.delay, winner: winner.to,
 			expectBy:     max(now, loser.at+took) + max(took-c.delay, 0),
 			winnerLate:   took >= c.delay && winner.at < loser.at,
 			winnerPrompt: took < c.delay,
@@ -92,9 +93,12 @@ func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duratio
 	}
 	switch {
 	case lost.winnerLate && took < lost.delay:
-		lost.winner.penalty += r.unit() / 2
+		lost.winner.penalty += r.unit() * 3 / 4
+		if lost.paid {
+			r.earn(1)
+		}
 	case lost.winnerPrompt && took >= lost.delay:
-		e.penalty += r.unit() / 2
+		e.penalty += r.unit() * 3 / 4
 	}
 }
 

@@ -47,6 +47,7 @@ type Router[T any] struct {
 
 	endpoints []*Endpoint[T] // in this client's order of preference
 	connected []*Endpoint[T] // as of the last plan, by state and then by preference
+	lastUsed  *Endpoint[T]
 	due       time.Duration
 
 	evidence
