@@ -196,7 +196,7 @@ func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
 	case a.suspect != b.suspect:
 		return b.suspect
 	}
-	return !r.config.Sticky && r.load(a) < r.load(b)
+	return r.load(a) < r.load(b)
 }
 
 // load ranks endpoints by their unanswered calls. The last one used is favoured, so that a busy client's calls

@@ -25,8 +25,8 @@ type fleet struct {
 	stall func(time.Duration) time.Duration
 
 	calls    []*fleetCall
-	copies   [][replicas]int // sent in each second
-	dials    []int           // likewise
+	copies   [100][replicas]int // sent in each second
+	dials    [100]int           // likewise
 	verdicts []uint64
 }
 
@@ -111,11 +111,12 @@ func (f *fleet) noisy() func(time.Duration) time.Duration {
 func (f *fleet) exponential(mean time.Duration) time.Duration { return scale(mean, f.rng.ExpFloat64()) }
 
 // newFleet returns a fleet that has been running for three seconds.
-func newFleet(config Config, clients int, callsASecond float64) *fleet {
-	f := &fleet{rng: rand.New(rand.NewPCG(1, 2)), stall: always, copies: make([][replicas]int, 100), dials: make([]int, 100)}
+func newFleet(clients int, callsASecond float64) *fleet {
+	f := &fleet{rng: rand.New(rand.NewPCG(1, 2)), stall: always}
 	for i := range f.servers {
 		f.servers[i].runs = always
 	}
+	config := Config{Connections: 2, DialTimeout: 2 * time.Second}
 	for range clients {
 		c := &fleetClient{fleet: f, router: New[int](config, f.rng), plannedAt: Never}
 		for i := range replicas {
@@ -245,7 +246,9 @@ func (c *fleetClient) down(conn *fleetConn, do func()) {
 func (c *fleetClient) notice(conn *fleetConn) {
 	f := c.fleet
 	conn.verdictsNoticed = f.verdicts
-	n := Notice{Member: uint64(conn.endpoint.Value + 1), Applied: uint64(f.now), Serving: true, HasLeader: true, Slow: f.verdicts}
+	n := Notice{
+		Member: uint64(conn.endpoint.Value + 1), Applied: uint64(f.now), Serving: true, HasLeader: true, Slow: f.verdicts,
+	}
 	c.down(conn, func() {
 		c.router.Noticed(conn.endpoint, n, f.now)
 		c.plan()

@@ -115,9 +115,6 @@ func (r *Router[T]) wanted(now time.Duration) int {
 		r.begun, r.countedAt, r.tokens = 0, now, saved*r.burst()
 	}
 	needed := int(r.rate / callsPerConnection)
-	if r.config.Sticky {
-		needed = 0
-	}
 	heard := slices.ContainsFunc(r.connected, func(e *Endpoint[T]) bool {
 		return e.state == Healthy && e.heardAt >= r.unansweredSince
 	})

@@ -2,8 +2,8 @@
 // connections to hold. It does no I/O, reads no clock and takes its randomness from the caller, so the
 // Go client, the relay and the simulator all run the same rules:
 //
-//   - A call goes to the healthy connection with the fewest unanswered calls. Ties follow an order that each
-//     client draws at random, so a fleet of quiet clients is spread evenly, and stays so whichever replicas fail.
+//   - Calls go, in short runs, to the healthy connection with the fewest unanswered. Ties follow an order that
+//     each client draws at random, so a fleet of quiet clients is spread evenly whichever replicas fail.
 //   - A call that is late is sent to another replica as well, within a budget.
 //   - That race is the evidence. A replica is penalized by the time that it took beyond its rival for the same
 //     call, so a stall that all share counts against none. Penalties decay, and the calls come back.
@@ -36,8 +36,6 @@ type Config struct {
 	Connections int
 	// DialTimeout is how long a dial has to bring its first notice.
 	DialTimeout time.Duration
-	// Sticky sends every call to one replica until that is penalized, and holds no more connections under load.
-	Sticky bool
 }
 
 // A Router holds one client's view of the replicas. T is what its owner keeps with each endpoint.

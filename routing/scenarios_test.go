@@ -1,24 +1,20 @@
 package routing
 
 import (
-	"flag"
 	"slices"
 	"testing"
 	"time"
 )
 
-var sticky = flag.Bool("sticky", false, "compare with a home and a standby for each client")
-
 // eachFleet runs a test with many quiet clients, and with a few busy ones.
 func eachFleet(t *testing.T, test func(*testing.T, *fleet)) {
-	config := Config{Connections: 2, DialTimeout: 2 * time.Second, Sticky: *sticky}
 	t.Run("quiet", func(t *testing.T) {
 		t.Parallel()
-		test(t, newFleet(config, 600, 20))
+		test(t, newFleet(600, 20))
 	})
 	t.Run("busy", func(t *testing.T) {
 		t.Parallel()
-		test(t, newFleet(config, 8, 2500))
+		test(t, newFleet(4, 2500))
 	})
 }
 
