@@ -390,7 +390,7 @@ type Notice struct {
 	Applied   uint64                 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Serving   bool                   `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
 	Waiting   string                 `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the replica is not serving, or has no leader
-	// The members that the cluster has judged slow, unless they are half of the voters or more.
+	// The members that the cluster has judged slow.
 	Slow []uint64 `protobuf:"fixed64,8,rep,packed,name=slow,proto3" json:"slow,omitempty"`
 	// Left out unless the members or their URLs changed since the last notice.
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`

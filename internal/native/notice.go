@@ -84,21 +84,12 @@ func sameAddress(a, b service.Member) bool {
 	return a.ID == b.ID && a.Name == b.Name && a.Learner == b.Learner && slices.Equal(a.ClientURLs, b.ClientURLs)
 }
 
-// slowMembers returns the verdicts that clients should act on. If they cover half of the voters there are none,
-// since every command needs one of those anyway, and the rest would get all the clients.
 func slowMembers(s *service.Status) []uint64 {
 	var slow []uint64
-	voters := 0
 	for _, m := range s.Members {
-		if !m.Learner {
-			voters++
-		}
 		if m.Slow != "" {
 			slow = append(slow, m.ID)
 		}
-	}
-	if 2*len(slow) >= voters {
-		return nil
 	}
 	return slow
 }

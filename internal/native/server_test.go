@@ -230,11 +230,6 @@ func TestAVerdictWaitsForAFrameThatIsSentAnyway(t *testing.T) {
 		if n := idle.notice(); !slices.Equal(n.Slow, []uint64{2}) || time.Since(start) == 0 {
 			r.Errorf("to an idle client: %v after %v, want it in its turn", n, time.Since(start))
 		}
-
-		judge("cpu", "disk", "")
-		if n := idle.notice(); len(n.Slow) != 0 {
-			r.Errorf("verdicts on a majority were passed on: %v", n)
-		}
 	})
 }
 
