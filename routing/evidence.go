@@ -14,6 +14,7 @@ const (
 	unitsPerDelay   = 4
 	slowUnits       = 16
 	maxUnits        = 64
+	verdictUnits    = 4 // the least penalty while a verdict stands
 	penaltyHalfLife = 2 * time.Second
 
 	// A replica sends a notice every second. After silentAfter it is avoided, and after deadAfter its connection
@@ -37,17 +38,12 @@ type evidence struct {
 // A race is a copy that is still unanswered although another replica has answered the same call. An endpoint has
 // one at a time, so calls that were held up together count once.
 type race[T any] struct {
-	id       uint64 // zero for none
-	kind     Kind
-	paid     bool
-	sentAt   time.Duration
-	delay    time.Duration
-	expectBy time.Duration // had it done as well as the winner
-	winner   *Endpoint[T]
-	// The winner was sent the call first and was late with it, so this copy is the hedge.
-	winnerLate bool
-	// The winner answered within the hedge delay.
-	winnerPrompt bool
+	id            uint64 // zero for none
+	kind          Kind
+	delay         time.Duration
+	loser, winner sentCopy[T]
+	wonAt         time.Duration
+	expectBy      time.Duration // had the loser done as well as the winner
 }
 
 func (c *race[T]) lag(now time.Duration) time.Duration {
@@ -67,38 +63,46 @@ func (r *Router[T]) startRaces(c *Call[T], winner sentCopy[T], now time.Duration
 			continue
 		}
 		e.race = race[T]{
-			id: c.id, kind: c.kind, paid: loser.paid, sentAt: loser.at, delay: c.delay, winner: winner.to,
-			expectBy:     max(now, loser.at+took) + max(took-c.delay, 0),
-			winnerLate:   took >= c.delay && winner.at < loser.at,
-			winnerPrompt: took < c.delay,
+			id: c.id, kind: c.kind, delay: c.delay, loser: loser, winner: winner, wonAt: now,
+			expectBy: max(now, loser.at+took) + max(took-c.delay, 0),
 		}
 		r.due = min(r.due, e.race.expectBy+r.unit())
 	}
 }
 
-// finishRace charges the loser for its lag. A copy that was late while the other was prompt costs a little even
-// if it won: once, that may be the end of a shared stall, but again and again it is a mildly slow replica.
+// finishRace charges the loser for its lag.
 func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duration) {
-	lost := e.race
+	ended := e.race
 	e.race = race[T]{}
 	r.decay(now)
-	e.penalty += lost.lag(now)
+	e.penalty += ended.lag(now)
 	r.due = 0
 	if outcome != Final {
 		return
 	}
-	took := now - lost.sentAt
-	if lost.winnerLate {
-		r.latency[lost.kind].observe(took, now)
+	took := now - ended.loser.at
+	if ended.loser.at > ended.winner.at {
+		r.latency[ended.kind].observe(took, now)
+	}
+	prompt, winnerPrompt := took < ended.delay, ended.wonAt-ended.winner.at < ended.delay
+	if prompt && ended.loser.paid {
+		r.earn(1)
 	}
 	switch {
-	case lost.winnerLate && took < lost.delay:
-		lost.winner.penalty += r.unit() * 3 / 4
-		if lost.paid {
-			r.earn(1)
-		}
-	case lost.winnerPrompt && took >= lost.delay:
-		e.penalty += r.unit() * 3 / 4
+	case prompt && !winnerPrompt:
+		r.chargeLate(ended.winner, now)
+	case winnerPrompt && !prompt:
+		r.chargeLate(ended.loser, now)
+	}
+}
+
+// chargeLate charges a little for a copy that was late while another of the same call was prompt, even if it won.
+// Once, that may be the end of a shared stall, but twice it is a mildly slow replica. Copies that were
+// unanswered together count once.
+func (r *Router[T]) chargeLate(s sentCopy[T], now time.Duration) {
+	if s.at >= s.to.lateAt {
+		s.to.penalty += r.unit() * 3 / 4
+		s.to.lateAt = now
 	}
 }
 
@@ -122,9 +126,9 @@ func (r *Router[T]) judge(now time.Duration) {
 	unit := r.unit()
 	r.connected = r.connected[:0]
 	for _, e := range r.endpoints {
-		if slices.Contains(r.verdicts, e.member) && e.penalty < 2*unit {
+		if slices.Contains(r.verdicts, e.member) && e.penalty < verdictUnits*unit {
 			// This outlasts the verdict by a different time for each client, so that they return gradually.
-			e.penalty = r.between(2*unit, slowUnits*unit/2)
+			e.penalty = r.between(verdictUnits*unit, (slowUnits-verdictUnits)*unit)
 		}
 		if e.phase != connected {
 			continue

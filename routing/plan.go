@@ -247,7 +247,7 @@ func (r *Router[T]) rebalance(plan *Plan[T], want int, now time.Duration) {
 		if e == r.connected[want-1] {
 			return
 		}
-		if e.phase == disconnected && !e.suspect && r.reputation(e, now) == Healthy && now >= e.redialAt {
+		if e.phase == disconnected && r.reputation(e, now) == Healthy && now >= e.redialAt {
 			r.dial(plan, e, now)
 			return
 		}

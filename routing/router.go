@@ -70,6 +70,7 @@ type Endpoint[T any] struct {
 	notice    Notice
 	noticedAt time.Duration
 	penalty   time.Duration
+	lateAt    time.Duration // see chargeLate
 	race      race[T]
 
 	dialedAt, redialAt time.Duration
