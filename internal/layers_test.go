@@ -31,7 +31,7 @@ var layers = []string{
 	"watch storage health snapshot etcdimport",
 	"store wal checkpoint",
 	"members auth detour lineage",
-	"service wire disk queue poll pace admission",
+	"service wire disk queue poll pace admission background",
 	"routing api latency chart version invariant share",
 }
 
@@ -45,7 +45,7 @@ var onlyImports = map[string]string{
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"routing", "replica", "health", "store", "watch", "latency", "auth", "detour", "lineage", "pace", "admission"}
+var pure = []string{"routing", "replica", "health", "store", "watch", "latency", "auth", "detour", "lineage", "pace", "admission", "background"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {

@@ -84,7 +84,8 @@ func (c *Controller) Lost(f Flight) {
 
 // Applied records that a batch has come back through the log. Over one round trip, the window doubles
 // if batches take no time, stays as it is if they take what is allowed, and halves if they take twice that.
-func (c *Controller) Applied(f Flight, now time.Duration) {
+// It returns how much longer the batch took than one that waits for nothing but a sync under way.
+func (c *Controller) Applied(f Flight, now time.Duration) (delay time.Duration) {
 	c.advance(now)
 	c.Lost(f)
 	c.progressed = true
@@ -115,6 +116,7 @@ func (c *Controller) Applied(f Flight, now time.Duration) {
 		w.size = max(w.size+change, w.least())
 		w.queuedUntil = now + standingAfter
 	}
+	return max(took-w.base-w.sync, 0)
 }
 
 // SetSyncTime says how long a quorum now takes to sync its log. Slow disks make every batch late

@@ -70,7 +70,7 @@ func (r *Replica) stepApply() {
 		}
 	}
 	if r.applied() > before {
-		r.noteWrites(max(logBytes, int(r.store.Written()-written)))
+		r.background.Wrote(max(logBytes, int(r.store.Written()-written)))
 		r.noteClockMoved(clock)
 		r.tally.applied += commands
 		r.markProgress()

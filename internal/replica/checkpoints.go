@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/background"
 	"github.com/quarrystone/steadyhand/internal/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -36,7 +37,6 @@ type checkpoints struct {
 	exporting bool
 	cursor    store.Cursor
 	spare     [][]byte
-	pacer     pacer
 	// While the disk is busy, one chunk goes at a time, and none before restUntil.
 	diskBusy  bool
 	restUntil time.Duration
@@ -122,7 +122,8 @@ func (r *Replica) stepCheckpoints() {
 				"free_bytes", r.cfg.Effects.DiskRoom(), "state_bytes", r.wholeFileBytes())
 		}
 	}
-	if len(c.queued) >= chunksInFlight || !r.checkpointUrgent() && (r.checkpointRests() || !r.mayCopy(&c.pacer)) {
+	paced := !r.checkpointUrgent()
+	if len(c.queued) >= chunksInFlight || paced && (r.checkpointRests() || !r.mayWork(background.Checkpoint)) {
 		return
 	}
 	var buffer []byte
@@ -137,7 +138,9 @@ func (r *Replica) stepCheckpoints() {
 		r.diverge()
 	} else {
 		c.cursor, c.exporting = chunk.Next, !chunk.Final
-		c.pacer.credit = max(c.pacer.credit, 0) - len(chunk.Data)
+		if paced {
+			r.background.Spend(background.Checkpoint, len(chunk.Data))
+		}
 		r.writeChunk(chunk)
 	}
 	r.again()

@@ -109,8 +109,8 @@ type Limits struct {
 	TailBytes int
 	// FetchBytes is how much a donor sends for one request.
 	FetchBytes int
-	// CopyBytesASecond is the pace of a checkpoint or a catch-up in an idle cluster. It
-	// rises with the rate of writes, which it has to outrun.
+	// CopyBytesASecond is the budget that checkpoints, backups and catch-ups share while clients
+	// are not delayed. Each also earns by the writes, which it has to outrun.
 	CopyBytesASecond int
 	// LinkBytesASecond is what this replica's network can send, or zero if that is no limit. A leader
 	// whose fan-out would take half of it has the doors spread their batches.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/background"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -13,7 +14,6 @@ import (
 // gone costs it next to nothing more.
 type donor struct {
 	gifts []gift // at most one for each peer, served in turn
-	pacer pacer
 }
 
 type gift struct {
@@ -40,7 +40,7 @@ func (r *Replica) receiveFetch(p *peer, boot uint64, f *wire.Fetch) {
 
 func (r *Replica) stepDonor() {
 	d := &r.donor
-	if len(d.gifts) == 0 || !r.mayDonate() {
+	if len(d.gifts) == 0 || !r.mayWork(background.CatchUp) {
 		return
 	}
 	g := d.gifts[0]
@@ -55,7 +55,7 @@ func (r *Replica) stepDonor() {
 		r.giveEntries(&g, piece)
 	}
 	size := piece.SizeVT()
-	d.pacer.credit -= size / (len(d.gifts) + 1) // each receiver has to outrun the writes
+	r.background.Spend(background.CatchUp, size/(len(d.gifts)+1)) // each receiver has to outrun the writes
 	if g.pieces, g.room = g.pieces+1, g.room-size; piece.End == wire.Piece_END_NONE && g.room <= 0 {
 		piece.End = wire.Piece_END_WINDOW
 	}

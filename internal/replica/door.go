@@ -273,7 +273,7 @@ func (r *Replica) endBatches(n int, applied uint64) {
 	var again [admission.Classes][]*call
 	for _, b := range d.sent[:n] {
 		if b.number == applied {
-			d.admission.Applied(b.flight, r.now)
+			r.background.Observe(d.admission.Applied(b.flight, r.now), r.now)
 		} else {
 			d.admission.Lost(b.flight)
 		}

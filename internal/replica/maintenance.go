@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/background"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -22,7 +23,6 @@ const (
 // maintenance is the work that operators ask for.
 type maintenance struct {
 	exports []Export // at most one for each backup, served in turn
-	pacer   pacer
 
 	heir          uint64
 	handOverIn    uint64 // the term that is being given up
@@ -44,7 +44,7 @@ func (r *Replica) Export(e Export) { r.maintenance.exports = append(r.maintenanc
 
 func (r *Replica) stepExports() {
 	m := &r.maintenance
-	if len(m.exports) == 0 || !r.mayCopy(&m.pacer) {
+	if len(m.exports) == 0 || !r.mayWork(background.Backup) {
 		return
 	}
 	e := m.exports[0]
@@ -56,7 +56,7 @@ func (r *Replica) stepExports() {
 	}
 	chunk, err := r.store.Export(e.Cursor, e.Buffer)
 	// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
-	m.pacer.credit -= max(len(chunk.Data), r.limits.BatchBytes/4) / (len(m.exports) + 1)
+	r.background.Spend(background.Backup, max(len(chunk.Data), r.limits.BatchBytes/4)/(len(m.exports)+1))
 	e.Done(chunk, r.store, err)
 }
 

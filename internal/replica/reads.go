@@ -28,9 +28,8 @@ const (
 	maxLongReads     = 8
 	longReadsAClient = 2
 	// A read that has had hugeReadSlices is huge. Until busyForReads after any other work, huge
-	// reads get their slices for a hugeReadTurn and then rest as long, all together.
+	// reads are background work.
 	hugeReadSlices = 32
-	hugeReadTurn   = time.Millisecond
 	busyForReads   = 5 * time.Millisecond
 )
 
@@ -46,10 +45,9 @@ type reads struct {
 	askNow  bool
 
 	ready  share.Turns[*call]
-	long   []longRead    // under way
-	queued []*call       // long ones, waiting for a place
-	cost   int64         // of those started in this step
-	turnAt time.Duration // when the huge ones' latest turn began
+	long   []longRead // under way
+	queued []*call    // long ones, waiting for a place
+	cost   int64      // of those started in this step
 }
 
 type readRound struct {
@@ -175,15 +173,7 @@ func (r *Replica) stepLongReads() {
 
 // hugeReadsRest keeps them from taking a whole core from a replica that has other uses for it.
 func (r *Replica) hugeReadsRest() bool {
-	q := &r.reads
-	if r.now-r.gossip.busyAt >= busyForReads || r.now < q.turnAt+hugeReadTurn {
-		return false
-	}
-	if !r.due(q.turnAt + 2*hugeReadTurn) {
-		return true
-	}
-	q.turnAt = r.now
-	return false
+	return r.now-r.gossip.busyAt < busyForReads && !r.due(r.background.ReadsReadyAt(r.now))
 }
 
 func (r *Replica) beginRead(c *call) *store.Reading {

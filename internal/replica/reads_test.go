@@ -3,19 +3,21 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/background"
 )
 
 func TestHugeReadsTakeHalfOfABusyLoopAndAllOfAnIdleOne(t *testing.T) {
 	const steps, stepTakes = 1000, 100 * time.Microsecond
 	for busy, want := range map[bool]int{true: steps / 2, false: steps} {
-		r, got := &Replica{now: time.Second}, 0
+		r, got := &Replica{now: time.Second, background: background.New(100<<20, 1, 1)}, 0
 		for range steps {
 			if r.now, r.wakeAt = r.now+stepTakes, time.Hour; busy {
 				r.gossip.busyAt = r.now
 			}
 			if !r.hugeReadsRest() {
 				got++
-			} else if r.wakeAt > r.now+hugeReadTurn {
+			} else if r.wakeAt > r.now+time.Millisecond {
 				t.Fatal("nothing would end the rest")
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/admission"
+	"github.com/quarrystone/steadyhand/internal/background"
 	"github.com/quarrystone/steadyhand/internal/detour"
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/invariant"
@@ -48,6 +49,8 @@ type Replica struct {
 	watches *watch.Hub
 	health  *health.Detector
 	routes  *detour.Table
+	// background meters checkpoints, backups, catch-ups and huge reads.
+	background *background.Budget
 
 	consensus
 	membership
@@ -96,6 +99,8 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	}
 	st.AnswerOnly(r.awaits)
 	r.door.costly = pace.New[*call](r.costUnit())
+	// A donor earns by whole entries, of up to batchesAnEntry.
+	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
 	r.door.calls = map[identity]*call{}
 	room := admission.Bytes{admission.Ordinary: r.limits.DoorBytes, admission.Renewal: r.limits.RenewalBytes}
 	r.door.admission = admission.New(room, r.limits.BatchBytes)
@@ -156,6 +161,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Echo != nil && forMe:
 		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
 		p.roundTrips.Add(r.now - time.Duration(m.Echo.SentAt))
+		r.background.Observe(r.health.UsualQueueing(r.now), r.now) // it may carry no writes of its own
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)
 	case m.Invitation != nil && forMe:
@@ -229,6 +235,9 @@ func (r *Replica) due(at time.Duration) bool {
 	}
 	return r.now >= at
 }
+
+// mayWork reports whether a background job may do its next piece, and otherwise asks for a Step when it may.
+func (r *Replica) mayWork(job background.Job) bool { return r.due(r.background.ReadyAt(job, r.now)) }
 
 // again asks for another Step at once.
 func (r *Replica) again() { r.wakeAt = r.now }

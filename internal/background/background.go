@@ -1,0 +1,142 @@
+// Package background gives a replica's background work one budget, so that clients do not feel it.
+//
+// The budget is a rate, in bytes copied a second. The jobs that want it share it equally, and it is
+// cut in proportion as the clients' own work is delayed. On top of that, each copy earns half again
+// as much as is written, since it can only end by outrunning the writes.
+//
+// The package reads no clock and takes no lock. Times are offsets on any monotonic clock.
+package background
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// tolerableDelay is how long clients' work may be delayed before the budget is cut, and leastLevel
+	// the part of it that no delay takes away.
+	tolerableDelay = 3 * time.Millisecond
+	leastLevel     = 0.25
+	// The delay that counts is the one that all but an eighth of the latest observations are within.
+	// It is worked out every reviewEvery, from those made since.
+	observations = 64
+	reviewEvery  = 100 * time.Millisecond
+	// turn is how long huge reads have the loop at a time. It costs two turns' worth of the budget, so
+	// they have at most half of the loop.
+	turn = time.Millisecond
+)
+
+// A Job is a kind of background work.
+type Job uint8
+
+// The copies come first, since only they earn by writes.
+const (
+	Checkpoint Job = iota
+	Backup
+	CatchUp
+	hugeReads
+	jobs
+)
+
+// A Budget meters the jobs of one replica.
+type Budget struct {
+	fullRate float64
+	level    float64 // the part of fullRate that is being given
+	accounts [jobs]account
+	turnEnds time.Duration
+
+	delays   [observations]time.Duration // a ring
+	observed int                         // since the last review
+	reviewAt time.Duration
+}
+
+type account struct {
+	credit      float64 // in bytes; negative after a large piece
+	most        float64 // that time can add up to
+	earnedAt    time.Duration
+	activeUntil time.Duration
+}
+
+// New returns a budget of so many bytes a second, for jobs that work in pieces of about pieceBytes.
+// A catch-up may save up windowBytes, since it also earns while it waits to be asked for more.
+func New(bytesASecond, pieceBytes, windowBytes int) *Budget {
+	b := &Budget{fullRate: float64(bytesASecond), level: 1}
+	for job := range b.accounts {
+		b.accounts[job].most = float64(pieceBytes)
+	}
+	b.accounts[CatchUp].most = float64(windowBytes)
+	b.accounts[hugeReads].most = 0
+	return b
+}
+
+// Observe records by how much some of the clients' work was delayed.
+func (b *Budget) Observe(delay, now time.Duration) {
+	b.review(now)
+	b.delays[b.observed%observations] = delay
+	b.observed++
+}
+
+func (b *Budget) review(now time.Duration) {
+	if now < b.reviewAt {
+		return
+	}
+	b.level = 1
+	if n := min(b.observed, observations); n > 0 {
+		slices.Sort(b.delays[:n])
+		delay := max(b.delays[n-1-n/8], tolerableDelay)
+		b.level = max(float64(tolerableDelay)/float64(delay), leastLevel)
+	}
+	b.observed, b.reviewAt = 0, now+reviewEvery
+}
+
+// Wrote pays every copy for bytes that were added to the log or to the records. They keep all of
+// that, even if it is more than they could otherwise save.
+func (b *Budget) Wrote(bytes int) {
+	pay := 1.5 * float64(bytes)
+	for job := range hugeReads {
+		a := &b.accounts[job]
+		a.earn(pay, max(pay, a.most))
+	}
+}
+
+func (a *account) earn(bytes, most float64) { a.credit = max(a.credit, min(a.credit+bytes, most)) }
+
+// ReadyAt returns when a job that has work to do may do its next piece. That is now if it may at once,
+// and otherwise it should ask again then, or after more has been written.
+func (b *Budget) ReadyAt(job Job, now time.Duration) time.Duration {
+	b.review(now)
+	sharers := 1
+	for other := range jobs {
+		if other != job && now < b.accounts[other].activeUntil {
+			sharers++
+		}
+	}
+	rate := b.fullRate * b.level / float64(sharers)
+
+	a := &b.accounts[job]
+	a.earn(rate*min(now-a.earnedAt, time.Second).Seconds(), a.most)
+	a.earnedAt = now
+	ready := now
+	wait := time.Duration(-a.credit / rate * float64(time.Second))
+	if wait > 0 {
+		ready += max(wait, turn/4) // Waking the loop more often would cost more than it gains.
+	}
+	a.activeUntil = ready + turn
+	return ready
+}
+
+// Spend charges a job for a piece that it has done.
+func (b *Budget) Spend(job Job, bytes int) { b.accounts[job].credit -= float64(bytes) }
+
+// ReadsReadyAt is ReadyAt for huge reads. Their work is not known in bytes, so they get turns.
+func (b *Budget) ReadsReadyAt(now time.Duration) time.Duration {
+	if now < b.turnEnds {
+		return now
+	}
+	ready := b.ReadyAt(hugeReads, now)
+	if ready == now {
+		b.turnEnds = now + turn
+		b.accounts[hugeReads].credit -= 2 * b.fullRate * turn.Seconds()
+	}
+	return ready
+}

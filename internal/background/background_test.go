@@ -1,0 +1,88 @@
+package background
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+const (
+	rate, piece = 100e6, 256 << 10
+	tick        = 50 * time.Microsecond
+	lasts       = 2 * time.Second
+)
+
+// A load is what goes on beside the jobs.
+type load struct {
+	writes float64                   // bytes a second
+	delay  func(n int) time.Duration // of the nth observation; nil if there is none
+}
+
+// rates has the jobs work as fast as they may, and returns the bytes a second of each. For huge reads
+// it returns their part of the time.
+func rates(l load, working ...Job) (got [jobs]float64) {
+	b := New(rate, piece, 8*piece)
+	for now := time.Second; now < time.Second+lasts; now += tick {
+		b.Wrote(int(l.writes * tick.Seconds()))
+		if l.delay != nil {
+			b.Observe(l.delay(int(now/tick)), now)
+		}
+		for _, job := range working {
+			switch {
+			case job == hugeReads && b.ReadsReadyAt(now) == now:
+				got[job] += float64(tick) / float64(lasts)
+			case job != hugeReads && b.ReadyAt(job, now) == now:
+				b.Spend(job, piece)
+				got[job] += piece / lasts.Seconds()
+			}
+		}
+	}
+	return got
+}
+
+func always(d time.Duration) func(int) time.Duration { return func(int) time.Duration { return d } }
+
+func oneIn(every int, d time.Duration) func(int) time.Duration {
+	return func(n int) time.Duration {
+		if n%every == 0 {
+			return d
+		}
+		return 0
+	}
+}
+
+func TestRates(t *testing.T) {
+	for name, test := range map[string]struct {
+		load    load
+		working []Job
+		want    float64 // for the first job
+	}{
+		"alone":                   {load{}, []Job{Checkpoint}, rate},
+		"three jobs share":        {load{}, []Job{Backup, Checkpoint, CatchUp}, rate / 3},
+		"a copy beside reads":     {load{}, []Job{CatchUp, hugeReads}, rate / 2},
+		"a tolerable delay":       {load{delay: always(tolerableDelay)}, []Job{Checkpoint}, rate},
+		"twice that":              {load{delay: always(2 * tolerableDelay)}, []Job{Checkpoint}, rate / 2},
+		"a late tail":             {load{delay: oneIn(5, 2*tolerableDelay)}, []Job{Checkpoint}, rate / 2},
+		"rare pauses":             {load{delay: oneIn(50, time.Second)}, []Job{Checkpoint}, rate},
+		"huge reads":              {load{}, []Job{hugeReads}, 0.5},
+		"huge reads, and a delay": {load{delay: always(2 * tolerableDelay)}, []Job{hugeReads}, 0.25},
+		"each outruns the writes": {
+			load{writes: 200e6, delay: always(time.Second)}, []Job{Backup, Checkpoint, CatchUp}, 300e6 + rate/12,
+		},
+	} {
+		if got := rates(test.load, test.working...)[test.working[0]]; math.Abs(got/test.want-1) > 0.08 {
+			t.Errorf("%s: got %.3g, want %.3g", name, got, test.want)
+		}
+	}
+}
+
+func TestTheBudgetRecovers(t *testing.T) {
+	b := New(rate, piece, piece)
+	b.Observe(time.Second, 0)
+	b.ReadyAt(Checkpoint, reviewEvery)
+	cut := b.level
+	b.ReadyAt(Checkpoint, 2*reviewEvery)
+	if cut != leastLevel || b.level != 1 {
+		t.Errorf("the level was %v, and then %v", cut, b.level)
+	}
+}
