@@ -27,6 +27,8 @@ type fleet struct {
 	calls    []*fleetCall
 	copies   [100][replicas]int // sent in each second
 	dials    [100]int           // likewise
+	switches int                // copies sent to another replica than the one before
+	lastTo   int
 	verdicts []uint64
 }
 
@@ -265,6 +267,10 @@ func (c *fleetClient) noticeEverySecond(conn *fleetConn, first time.Duration) {
 func (c *fleetClient) send(conn *fleetConn, call *fleetCall) {
 	f, to, hedge := c.fleet, conn.endpoint.Value, call.route.Copies() > 1
 	f.copies[f.now/time.Second][to]++
+	if to != f.lastTo {
+		f.switches++
+		f.lastTo = to
+	}
 	answer := func() {
 		if !slices.Equal(conn.verdictsNoticed, f.verdicts) {
 			c.notice(conn)

@@ -49,7 +49,7 @@ func TestAFaultGoesUnnoticed(t *testing.T) {
 				t.Logf("p99 %v, at worst %v, settled %v; %.3f copies a call; shares %.2f; %d dials",
 					healthy, worst, settled, copies, shares, dials)
 				// A client whose two replicas both respond, and are equally late, has only the verdict to go by.
-				if worst > 25*ms && name != "two behind" || settled > 2*healthy || copies > 1.03 {
+				if worst > 20*ms && name != "two behind" || settled > 2*healthy || copies > 1.03 {
 					t.Error("the fault showed")
 				}
 				if rest := shares[2:]; slices.Max(rest) > 1.3*slices.Min(rest) {
@@ -98,6 +98,53 @@ func TestHedgesHelpOnABusyHost(t *testing.T) {
 			t.Error("the clients made it worse")
 		}
 	})
+}
+
+func TestAFaultOnABusyHostIsHidden(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f *fleet) {
+		f.stall = f.noisy()
+		for i := range f.servers {
+			f.servers[i].runs = f.noisy()
+		}
+		f.run(8 * time.Second)
+		start := f.now
+		f.servers[0].runs = stopped(start, time.Hour)
+		f.run(time.Second)
+		stuck := 0
+		for _, call := range f.between(start, start+500*ms) {
+			if call.latency > 50*ms {
+				stuck++
+			}
+		}
+		t.Logf("%d calls took over 50 ms", stuck)
+		if stuck > 2 {
+			t.Error("the noise had used up the hedges")
+		}
+	})
+}
+
+func TestAMovingFaultDoesNotUseUpTheHedgesOfAnIdleClient(t *testing.T) {
+	f := newFleet(200, 0.5)
+	for i := range f.servers {
+		f.servers[i].runs = func(t time.Duration) time.Duration {
+			if int(t/(500*ms))%replicas == i {
+				return t - t%(500*ms) + 500*ms
+			}
+			return t
+		}
+	}
+	if p99 := f.p99(60*time.Second, 90*time.Second); p99 > 25*ms {
+		t.Errorf("p99 is %v", p99)
+	}
+}
+
+func TestABusyClientSendsItsCallsInRuns(t *testing.T) {
+	f := newFleet(1, 10000)
+	before := f.switches
+	f.run(time.Second)
+	if switches := f.switches - before; switches > 3000 {
+		t.Errorf("10,000 calls changed connection %d times", switches)
+	}
 }
 
 func TestOverloadIsNotAmplified(t *testing.T) {

@@ -1,0 +1,148 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A rig is one router that a test drives by hand. Its endpoints are in order of preference.
+type rig struct {
+	*Router[int]
+	now time.Duration
+}
+
+// newRig returns a router with five endpoints, of which the first two are connected.
+func newRig() *rig {
+	r := &rig{Router: New[int](Config{Connections: 2, DialTimeout: 2 * time.Second}, rand.New(rand.NewPCG(1, 2)))}
+	for i := range replicas {
+		r.Add(i)
+	}
+	for _, r.now = range []time.Duration{0, replaceSpread} {
+		r.complete(r.Plan(r.now))
+	}
+	return r
+}
+
+func (r *rig) member(place int) uint64 { return uint64(r.endpoints[place].Value + 1) }
+
+// complete has a plan's dials succeed.
+func (r *rig) complete(plan Plan[int]) Plan[int] {
+	for _, e := range plan.Dial {
+		r.Noticed(e, Notice{Member: uint64(e.Value + 1), Serving: true, HasLeader: true}, r.now)
+	}
+	return r.Plan(r.now)
+}
+
+func (r *rig) tell(place int, n Notice) Plan[int] {
+	n.Member, n.Serving = r.member(place), true
+	r.Noticed(r.endpoints[place], n, r.now)
+	return r.Plan(r.now)
+}
+
+func TestASlowReplicasOwnVerdictsAreNotBelieved(t *testing.T) {
+	r := newRig()
+	r.tell(1, Notice{HasLeader: true, Applied: 10, Slow: []uint64{r.member(0)}})
+	r.tell(0, Notice{HasLeader: true, Applied: 5, Slow: []uint64{r.member(1)}})
+	if r.endpoints[0].State() != Slow || r.endpoints[1].State() != Healthy {
+		t.Errorf("the states are %v and %v", r.endpoints[0].State(), r.endpoints[1].State())
+	}
+}
+
+func TestTheEndOfAnOutageDoesNotSendTheBacklogTwice(t *testing.T) {
+	r := newRig()
+	var c Call[int]
+	r.Begin(&c, 1, Costly, 0)
+	r.Route(&c, r.now, nil)
+	r.tell(0, Notice{})
+	r.tell(1, Notice{})
+	r.now += time.Second
+	r.tell(1, Notice{HasLeader: true})
+	if to, _ := r.Route(&c, r.now, nil); to != nil {
+		t.Error("the call was sent again before its replica could hear of the leader")
+	}
+	r.now += electionGrace
+	r.Plan(r.now)
+	if to, _ := r.Route(&c, r.now, nil); to != r.endpoints[1] {
+		t.Error("the call stayed at a replica that is cut off")
+	}
+}
+
+func TestUnreadInputIsNotSilence(t *testing.T) {
+	for _, unread := range []bool{false, true} {
+		r := newRig()
+		r.now += time.Second
+		var c Call[int]
+		r.Begin(&c, 1, Write, 0)
+		for range 2 {
+			_, r.now = r.Route(&c, r.now, nil)
+		}
+		r.Route(&c, r.now, nil)
+		if unread {
+			r.Heard(r.endpoints[1], r.now)
+		}
+		if dialed := len(r.Plan(r.now).Dial) > 0; dialed == unread {
+			t.Errorf("with unread input %v, a third replica was dialled: %v", unread, dialed)
+		}
+	}
+}
+
+func TestAHealthyConnectionIsClosedOnlyOnceItHasAnswered(t *testing.T) {
+	r := newRig()
+	first, third := r.endpoints[0], r.endpoints[2]
+	r.Lost(first, r.now)
+	first.redialAt = r.now + 2*replaceSpread
+	r.Plan(r.now)
+	r.now += replaceSpread
+	r.complete(r.Plan(r.now))
+
+	var c Call[int]
+	r.Begin(&c, 1, Costly, 0)
+	r.Route(&c, r.now, func(e *Endpoint[int]) bool { return e == third })
+	r.now += maxRebalanceDelay
+	r.Heard(r.endpoints[1], r.now)
+	r.Heard(third, r.now)
+	if plan := r.complete(r.Plan(r.now)); r.Primary() != first || len(plan.Close) > 0 {
+		t.Fatalf("back at the first choice: %v; %d connections closed", r.Primary() == first, len(plan.Close))
+	}
+	r.Answered(third, 1, &c, Final, r.now)
+	if r.Due() > r.now || !slices.Contains(r.Plan(r.now).Close, third) {
+		t.Error("the surplus connection was kept")
+	}
+}
+
+func TestAReplicaInAnElectionIsSoonTriedAgainByAClientOfSlowOnes(t *testing.T) {
+	r := newRig()
+	plan := r.tell(0, Notice{HasLeader: true, Slow: []uint64{r.member(0), r.member(1)}})
+	for len(plan.Dial) > 0 {
+		for _, e := range plan.Dial {
+			r.Noticed(e, Notice{Member: uint64(e.Value + 1), Serving: true}, r.now)
+		}
+		plan = r.Plan(r.now)
+	}
+	r.now += electionGrace
+	r.complete(r.Plan(r.now))
+	if r.Best() != Healthy {
+		t.Errorf("after the election, the best state is %v", r.Best())
+	}
+}
+
+func TestComingOutOfALongStallALittleLaterIsNoEvidence(t *testing.T) {
+	for stall, want := range map[time.Duration]State{0: Slow, 500 * ms: Healthy} {
+		r := newRig()
+		var c Call[int]
+		r.Begin(&c, 1, Write, 0)
+		first, hedgeAt := r.Route(&c, r.now, nil)
+		second, _ := r.Route(&c, hedgeAt, nil)
+		r.latency[Write] = median{value: 3 * ms, sampledAt: hedgeAt}
+		r.now = hedgeAt + stall + 3*ms
+		r.Answered(second, 1, &c, Final, r.now)
+		r.now += 100 * ms
+		r.Answered(first, 1, nil, Final, r.now)
+		r.Plan(r.now)
+		if first.State() != want {
+			t.Errorf("100 ms behind after a stall of %v, the state is %v; want %v", stall, first.State(), want)
+		}
+	}
+}
