@@ -135,20 +135,16 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	})
 	acknowledgeBy := max(first.at+c.delay, last.at) + c.delay/2
 
-	// As the budget runs down hedges wait longer, up to twice as long, so that the latest calls get them.
-	hedgeAt := last.at + scale(c.delay, 2-r.tokens/r.burst())
-	free := !slices.ContainsFunc(c.copies, r.mayBeAnswered)
-	if free {
-		hedgeAt = last.at + c.delay
-	}
+	hedgeAt := last.at + c.delay
 	if unacknowledged && len(c.copies) > 1 {
-		hedgeAt = min(hedgeAt, acknowledgeBy)
+		hedgeAt = acknowledgeBy
 	}
 	if now < hedgeAt {
 		return nil, hedgeAt
 	}
 
 	to := r.pick(c, max(r.Best(), Slow), allowed)
+	free := !slices.ContainsFunc(c.copies, r.mayBeAnswered)
 	if to != nil && len(c.copies) < maxCopies && (free || r.tokens >= 1) {
 		if !free {
 			r.tokens--
@@ -258,10 +254,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	if c.kind == Costly {
 		return
 	}
-	// Only a call's newest copy is a sample, so that a slow replica does not put off the hedges that expose it.
-	if i == len(c.copies) {
-		r.latency[c.kind].observe(now-answered.at, now)
-	}
+	r.latency[c.kind].observe(now-answered.at, now)
 	if now-answered.at < c.delay {
 		r.promptSentAt = max(r.promptSentAt, answered.at)
 		if answered.paid {

@@ -39,7 +39,6 @@ type evidence struct {
 // one at a time, so calls that were held up together count once.
 type race[T any] struct {
 	id            uint64 // zero for none
-	kind          Kind
 	delay         time.Duration
 	loser, winner sentCopy[T]
 	wonAt         time.Duration
@@ -63,7 +62,7 @@ func (r *Router[T]) startRaces(c *Call[T], winner sentCopy[T], now time.Duration
 			continue
 		}
 		e.race = race[T]{
-			id: c.id, kind: c.kind, delay: c.delay, loser: loser, winner: winner, wonAt: now,
+			id: c.id, delay: c.delay, loser: loser, winner: winner, wonAt: now,
 			expectBy: max(now, loser.at+took) + max(took-c.delay, 0),
 		}
 		r.due = min(r.due, e.race.expectBy+r.unit())
@@ -77,26 +76,18 @@ func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duratio
 	r.decay(now)
 	e.penalty += ended.lag(now)
 	r.due = 0
-	if outcome != Final {
+	if outcome != Final || now-ended.loser.at >= ended.delay {
 		return
 	}
-	took := now - ended.loser.at
-	if ended.loser.at > ended.winner.at {
-		r.latency[ended.kind].observe(took, now)
-	}
-	prompt, winnerPrompt := took < ended.delay, ended.wonAt-ended.winner.at < ended.delay
-	if prompt && ended.loser.paid {
+	if ended.loser.paid {
 		r.earn(1)
 	}
-	switch {
-	case prompt && !winnerPrompt:
+	if ended.wonAt-ended.winner.at >= ended.delay {
 		r.chargeLate(ended.winner, now)
-	case winnerPrompt && !prompt:
-		r.chargeLate(ended.loser, now)
 	}
 }
 
-// chargeLate charges a little for a copy that was late while another of the same call was prompt, even if it won.
+// chargeLate charges a little for a copy that won, but was late while its hedge was prompt.
 // Once, that may be the end of a shared stall, but twice it is a mildly slow replica. Copies that were
 // unanswered together count once.
 func (r *Router[T]) chargeLate(s sentCopy[T], now time.Duration) {

@@ -60,6 +60,24 @@ func TestAFaultGoesUnnoticed(t *testing.T) {
 	}
 }
 
+func TestCallsAtAFrozenLeaderAreElsewhereBeforeItsSuccessorIsReady(t *testing.T) {
+	eachFleet(t, func(t *testing.T, f *fleet) {
+		start, end := f.now, f.now+17*ms
+		f.servers[0].runs, f.stall = stopped(start, time.Hour), stopped(start, end)
+		f.run(time.Second)
+		caught := f.between(start, start+8*ms)
+		behind := 0
+		for _, call := range caught {
+			if call.latency > end+5*ms-call.began {
+				behind++
+			}
+		}
+		if behind > len(caught)/20 {
+			t.Errorf("%d of %d calls needed another round trip after the change of leader", behind, len(caught))
+		}
+	})
+}
+
 func TestSharedStallsMoveNobody(t *testing.T) {
 	for _, stall := range []time.Duration{10 * ms, 17 * ms, 50 * ms, 300 * ms} {
 		t.Run(stall.String(), func(t *testing.T) {
