@@ -50,7 +50,8 @@ func TestBadNewsMovesOutstandingCommands(t *testing.T) {
 					limit += noticePeriod // These calls are not hedged, so nothing brings the verdict sooner.
 				}
 				if failed := wait(); failed > 0 || time.Since(start) > limit || c.revision() != 50 {
-					t.Errorf("%d failed and %d were applied, in %v; want 0 and 50 in %v", failed, c.revision(), time.Since(start), limit)
+					t.Errorf("%d failed and %d of 50 were applied, in %v; the limit is %v",
+						failed, c.revision(), time.Since(start), limit)
 				}
 				time.Sleep(noticePeriod + replaceSpread)
 				if now := c.connected(cli); len(now) != 2 || slices.Contains(now, was[0]) {
