@@ -50,7 +50,7 @@ func (c Cause) String() string { return [...]string{"unprovoked", "provoked", "r
 
 // A Change is a new leader, or a new term for the same one.
 type Change struct {
-	At       time.Duration
+	At       time.Duration // negative while keys and leases were being prepared
 	From, To int
 	Cause    Cause
 }
@@ -166,7 +166,7 @@ func (r *Result) Timeline() string {
 			}
 		}
 		for _, c := range r.Changes {
-			if c.At >= from && c.At < to {
+			if (c.At >= from || i == 0) && c.At < to {
 				fmt.Fprintf(&out, "      %.3f: r%d takes over from r%d, %v\n", c.At.Seconds(), c.To+1, c.From+1, c.Cause)
 			}
 		}

@@ -89,11 +89,15 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	if !c.RunUntil(time.Minute, c.Whole) {
 		return nil, errors.New("the cluster did not form")
 	}
+	r.watchLeader()
 	clients, err := load.New(c, s.Load, s.Scale, s.Seed)
 	if err != nil {
 		return nil, err
 	}
 	r.Sheet, r.Began, r.began = &clients.Sheet, c.Now(), c.Now()
+	for i := range r.Changes {
+		r.Changes[i].At -= r.began
+	}
 	clients.TakeCopies()
 	clients.Start(s.Lasts)
 	r.planFaults()
@@ -155,17 +159,18 @@ func (r *run) playSecond(clients *load.Load) {
 		}
 	}
 	tally(-1)
-	for range time.Second / ms {
-		r.watchLeader()
-		r.cluster.Run(ms)
-	}
+	r.cluster.Run(time.Second)
 	tally(+1)
 	copy(second.Copies[:], clients.TakeCopies())
 	second.Leader = r.index(r.leader)
 	r.Seconds = append(r.Seconds, second)
 }
 
+// watchLeader records each change of leader until the load ends, to within a millisecond.
 func (r *run) watchLeader() {
+	if len(r.Seconds) < int(r.Lasts/time.Second) {
+		r.cluster.After(ms, r.watchLeader)
+	}
 	leader := r.cluster.Leader()
 	if leader == nil || leader.Status().Term <= r.term {
 		return
