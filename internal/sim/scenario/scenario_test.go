@@ -241,6 +241,18 @@ func TestLoadThatCreepsPastSaturation(t *testing.T) {
 	}
 }
 
+// Every replica has the same narrow link, so no change of leader can help.
+func TestLinksThatAreAllNarrow(t *testing.T) {
+	t.Parallel()
+	knownToFail(t)
+	step := Scenario{Name: "narrow-step", Lasts: 5 * second, Machines: NoisyVMs(), Load: Writes(28_000)}
+	creep := Creep("narrow-creep", 0, 40_000)
+	creep.Machines.Card = step.Machines.Card
+	for _, s := range []Scenario{step, creep} {
+		play(t, s, func(t *testing.T, r *Result) { atMostUnprovoked(t, r, 1) })
+	}
+}
+
 func TestAChangeOfLeaderEverySecond(t *testing.T) {
 	t.Parallel()
 	knownToFail(t)
