@@ -13,7 +13,7 @@ const (
 	Checkpoint = 1 // a checkpoint file
 	State      = 7 // the chunks in checkpoints, catch-ups and backups
 	Backup     = 1 // a backup file
-	Peer       = 5 // the protocol between replicas, and what the log's entries may say
+	Peer       = 6 // the protocol between replicas, and what the log's entries may say
 
 	// OldestFolder is the oldest that can still be read. It is marked as Folder when it is opened.
 	OldestFolder = 1
