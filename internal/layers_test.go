@@ -24,11 +24,11 @@ var layers = []string{
 	"etcdflags demo attack",
 	"lab sim local",
 	"node",
-	"console metrics ports heap logqueue",
+	"console metrics ports heap logqueue cpuquota",
 	"survey",
 	"relay client history budget",
 	"replica etcdapi native peer login secure",
-	"watch storage health snapshot etcdimport",
+	"watch storage health failover snapshot etcdimport",
 	"store wal checkpoint",
 	"members auth detour lineage",
 	"service wire disk queue poll pace admission background",
@@ -45,7 +45,7 @@ var onlyImports = map[string]string{
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"routing", "replica", "health", "store", "watch", "latency", "auth", "detour", "lineage", "pace", "admission", "background"}
+var pure = []string{"routing", "replica", "health", "failover", "store", "watch", "latency", "auth", "detour", "lineage", "pace", "admission", "background"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {

@@ -4,7 +4,7 @@ import "time"
 
 // A rule says when one kind of delay is too much, given what is usual.
 type rule struct {
-	// A single delay beyond acute, plus four times the usual, is enough. Zero means never.
+	// A single delay beyond acute, plus four times the usual, is enough.
 	acute time.Duration
 	// A delay beyond margin, plus twice the usual, is late. Being late for more than the
 	// tolerated share of the time is enough too, once the excess adds up to patience.
@@ -13,21 +13,14 @@ type rule struct {
 	patience  time.Duration
 	// In each window only so much lateness counts: one bad moment is not a pattern.
 	mostAWindow time.Duration
-	// Being late for this long without a single break is enough. Zero means never.
-	unbroken time.Duration
 }
 
 const ms = time.Millisecond
 
 var (
 	// Healthy machines pause for 5 ms often and for 15 ms now and then. A replica that is
-	// late over 1% of the time is what a p99 sees.
-	pauseRule = rule{acute: 30 * ms, margin: 4 * ms, tolerated: 0.01, patience: 60 * ms, mostAWindow: 20 * ms}
-	// A small delay matters only if it is always there, when every request pays it twice. It may
-	// come in spells, but within one no reply is prompt, as some are from a merely busy machine.
-	dragRule = rule{margin: 2 * ms, tolerated: 0.75, patience: 200 * ms, mostAWindow: window, unbroken: 350 * ms}
-	// A floor is already the least of many replies. Slow disks leave more room for it.
-	riseRule = rule{acute: riseMargin}
+	// silent over 1% of the time is what a p99 sees.
+	pauseRule = rule{acute: 25 * ms, margin: 4 * ms, tolerated: 0.01, patience: 60 * ms, mostAWindow: 20 * ms}
 	// Lag follows every pause of the replica or its link, and takes a while to clear.
 	lagRule = rule{acute: 60 * ms, margin: 6 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
 	// A slow disk delays nobody while a quorum has good ones, and real disks are erratic.
@@ -55,7 +48,6 @@ type gauge struct {
 	level        time.Duration
 	windowEnd    time.Duration
 	windowGain   time.Duration
-	lateFor      time.Duration // since it was last prompt
 	until        time.Duration
 	delay, usual time.Duration // the evidence: the latest delay that was late
 }
@@ -70,13 +62,59 @@ func (g *gauge) observe(r rule, delay time.Duration, usual norm, elapsed, now ti
 		g.windowGain += gain
 		// The cap lets the level sink below patience soon after recovery.
 		g.level = min(g.level+gain, r.patience+time.Duration(r.tolerated*float64(5*window)))
-		g.delay, g.usual, g.lateFor = delay, usual.now, g.lateFor+elapsed
-	} else {
-		g.lateFor = 0
+		g.delay, g.usual = delay, usual.now
 	}
-	if g.level > r.patience || r.unbroken > 0 && g.lateFor > r.unbroken || r.acute > 0 && delay > r.acute+max(4*usual.now, 2*usual.tail) {
+	if g.level > r.patience || delay > r.acute+max(4*usual.now, 2*usual.tail) {
 		g.until = now + accusationHold
 	}
+}
+
+const (
+	// A reply is late beyond queueMargin, plus twice what a quorum's take.
+	queueMargin = 2 * ms
+	// Barely late replies must stay so for queuePatience. Later ones count for more, up to queueWeight times.
+	queuePatience = 350 * ms
+	queueWeight   = 6
+)
+
+// A standingDelay watches for replies that are all late. A burst or a backlog drains, and lets a
+// prompt reply through, which clears the evidence. A long path or a link that is too narrow never does.
+type standingDelay struct{ gauge }
+
+func (s *standingDelay) observe(delay, usual, allowed, elapsed, now time.Duration) {
+	limit := queueMargin + 2*usual + allowed
+	if delay <= limit {
+		s.level = 0
+		return
+	}
+	s.level += time.Duration(float64(elapsed) * min(float64(delay)/float64(limit), queueWeight))
+	s.delay, s.usual = delay, usual
+	if s.level >= queuePatience {
+		s.until = now + accusationHold
+	}
+}
+
+// A recentMax is the greatest value of the present window and of the one before it.
+type recentMax struct {
+	present, previous time.Duration
+	windowEnd         time.Duration
+}
+
+func (r *recentMax) observe(value, window, now time.Duration) {
+	if now >= r.windowEnd {
+		r.previous = r.present
+		if now >= r.windowEnd+window {
+			r.previous = 0
+		}
+		r.present = 0
+		r.windowEnd = now + window
+	}
+	r.present = max(r.present, value)
+}
+
+func (r *recentMax) value(window, now time.Duration) time.Duration {
+	r.observe(0, window, now)
+	return max(r.present, r.previous)
 }
 
 // A tail estimates the delay that is exceeded a hundredth of the time, over a few seconds.
@@ -103,6 +141,7 @@ const maxProbes = 64
 type probes struct {
 	pending   []time.Duration // when each was sent, oldest first
 	roundTrip time.Duration
+	best      time.Duration // about the least of the last few thousand
 	excusedTo time.Duration // the observer's own latest pause ended here
 	excused   time.Duration // and was this long
 }
@@ -120,6 +159,10 @@ func (p *probes) answered(sentAt, now time.Duration) {
 	}
 	p.pending = append(p.pending[:0], p.pending[n:]...)
 	p.roundTrip = p.age(sentAt, now)
+	if p.best == 0 || now-sentAt < p.best {
+		p.best = now - sentAt
+	}
+	p.best += p.best / 4096
 }
 
 func (p *probes) excuse(length, now time.Duration) { p.excused, p.excusedTo = length, now }

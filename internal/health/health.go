@@ -1,10 +1,15 @@
 // Package health turns evidence about replicas into verdicts on which are slow. It does no
 // I/O and reads no clock.
 //
-// Each replica times all the others, accuses those that are much slower than a quorum is,
-// and tells everyone. A verdict needs accusations from a majority, so a sick replica's
-// opinion cannot win. Since a quorum is the yardstick, nobody is accused when all are slow,
-// and no threshold depends on what the hardware is.
+// Each replica watches all the others, accuses those that do much worse than a quorum does, and
+// tells everyone. A verdict needs accusations from a majority, so a sick replica's opinion cannot
+// win. Since a quorum is the yardstick, nobody is accused when all are slow.
+//
+// The evidence is chosen not to depend on load: silence, which a backlog does not cause; delay that
+// never drains; lost packets; and the time to sync and to apply, which is the same work on every
+// replica. What load can still add is allowed for by capacity.go.
+//
+// A verdict does nothing by itself. Package failover decides who leads, and each client where its calls go.
 package health
 
 import (
@@ -66,13 +71,22 @@ func (a Accusation) Evidence() string {
 	return fmt.Sprintf("%s %s against %s on its peers", what, latency.Text(a.Delay), latency.Text(a.Usual))
 }
 
+// Gross reports whether the fault is far beyond any that load could cause.
+func (a Accusation) Gross() bool {
+	const grossLoss = 50_000 // 5%
+	return a.Resource == Silent || a.Resource == Disk && a.Delay >= diskRule.acute || a.Loss >= grossLoss
+}
+
 // Testimony is what a replica says of itself and of the others.
 type Testimony struct {
 	// DiskDelay is its latest sync, or the one in progress if that is longer.
 	DiskDelay time.Duration
 	// LoopDelay is how late its loop has recently run. It convicts nobody, and only tells a
 	// slow CPU from a slow network.
-	LoopDelay   time.Duration
+	LoopDelay time.Duration
+	// Interval is the longest that it will wait before it sends something more.
+	Interval time.Duration
+	Capacity
 	Accusations []Accusation
 	// Convicts are the members that it holds to be slow or on probation.
 	Convicts []uint64
@@ -84,7 +98,10 @@ const (
 
 	// An observer that was itself stopped for longer than this cannot tell whose fault a
 	// late reply is.
-	blindAfter = 10 * time.Millisecond
+	blindAfter = 3 * time.Millisecond
+
+	// noiseWindow is how long, at least, a pause counts towards what is normal for these machines.
+	noiseWindow = 4 * time.Second
 )
 
 // A Detector is one replica's view of the health of all.
@@ -94,7 +111,6 @@ type Detector struct {
 	other   member    // stands in for anyone else
 	quorum  int
 	updated time.Duration
-	surge   surge
 
 	accusations []Accusation
 	scratch     []time.Duration
@@ -108,13 +124,16 @@ type member struct {
 	testimony Testimony
 	lag       time.Duration
 
-	floor                            floor
-	pauses, drag, rise, disk, behind gauge
-	loss                             lossGauge
-	replyTail, lagTail               tail
-	charge                           Accusation // this observer's own
-	sentence                         sentence
-	announced                        Resource
+	silentFrom           time.Duration // its latest message of any kind, plus the observer's own pauses since
+	allowance            allowance
+	worstPause           recentMax
+	pauses, disk, behind gauge
+	replies              standingDelay
+	loss                 lossGauge
+	pauseTail, lagTail   tail
+	charge               Accusation // this observer's own
+	sentence             sentence
+	announced            Resource
 }
 
 // NewDetector returns the detector of replica self, which need not be among the voters.
@@ -132,7 +151,7 @@ func (d *Detector) SetVoters(voters []uint64, now time.Duration) {
 		if id == d.self.id {
 			m = d.self
 		} else if m == &d.other {
-			m = &member{id: id, heardAt: now}
+			m = &member{id: id, heardAt: now, silentFrom: now}
 		}
 		members = append(members, m)
 	}
@@ -154,9 +173,36 @@ func (d *Detector) Probed(id uint64, now time.Duration) { d.member(id).probes.se
 
 // Echoed records id's answer to the probe sent at sentAt.
 func (d *Detector) Echoed(id uint64, sentAt, now time.Duration) {
+	d.member(id).probes.answered(sentAt, now)
+}
+
+// Received records a message of any kind from id.
+func (d *Detector) Received(id uint64, now time.Duration) {
 	m := d.member(id)
-	m.probes.answered(sentAt, now)
-	m.floor.observe(now - sentAt)
+	m.worstPause.observe(m.overdue(now), noiseWindow, now)
+	m.silentFrom = now
+}
+
+// overdue is how long ago m should have been heard from.
+func (m *member) overdue(now time.Duration) time.Duration {
+	if m.testimony.Interval == 0 { // It has promised nothing yet.
+		return max(0, now-m.silentFrom-Freshness/2)
+	}
+	return max(0, now-m.silentFrom-m.testimony.Interval)
+}
+
+// Silence is for how long id has been overdue, beyond what its load explains.
+func (d *Detector) Silence(id uint64, now time.Duration) time.Duration {
+	m := d.member(id)
+	if m == d.self || m == &d.other {
+		return 0
+	}
+	return max(0, m.overdue(now)-m.allowance.silence)
+}
+
+// Noise is the longest pause that is normal on these machines: most of them have lately made one as long.
+func (d *Detector) Noise(now time.Duration) time.Duration {
+	return d.usual(func(m *member) time.Duration { return m.worstPause.value(noiseWindow, now) })
 }
 
 // Heard records id's testimony, and how long ago this replica applied what id has not.
@@ -180,13 +226,10 @@ func (d *Detector) Carried(id uint64, sent, lost uint64, now time.Duration) {
 	}
 }
 
-// Excuse lets id off the time that its unanswered probes have taken so far.
-func (d *Detector) Excuse(id uint64, now time.Duration) { d.member(id).probes.excuse(now, now) }
-
 // Restarted forgets what was held against id's previous run.
 func (d *Detector) Restarted(id uint64, now time.Duration) {
 	m := d.member(id)
-	*m = member{id: id, heardAt: now, announced: m.announced}
+	*m = member{id: id, heardAt: now, silentFrom: now, announced: m.announced}
 }
 
 // Paused tells the detector that this replica has just lost so much time itself.
@@ -195,41 +238,46 @@ func (d *Detector) Paused(length, now time.Duration) {
 		return
 	}
 	d.updated = now
+	d.self.worstPause.observe(length, noiseWindow, now)
 	for _, m := range d.members {
 		m.probes.excuse(length, now)
+		m.silentFrom = min(m.silentFrom+length, now)
 	}
 }
 
-// Update weighs the evidence, with this replica's own disk and loop delays. It reports
+// Update weighs the evidence, with what this replica says of itself. It reports
 // whether the set of members that this replica accuses has changed, which the others should
 // hear at once, and the members whose verdicts have.
-func (d *Detector) Update(disk, loop, now time.Duration) (accusations bool, verdicts []uint64) {
-	d.self.testimony, d.self.heardAt = Testimony{DiskDelay: disk, LoopDelay: loop}, now
-	usualReply := norm{d.UsualReply(now), d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) })}
-	usualDisk := norm{now: d.UsualDisk(now)}
-	allowance := d.surge.allowance(d.worstReply(now), now)
-	usualReply.tail, usualDisk.tail = max(usualReply.tail, allowance), allowance
-	usualLag := norm{
-		d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
-		max(usualReply.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
+func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, verdicts []uint64) {
+	d.self.testimony, d.self.heardAt = own, now
+	usualCapacity := d.usualCapacity()
+	usualReply := d.UsualReply(now)
+	usualPause := norm{
+		now:  d.usual(func(m *member) time.Duration { return d.Silence(m.id, now) }),
+		tail: d.usual(func(m *member) time.Duration { return time.Duration(m.pauseTail) }),
 	}
-	usualRise := norm{d.usual(func(m *member) time.Duration { return m.floor.suspectedRise() }), max(allowance, usualDisk.now/8)}
+	usualDisk := norm{now: d.UsualDisk(now)}
+	usualLag := norm{
+		now:  d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
+		tail: max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
+	}
 	elapsed := now - d.updated
 	d.updated = now
 
 	d.accusations = d.accusations[:0]
 	for _, m := range d.members {
-		reply := m.probes.delay(now)
-		m.pauses.observe(pauseRule, reply, usualReply, elapsed, now)
-		m.drag.observe(dragRule, reply, norm{usualReply.now, allowance}, elapsed, now)
-		m.rise.observe(riseRule, m.floor.rise(), norm{usualRise.now, max(usualRise.tail, m.floor.slack())}, elapsed, now)
-		m.replyTail.observe(reply, elapsed)
+		m.allowance = allowanceFor(m.testimony.Capacity, usualCapacity)
+		silence := d.Silence(m.id, now)
+		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
+		m.pauses.usual = usualReply // for the evidence, since a quorum's silence is nearly always none
+		m.pauseTail.observe(silence, elapsed)
+		m.replies.observe(m.probes.delay(now), usualReply, m.allowance.reply, elapsed, now)
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
 			m.disk.observe(diskRule, m.testimony.DiskDelay, usualDisk, elapsed, now)
-			m.behind.observe(lagRule, m.lag, usualLag, elapsed, now)
+			m.behind.observe(lagRule, m.lag-m.allowance.reply, usualLag, elapsed, now)
 		}
-		charge := m.diagnose(usualReply.tail, now)
+		charge := m.diagnose(usualPause.tail, now)
 		accusations = accusations || (charge.Resource == None) != (m.charge.Resource == None)
 		if m.charge = charge; charge.Resource != None {
 			d.accusations = append(d.accusations, charge)
@@ -249,17 +297,7 @@ func (d *Detector) UsualReply(now time.Duration) time.Duration {
 
 // UsualQueueing is like UsualReply, less what each link takes at its best.
 func (d *Detector) UsualQueueing(now time.Duration) time.Duration {
-	return d.usual(func(m *member) time.Duration { return max(0, m.probes.delay(now)-m.floor.base) })
-}
-
-// worstReply is the longest that a replica in good standing takes to answer probes.
-func (d *Detector) worstReply(now time.Duration) (worst time.Duration) {
-	for _, m := range d.members {
-		if m.sentence.Resource == None {
-			worst = max(worst, m.probes.delay(now))
-		}
-	}
-	return worst
+	return d.usual(func(m *member) time.Duration { return max(0, m.probes.delay(now)-m.probes.best) })
 }
 
 // UsualDisk is the time within which a quorum syncs its log. It is huge while no quorum is heard.
@@ -296,7 +334,7 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 	}
 	reply := &m.pauses
 	if !reply.tripped(now) {
-		reply = &m.drag
+		reply = &m.replies.gauge
 	}
 	switch {
 	case reply.tripped(now) && !m.fresh(now) && m.probes.delay(now) > 4*Freshness:
@@ -307,8 +345,6 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return Accusation{Member: m.id, Resource: Network, Loss: uint32(1e6 * m.loss.share), UsualLoss: uint32(1e6 * m.loss.usual)}
 	case reply.tripped(now):
 		return charge(Network, reply)
-	case m.rise.tripped(now):
-		return Accusation{Member: m.id, Resource: Network, Delay: m.floor.base + m.rise.delay, Usual: m.floor.base + m.rise.usual}
 	case m.disk.tripped(now):
 		return charge(Disk, &m.disk)
 	case m.behind.tripped(now):
@@ -416,6 +452,12 @@ func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None 
 func (d *Detector) Lasting(id uint64) bool {
 	s := &d.member(id).sentence
 	return s.Resource != None && s.lasting
+}
+
+// SyncsPromptly reports whether id's latest sync, or the one in progress, is about as quick as a
+// quorum's. It needs no history, so it also finds a disk that has only just gone slow.
+func (d *Detector) SyncsPromptly(id uint64, now time.Duration) bool {
+	return d.member(id).testimony.DiskDelay <= diskRule.margin+2*d.UsualDisk(now)
 }
 
 // Suspects reports whether this replica, for its part, accuses id.

@@ -13,7 +13,12 @@ const replicas = 5
 type machine struct {
 	reply, disk, loop, lag time.Duration
 	frozen                 bool
+	capacity               Capacity
 	slanders               []Accusation // said instead of its real accusations
+}
+
+func (m machine) testimony() Testimony {
+	return Testimony{DiskDelay: m.disk, LoopDelay: m.loop, Interval: 5 * ms, Capacity: m.capacity}
 }
 
 // A world steps five detectors, numbered from 0, a millisecond at a time.
@@ -53,7 +58,7 @@ func (w *world) run(length time.Duration) {
 			if m.frozen {
 				continue
 			}
-			w.detectors[i].Update(m.disk, m.loop, w.now)
+			w.detectors[i].Update(m.testimony(), w.now)
 			for _, id := range w.detectors[i].Convicts() {
 				w.convicted[id] = true
 			}
@@ -66,7 +71,8 @@ func (w *world) run(length time.Duration) {
 
 func (w *world) report(from uint64) {
 	m, d := w.machines[from], w.detectors[from]
-	said := Testimony{DiskDelay: m.disk, LoopDelay: m.loop, Accusations: slices.Clone(d.Accusations()), Convicts: d.Convicts()}
+	said := m.testimony()
+	said.Accusations, said.Convicts = slices.Clone(d.Accusations()), d.Convicts()
 	if m.slanders != nil {
 		said.Accusations = m.slanders
 	}
@@ -75,6 +81,7 @@ func (w *world) report(from uint64) {
 			continue
 		}
 		if d.Probed(to, w.now); !w.machines[to].frozen {
+			w.detectors[to].Received(from, w.now)
 			w.detectors[to].Heard(from, said, max(0, m.lag-w.machines[to].lag), w.now) // lag is behind the observer
 			w.echoes = append(w.echoes, echo{from, to, w.now, w.now + max(m.reply, w.machines[to].reply)})
 		}
@@ -210,50 +217,16 @@ func TestARestartClearsTheVerdict(t *testing.T) {
 func TestAnObserverDoesNotBlameOthersForItsOwnPause(t *testing.T) {
 	for _, paused := range []bool{false, true} {
 		d := NewDetector(0, []uint64{0, 1, 2}, 0)
+		d.Heard(1, fast.testimony(), 0, 0)
+		d.Heard(2, fast.testimony(), 0, 0)
 		d.Probed(1, 0)
 		if paused {
 			d.Paused(200*ms, 200*ms)
 		}
-		if d.Update(ms, 0, 201*ms); (len(d.Accusations()) == 0) != paused {
+		d.Received(2, 201*ms)
+		if d.Update(fast.testimony(), 201*ms); (len(d.Accusations()) == 0) != paused {
 			t.Errorf("paused: %v; accusations: %v", paused, d.Accusations())
 		}
-	}
-}
-
-func TestPatienceGrowsWhileReplacementsDoNotHelp(t *testing.T) {
-	var p Patience
-	var now time.Duration
-	var term uint64
-	reign := func() time.Duration {
-		term++
-		start := now
-		for !p.Exhausted(term, true, now) {
-			now += ms
-		}
-		return now - start
-	}
-	got := []time.Duration{reign(), reign(), reign(), reign()}
-	if want := []time.Duration{0, firstHoldOff, 2 * firstHoldOff, 4 * firstHoldOff}; !slices.Equal(got, want) {
-		t.Errorf("accused leaders lasted %v, want %v", got, want)
-	}
-	goodSpell := func(length time.Duration) {
-		term++
-		for end := now + length; now <= end; now += ms {
-			if p.Exhausted(term, false, now) {
-				t.Fatal("a leader that nobody accuses was to go")
-			}
-		}
-		if !p.Exhausted(term, true, now) {
-			t.Errorf("a good spell of %v did not restore the prompt replacement", length)
-		}
-	}
-	goodSpell(honeymoon)
-	if got := reign(); got <= 4*firstHoldOff {
-		t.Errorf("after a short good spell the back-off fell to %v", got)
-	}
-	goodSpell(waryHoneymoon)
-	if got := reign(); got != 0 {
-		t.Errorf("after a long good spell the back-off was still %v", got)
 	}
 }
 
@@ -273,7 +246,7 @@ func TestOnlyPausesThatKeepComingAreLasting(t *testing.T) {
 }
 
 func TestOnlySlownessThatGoesOnIsLasting(t *testing.T) {
-	for length, want := range map[time.Duration]bool{60 * ms: false, 1500 * ms: true} {
+	for length, want := range map[time.Duration]bool{120 * ms: false, 1500 * ms: true} {
 		w := newWorld(fast)
 		w.machines[4].reply = 80 * ms
 		w.run(length)

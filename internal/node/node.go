@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/cpuquota"
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/login"
 	"github.com/quarrystone/steadyhand/internal/members"
@@ -184,9 +185,12 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	n.writer = newWriter(files, n)
 	var seed [32]byte
 	_, _ = crand.Read(seed[:])
+	processor := new(cpuquota.Watcher)
+	others.Go(func() { processor.Run(running) })
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs,
 		Roster: n.cluster.roster, ListenFirst: listenTime, Limits: n.cfg.Budget.Limits,
+		Processor: processor.Latest, Stopwatch: n.now,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())

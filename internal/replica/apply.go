@@ -59,6 +59,7 @@ func (r *Replica) stepApply() {
 	before, commands := r.applied(), 0
 	logBytes, written, clock := 0, r.store.Written(), r.store.Clock()
 	r.applier.excess = 0
+	began := r.cfg.Stopwatch()
 	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
 		e := r.tail.at(r.applied() + 1)
 		commands += r.apply(e)
@@ -72,6 +73,8 @@ func (r *Replica) stepApply() {
 	if r.applied() > before {
 		r.background.Wrote(max(logBytes, int(r.store.Written()-written)))
 		r.noteClockMoved(clock)
+		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began)
+		r.replacement.policy.Applied(commands, r.now)
 		r.tally.applied += commands
 		r.markProgress()
 		r.tail.trim(r.applied(), r.limits.TailBytes)

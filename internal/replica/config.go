@@ -34,6 +34,12 @@ type Config struct {
 	// WatchProgressEvery, if not zero, is the time between a watch's progress notices.
 	WatchProgressEvery time.Duration
 
+	// Processor, if not nil, returns the latest that the system has said. It must not block.
+	Processor func() health.Processor
+	// Stopwatch, if not nil, reads a clock that also runs during a Step. It is used only to time
+	// the replica's own work, for its peers to compare with theirs.
+	Stopwatch func() time.Duration
+
 	// Rand must differ from run to run, since it names the run.
 	Rand    *rand.Rand
 	Log     *slog.Logger

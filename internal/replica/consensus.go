@@ -101,7 +101,6 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	}
 	if fromLeader && m.Term >= r.term {
 		r.election.heardLeaderAt = r.now
-		r.excuseBacklog(p, m.Entries)
 	}
 	switch last := r.tail.last().Index; {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
@@ -207,7 +206,6 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 
 func (r *Replica) leadershipChanged() {
 	r.statusChanged, r.gossip.urgent = true, true
-	r.gossip.newLeaderAt = r.now
 	r.resetElection()
 	r.resetOffice()
 	r.resendCalls()

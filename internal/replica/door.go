@@ -39,7 +39,6 @@ const (
 // Only a window of writes is on its way at a time. The rest wait here, where they can still be
 // dropped and overtaken, and not in the leader's queues, ahead of heartbeats and renewals.
 type door struct {
-	offered   uint64 // bytes of all calls but repeats, taken or not
 	admission *admission.Controller
 
 	calls       map[identity]*call            // the unanswered writes
@@ -87,9 +86,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	r.advance(now)
 	r.gossip.busyAt = now
 	r.tally.received++
-	if !request.Repeat {
-		r.door.offered += uint64(callBytes(request))
-	} else if kind == store.Write && r.answerRepeat(request) {
+	if request.Repeat && kind == store.Write && r.answerRepeat(request) {
 		return
 	}
 	if refusal := r.admit(request); refusal != nil {

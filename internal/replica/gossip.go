@@ -17,10 +17,6 @@ const (
 	busyFor = 5 * time.Second
 	// assessEvery is the least time between two looks at the evidence.
 	assessEvery = time.Millisecond
-	// loopDelayWindow is how long, at least, a delay of this replica's loop is reported.
-	loopDelayWindow = 500 * time.Millisecond
-	// settleTime is how long after a change of leader nobody is blamed for the backlog.
-	settleTime = 500 * time.Millisecond
 	// maxHashes is how many recent hashes are kept to compare with peers'.
 	maxHashes = 64
 )
@@ -58,17 +54,16 @@ func (p *peer) attends(now time.Duration) bool { return !p.Learner && p.present(
 // gossip sends every peer a report many times a second. Reports double as probes, and go
 // the way of real requests: through both loops and the log's connection.
 type gossip struct {
-	probedAt    time.Duration
-	reportedAt  time.Duration // makes the times on reports distinct
-	urgent      bool          // something has changed that the others should hear now
-	busyAt      time.Duration
-	newLeaderAt time.Duration
+	probedAt   time.Duration
+	reportedAt time.Duration // makes the times on reports distinct
+	urgent     bool          // something has changed that the others should hear now
+	busyAt     time.Duration
+	interval   time.Duration // until the next probe, as the last one promised
 
 	assessedAt   time.Duration
 	newTestimony bool
-	offered      uint64           // the door's count, at that time
-	loopDelays   [2]time.Duration // the worst of this window and of the last
-	windowEnd    time.Duration
+	meter        health.Meter
+	capacity     health.Capacity // as last assessed
 
 	hashes   []stateHash
 	diverged bool
@@ -98,7 +93,7 @@ func (r *Replica) reportedLeader() (leader *peer) {
 
 // report describes this replica, leaving out what depends on the recipient.
 func (r *Replica) report() *wire.Report {
-	last := r.tail.last()
+	last, capacity := r.tail.last(), r.gossip.capacity
 	report := &wire.Report{
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
@@ -108,7 +103,9 @@ func (r *Replica) report() *wire.Report {
 		WantsChange:  r.replacement.wantsIn,
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
-		Offered: r.door.offered, Overloaded: r.door.admission.Overloaded(r.now), Spreading: r.spreading(),
+		Interval: int64(r.gossip.interval), Spreading: r.spreading(),
+		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used),
+		Turn: int64(capacity.Turn), Cost: int64(capacity.Cost),
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait),
 	}
 	if r.fenced(r.term) {
@@ -134,8 +131,8 @@ func (r *Replica) stepGossip() {
 		g.urgent = false
 		r.broadcast(wire.Control)
 	}
-	if len(r.peers) > 0 && r.due(g.probedAt+every) {
-		g.probedAt = r.now
+	if len(r.peers) > 0 && r.due(g.probedAt+min(every, g.interval)) {
+		g.probedAt, g.interval = r.now, every
 		r.due(r.now + every)
 		r.broadcast(wire.Log)
 	}
@@ -170,19 +167,9 @@ func (r *Replica) broadcast(lane wire.Lane) {
 	}
 }
 
-// excuseBacklog is told of each append. A new leader's answers to probes queue behind the
-// backlog that it inherited, so while that flows only its silences count against it.
-func (r *Replica) excuseBacklog(from *peer, entries []*wire.LogEntry) {
-	if from.ID == r.leader && len(entries) > 0 && r.now-r.gossip.newLeaderAt < settleTime {
-		r.health.Excuse(from.ID, r.now)
-	}
-}
-
 // countPackets tells the detector what has been added to one of p's counts.
 func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
-	// A link that is filled by a backlog or a surge drops packets, and so would the next leader's.
-	flooded := r.now-r.gossip.newLeaderAt < settleTime && (p.ID == r.leader || r.role == raft.StateLeader) || r.health.Surging(r.now)
-	if !flooded && latest.Sent >= known.Sent && latest.Lost >= known.Lost {
+	if latest.Sent >= known.Sent && latest.Lost >= known.Lost {
 		r.health.Carried(p.ID, latest.Sent-known.Sent, latest.Lost-known.Lost, r.now)
 	}
 	*known = latest
@@ -199,22 +186,27 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {
 		return
-	} else if r.now-p.heardAt < time.Second && report.Offered >= p.report.Offered {
-		r.health.Offered(p.ID, int(min(report.Offered-p.report.Offered, 1<<30)), report.Overloaded, r.now)
 	}
 	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
 	r.countPackets(p, &p.packetsIn, packets)
 	r.routes.Reported(p.ID, report.Unheard, r.now)
 
-	testimony := health.Testimony{DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay), Convicts: report.Convicts}
+	testimony := health.Testimony{
+		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
+		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
+		Capacity: health.Capacity{
+			Processor: health.Processor{Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000},
+			Turn:      time.Duration(report.Turn), Cost: time.Duration(report.Cost),
+		},
+	}
 	for _, a := range report.Accusations {
 		testimony.Accusations = append(testimony.Accusations, health.Accusation{
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual),
 			Loss: a.Loss, UsualLoss: a.UsualLoss})
 	}
 	lag := r.lagOf(report.Applied)
-	if report.Leading || r.leader == raft.None || r.health.Suspects(r.leader) || r.now-r.gossip.newLeaderAt < settleTime {
+	if report.Leading || r.leader == raft.None || r.health.Suspects(r.leader) {
 		lag = 0 // a slow leader, or a change of leader, leaves others behind through no fault of theirs
 	}
 	r.health.Heard(p.ID, testimony, lag, r.now)
@@ -235,13 +227,11 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 }
 
 func (r *Replica) noteLoopDelay(late, now time.Duration) {
-	r.gossip.loopDelays[0] = max(r.gossip.loopDelays[0], late)
+	r.gossip.meter.Late(late, now)
 	r.health.Paused(late, now)
 }
 
-func (r *Replica) loopDelay() time.Duration {
-	return max(r.gossip.loopDelays[0], r.gossip.loopDelays[1])
-}
+func (r *Replica) loopDelay() time.Duration { return r.gossip.meter.Worst(r.now) }
 
 func (r *Replica) assessHealth() {
 	g := &r.gossip
@@ -249,12 +239,9 @@ func (r *Replica) assessHealth() {
 		return
 	}
 	g.assessedAt, g.newTestimony = r.now, false
-	if r.now >= g.windowEnd {
-		g.loopDelays, g.windowEnd = [2]time.Duration{0, g.loopDelays[0]}, r.now+loopDelayWindow
-	}
-	r.health.Offered(r.cfg.ID, int(r.door.offered-g.offered), r.door.admission.Overloaded(r.now), r.now)
-	g.offered = r.door.offered
-	accusations, changed := r.health.Update(r.diskDelay(), r.loopDelay(), r.now)
+	g.capacity = g.meter.Capacity(r.cfg.Processor(), r.now)
+	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
+	accusations, changed := r.health.Update(own, r.now)
 	g.urgent = g.urgent || accusations || len(changed) > 0
 	for _, id := range changed {
 		r.statusChanged = true

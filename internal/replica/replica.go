@@ -84,6 +84,12 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	if err := cfg.check(); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
+	if cfg.Processor == nil {
+		cfg.Processor = func() health.Processor { return health.Processor{} }
+	}
+	if cfg.Stopwatch == nil {
+		cfg.Stopwatch = func() time.Duration { return 0 }
+	}
 	r := &Replica{
 		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, startedAt: now, now: now, wakeAt: now,
 		boot: cfg.Rand.Uint64() | 1, statusChanged: true,
@@ -138,6 +144,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	if p == nil {
 		return
 	}
+	r.health.Received(from, r.now)
 	r.noteTerm(max(m.Raft.GetTerm(), m.Report.GetTerm()))
 	switch forMe := m.ToBoot == r.boot; {
 	case m.Raft != nil:

@@ -45,14 +45,15 @@ func settle(t *testing.T, c *Cluster, m *Machine, command *api.Command) error {
 	return o.Err
 }
 
-// The leader is the busiest replica, so under a CPU quota it is the one that pauses.
-func TestLoadAloneChangesNoLeader(t *testing.T) {
+// A rise in load excuses nothing. Package scenario has the leader that pauses only because it has
+// reached a quota which all the replicas share.
+func TestALeaderThatPausesIsReplacedAtAnyLoad(t *testing.T) {
 	for name, test := range map[string]struct {
 		every, pause time.Duration
 		replaced     bool
 	}{
 		"pauses at the usual load": {3 * ms, 60 * ms, true},
-		"pauses in a surge":        {250 * time.Microsecond, 60 * ms, false},
+		"pauses in a surge":        {250 * time.Microsecond, 60 * ms, true},
 		"a freeze in a surge":      {250 * time.Microsecond, time.Second, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -916,20 +916,24 @@ type Report struct {
 	DiskDelay   int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
 	LoopDelay   int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
 	// On the sender's log connections to the recipient, in this run.
-	PacketsSent   uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
-	PacketsLost   uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
-	Unheard       []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"` // the peers whose direct link to the sender is silent
-	Accusations   []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
-	Convicts      []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
-	Offered       uint64        `protobuf:"varint,43,opt,name=offered,proto3" json:"offered,omitempty"`                            // bytes of calls that this run has been sent, leaving out repeats
-	Overloaded    bool          `protobuf:"varint,44,opt,name=overloaded,proto3" json:"overloaded,omitempty"`                      // its door is refusing calls
-	RenewalWait   int64         `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"` // how long the oldest renewal at its door has waited
-	HashIndex     uint64        `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
-	Hash          uint64        `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
-	RosterVersion uint64        `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	Introduction  *Member       `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name and client URLs, while the roster has others
-	YouAreLeaving bool          `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
-	Drained       bool          `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
+	PacketsSent uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
+	PacketsLost uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
+	Unheard     []uint64      `protobuf:"fixed64,62,rep,packed,name=unheard,proto3" json:"unheard,omitempty"` // the peers whose direct link to the sender is silent
+	Accusations []*Accusation `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
+	Convicts    []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
+	Interval    int64         `protobuf:"varint,63,opt,name=interval,proto3" json:"interval,omitempty"` // it will send something more within this time
+	// Its health.Capacity.
+	CpuLimit      uint32  `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
+	CpuUsed       uint32  `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
+	Turn          int64   `protobuf:"varint,66,opt,name=turn,proto3" json:"turn,omitempty"`
+	Cost          int64   `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
+	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"` // how long the oldest renewal at its door has waited
+	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
+	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
+	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name and client URLs, while the roster has others
+	YouAreLeaving bool    `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
+	Drained       bool    `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,18 +1150,39 @@ func (x *Report) GetConvicts() []uint64 {
 	return nil
 }
 
-func (x *Report) GetOffered() uint64 {
+func (x *Report) GetInterval() int64 {
 	if x != nil {
-		return x.Offered
+		return x.Interval
 	}
 	return 0
 }
 
-func (x *Report) GetOverloaded() bool {
+func (x *Report) GetCpuLimit() uint32 {
 	if x != nil {
-		return x.Overloaded
+		return x.CpuLimit
 	}
-	return false
+	return 0
+}
+
+func (x *Report) GetCpuUsed() uint32 {
+	if x != nil {
+		return x.CpuUsed
+	}
+	return 0
+}
+
+func (x *Report) GetTurn() int64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Report) GetCost() int64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
 }
 
 func (x *Report) GetRenewalWait() int64 {
@@ -1641,7 +1666,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xef\b\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbd\t\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1673,11 +1698,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fpackets_lost\x18= \x01(\x04R\vpacketsLost\x12\x18\n" +
 	"\aunheard\x18> \x03(\x06R\aunheard\x12=\n" +
 	"\vaccusations\x18\x14 \x03(\v2\x1b.steadyhand.wire.AccusationR\vaccusations\x12\x1a\n" +
-	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x18\n" +
-	"\aoffered\x18+ \x01(\x04R\aoffered\x12\x1e\n" +
-	"\n" +
-	"overloaded\x18, \x01(\bR\n" +
-	"overloaded\x12!\n" +
+	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1a\n" +
+	"\binterval\x18? \x01(\x03R\binterval\x12\x1b\n" +
+	"\tcpu_limit\x18@ \x01(\rR\bcpuLimit\x12\x19\n" +
+	"\bcpu_used\x18A \x01(\rR\acpuUsed\x12\x12\n" +
+	"\x04turn\x18B \x01(\x03R\x04turn\x12\x12\n" +
+	"\x04cost\x18C \x01(\x03R\x04cost\x12!\n" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +
@@ -1685,7 +1711,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +
-	"\adrained\x183 \x01(\bR\adrained\"\x9f\x01\n" +
+	"\adrained\x183 \x01(\bR\adrainedJ\x04\b+\x10,J\x04\b,\x10-\"\x9f\x01\n" +
 	"\n" +
 	"Accusation\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x1a\n" +

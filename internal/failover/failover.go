@@ -1,0 +1,161 @@
+// Package failover decides when the leader should be replaced. Each replica runs its own Policy,
+// and a change happens only when a majority wants one. It does no I/O and reads no clock.
+//
+// There are two reasons for a change. The leader is silent, for longer than these machines
+// normally pause. Or a majority has found it slow (see package health).
+//
+// A change costs clients a few milliseconds, so the first is made at once, even at the risk of being
+// needless. One budget then guards against a chain of them: each change raises the bar for the next,
+// until time has passed or it proves to have removed a sick replica. The bar never protects a
+// leader that is grossly slow.
+package failover
+
+import "time"
+
+const (
+	// The leader may be overdue by minSilence, plus noiseFactor times the machines' longest normal
+	// pause. Pauses have a long tail, so the next one may well be twice the longest seen so far.
+	minSilence  = 5 * time.Millisecond
+	noiseFactor = 2.5
+	// grossSilence ends any leader's term, whatever the noise and the budget.
+	grossSilence = 150 * time.Millisecond
+
+	// After one change, a slow leader stays for at least firstTenure. Each further change quadruples
+	// that, up to maxSpent of them, and doubles the silence that is allowed.
+	firstTenure = 250 * time.Millisecond
+	maxSpent    = 4
+	// refillEvery is how often one change is forgotten.
+	refillEvery = 15 * time.Second
+
+	// reviewAfter is when a change is judged. A passing pause is no longer held against anyone by then.
+	reviewAfter = time.Second
+
+	// Throughput is counted over rateWindow, and compared with the best of the last rateWindows.
+	rateWindow  = 500 * time.Millisecond
+	rateWindows = 20
+)
+
+// A Reason is why the leader should go.
+type Reason uint8
+
+// The reasons. None means that it should stay.
+const (
+	None Reason = iota
+	Silent
+	Slow
+)
+
+// Evidence is what one replica knows of the leader.
+type Evidence struct {
+	// Silence is how long the leader has been overdue, and Noise the longest pause that is normal.
+	Silence, Noise time.Duration
+	// Slow says that a majority accuses it now, and Gross that no load could explain the fault.
+	Slow, Gross bool
+}
+
+// An Outcome is what a change of leader turned out to do.
+type Outcome uint8
+
+const (
+	// Helped means that the old leader is still slow and the new one is not.
+	Helped Outcome = iota
+	// Unproven means that both look well. The trouble had passed, or showed only under a leader's load.
+	Unproven
+	// NoBetter means that the new leader is slow too.
+	NoBetter
+)
+
+func (o Outcome) String() string { return [...]string{"helped", "unproven", "no better"}[o] }
+
+// A Policy is one replica's memory of recent changes. The zero value is ready for use.
+type Policy struct {
+	spent     int // changes not yet forgotten
+	changedAt time.Duration
+	refillAt  time.Duration
+	reviewDue bool
+
+	commands  [rateWindows]int // applied in each window, in a ring
+	window    int
+	windowEnd time.Duration
+}
+
+// Applied counts commands, so that the policy knows what leaders have been able to carry.
+func (p *Policy) Applied(commands int, now time.Duration) {
+	p.advance(now)
+	p.commands[p.window] += commands
+}
+
+func (p *Policy) advance(now time.Duration) {
+	p.windowEnd = max(p.windowEnd, now-rateWindows*rateWindow)
+	for ; p.windowEnd <= now; p.windowEnd += rateWindow {
+		p.window = (p.window + 1) % rateWindows
+		p.commands[p.window] = 0
+	}
+	for ; p.spent > 0 && now >= p.refillAt; p.refillAt += refillEvery {
+		p.spent--
+	}
+}
+
+// SilenceLimit is how long the leader may now be overdue.
+func (p *Policy) SilenceLimit(noise time.Duration) time.Duration {
+	normal := time.Duration(noiseFactor * float64(min(noise, grossSilence)))
+	return min(minSilence<<p.spent+normal, grossSilence)
+}
+
+// Decide returns why the leader should go now, if it should.
+func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
+	p.advance(now)
+	switch {
+	case e.Silence >= p.SilenceLimit(e.Noise):
+		return Silent
+	case e.Slow && (e.Gross || now >= p.tenureEnd() || p.throughputHalved()):
+		return Slow
+	}
+	return None
+}
+
+func (p *Policy) tenureEnd() time.Duration {
+	if p.spent == 0 {
+		return p.changedAt
+	}
+	return p.changedAt + firstTenure<<(2*(p.spent-1))
+}
+
+// throughputHalved reports whether the leader carries under half of what one lately has. It then
+// cannot be at a limit that all the replicas share.
+func (p *Policy) throughputHalved() bool {
+	best := 0
+	for _, n := range p.commands {
+		best = max(best, n)
+	}
+	lastWhole := p.commands[(p.window+rateWindows-1)%rateWindows]
+	return 2*lastWhole < best
+}
+
+// Changed records that a leader was replaced for one of the reasons.
+func (p *Policy) Changed(now time.Duration) {
+	p.advance(now)
+	if p.spent == 0 {
+		p.refillAt = now + refillEvery
+	}
+	p.spent = min(p.spent+1, maxSpent)
+	p.changedAt = now
+	p.reviewDue = true
+}
+
+// Review judges the latest change, once, when the time has come. It is told whether a majority
+// accuses the old leader and the new one now. A change that helped costs nothing.
+func (p *Policy) Review(oldSlow, newSlow bool, now time.Duration) (outcome Outcome, judged bool) {
+	if !p.reviewDue || now < p.changedAt+reviewAfter {
+		return 0, false
+	}
+	p.reviewDue = false
+	switch {
+	case newSlow:
+		return NoBetter, true
+	case oldSlow:
+		p.spent = max(p.spent-1, 0)
+		return Helped, true
+	}
+	return Unproven, true
+}

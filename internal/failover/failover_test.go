@@ -1,0 +1,98 @@
+package failover
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// A run applies a steady load, and asks its policy about the leader every millisecond.
+type run struct {
+	Policy
+	now  time.Duration
+	load int
+}
+
+// until returns how long a leader with that evidence lasts, up to a minute, and then replaces it.
+func (r *run) until(e Evidence) time.Duration {
+	began := r.now
+	for r.Decide(e, r.now) == None && r.now-began < time.Minute {
+		r.pass(ms)
+	}
+	r.Changed(r.now)
+	return r.now - began
+}
+
+func (r *run) pass(d time.Duration) {
+	for end := r.now + d; r.now < end; r.now += ms {
+		r.Applied(r.load, r.now)
+	}
+}
+
+// exhausted returns a run whose budget is all spent.
+func exhausted() *run {
+	r := &run{load: 60}
+	r.pass(2 * time.Second)
+	for range maxSpent {
+		r.Changed(r.now)
+	}
+	return r
+}
+
+func TestEachChangeRaisesTheBarUntilTimePasses(t *testing.T) {
+	r := &run{load: 60}
+	r.pass(2 * time.Second)
+	var lasted, limits []time.Duration
+	for range 4 {
+		limits = append(limits, r.SilenceLimit(0))
+		lasted = append(lasted, r.until(Evidence{Slow: true}))
+	}
+	if want := []time.Duration{0, 250 * ms, 1000 * ms, 4000 * ms}; !slices.Equal(lasted, want) {
+		t.Errorf("slow leaders lasted %v, want %v", lasted, want)
+	}
+	if want := []time.Duration{5 * ms, 10 * ms, 20 * ms, 40 * ms}; !slices.Equal(limits, want) {
+		t.Errorf("silence was allowed for %v, want %v", limits, want)
+	}
+	r.pass(maxSpent*refillEvery + ms)
+	if limit := r.SilenceLimit(0); limit != minSilence {
+		t.Errorf("long afterwards, silence is allowed for %v", limit)
+	}
+}
+
+func TestTheBudgetNeverProtectsAGrosslySlowLeader(t *testing.T) {
+	for name, e := range map[string]Evidence{
+		"silent on a noisy host": {Silence: grossSilence, Noise: time.Second},
+		"a gross fault":          {Slow: true, Gross: true},
+	} {
+		if lasted := exhausted().until(e); lasted != 0 {
+			t.Errorf("%s: it lasted %v", name, lasted)
+		}
+	}
+	r := exhausted()
+	r.load /= 3
+	if lasted := r.until(Evidence{Slow: true}); lasted > 2*rateWindow {
+		t.Errorf("with a third of the throughput, it lasted %v", lasted)
+	}
+}
+
+func TestAPauseThatIsNormalForTheMachinesIsTolerated(t *testing.T) {
+	var p Policy
+	if p.Decide(Evidence{Silence: 30 * ms, Noise: 15 * ms}, 0) != None || p.Decide(Evidence{Silence: 30 * ms}, 0) != Silent {
+		t.Error("the limit on silence does not follow the noise")
+	}
+}
+
+func TestOnlyAChangeThatHelpedIsFree(t *testing.T) {
+	for want, slow := range map[Outcome][2]bool{Helped: {true, false}, Unproven: {false, false}, NoBetter: {true, true}} {
+		var p Policy
+		p.Changed(0)
+		_, early := p.Review(slow[0], slow[1], reviewAfter-ms)
+		outcome, judged := p.Review(slow[0], slow[1], reviewAfter)
+		_, twice := p.Review(slow[0], slow[1], reviewAfter)
+		if early || !judged || twice || outcome != want || (p.SilenceLimit(0) == minSilence) != (want == Helped) {
+			t.Errorf("want %v: got %v, and then silence is allowed for %v", want, outcome, p.SilenceLimit(0))
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package health
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity(t *testing.T) {
+	const cost = 2 * time.Microsecond
+	quota := func(limit, used float64) Capacity { return Capacity{Processor: Processor{limit, used}, Cost: cost} }
+	for name, c := range map[string]struct {
+		peers, late Capacity
+		reply       time.Duration
+		stops       time.Duration // in every QuotaPeriod
+		slow        bool
+	}{
+		"long turns":                   {Capacity{Cost: cost}, Capacity{Turn: 6 * ms, Cost: cost}, 10 * ms, 0, false},
+		"long turns on slow cores":     {Capacity{Cost: cost}, Capacity{Turn: 6 * ms, Cost: 5 * cost}, 10 * ms, 0, true},
+		"turns too long for any load":  {Capacity{Cost: cost}, Capacity{Turn: time.Second, Cost: cost}, 80 * ms, 0, true},
+		"at the quota that all have":   {quota(2, 1), quota(2, 2), ms, 60 * ms, false},
+		"at a smaller quota":           {quota(2, 1), quota(1, 1), ms, 60 * ms, true},
+		"the only one with a quota":    {quota(0, 1), quota(2, 2), ms, 60 * ms, true},
+		"stopped far below that quota": {quota(2, 1), quota(2, 0.5), ms, 60 * ms, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(machine{reply: ms, disk: ms, capacity: c.peers})
+			w.machines[4].capacity = c.late
+			w.run(10 * ms)
+			w.machines[4].reply = c.reply
+			for range 20 {
+				w.machines[4].frozen = true
+				w.run(c.stops)
+				w.machines[4].frozen = false
+				w.detectors[4].Paused(c.stops, w.now)
+				w.run(QuotaPeriod - c.stops)
+			}
+			if slow := w.detectors[0].Slow(4); slow != c.slow {
+				t.Errorf("slow: %v %s", slow, w.detectors[0].Verdict(4).Evidence())
+			}
+		})
+	}
+}
+
+func TestOnlyPausesThatMostReplicasMakeAreNoise(t *testing.T) {
+	for pausing, want := range map[int]bool{2: false, 3: true} {
+		w := newWorld(fast)
+		for i := range pausing {
+			w.machines[4-i].frozen = true
+			w.run(40 * ms)
+			w.machines[4-i].frozen = false
+			w.run(100 * ms)
+		}
+		if noise := w.detectors[0].Noise(w.now); (noise > 30*ms) != want {
+			t.Errorf("after %d replicas paused, the noise is %v", pausing, noise)
+		}
+		w.run(2 * noiseWindow)
+		if noise := w.detectors[0].Noise(w.now); noise > ms {
+			t.Errorf("long afterwards, the noise is %v", noise)
+		}
+	}
+}
+
+func TestABacklogThatDrainsIsNoFault(t *testing.T) {
+	w := newWorld(fast)
+	for range 10 {
+		w.machines[4].reply = 40 * ms
+		w.run(20 * ms)
+		w.machines[4].reply = ms
+		w.run(200 * ms)
+	}
+	if len(w.convicted) > 0 {
+		t.Errorf("convicted %v", w.everConvicted())
+	}
+}
