@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/history"
 )
 
 func moveLeader(c *Cluster, to *Machine) error {
@@ -32,8 +34,22 @@ func TestAnHeirThatFreezesCostsOneShortPause(t *testing.T) {
 	if err := moveLeader(c, heir); err != nil {
 		t.Fatal(err)
 	}
-	if p99 := c.Measure(time.Second); p99 > 100*ms || c.Leader() != leader {
-		t.Errorf("p99 is %v%s", p99, c.describe())
+	// These clients never hedge, so a request sent to the heir before the verdict waits for its retry.
+	// How many there are is chance. Every other request must be prompt.
+	frozenAt, first := c.now, len(c.clients.requests)
+	c.Run(time.Second)
+	for _, r := range c.clients.requests[first:] {
+		took := c.now - r.op.Sent
+		if r.done && r.op.Outcome == history.OK {
+			took = r.op.Done - r.op.Sent
+		}
+		beforeVerdict := r.copies > 1 && r.op.Sent < frozenAt+35*ms
+		if took > 100*ms && !beforeVerdict {
+			t.Errorf("a request sent %v after the freeze took %v", r.op.Sent-frozenAt, took)
+		}
+	}
+	if c.Leader() != leader {
+		t.Errorf("the leader changed%s", c.describe())
 	}
 	if moveLeader(c, heir) == nil {
 		t.Error("a second attempt was not refused")
