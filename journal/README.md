@@ -17,7 +17,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 
 - [detector](detector.md): accuse by time spent late against a quorum's own delays, and not by a fixed timeout.
 - [retransmission](retransmission.md): count lost packets as evidence, since hiding the loss only blinds the detector.
-- [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest.
+- [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest; since replaced by [routing](routing.md).
 - [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
 - [overload](overload.md): doors forward a window and refuse the excess, and a surge in demand excuses delay.
 - [starved-machines](starved-machines.md): where every answer is late, the door waits for a long queue before it refuses modest clients.
@@ -80,3 +80,4 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [range-deletion](range-deletion.md): a range of any size is deleted at once, and its markers are written afterwards.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
+- [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
