@@ -58,6 +58,8 @@ type Controller struct {
 	progressed bool          // a batch was applied during it
 	refused    bool          // a call was refused for overload during it
 
+	usuallyReleased int64 // the most in a recent interval
+
 	limit      int64 // what may be held under overload
 	pressure   int   // from 0 to patience
 	overloaded bool
@@ -106,7 +108,7 @@ func (c *Controller) advance(now time.Duration) {
 		return
 	}
 	held := c.held[Ordinary].Total()
-	c.limit = c.released + int64(c.window.size)
+	c.limit = c.released + int64(c.window.size+c.window.forDisks)
 	stalled := now >= c.endsAt+interval || c.window.inFlight[Ordinary] > 0 && !c.progressed
 	switch {
 	case stalled:
@@ -116,6 +118,9 @@ func (c *Controller) advance(now time.Duration) {
 		c.pressure = min(c.pressure+1, patience)
 	default:
 		c.pressure = max(c.pressure-1, 0)
+	}
+	if !stalled {
+		c.usuallyReleased = max(c.released, c.usuallyReleased-c.usuallyReleased/(4*patience))
 	}
 	c.overloaded = c.pressure == patience || c.overloaded && c.pressure > 0
 	c.endsAt, c.heldBefore, c.released = now+interval, held, 0

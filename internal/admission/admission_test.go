@@ -18,6 +18,7 @@ type cluster struct {
 	now      time.Duration
 	capacity int           // calls that the bottleneck passes in a step
 	base     time.Duration // from there back to the door
+	sync     time.Duration // as the doors are told
 	doors    []*door
 
 	queue, passed []*batch
@@ -61,6 +62,7 @@ func (c *cluster) run(length time.Duration, calls int) {
 			if c.now%time.Second == 0 {
 				d.Remeasure(c.now)
 			}
+			d.SetSyncTime(c.sync, c.now)
 			c.forward(d)
 		}
 	}
@@ -168,10 +170,8 @@ func TestSlowDisksOpenTheWindow(t *testing.T) {
 	c := newCluster()
 	c.run(time.Second, 15)
 	c.base = 200 * ms
-	for _, d := range c.doors {
-		d.SetSyncTime(100 * ms)
-	}
-	c.run(3*time.Second, 15)
+	c.sync = 100 * ms
+	c.run(time.Second, 15)
 	if waiting := len(c.doors[0].waiting); waiting > 0 {
 		t.Errorf("%d calls still wait at the door", waiting)
 	}

@@ -9,13 +9,14 @@ const (
 	// targetDelay is how long writes may queue between leaving a replica and being applied there.
 	targetDelay = 10 * time.Millisecond
 	// standingAfter is how long every batch must have been late before that counts as a queue. A
-	// pause or a busy host delays some batches, but only a queue delays them all.
+	// pause delays some batches, but only a queue delays them all.
 	standingAfter = 100 * time.Millisecond
-	// syncsAllowed is how many of a quorum's syncs a batch may take besides. It waits for the one
-	// under way and then for its own, and either may take twice the usual time.
-	syncsAllowed = 4
+	// syncsABatch is how many of a quorum's syncs a batch waits for: the one under way, and its own.
+	syncsABatch = 2
 	// The first batch after draining may still queue behind other replicas' writes, and the second does not.
 	probesAMeasure = 2
+	// The base round trip moves by one part in smoothing of the way to each new measure.
+	smoothing = 4
 )
 
 // A window limits the bytes of writes in flight by their round trip, much as FAST TCP does.
@@ -24,17 +25,25 @@ type window struct {
 	size       int // for ordinary writes
 	inFlight   Bytes
 
-	base        time.Duration // the least round trip since it was last measured afresh; zero if unknown
-	sync        time.Duration
-	promptAt    time.Duration // when the last batch was sent or applied that showed there was no queue
+	// base is the usual round trip with next to nothing in flight, or zero if that is unknown. It is not the
+	// quickest, since on a busy host most batches take many times as long as that, with no queue at all.
+	base, quickest time.Duration
+	measuredAt     time.Duration
+	probes         int // round trips for which the window is still at its least, so that base can be measured
+
+	promptAt    time.Duration // when a batch last showed that there was no queue
 	queuedUntil time.Duration // a queue has stood, so until then one late batch is enough to show it
-	probes      int           // round trips for which the window is still at its least, so that base can be measured
+
+	sync     time.Duration
+	syncAt   time.Duration
+	forDisks int // room beyond size, for writes that only wait to be synced
 }
 
 // A Flight is one batch on its way through the log.
 type Flight struct {
 	bytes   Bytes
 	sentAt  time.Duration
+	light   bool // with it, less than one full batch was in flight
 	limited bool // it filled the window, so a larger one would have been used
 	probe   int  // window.probes, if it was sent into a drained pipeline
 }
@@ -44,14 +53,15 @@ func newWindow(batchBytes int) window { return window{batchBytes: batchBytes, si
 func (w *window) least() int { return max(w.batchBytes/2, 1) }
 
 func (w *window) room(class Class) int {
+	size := w.size
 	switch {
 	case class == Renewal:
 		// They cost the links little, and must get through however far the other window has closed.
-		return max(w.size, 4*w.batchBytes) - w.inFlight[Renewal]
+		size = max(size, 4*w.batchBytes)
 	case w.probes > 0:
-		return w.least() - w.inFlight[Ordinary]
+		size = w.least()
 	}
-	return w.size - w.inFlight[Ordinary]
+	return size + w.forDisks - w.inFlight[class]
 }
 
 // Room returns how many more bytes of a class may be sent. While it is positive, a write of any size may go.
@@ -63,15 +73,16 @@ func (c *Controller) Sent(bytes Bytes, now time.Duration) Flight {
 	if w.inFlight == (Bytes{}) {
 		w.promptAt = now
 	}
-	f := Flight{bytes: bytes, sentAt: now, probe: w.probes}
-	if w.room(Ordinary) <= 0 {
-		f.probe = 0
+	f := Flight{bytes: bytes, sentAt: now}
+	if w.room(Ordinary) > 0 {
+		f.probe = w.probes
 	}
 	for class, n := range bytes {
 		w.inFlight[class] += n
 	}
+	f.light = w.inFlight[Ordinary] < w.batchBytes+w.forDisks
 	// A window is used in pieces, and only the last would fill it exactly.
-	f.limited = 2*w.inFlight[Ordinary] > w.size || w.room(Renewal) <= 0
+	f.limited = 2*w.inFlight[Ordinary] > w.size+w.forDisks || w.room(Renewal) <= 0
 	return f
 }
 
@@ -82,30 +93,51 @@ func (c *Controller) Lost(f Flight) {
 	}
 }
 
-// Applied records that a batch has come back through the log. Over one round trip, the window doubles
-// if batches take no time, stays as it is if they take what is allowed, and halves if they take twice that.
-// It returns how much longer the batch took than one that waits for nothing but a sync under way.
+// Applied records that a batch has come back through the log. It returns how much longer the batch took
+// than one that waits for nothing but a sync under way.
 func (c *Controller) Applied(f Flight, now time.Duration) (delay time.Duration) {
 	c.advance(now)
 	c.Lost(f)
 	c.progressed = true
-
 	w := &c.window
+	w.measure(f, now)
+	w.resize(f, now)
+	return max(now-f.sentAt-w.quickest-w.sync, 0)
+}
+
+func (w *window) measure(f Flight, now time.Duration) {
 	took := max(now-f.sentAt, 1)
-	if f.probe > 0 && f.probe == w.probes {
-		if w.probes == probesAMeasure {
-			w.base = took
+	w.quickest = min(cmp.Or(w.quickest, took), took)
+	switch {
+	case f.probe > 0:
+		if f.probe == w.probes {
+			if w.probes == probesAMeasure {
+				w.quickest = took
+			}
+			w.probes--
 		}
-		w.probes--
+		w.base, w.measuredAt = w.quickest, now
+	case w.base == 0:
+		w.base, w.measuredAt = min(took, targetDelay), now
+	case f.light && f.sentAt >= w.measuredAt:
+		// It is measured once in a round trip and rises by bounded steps, so a stall hardly moves it.
+		w.base += min(took-w.base, w.base+targetDelay) / smoothing
+		w.measuredAt = now
 	}
-	w.base = min(cmp.Or(w.base, took), took)
-	allowed := w.base + targetDelay + syncsAllowed*w.sync
+}
+
+// resize is such that, over one round trip, a full window doubles if batches take no time, stays as it is
+// if they take what is allowed, and halves if they take twice that.
+func (w *window) resize(f Flight, now time.Duration) {
+	took := max(now-f.sentAt, 1)
+	allowed := w.base + targetDelay + syncsABatch*w.sync
 	growth := float64(allowed-took) / float64(max(allowed, took))
 	if f.limited {
-		// Every window also gains the same few bytes, so those that compete for the leader tend to be equal.
+		// A smaller window gains more, so those that compete for the leader tend to be equal.
 		growth += float64(w.least()) / float64(w.size)
 	}
-	change := int(growth * float64(f.bytes[Ordinary]+f.bytes[Renewal]))
+	share := float64(w.size) / float64(w.size+w.forDisks)
+	change := int(growth * share * float64(f.bytes[Ordinary]+f.bytes[Renewal]))
 	switch {
 	case took <= allowed:
 		w.promptAt = now
@@ -116,12 +148,17 @@ func (c *Controller) Applied(f Flight, now time.Duration) (delay time.Duration) 
 		w.size = max(w.size+change, w.least())
 		w.queuedUntil = now + standingAfter
 	}
-	return max(took-w.base-w.sync, 0)
 }
 
-// SetSyncTime says how long a quorum now takes to sync its log. Slow disks make every batch late
-// at once, and fewer writes in flight would only mean fewer in each sync.
-func (c *Controller) SetSyncTime(sync time.Duration) { c.window.sync = sync }
+// SetSyncTime says how long a quorum now takes to sync its log. Slow disks make every batch late at once,
+// and fewer writes in flight would only mean fewer in each sync. So there is room besides for what is usually
+// answered in that time. It opens no faster than time passes, and so lets no backlog through in a burst.
+func (c *Controller) SetSyncTime(sync, now time.Duration) {
+	w := &c.window
+	w.sync = min(sync, w.sync+min(now-w.syncAt, standingAfter))
+	w.syncAt = now
+	w.forDisks = int(float64(c.usuallyReleased) * float64(syncsABatch*w.sync) / float64(interval))
+}
 
 // Remeasure measures the base round trip afresh if it may be holding writes back, by letting the
 // pipeline drain for a moment. A full pipeline hides its base, and it is full of every replica's
@@ -138,6 +175,6 @@ func (c *Controller) Remeasure(now time.Duration) {
 func (c *Controller) NewLeader() {
 	w := &c.window
 	fresh := newWindow(w.batchBytes)
-	fresh.inFlight, fresh.sync, fresh.promptAt = w.inFlight, w.sync, w.promptAt
+	fresh.inFlight, fresh.promptAt = w.inFlight, w.promptAt
 	*w = fresh
 }

@@ -301,7 +301,7 @@ func (r *Replica) stepDoor() {
 		r.expireWrites()
 		r.expireReads()
 		d.renewalWait = d.oldestRenewal(r.now)
-		d.admission.SetSyncTime(min(r.health.UsualDisk(r.now), r.limits.CallTimeout))
+		d.admission.SetSyncTime(r.quorumSyncTime(), r.now)
 	}
 	r.stepCostly()
 	switch {
@@ -315,6 +315,14 @@ func (r *Replica) stepDoor() {
 	case len(d.calls) > 0 && r.due(d.sentAt+nudgeAfter):
 		r.forward()
 	}
+}
+
+// quorumSyncTime is how long a quorum's disks take, or zero if that is unknown or too long to wait for.
+func (r *Replica) quorumSyncTime() time.Duration {
+	if sync := r.health.UsualDisk(r.now); sync < r.limits.CallTimeout {
+		return sync
+	}
+	return 0
 }
 
 // oldestRenewal returns how long the oldest unanswered renewal has waited. One that is deferred for its

@@ -1,0 +1,42 @@
+package scenario
+
+import (
+	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/sim/load"
+)
+
+func clean(t *testing.T, r *Result) {
+	if r.Failed() > 0 || r.LeasesLost > 0 {
+		t.Errorf("%d commands failed, and %d leases were lost", r.Failed(), r.LeasesLost)
+	}
+}
+
+// majority gives three replicas the same fault, after two healthy seconds.
+func majority(f Fault) []Fault {
+	f.At = 2 * second
+	follower := f
+	follower.Target = Follower
+	return []Fault{f, follower, follower}
+}
+
+func TestABacklogThatDrainsFailsNothing(t *testing.T) {
+	t.Parallel()
+	burst := Scenario{Name: "burst", Lasts: 9 * second, Machines: Quiet(), Load: Writes(40_000)}
+	burst.Machines.Quota = 2
+	burst.Load.Bursts = []load.Burst{{At: 2 * second, For: 2 * second, From: 6, To: 6}}
+	starved := Scenario{Name: "starved", Lasts: 6 * second, Machines: Quiet(), Load: Writes(60_000)}
+	starved.Machines.Steal = Noise{5 * ms, 0.4}
+	for _, s := range []Scenario{burst, starved, {
+		Name: "stall", Lasts: 8 * second, Machines: Quiet(), Load: Writes(60_000),
+		Faults: majority(Fault{For: 2 * second, Kind: Freeze}),
+	}, {
+		Name: "slow-majority", Lasts: 10 * second, Machines: Quiet(), Load: Writes(60_000),
+		Faults: majority(Fault{For: 6 * second, Kind: Fsync, Amount: 300}),
+	}, {
+		Name: "stall-on-vms", Lasts: 7 * second, Machines: NoisyVMs(), Load: Mixed(60_000),
+		Faults: majority(Fault{For: second, Kind: Freeze}),
+	}} {
+		play(t, s, clean)
+	}
+}
