@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/internal/sim/load"
+	"github.com/quarrystone/steadyhand/internal/sim/nic"
 )
 
 func clean(t *testing.T, r *Result) {
@@ -39,4 +40,20 @@ func TestABacklogThatDrainsFailsNothing(t *testing.T) {
 	}} {
 		play(t, s, clean)
 	}
+}
+
+// Two commands in three are reads and renewals. They cross the leader's link as its peers' messages do,
+// so the median shows how long that link's queue is.
+func TestABacklogDoesNotFloodTheLeadersLink(t *testing.T) {
+	t.Parallel()
+	knownToFail(t) // Each leader in turn is replaced for its full link, and the next gets the backlog again.
+	s := Scenario{Name: "narrow-links", Lasts: 5 * second, Machines: Quiet(), Load: Mixed(25_000)}
+	s.Machines.Card = nic.Card{BytesASecond: 60e6, QueueSegments: 100_000}
+	s.Load.Bursts = []load.Burst{{At: second, For: second, From: 3, To: 3}}
+	play(t, s, func(t *testing.T, r *Result) {
+		clean(t, r)
+		if median := r.Sheet.Quantile(0.5, 3*second/2, 5*second/2); median > 150*ms {
+			t.Errorf("the median is %v", median)
+		}
+	})
 }
