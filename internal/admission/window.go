@@ -53,7 +53,15 @@ func newWindow(batchBytes int) window { return window{batchBytes: batchBytes, si
 func (w *window) least() int { return max(w.batchBytes/2, 1) }
 
 func (w *window) room(class Class) int {
-	return 4*w.batchBytes - w.inFlight[class]
+	size := w.size
+	switch {
+	case class == Renewal:
+		// They cost the links little, and must get through however far the other window has closed.
+		size = max(size, 4*w.batchBytes)
+	case w.probes > 0:
+		size = w.least()
+	}
+	return size + w.forDisks - w.inFlight[class]
 }
 
 // Room returns how many more bytes of a class may be sent. While it is positive, a write of any size may go.
