@@ -39,6 +39,8 @@ type norm struct {
 	// tail is the same for the worst hundredth of recent time. Where all machines pause
 	// now and then, clients' p99 already includes that, and pausing as much is no fault.
 	tail time.Duration
+	// longest is the longest that most have made lately. The next may well be twice that.
+	longest time.Duration
 }
 
 // A gauge watches one kind of delay of one replica. It is a leaky bucket that fills with
@@ -64,7 +66,7 @@ func (g *gauge) observe(r rule, delay time.Duration, usual norm, elapsed, now ti
 		g.level = min(g.level+gain, r.patience+time.Duration(r.tolerated*float64(5*window)))
 		g.delay, g.usual = delay, usual.now
 	}
-	if g.level > r.patience || delay > r.acute+max(4*usual.now, 2*usual.tail) {
+	if g.level > r.patience || delay > r.acute+max(4*usual.now, 2*usual.tail, 2*usual.longest) {
 		g.until = now + accusationHold
 	}
 }
@@ -75,13 +77,16 @@ const (
 	// Barely late replies must stay so for queuePatience. Later ones count for more, up to queueWeight times.
 	queuePatience = 350 * ms
 	queueWeight   = 6
+	// A pause leaves a backlog, which a link that is 85% full takes about drainFactor times as long to clear.
+	drainFactor = 6
 )
 
 // A standingDelay watches for replies that are all late. A burst or a backlog drains, and lets a
 // prompt reply through, which clears the evidence. A long path or a link that is too narrow never does.
+// It waits longer where machines normally pause, for as long as such a pause's backlog may last.
 type standingDelay struct{ gauge }
 
-func (s *standingDelay) observe(delay, usual, allowed, elapsed, now time.Duration) {
+func (s *standingDelay) observe(delay, usual, allowed, noise, elapsed, now time.Duration) {
 	limit := queueMargin + 2*usual + allowed
 	if delay <= limit {
 		s.level = 0
@@ -89,7 +94,7 @@ func (s *standingDelay) observe(delay, usual, allowed, elapsed, now time.Duratio
 	}
 	s.level += time.Duration(float64(elapsed) * min(float64(delay)/float64(limit), queueWeight))
 	s.delay, s.usual = delay, usual
-	if s.level >= queuePatience {
+	if s.level >= queuePatience+queueWeight*drainFactor*min(noise, QuotaPeriod) {
 		s.until = now + accusationHold
 	}
 }

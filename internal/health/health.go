@@ -252,9 +252,11 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 	d.self.testimony, d.self.heardAt = own, now
 	usualCapacity := d.usualCapacity()
 	usualReply := d.UsualReply(now)
+	noise := d.Noise(now)
 	usualPause := norm{
-		now:  d.usual(func(m *member) time.Duration { return d.Silence(m.id, now) }),
-		tail: d.usual(func(m *member) time.Duration { return time.Duration(m.pauseTail) }),
+		now:     d.usual(func(m *member) time.Duration { return d.Silence(m.id, now) }),
+		tail:    d.usual(func(m *member) time.Duration { return time.Duration(m.pauseTail) }),
+		longest: noise,
 	}
 	usualDisk := norm{now: d.UsualDisk(now)}
 	usualLag := norm{
@@ -271,7 +273,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
 		m.pauses.usual = usualReply // for the evidence, since a quorum's silence is nearly always none
 		m.pauseTail.observe(silence, elapsed)
-		m.replies.observe(m.probes.delay(now), usualReply, m.allowance.reply, elapsed, now)
+		m.replies.observe(m.probes.delay(now), usualReply, m.allowance.reply, noise, elapsed, now)
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
 			m.disk.observe(diskRule, m.testimony.DiskDelay, usualDisk, elapsed, now)

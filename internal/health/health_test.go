@@ -257,3 +257,33 @@ func TestOnlySlownessThatGoesOnIsLasting(t *testing.T) {
 		}
 	}
 }
+
+// On machines that all pause, a somewhat longer pause is no fault, nor is the backlog that it leaves.
+func TestWhatFollowsANormalPauseIsNoFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		sick  machine
+		lasts time.Duration
+	}{
+		"a longer pause": {machine{frozen: true}, 50 * ms},
+		"a backlog":      {machine{reply: 30 * ms, disk: ms}, 150 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, noisy := range []bool{false, true} {
+				w := newWorld(fast)
+				for i := range w.machines {
+					w.machines[i].frozen = noisy
+					w.run(25 * ms)
+					w.machines[i].frozen = false
+					w.run(100 * ms)
+				}
+				w.machines[1] = c.sick
+				w.run(c.lasts)
+				w.machines[1] = fast
+				w.run(100 * ms)
+				if convicted := w.everConvicted(); (len(convicted) == 0) != noisy {
+					t.Errorf("with noise %v, %v were convicted", noisy, convicted)
+				}
+			}
+		})
+	}
+}
