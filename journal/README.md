@@ -80,4 +80,5 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [range-deletion](range-deletion.md): a range of any size is deleted at once, and its markers are written afterwards.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
+- [hostile-clients](hostile-clients.md): an overview of the defences against one bad client, measured under attack and without one.
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.

@@ -61,7 +61,16 @@ busy (load averages of 50 to 100 in the last two), so **the latencies mean nothi
 At `9e4ca84` the wiped follower began its copy seven times, 13.7 s apart, and finished only after the load had ended. The failed commands of the second
 row came in a few stalls of a second or two. The overloaded machine is the likely cause, but that was not shown.
 
-`BenchmarkSweep`, once, on the same machine: with half of 2 million keys deleted and forgotten, the list is 1.0 MB, made in 123 slices of 0.33 ms at the
+Later, `lab run churn --cores-per-replica 4` ran on 32 cores that ran nothing else, with the data in memory. No run had a violation or a failed command.
+
+| Server | Wiped, serves after | Paused for 45 s, serves after | Checkpoints finished by each replica | p99 |
+|---|--:|--:|---|--:|
+| `f65618a`, before the sweep | not within 45 s | not within 45 s | 0, 1, 1, 1, 1; none after 15 s | 12.5 ms |
+| `a7827c0`, first run | 17.7 s | 5.1 s | 3 to 4 | 6.7 ms |
+| `a7827c0`, second run | 17.6 s | 5.0 s | 3 to 5 | 6.8 ms |
+| `a7827c0`, third run | 17.6 s | 6.6 s | 2 to 5 | 7.2 ms |
+
+`BenchmarkSweep`, once, on the busy machine: with half of 2 million keys deleted and forgotten, the list is 1.0 MB, made in 123 slices of 0.33 ms at the
 median. The importer removes the million keys in 733 slices of 2.0 ms.
 
 ## What can still fail to converge

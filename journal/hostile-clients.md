@@ -1,0 +1,51 @@
+# Hostile clients: what the defences achieve, and what they cost
+
+**Beside each of 22 attacks, a load of 20,000 commands a second kept its p99 within 17.3 ms, with no failed command, no election and no replica over its
+memory budget. The defences cost 4 to 6% more CPU. One target was missed: the p99 of `mixed` rose by 14%, from 6.1 to 7.0 ms, where 10% was allowed.**
+The figures are of `969a077`, and every run is in [data/hostile-clients.txt](data/hostile-clients.txt).
+
+## The problem, and the parts of the answer
+
+Before, 110 small transactions killed every replica, and killed them again at each restart. One connection without a credential could depose the leader.
+
+- [command-cost](command-cost.md): a command is priced from replicated state before it runs, and refused if it is over the limit.
+- [range-deletion](range-deletion.md): a range of any size is deleted without a stall.
+- [shares](shares.md): every common limit is divided among parties, and clients get a bounded part of each step.
+- [http2-limits](http2-limits.md): the HTTP/2 server validates what it reads, and charges what a call holds to its caller.
+- [memory-ceiling](memory-ceiling.md): the memory budget is a ceiling, fragmentation included.
+- [session-shares](session-shares.md): whoever exhausts sessions loses only their own, and a command that kills replicas can be skipped.
+
+## Under attack
+
+`steadyhand lab attack` ran once, on 32 cores that ran nothing else, for 8 s an attack. These are the attacks that raised the bystanders' p99 above 6 ms.
+
+| Attack | p50, ms | p99, ms | Highest resident size, MiB of 2,048 |
+|---|--:|--:|--:|
+| none | 2.0 | 3.5 | 423 |
+| `sessions` | 5.0 | 17.3 | 486 |
+| `fragmentation` | 3.4 | 10.4 | 1,474 |
+| `anon-relay-logins` | 2.5 | 10.3 | 399 |
+| `crowded-lease` | 2.5 | 8.1 | 562 |
+| `deleted-keys` | 2.4 | 7.5 | 520 |
+| `copies-under-limit` | 2.1 | 7.5 | 749 |
+
+The eighteen independent reproducers of the original defects, which are not part of this repository, ran once on a busy machine. None still succeeds.
+
+## Without an attack
+
+The referee ran `416e032` (before) and `969a077` (after) alternately, three times each, on the same quiet machine. Every run was clean, with no change of
+leader. Cores are the sum over the five replicas, and the change is that of the medians.
+
+| | Before | After | Change |
+|---|---|---|--:|
+| `writes`, p99, ms | 9.42, 6.97, 14.32 | 7.36, 10.21, 12.08 | +8% |
+| `writes`, cores | 9.65, 8.72, 8.80 | 9.32, 9.29, 9.27 | +6% |
+| `mixed`, p99, ms | 6.14, 6.23, 5.83 | 6.18, 7.09, 7.02 | **+14%** |
+| `mixed`, cores | 9.37, 9.31, 9.25 | 9.73, 9.71, 9.70 | +4% |
+
+The p99 of `writes` varies twofold between runs of one commit, so its 8% shows little either way. The cause of the rise in `mixed` is not known.
+The machine is virtual, and its cores waited longer for the host's in the later commit's second and third rounds (85 s against 19, and 168 against 109).
+In the first round, where they did not, the two p99s were equal. That suggests noise, but does not show it, so the target stands as missed.
+
+etcd's own client fares worse. In one run each of `mixed` at 15,000 a second on 200,000 keys, the replicas went from 6.87 to 7.62 cores (+11%), the clients from
+3.08 to 4.01 (+30%), and p99 from 8.2 to 14.2 ms. The suspect is that [every PING is now answered at once](http2-limits.md#the-ping), which these runs did not isolate.
