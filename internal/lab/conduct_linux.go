@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
@@ -127,7 +128,9 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 			}
 		})
 	}
+	collectionsBefore := collections()
 	c.run(ctx, g, start, c.sample)
+	c.result.Collections = collections() - collectionsBefore
 	c.sample()
 	c.summarizeUsage(time.Since(start))
 	if injecting.Wait(); ctx.Err() != nil {
@@ -161,6 +164,13 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 	c.result.judge(c.Scenario.Expect)
 	c.recordCourse(&g.Meter, changesBefore)
 	return nil
+}
+
+// collections counts this process's garbage collections so far.
+func collections() uint64 {
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(cycles)
+	return cycles[0].Value.Uint64()
 }
 
 func (c *conductor) recordCourse(latencies *meter.Meter, earlierChanges int) {

@@ -90,6 +90,7 @@ func (r *Result) judge(e scenario.Expectations) {
 			r.Expected = append(r.Expected, Expectation{what, figure, fmt.Sprint("at most ", *limit), figure <= *limit})
 		}
 	}
+	atMost("healthy p99", r.HealthyP99, e.MaxHealthyP99)
 	never := meter.Millis(meter.Never)
 	for _, d := range r.Faults {
 		factor := ratio(d.P99, r.HealthyP99)

@@ -89,7 +89,8 @@ func TestForcedChangesAreJudgedByP99AndByTheirNumber(t *testing.T) {
 	}{
 		"unseen":        {5, 10, 40, ""},
 		"seen":          {5, 10.1, 40, "p99 over"},
-		"never healthy": {never, never, 40, "p99 over"},
+		"never healthy": {700, 20, 40, "healthy p99: 700"},
+		"failing":       {5, never, 40, "p99 over"},
 		"refused":       {5, 5, 3, "changes of leader"},
 	} {
 		r := &Result{HealthyP99: c.healthy, Faults: []Disturbance{{P99: c.p99}}, LeaderChanges: c.changes}

@@ -114,6 +114,9 @@ func generatorHeapBytes(s *scenario.Scenario) int {
 	if wholeRun := commands * perCommand; peak >= fullLoad && wholeRun <= spare {
 		size = max(size, wholeRun*float64(1+min(s.Retries, 1)))
 	}
+	if _, creeps := s.Creep(); creeps && size > most {
+		size = spare // most of its commands meet overload, where each makes far more garbage
+	}
 	return int(min(size, spare))
 }
 

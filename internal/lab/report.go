@@ -49,6 +49,8 @@ type Result struct {
 	Creep *Creep `json:"creep,omitempty"`
 
 	Expected []Expectation `json:"expected,omitempty"`
+	// Collections counts the generator's own during the load. Under overload, each can stop it for seconds.
+	Collections uint64 `json:"generator_collections,omitempty"`
 
 	SampleSeconds int            `json:"sample_s,omitempty"` // each figure over time is the peak of this many seconds
 	Replicas      []ReplicaUsage `json:"replicas,omitempty"`
@@ -267,6 +269,10 @@ func (r *Result) printFigures(w io.Writer) {
 	}
 	if r.Creep != nil {
 		r.Creep.print(w)
+	}
+	if r.Collections > 0 && len(r.Expected) > 0 {
+		fmt.Fprintf(w, "the generator collected its garbage %d times during the load, which may have spoilt the figures\n",
+			r.Collections)
 	}
 	printExpectations(w, r.Expected)
 }

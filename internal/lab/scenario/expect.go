@@ -9,6 +9,8 @@ import (
 type Expectations struct {
 	// P99Factor is the most that p99 may be over the whole of any fault, as a multiple of the healthy p99.
 	P99Factor *float64 `json:"p99_factor,omitempty"`
+	// MaxHealthyP99 keeps a run with a bad start from passing by comparison with it.
+	MaxHealthyP99 *float64 `json:"max_healthy_p99_ms,omitempty"`
 
 	MinLeaderChanges *float64 `json:"min_leader_changes,omitempty"`
 	MaxLeaderChanges *float64 `json:"max_leader_changes,omitempty"`
