@@ -16,8 +16,9 @@ const (
 	// share of commands that are refused. After throttleLasts without a refusal it doubles in each.
 	answersAWidening = 16
 	throttleLasts    = 1500 * time.Millisecond
-	// A call that overload keeps out is given up when it has this fraction of its time left, which is
-	// too little to be worth sending. From then on, others are given up when they have used that much.
+	// A call that overload keeps out is given up when it has one part in reserveShare of its time left, which
+	// it would need for the replica's queue. From then on, others wait for one part in patienceShare of theirs.
+	reserveShare  = 4
 	patienceShare = 8
 )
 
@@ -94,7 +95,7 @@ func (r *router) releaseHeld(l *link) {
 }
 
 // giveUpAt returns when c should stop waiting to be let in, or zero. No call fails early until one
-// has had to fail anyway, so a stall or a burst that drains in time fails none. After that, calls
+// is about to fail anyway, so a stall or a burst that drains in time fails none. After that, calls
 // left to wait for their deadlines would only prolong the overload long after its cause. Renewals
 // never give up, nor do calls without a deadline.
 func (r *router) giveUpAt(c *call) time.Time {
@@ -105,11 +106,11 @@ func (r *router) giveUpAt(c *call) time.Time {
 	if !ok {
 		return time.Time{}
 	}
-	share := deadline.Sub(c.began) / patienceShare
+	timeout := deadline.Sub(c.began)
 	if r.throttle.shedding {
-		return c.began.Add(share)
+		return c.began.Add(timeout / patienceShare)
 	}
-	return deadline.Add(-share)
+	return deadline.Add(-timeout / reserveShare)
 }
 
 // giveUp stops a call whose time to do so has come, and has the others that wait look at their own.

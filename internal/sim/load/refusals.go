@@ -5,6 +5,7 @@ import "time"
 // These are as in package client.
 const (
 	answersAWidening = 16
+	reserveShare     = 4
 	patienceShare    = 8
 	throttleLasts    = 1500 * time.Millisecond
 
@@ -49,7 +50,7 @@ func (t *throttle) patience() time.Duration {
 	if t.shedding {
 		return Timeout / patienceShare
 	}
-	return Timeout - Timeout/patienceShare
+	return Timeout - Timeout/reserveShare
 }
 
 // A retryBudget keeps retries to a trickle while commands fail, and lets successes pay for them afterwards.
