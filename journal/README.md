@@ -19,8 +19,10 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [retransmission](retransmission.md): count lost packets as evidence, since hiding the loss only blinds the detector.
 - [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest; since replaced by [routing](routing.md).
 - [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
-- [overload](overload.md): doors forward a window and refuse the excess, and a surge in demand excuses delay.
-- [starved-machines](starved-machines.md): where every answer is late, the door waits for a long queue before it refuses modest clients.
+- [admission](admission.md): one window, steered by the round trip; refusals only for a growing queue; expiry waits for late renewals.
+- [background](background.md): one budget for copies and huge reads; a checkpoint adds 0.3 ms to the median.
+- [overload](overload.md): the first rules for overload, since replaced.
+- [starved-machines](starved-machines.md): where every answer is late, the door waits for a long queue before it refuses modest clients (since replaced).
 - [huge reads](huge-reads.md): the memory for a large response is prepared off the loop, and a relay gives such reads their own link.
 - [memory-ceiling](memory-ceiling.md): the store moves records out of sparse pages, the runtime has a memory limit, and watch delivery is sliced by party.
 - [healthy-tail](healthy-tail.md): no tuning moved the healthy p99, but fresh memory did, so buffers are reused and the heap is touched ahead.

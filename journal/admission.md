@@ -1,0 +1,60 @@
+# One admission controller
+
+**Each door steers a window of writes by their round trip, and refuses calls only while its own queue keeps growing. The client fails no call early until one is about to fail anyway.
+Expiry lags by as long as renewals queue, up to 5 s.** In six simulated stalls, bursts and noisy settings no command fails, where the old rules failed some in four.
+[overload.md](../docs/overload.md#more-load-than-the-cluster-can-answer) has the rules. Figures are from the [scenarios](../docs/scenarios.md), one seed each unless it says otherwise ([the runs](data/admission-scenarios.txt)).
+
+## The problem
+
+The door had CoDel with five exceptions, each from one bad run, and two of them needed the detector to recognise a surge. It began to refuse after 300 ms of late answers, and the client gave a refused call up after a quarter of its timeout.
+So a stall of two seconds failed commands that had five to wait. And its window never fell below 1 MiB, and grew with the very delay that it caused.
+
+## The window
+
+Changes of leader were switched off for this table, so that it shows admission alone. Each cell is commands failed, and p99 unless it says otherwise.
+
+| Scenario | Old rules and client | Fixed, 1 MiB (`2cc819a`) | Fixed, 8 MiB | **Steered** |
+|---|---|---|---|---|
+| Links of 60 MB/s, a burst: the median | 540; 618 ms | 0; 221 ms | 0; 1,542 ms | **0; 79 ms** |
+| Three disks take 300 ms | 0; 624 ms | 198,490 | 0; 1.2 s | **0; 592 ms** |
+| Threads are stopped 40% of the time | 0; 156 ms | 0; 134 ms | 0; 106 ms | **0; 110 ms** |
+| Three replicas freeze for 2 s | 7,570 | 0; 2.1 s | 0; 2.0 s | **0; 2.0 s** |
+| Three freeze for 1 s, on noisy machines | 1,230 | 0; 1.3 s | 0; 1.6 s | **0; 1.3 s** |
+| Twice saturation for 2 s, with CPU quotas | 28,140 | 0; 2.4 s | 0; 1.7 s | **0; 2.6 s** |
+
+A small fixed window starves slow disks, and a large one fills narrow links. The steered one costs something in the last row, where the delay is a quota's pauses and larger batches would have been cheaper.
+
+Each of its rules came from a failure, and has a test in `admission` or `sim/scenario`.
+
+- **Room for slow disks.** The first version (`43ce486`) only allowed slow syncs more delay. At 600 ms a round trip the window took seconds to open, and 120,420 commands failed.
+- **The base is the usual round trip with little in flight, and not the least.** With the least, the starved machines had a p99 of 419 ms.
+- **All doors drain together to measure it again,** once a second by the logged clock, and only if the window is holding writes back. A door that is kept full cannot see its base, which is why [we once dismissed measuring it](starved-machines.md).
+- **Small windows gain more.** Otherwise the door whose base is a little higher takes the leader, and the others refuse calls during a backlog that is draining. Shares still differed by 1.6 times in the unit tests' model.
+  A wrong guess was to allow more delay to the door with the longest queue: the windows swung by a factor of ten.
+
+## Refusals, and the client
+
+A door cannot tell a burst from the start of a lasting overload, so it waits a second. A client cannot either. Giving calls up early gets the cluster back sooner, and fails calls that would have been answered.
+So it does that only once one call has used three quarters of its time. With seven eighths, creeping load with quotas took 2.1 s to return to normal, against a limit of 2; with three quarters, three seeds met it.
+**A backlog just short of that fails nothing, and can take several seconds to drain.** Serving the newest calls first would avoid the wait, but would starve the oldest in a mild overload. That was only reasoned about.
+
+Longer patience made the old throttle harmful. It was for one link and ended after 1.5 s, so a client threw its whole backlog at another replica, and then at the first again: one door was sent 291,000 calls in a second.
+It now covers every link, widens by one command at a time, and stays until the backlog has gone.
+
+Creeping to twice saturation, goodput at the top is over 90% of the peak, no lease is lost and no leader changes, with quotas and without. The last of those is the detector's doing, which was replaced at the same time.
+
+## Renewals
+
+A renewal that waited 3.4 s at a door lost its lease (`TestExpiryWaitsForRenewalsThatQueue`). The other two options here were only reasoned about.
+
+| Option | Against it |
+|---|---|
+| Withhold ticks | The time is lost, so a client that keeps renewals queued puts expiry off for ever |
+| Withhold ticks, and catch up later | A lease renewed while the clock lags is then too short |
+| **The clock goes on, and each tick spares leases that ran out within the renewals' wait** | One more field in the log |
+
+The wait is that of a majority of doors, so a slow minority delays no expiry. It does not help a renewal that is late before it reaches a door, nor a fleet that uses only a minority of them.
+
+## Not cured
+
+When every link is equally narrow, each leader in turn is replaced for its full link: 13 changes and 280 failed commands in the first row's scenario, with changes switched on.
