@@ -6,18 +6,18 @@ import (
 )
 
 // Delay cannot tell a busy replica from a slow one, and the leader is always the busiest. So each
-// replica also reports its capacity. One that has as much as its peers is merely busy when it is
-// late: another would do no better, and the cure is to admit less work.
-//
-// A replica's own word must not shield it, so each allowance here has a limit.
+// replica also reports its capacity, which does not depend on load. One that has less than its peers
+// is slow. One that has as much is merely busy when it runs out: another would do no better, and
+// the cure is to admit less work.
 
 const (
 	// QuotaPeriod is the longest that a CPU quota stops a process, with the kernel's usual setting.
 	QuotaPeriod = 100 * ms
-	// maxTurnAllowance bounds the delay that a replica's own long turns can explain.
-	maxTurnAllowance = 20 * ms
-	// Two machines count as equals unless one has this many times the other's capacity.
-	capacityRatio = 1.5
+	// Two quotas count as equal unless one is this many times the other.
+	quotaRatio = 1.5
+	// A processor is slow once it takes this many times as long as a quorum's. Healthy machines
+	// can differ by two, and so can one machine, with the number of clients that it answers.
+	costRatio = 3
 )
 
 // A Processor is what the operating system says of a replica's processors. Zero means unknown.
@@ -28,36 +28,23 @@ type Processor struct {
 	Used float64
 }
 
-// Capacity is a replica's evidence that it is busy rather than slow.
+// Capacity is what a replica says of its own processors.
 type Capacity struct {
 	Processor
-	// Turn is how long an event has lately had to wait for its loop, on average.
-	Turn time.Duration
 	// Cost is the time that it takes to apply one command. Every replica applies the same ones, so
 	// this compares directly, and shows a processor that is slow although the kernel sees nothing.
 	Cost time.Duration
 }
 
-// An allowance is the delay that load explains.
-type allowance struct {
-	reply   time.Duration // of answers to probes, and of applying
-	silence time.Duration
-}
-
-// allowanceFor compares a replica's capacity with a quorum's.
-func allowanceFor(c, usual Capacity) (a allowance) {
-	// A leader also answers more clients and shares its caches with more work, hence the wider ratio.
-	if usual.Cost > 0 && float64(c.Cost) > 2*capacityRatio*float64(usual.Cost) {
-		return allowance{}
-	}
-	a.reply = min(2*c.Turn, maxTurnAllowance)
+// throttling is the delay that a replica's quota explains, if the others have no more. It is never
+// over one period, so that a replica's own word cannot shield it for long.
+func throttling(c, usual Capacity) time.Duration {
 	// Use comes in bursts, so a process meets its quota well before its average does.
 	nearQuota := c.Limit > 0 && c.Used >= c.Limit/2
-	if nearQuota && usual.Limit > 0 && usual.Limit < capacityRatio*c.Limit {
-		a.silence = QuotaPeriod
-		a.reply += QuotaPeriod
+	if nearQuota && usual.Limit > 0 && usual.Limit < quotaRatio*c.Limit {
+		return QuotaPeriod
 	}
-	return a
+	return 0
 }
 
 // usualCapacity returns the quota and the cost that a quorum has, or betters.
@@ -77,8 +64,8 @@ func (d *Detector) usualCapacity() (usual Capacity) {
 }
 
 const (
-	// meterWindow is the time over which a Meter sums up.
-	meterWindow = 100 * ms
+	// lateWindow is how long, at least, a delay of the loop is reported.
+	lateWindow = 500 * ms
 	// The cost is the median of costSamples, each of at least commandsASample.
 	commandsASample = 16
 	costSamples     = 31
@@ -86,10 +73,7 @@ const (
 
 // A Meter measures a replica's own loop. The zero value is ready for use.
 type Meter struct {
-	windowStart time.Duration
-	waited      float64 // the sum of the squares of this window's delays
-	turn, cost  time.Duration
-
+	cost       time.Duration
 	worst      recentMax
 	costs      [costSamples]time.Duration
 	costsTaken int
@@ -99,9 +83,7 @@ type Meter struct {
 
 // Late records that the loop ran so much later than it had asked to.
 func (m *Meter) Late(by, now time.Duration) {
-	// An event is as likely to arrive at any moment, so a delay counts in proportion to its length.
-	m.waited += float64(by) * float64(by)
-	m.worst.observe(by, 5*meterWindow, now)
+	m.worst.observe(by, lateWindow, now)
 }
 
 // Applied records the time that some commands took to apply.
@@ -115,22 +97,16 @@ func (m *Meter) Applied(commands int, took time.Duration) {
 		m.costs[m.costsTaken%costSamples] = m.took / time.Duration(m.commands)
 		m.costsTaken++
 		m.commands, m.took = 0, 0
+		if m.costsTaken%costSamples == 0 {
+			slices.Sort(m.costs[:])
+			m.cost = m.costs[costSamples/2]
+		}
 	}
 }
 
 // Worst is the longest that the loop has been late in about the last second.
-func (m *Meter) Worst(now time.Duration) time.Duration { return m.worst.value(5*meterWindow, now) }
+func (m *Meter) Worst(now time.Duration) time.Duration { return m.worst.value(lateWindow, now) }
 
-// Capacity returns the figures of the last whole window. The cost is a median, so that being
-// stopped in the middle of a batch does not pass for a slow processor.
-func (m *Meter) Capacity(p Processor, now time.Duration) Capacity {
-	if elapsed := now - m.windowStart; elapsed >= meterWindow {
-		m.turn = time.Duration(m.waited / float64(elapsed))
-		m.windowStart = now
-		m.waited = 0
-		sorted := m.costs
-		slices.Sort(sorted[:])
-		m.cost = sorted[costSamples/2]
-	}
-	return Capacity{Processor: p, Turn: m.turn, Cost: m.cost}
-}
+// Cost is the time that it has lately taken to apply a command. It is a median, so that being stopped
+// in the middle of a batch does not pass for a slow processor.
+func (m *Meter) Cost() time.Duration { return m.cost }

@@ -14,13 +14,13 @@ func TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity(t *testing.T) {
 		stops       time.Duration // in every QuotaPeriod
 		slow        bool
 	}{
-		"long turns":                   {Capacity{Cost: cost}, Capacity{Turn: 6 * ms, Cost: cost}, 10 * ms, 0, false},
-		"long turns on slow cores":     {Capacity{Cost: cost}, Capacity{Turn: 6 * ms, Cost: 5 * cost}, 10 * ms, 0, true},
-		"turns too long for any load":  {Capacity{Cost: cost}, Capacity{Turn: time.Second, Cost: cost}, 80 * ms, 0, true},
-		"at the quota that all have":   {quota(2, 1), quota(2, 2), ms, 60 * ms, false},
-		"at a smaller quota":           {quota(2, 1), quota(1, 1), ms, 60 * ms, true},
-		"the only one with a quota":    {quota(0, 1), quota(2, 2), ms, 60 * ms, true},
-		"stopped far below that quota": {quota(2, 1), quota(2, 0.5), ms, 60 * ms, true},
+		"slow cores":                       {Capacity{Cost: cost}, Capacity{Cost: 5 * cost}, 3 * ms, 0, true},
+		"slow cores that delay nobody":     {Capacity{Cost: cost}, Capacity{Cost: 5 * cost}, ms, 0, false},
+		"the same delay at the usual cost": {Capacity{Cost: cost}, Capacity{Cost: cost}, 3 * ms, 0, false},
+		"at the quota that all have":       {quota(2, 1), quota(2, 2), ms, 60 * ms, false},
+		"at a smaller quota":               {quota(2, 1), quota(1, 1), ms, 60 * ms, true},
+		"the only one with a quota":        {quota(0, 1), quota(2, 2), ms, 60 * ms, true},
+		"stopped far below that quota":     {quota(2, 1), quota(2, 0.5), ms, 60 * ms, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(machine{reply: ms, disk: ms, capacity: c.peers})

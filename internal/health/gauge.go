@@ -86,9 +86,8 @@ const (
 // It waits longer where machines normally pause, for as long as such a pause's backlog may last.
 type standingDelay struct{ gauge }
 
-func (s *standingDelay) observe(delay, usual, allowed, noise, elapsed, now time.Duration) {
-	limit := queueMargin + 2*usual + allowed
-	if delay <= limit {
+func (s *standingDelay) observe(delay, usual, limit, noise, elapsed, now time.Duration) {
+	if delay <= limit || limit <= 0 {
 		s.level = 0
 		return
 	}

@@ -7,7 +7,7 @@
 //
 // The evidence is chosen not to depend on load: silence, which a backlog does not cause; delay that
 // never drains; lost packets; and the time to sync and to apply, which is the same work on every
-// replica. What load can still add is allowed for by capacity.go.
+// replica. A CPU quota that all replicas share is allowed for by capacity.go.
 //
 // A verdict does nothing by itself. Package failover decides who leads, and each client where its calls go.
 package health
@@ -31,11 +31,12 @@ const (
 	CPU
 	Network
 	Behind
+	Cores // the processor is not stopped, but slow
 	Silent
 )
 
 func (r Resource) String() string {
-	names := [...]string{"", "disk", "cpu", "network", "behind", "silent"}
+	names := [...]string{"", "disk", "cpu", "network", "behind", "cpu", "silent"}
 	if int(r) >= len(names) {
 		return "unknown"
 	}
@@ -65,6 +66,8 @@ func (a Accusation) Evidence() string {
 		what = "fsync takes"
 	case Behind:
 		what = "applies entries late by"
+	case Cores:
+		return fmt.Sprintf("applies a command in %v against %v on its peers", a.Delay, a.Usual)
 	case Silent:
 		what = "no reply for"
 	}
@@ -125,14 +128,15 @@ type member struct {
 	lag       time.Duration
 
 	silentFrom           time.Duration // its latest message of any kind, plus the observer's own pauses since
-	allowance            allowance
+	throttling           time.Duration // that its quota explains
 	worstPause           recentMax
 	pauses, disk, behind gauge
-	replies              standingDelay
+	replies, cost        standingDelay
 	loss                 lossGauge
 	pauseTail, lagTail   tail
 	charge               Accusation // this observer's own
 	sentence             sentence
+	slowerToReply        bool // than a quorum, by however little
 	announced            Resource
 }
 
@@ -197,7 +201,7 @@ func (d *Detector) Silence(id uint64, now time.Duration) time.Duration {
 	if m == d.self || m == &d.other {
 		return 0
 	}
-	return max(0, m.overdue(now)-m.allowance.silence)
+	return max(0, m.overdue(now)-m.throttling)
 }
 
 // Noise is the longest pause that is normal on these machines: most of them have lately made one as long.
@@ -237,11 +241,13 @@ func (d *Detector) Paused(length, now time.Duration) {
 	if length < blindAfter {
 		return
 	}
+	// The pause may have begun at any moment since the loop last ran, and not only when it was next due.
+	away := max(length, now-d.updated)
 	d.updated = now
 	d.self.worstPause.observe(length, noiseWindow, now)
 	for _, m := range d.members {
 		m.probes.excuse(length, now)
-		m.silentFrom = min(m.silentFrom+length, now)
+		m.silentFrom = min(m.silentFrom+away, now)
 	}
 }
 
@@ -268,16 +274,19 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 
 	d.accusations = d.accusations[:0]
 	for _, m := range d.members {
-		m.allowance = allowanceFor(m.testimony.Capacity, usualCapacity)
+		m.throttling = throttling(m.testimony.Capacity, usualCapacity)
 		silence := d.Silence(m.id, now)
 		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
 		m.pauses.usual = usualReply // for the evidence, since a quorum's silence is nearly always none
 		m.pauseTail.observe(silence, elapsed)
-		m.replies.observe(m.probes.delay(now), usualReply, m.allowance.reply, noise, elapsed, now)
+		reply := m.probes.delay(now)
+		m.replies.observe(reply, usualReply, queueMargin+2*usualReply+m.throttling, noise, elapsed, now)
+		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
+		m.slowerToReply = reply > 2*usualReply
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
 			m.disk.observe(diskRule, m.testimony.DiskDelay, usualDisk, elapsed, now)
-			m.behind.observe(lagRule, m.lag-m.allowance.reply, usualLag, elapsed, now)
+			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
 		}
 		charge := m.diagnose(usualPause.tail, now)
 		accusations = accusations || (charge.Resource == None) != (m.charge.Resource == None)
@@ -347,6 +356,8 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return Accusation{Member: m.id, Resource: Network, Loss: uint32(1e6 * m.loss.share), UsualLoss: uint32(1e6 * m.loss.usual)}
 	case reply.tripped(now):
 		return charge(Network, reply)
+	case m.cost.tripped(now) && (m.slowerToReply || m.charge.Resource == Cores):
+		return charge(Cores, &m.cost.gauge)
 	case m.disk.tripped(now):
 		return charge(Disk, &m.disk)
 	case m.behind.tripped(now):
@@ -461,9 +472,6 @@ func (d *Detector) Lasting(id uint64) bool {
 func (d *Detector) SyncsPromptly(id uint64, now time.Duration) bool {
 	return d.member(id).testimony.DiskDelay <= diskRule.margin+2*d.UsualDisk(now)
 }
-
-// Suspects reports whether this replica, for its part, accuses id.
-func (d *Detector) Suspects(id uint64) bool { return d.member(id).charge.Resource != None }
 
 // Accused reports whether id is slow right now, rather than on probation.
 func (d *Detector) Accused(id uint64) bool {

@@ -105,7 +105,7 @@ func (r *Replica) report() *wire.Report {
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Interval: int64(r.gossip.interval), Spreading: r.spreading(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used),
-		Turn: int64(capacity.Turn), Cost: int64(capacity.Cost),
+		Cost:    int64(capacity.Cost),
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait),
 	}
 	if r.fenced(r.term) {
@@ -197,7 +197,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
 		Capacity: health.Capacity{
 			Processor: health.Processor{Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000},
-			Turn:      time.Duration(report.Turn), Cost: time.Duration(report.Cost),
+			Cost:      time.Duration(report.Cost),
 		},
 	}
 	for _, a := range report.Accusations {
@@ -206,8 +206,8 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 			Loss: a.Loss, UsualLoss: a.UsualLoss})
 	}
 	lag := r.lagOf(report.Applied)
-	if report.Leading || r.leader == raft.None || r.health.Suspects(r.leader) {
-		lag = 0 // a slow leader, or a change of leader, leaves others behind through no fault of theirs
+	if report.Leading || r.leader == raft.None {
+		lag = 0 // there is nothing to be behind
 	}
 	r.health.Heard(p.ID, testimony, lag, r.now)
 
@@ -239,7 +239,7 @@ func (r *Replica) assessHealth() {
 		return
 	}
 	g.assessedAt, g.newTestimony = r.now, false
-	g.capacity = g.meter.Capacity(r.cfg.Processor(), r.now)
+	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost()}
 	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
 	accusations, changed := r.health.Update(own, r.now)
 	g.urgent = g.urgent || accusations || len(changed) > 0

@@ -925,7 +925,6 @@ type Report struct {
 	// Its health.Capacity.
 	CpuLimit      uint32  `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
 	CpuUsed       uint32  `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
-	Turn          int64   `protobuf:"varint,66,opt,name=turn,proto3" json:"turn,omitempty"`
 	Cost          int64   `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
 	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"` // how long the oldest renewal at its door has waited
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
@@ -1167,13 +1166,6 @@ func (x *Report) GetCpuLimit() uint32 {
 func (x *Report) GetCpuUsed() uint32 {
 	if x != nil {
 		return x.CpuUsed
-	}
-	return 0
-}
-
-func (x *Report) GetTurn() int64 {
-	if x != nil {
-		return x.Turn
 	}
 	return 0
 }
@@ -1666,7 +1658,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbd\t\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa9\t\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1702,7 +1694,6 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\binterval\x18? \x01(\x03R\binterval\x12\x1b\n" +
 	"\tcpu_limit\x18@ \x01(\rR\bcpuLimit\x12\x19\n" +
 	"\bcpu_used\x18A \x01(\rR\acpuUsed\x12\x12\n" +
-	"\x04turn\x18B \x01(\x03R\x04turn\x12\x12\n" +
 	"\x04cost\x18C \x01(\x03R\x04cost\x12!\n" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1d\n" +
 	"\n" +

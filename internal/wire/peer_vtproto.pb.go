@@ -791,13 +791,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.Turn != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.CpuUsed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuUsed))
 		i--
@@ -1792,9 +1785,6 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.CpuUsed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuUsed))
-	}
-	if m.Turn != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
 	}
 	if m.Cost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cost))
@@ -4564,25 +4554,6 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuUsed |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 66:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
-			}
-			m.Turn = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Turn |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

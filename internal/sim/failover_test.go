@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// timeToReplace returns how long it takes until some other replica leads.
+func timeToReplace(c *Cluster, leader *Machine, limit time.Duration) time.Duration {
+	began := c.Now()
+	c.RunUntil(limit, func() bool { return c.Leader() != nil && c.Leader() != leader })
+	return c.Now() - began
+}
+
+// spendBudget causes changes of leader that do not help, until no more are made at once.
+func spendBudget(t *testing.T, c *Cluster) {
+	t.Helper()
+	for range 6 {
+		c.Leader().Pause(200 * ms)
+		c.Run(300 * ms)
+	}
+	// Let the verdicts lapse, and the pauses stop counting as the machines' noise.
+	c.Run(9 * time.Second)
+	if c.Elections() != 7 {
+		t.Fatalf("six pauses cost %d changes of leader", c.Elections()-1)
+	}
+}
+
+func TestAFrozenLeaderIsReplacedBeforeAnyVerdict(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run("", func(t *testing.T) {
+			cfg := busy()
+			cfg.Seed, cfg.Latency = seed+1, 300*time.Microsecond
+			c, _ := warm(t, cfg)
+			// A follower that has paused itself must not conclude that every machine does.
+			for _, m := range followers(c)[:2] {
+				m.Pause(20 * ms)
+				c.Run(100 * ms)
+			}
+			leader := c.Leader()
+			leader.Pause(time.Second)
+			if took := timeToReplace(c, leader, time.Second); took > 18*ms {
+				t.Errorf("it took %v", took)
+			}
+		})
+	}
+}
+
+func TestAFaultThatMovesIsAnsweredAtOnceEveryTime(t *testing.T) {
+	c, _ := warm(t, busy())
+	for i := range 4 {
+		leader := c.Leader()
+		leader.Fsync = 40 * ms
+		if took := timeToReplace(c, leader, 10*time.Second); took > time.Second {
+			t.Fatalf("fault %d: the slow disk led for %v", i, took)
+		}
+		c.Run(1200 * ms)
+		leader.Fsync = ms
+		c.Run(300 * ms)
+	}
+}
+
+func TestASpentBudgetProtectsNoGrosslySlowLeader(t *testing.T) {
+	for name, fault := range map[string]func(*Cluster, *Machine){
+		"frozen":       func(_ *Cluster, m *Machine) { m.Pause(time.Minute) },
+		"300 ms fsync": func(_ *Cluster, m *Machine) { m.Fsync = 300 * ms },
+		"little gets through": func(c *Cluster, m *Machine) {
+			from := c.Now()
+			repeat(c, ms, func() { delayLinks(c, m, 2*(c.Now()-from)) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := warm(t, busy())
+			spendBudget(t, c)
+			leader := c.Leader()
+			fault(c, leader)
+			if took := timeToReplace(c, leader, 5*time.Second); took > 1200*ms {
+				t.Errorf("it led for %v", took)
+			}
+		})
+	}
+}
+
+// The successor's disk has gone slow too recently for a verdict.
+func TestAnElectionDoesNotWaitForADiskThatHasJustGoneSlow(t *testing.T) {
+	for seat := 1; seat < 5; seat++ {
+		t.Run("", func(t *testing.T) {
+			c, _ := warm(t, busy())
+			leader := c.Leader()
+			seats(c)[seat].Fsync = 300 * ms
+			c.Run(20 * ms)
+			leader.Pause(time.Second)
+			if took := timeToReplace(c, leader, time.Second); took > 20*ms {
+				t.Errorf("with a slow disk in seat %d, it took %v", seat, took)
+			}
+		})
+	}
+}
+
+// A leader that wakes while the followers are agreeing must be kept by all of them, or by none.
+func TestAPauseAtTheLimitLeavesNobodyWithoutALeader(t *testing.T) {
+	for pause := 5 * ms; pause < 12*ms; pause += ms / 10 {
+		t.Run(pause.String(), func(t *testing.T) {
+			cfg := busy()
+			cfg.Latency = ms / 2
+			c, _ := warm(t, cfg)
+			c.Leader().Pause(pause)
+			c.Run(35 * ms)
+			for _, m := range c.Machines {
+				if m.Status().Leader == 0 {
+					t.Errorf("%s has no leader%s", m.name, c.describe())
+				}
+			}
+		})
+	}
+}
+
+func TestALeaderWithASlowDiskHandsOverUnforced(t *testing.T) {
+	c, _ := warm(t, busy())
+	leader, began := c.Leader(), c.Now()
+	leader.Fsync = 300 * ms
+	within(t, c, 5*time.Second, "a new leader", func() bool { return c.Leader() != nil && c.Leader() != leader })
+	if took := c.Now() - began; took > 200*ms {
+		t.Errorf("it took %v, so the followers must have forced it", took)
+	}
+}
+
+func TestAPauseOfEveryMachineChangesNoLeader(t *testing.T) {
+	c, _ := warm(t, busy())
+	for _, m := range c.Machines {
+		m.Pause(60 * ms)
+	}
+	c.Leader().Pause(61 * ms)
+	c.Run(time.Second)
+	if c.Elections() > 1 || verdicts(c) > 0 {
+		t.Errorf("%d changes of leader, and %d verdicts", c.Elections()-1, verdicts(c))
+	}
+}
+
+// Nothing stops the leader, and its replies are within the margin, but p99 is over twice the healthy one.
+func TestAProcessorThatSimplyRunsSlowlyIsFound(t *testing.T) {
+	cfg := busy()
+	cfg.Load.Every = ms
+	c, healthy := warm(t, cfg)
+	c.Leader().CPU = 40
+	requireRecovery(t, c, healthy)
+}
