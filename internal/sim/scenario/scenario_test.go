@@ -141,7 +141,6 @@ func TestTheModelMatchesRealReplicas(t *testing.T) {
 
 func TestAFaultUnderSteadyLoad(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	for name, faults := range map[string][]Fault{
 		"leader-disk":     {{Kind: Fsync, Amount: 300}},
 		"leader-quota":    {{Kind: Quota, Amount: 0.05}},
@@ -163,7 +162,6 @@ func TestAFaultUnderSteadyLoad(t *testing.T) {
 
 func TestAFaultAtPeak(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	for name, faults := range map[string][]Fault{
 		"peak-quota":          {{Kind: Quota, Amount: 0.4}},
 		"peak-disk":           {{Kind: Fsync, Amount: 40}, {Target: Follower, Kind: Quota, Amount: 0.6}},
@@ -182,7 +180,6 @@ func TestAFaultAtPeak(t *testing.T) {
 
 func TestABusyHost(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	calm := Scenario{Name: "busy-host", Lasts: 20 * second, Machines: BusyHost(), Load: Mixed(60_000)}
 	for _, s := range []Scenario{
 		calm,
@@ -255,7 +252,6 @@ func TestLinksThatAreAllNarrow(t *testing.T) {
 
 func TestAChangeOfLeaderEverySecond(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	play(t, Handovers(), func(t *testing.T, r *Result) {
 		recovers(0)(t, r)
 		if n := r.Count(Requested); n != int((r.Lasts-r.HandOverFrom)/second) {
@@ -269,7 +265,6 @@ func TestAChangeOfLeaderEverySecond(t *testing.T) {
 
 func TestRandomFaultsAndBursts(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	eachSeed(t, 6, Random, recovers(5*second))
 }
 
