@@ -132,7 +132,8 @@ func (c *Cluster) installHardware() {
 				options := nic.Options{MinTimeout: peerTimeout, BufferBytes: limit + socketBytes, ReceiveBytes: socketBytes}
 				from.threads.peers[to.index][lane] = peerLane{
 					conn:   c.rack.network.Connect(from.Card, to.Card, options),
-					writer: from.Cores.NewThread(peerWakeWork), reader: to.Cores.NewThread(peerWakeWork),
+					writer: from.Cores.NewThread(peerWakeWork),
+					reader: to.Cores.NewThread(peerWakeWork),
 				}
 			}
 		}

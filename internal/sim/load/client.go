@@ -120,7 +120,8 @@ func (c *client) dial(e *route) {
 
 func (c *client) begin(op api.Op, body []byte, done func(*service.Answer)) {
 	c.lastCall++
-	k := &call{id: c.lastCall, command: api.Command{Op: op, Body: body}, began: c.now(), done: done, lookAt: routing.Never}
+	k := &call{id: c.lastCall, began: c.now(), done: done, lookAt: routing.Never}
+	k.command.Op, k.command.Body = op, body
 	kind := routing.Read
 	if op != api.Op_OP_RANGE {
 		kind = routing.Write
@@ -198,7 +199,9 @@ func (c *client) dispatch(k *call) time.Duration {
 
 func (c *client) send(k *call, to *route) {
 	from, conn := &k.command, to.Value.conn
-	command := &api.Command{Op: from.Op, Body: from.Body, Session: from.Session, Sequence: from.Sequence, Born: from.Born}
+	command := &api.Command{
+		Op: from.Op, Body: from.Body, Session: from.Session, Sequence: from.Sequence, Born: from.Born,
+	}
 	if command.Session != 0 {
 		oldest := slices.IndexFunc(c.calls, func(other *call) bool { return other.command.Session != 0 })
 		command.LowestUnanswered = c.calls[oldest].command.Sequence

@@ -167,7 +167,8 @@ func (r *Result) Timeline() string {
 		}
 		for _, c := range r.Changes {
 			if (c.At >= from || i == 0) && c.At < to {
-				fmt.Fprintf(&out, "      %.3f: r%d takes over from r%d, %v\n", c.At.Seconds(), c.To+1, c.From+1, c.Cause)
+				fmt.Fprintf(&out, "      %.3f: r%d takes over from r%d, %v\n",
+					c.At.Seconds(), c.To+1, c.From+1, c.Cause)
 			}
 		}
 	}
