@@ -41,7 +41,14 @@ another door may hold a copy.
   other command. Whoever can make a lease that costly to check may write all its keys, and so could revoke it anyway.
 - A delete went through the deleted keys in its range: five of them in a transaction of 146 bytes took 11 ms, free of charge. It now skips them.
 - Permission checks were charged the same for any length of key: a hundred renewals of a lease with very long keys took 35 ms. They now pay for the bytes compared.
+- A delete with `prev_kv` made room in its response for each old value, but not for the key. With keys of 4 KiB and empty values, `append` did
+  the growing, a quarter at a time: 22.8 MB of heap for a cost of 4.8 million units. It took 8 cores 500 s to find. The delete now measures
+  its response and makes room once. A put with `prev_kv` had left out the key too.
 - One finding was the fuzzer's own: a single small record took 5 ms, which was one fault on a huge page. A server takes those ahead of time, so the fuzzer runs without huge pages.
+
+After the last of these fixes, five runs of five to eight minutes on 8 cores (277,000 inputs) found nothing. To look for near misses, three more
+ran with limits of 3 bytes and 4 ns a unit in place of 4 and 8, and found nothing in 147,000 inputs. The other twelve fuzz targets each ran for
+ten minutes on 8 cores at 969a077, with no finding ([the counts](data/command-cost-fuzzing.txt)).
 
 ## Other wrong guesses
 
