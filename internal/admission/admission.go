@@ -53,7 +53,7 @@ type Controller struct {
 	window window
 
 	endsAt     time.Duration // of the present interval
-	heldBefore int64         // at its start
+	heldBefore int64         // at its start, less what has been dropped since
 	released   int64         // during it
 	progressed bool          // a batch was applied during it
 	refused    bool          // a call was refused for overload during it
@@ -84,12 +84,22 @@ func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Dura
 	return c.held[class].Take(h, int64(bytes))
 }
 
-// Release is told that an admitted call has ended.
+// Release is told that an admitted call has been answered.
 func (c *Controller) Release(class Class, h share.Holder, bytes int, now time.Duration) {
 	c.advance(now)
 	c.held[class].Release(h, int64(bytes))
 	if class == Ordinary {
 		c.released += int64(bytes)
+	}
+}
+
+// Drop is told that an admitted call has ended without a result, as at its deadline. A queue that is
+// kept from growing in that way counts as growing.
+func (c *Controller) Drop(class Class, h share.Holder, bytes int, now time.Duration) {
+	c.advance(now)
+	c.held[class].Release(h, int64(bytes))
+	if class == Ordinary {
+		c.heldBefore -= int64(bytes)
 	}
 }
 
@@ -108,19 +118,19 @@ func (c *Controller) advance(now time.Duration) {
 		return
 	}
 	held := c.held[Ordinary].Total()
-	c.limit = c.released + int64(c.window.size+c.window.forDisks)
-	stalled := now >= c.endsAt+interval || c.window.inFlight[Ordinary] > 0 && !c.progressed
+	stalled := (now >= c.endsAt+interval && held > 0) || (c.window.inFlight[Ordinary] > 0 && !c.progressed)
+	if !stalled {
+		c.limit = c.released + int64(c.Window())
+		c.usuallyReleased = max(c.released, c.usuallyReleased-c.usuallyReleased/(4*patience))
+	}
 	switch {
 	case stalled:
-		// Refusing calls would not end a stall. It would only turn late answers into errors.
-		c.pressure = 0
+		// Refusing calls would not end a stall. It would only turn late answers into errors. Nor does
+		// it end an overload, which may have caused it.
 	case c.refused || held > c.limit && held-c.heldBefore > c.released/growthPart:
 		c.pressure = min(c.pressure+1, patience)
 	default:
 		c.pressure = max(c.pressure-1, 0)
-	}
-	if !stalled {
-		c.usuallyReleased = max(c.released, c.usuallyReleased-c.usuallyReleased/(4*patience))
 	}
 	c.overloaded = c.pressure == patience || c.overloaded && c.pressure > 0
 	c.endsAt, c.heldBefore, c.released = now+interval, held, 0

@@ -18,6 +18,7 @@ type cluster struct {
 	now      time.Duration
 	capacity int           // calls that the bottleneck passes in a step
 	base     time.Duration // from there back to the door
+	timeout  time.Duration // if not zero, a door drops what it would not answer in this time
 	sync     time.Duration // as the doors are told
 	doors    []*door
 
@@ -63,6 +64,7 @@ func (c *cluster) run(length time.Duration, calls int) {
 				d.Remeasure(c.now)
 			}
 			d.SetSyncTime(c.sync, c.now)
+			c.expire(d)
 			c.forward(d)
 		}
 	}
@@ -75,6 +77,13 @@ func (c *cluster) offer(d *door, h share.Holder) bool {
 	}
 	d.waiting = append(d.waiting, h)
 	return true
+}
+
+func (c *cluster) expire(d *door) {
+	for c.timeout > 0 && len(d.waiting) > int(c.timeout/ms)*c.capacity/len(c.doors) {
+		d.Drop(Ordinary, d.waiting[0], callBytes, c.now)
+		d.waiting = d.waiting[1:]
+	}
 }
 
 func (c *cluster) forward(d *door) {
@@ -126,6 +135,25 @@ func TestALastingOverloadKeepsBothQueuesShort(t *testing.T) {
 	c.run(time.Second, 10)
 	if held := c.doors[0].Held(Ordinary); c.refused > 0 || held > 100*callBytes || c.doors[0].Overloaded(c.now) {
 		t.Errorf("in the second second afterwards %d were refused, and %d bytes are held", c.refused, held)
+	}
+}
+
+func TestAQueueThatDeadlinesKeepShortIsAnOverload(t *testing.T) {
+	c := newCluster()
+	c.timeout = 500 * ms
+	c.run(3*time.Second, 50)
+	if c.refused == 0 {
+		t.Error("half of the calls time out, and none is refused")
+	}
+}
+
+func TestAPauseDoesNotEndAnOverload(t *testing.T) {
+	c := newCluster()
+	c.run(3*time.Second, 50)
+	c.capacity = 0
+	c.run(time.Second, 50)
+	if !c.doors[0].Overloaded(c.now) {
+		t.Error("the door takes everything again")
 	}
 }
 

@@ -67,6 +67,9 @@ func (w *window) room(class Class) int {
 // Room returns how many more bytes of a class may be sent. While it is positive, a write of any size may go.
 func (c *Controller) Room(class Class) int { return c.window.room(class) }
 
+// Window returns how many bytes of ordinary writes may be in flight.
+func (c *Controller) Window() int { return c.window.size + c.window.forDisks }
+
 // Sent records a batch. Its Flight must be given to either Applied or Lost, once.
 func (c *Controller) Sent(bytes Bytes, now time.Duration) Flight {
 	w := &c.window

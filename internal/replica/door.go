@@ -191,7 +191,11 @@ func (r *Replica) answerCopy(c *call, a service.Answer) {
 	a.Index = r.applied()
 	request := c.Call
 	c.Call = nil
-	r.door.admission.Release(classOf(request), request.Holder(), callBytes(request), r.now)
+	if a.Outcome == service.Final {
+		r.door.admission.Release(classOf(request), request.Holder(), callBytes(request), r.now)
+	} else {
+		r.door.admission.Drop(classOf(request), request.Holder(), callBytes(request), r.now)
+	}
 	r.countAnswer(c, a.Outcome)
 	request.Done(a)
 }

@@ -16,7 +16,7 @@ func (r *Replica) stepTally() {
 			"timed_out", t.timedOut, "applied", t.applied, "gaps_filled", t.filled, "gaps_missed", t.missed,
 			"door_bytes", r.door.heldBytes(), "backlog_bytes", r.journal.backlog,
 			"unapplied_bytes", r.tail.bytesAfter(r.applied()), "loop_delay", r.loopDelay(),
-			"overloaded", r.door.admission.Overloaded(r.now))
+			"overloaded", r.door.admission.Overloaded(r.now), "window_bytes", r.door.admission.Window())
 		*t = tally{since: r.now}
 	}
 }
