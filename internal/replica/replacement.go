@@ -31,7 +31,7 @@ type replacement struct {
 	policy  failover.Policy
 	wantsIn uint64 // the term whose leader should go
 
-	// The latest leader that the policy wanted gone, and why.
+	// The latest leader that the policy wanted gone, and what it last said.
 	leader   uint64
 	reason   failover.Reason
 	judgedIn uint64 // its term, until the change is counted
@@ -149,7 +149,8 @@ func (r *Replica) logReplacement() {
 	x := &r.replacement
 	verdict := r.health.Verdict(x.leader)
 	resource, evidence := verdict.Resource, verdict.Evidence()
-	if x.reason == failover.Silent {
+	// With no verdict and no reason of its own, this replica has joined others that found the leader silent.
+	if x.reason == failover.Silent || x.judgedIn == r.term && resource == health.None {
 		resource = health.Silent
 		evidence = fmt.Sprintf("overdue by %s, where its peers pause for up to %s",
 			latency.Text(x.silence), latency.Text(r.health.Noise(r.now)))
