@@ -31,7 +31,7 @@ func (n *network) run(d time.Duration) {
 			for to := uint64(1); to <= 4; to++ {
 				n.report(from, to)
 			}
-			n.tables[from].Update(n.now, func(id uint64) bool { return id == n.avoided })
+			n.tables[from].Update(n.now, func(id uint64) bool { return id == n.avoided }, func(uint64) bool { return false })
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -42,7 +43,12 @@ func (r *Replica) receiveDetour(d *wire.Detour) {
 
 // stepRoutes keeps detours off the leader, which is the busiest, and off any replica that is slow.
 func (r *Replica) stepRoutes() {
-	changed := r.routes.Update(r.now, func(id uint64) bool { return id == r.leader || r.health.Slow(id) })
+	avoid := func(id uint64) bool { return id == r.leader || r.health.Slow(id) }
+	slowToAnswer := func(id uint64) bool {
+		resource := r.health.Verdict(id).Resource
+		return r.health.Accused(id) && (resource == health.CPU || resource == health.Network)
+	}
+	changed := r.routes.Update(r.now, avoid, slowToAnswer)
 	for _, id := range changed {
 		r.gossip.urgent = true
 		if via := r.routes.Via(id); via != 0 {

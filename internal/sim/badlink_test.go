@@ -104,3 +104,16 @@ func TestAPauseIsNoBadLink(t *testing.T) {
 		t.Errorf("%d messages took a detour", n)
 	}
 }
+
+// A starved process serves its connections in turn, so each is silent for a while.
+func TestAStarvedReplicaIsNoBadLink(t *testing.T) {
+	c := founded(t, Config{})
+	starved := followers(c)[0]
+	repeat(c, 100*ms, func() { starved.Pause(90 * ms) })
+	c.Run(time.Second)
+	c.Link(starved, c.Leader()).FrozenUntil = c.Now() + 2*time.Second
+	c.Run(2 * time.Second)
+	if n := c.Reached["message sent by a detour"]; n > 0 {
+		t.Errorf("%d messages took a detour", n)
+	}
+}
