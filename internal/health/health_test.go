@@ -258,6 +258,48 @@ func TestOnlySlownessThatGoesOnIsLasting(t *testing.T) {
 	}
 }
 
+// A moment's slowness need not draw a verdict, and must never send clients away.
+func TestAMomentsSlownessIsNeverLasting(t *testing.T) {
+	w := newWorld(fast)
+	w.machines[4].reply = 80 * ms
+	for elapsed := ms; elapsed < time.Second+60*ms; elapsed += ms {
+		w.run(ms)
+		if elapsed == 60*ms {
+			w.machines[4].reply = ms
+		}
+		if w.detectors[4].Lasting(4) {
+			t.Fatalf("after %v, the replica holds itself lastingly slow", elapsed)
+		}
+	}
+}
+
+func TestDistanceIsNoFault(t *testing.T) {
+	near, far := machine{reply: ms, disk: ms}, machine{reply: 3 * ms, disk: ms}
+	// A leader's own traffic can do that to a virtual machine's link.
+	doubled := fast
+	doubled.reply *= 2
+	type cluster = [replicas]machine
+	for name, c := range map[string]struct{ before, after cluster }{
+		"two were always far": {cluster{near, near, near, far, far}, cluster{near, near, near, far, far}},
+		"three get slower":    {cluster{near, near, near, near, near}, cluster{near, near, far, far, far}},
+		"all get slower":      {cluster{near, near, near, near, near}, cluster{far, far, far, far, far}},
+		"a slow link doubles": {cluster{fast, fast, fast, fast, fast}, cluster{doubled, fast, fast, fast, fast}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &world{machines: c.before, convicted: map[uint64]bool{}}
+			for i := range w.detectors {
+				w.detectors[i] = NewDetector(uint64(i), []uint64{0, 1, 2, 3, 4}, 0)
+			}
+			w.run(time.Second)
+			w.machines = c.after
+			w.run(5 * time.Second)
+			if len(w.convicted) > 0 {
+				t.Errorf("convicted %v", w.everConvicted())
+			}
+		})
+	}
+}
+
 // On machines that all pause, a somewhat longer pause is no fault, nor is the backlog that it leaves.
 func TestWhatFollowsANormalPauseIsNoFault(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -145,3 +145,12 @@ func TestAProcessorThatSimplyRunsSlowlyIsFound(t *testing.T) {
 	c.Leader().CPU = 40
 	requireRecovery(t, c, healthy)
 }
+
+// The guarantees excuse a round trip that grows by less than 2 ms, and no more than that.
+func TestADelayJustBeyondTheMarginIsLeftBehind(t *testing.T) {
+	c, healthy := warm(t, busy())
+	for _, m := range seats(c)[:2] {
+		delayLinks(c, m, 1250*time.Microsecond)
+	}
+	requireRecovery(t, c, healthy)
+}

@@ -43,8 +43,11 @@ func TestAnHeirThatFreezesCostsOneShortPause(t *testing.T) {
 		if r.done && r.op.Outcome == history.OK {
 			took = r.op.Done - r.op.Sent
 		}
-		beforeVerdict := r.copies > 1 && r.op.Sent < frozenAt+35*ms
-		if took > 100*ms && !beforeVerdict {
+		limit := 100 * ms
+		if r.copies > 1 && r.op.Sent < frozenAt+35*ms {
+			limit += silenceRetry
+		}
+		if took > limit {
 			t.Errorf("a request sent %v after the freeze took %v", r.op.Sent-frozenAt, took)
 		}
 	}
