@@ -110,7 +110,11 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	if to == nil {
 		return earlier(r.timeOf(next), opensAt)
 	}
-	return earlier(r.timeOf(next), r.send(c, to.Value.link, now))
+	r.send(c, to.Value.link, now)
+	if next == routing.Never {
+		return now.Add(2 * r.overdue()) // It will not be hedged, but may have been gathered.
+	}
+	return r.timeOf(next)
 }
 
 // earlier returns the earlier of two times, of which zero means never.
@@ -149,8 +153,8 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 	return false, now.Add(throttleLasts)
 }
 
-// send queues a copy of c on l, and returns when to release it if it has been gathered, or else zero.
-func (r *router) send(c *call, l *link, now time.Time) time.Time {
+// send queues a copy of c on l.
+func (r *router) send(c *call, l *link, now time.Time) {
 	if c.class != read && c.command.Session == 0 {
 		if r.session == nil {
 			r.session = newSession()
@@ -176,16 +180,14 @@ func (r *router) send(c *call, l *link, now time.Time) time.Time {
 	r.unhold(c)
 	l.inFlight++
 	c.paid, c.sentAt = false, now
-	if r.worthGathering(l, now) {
-		return now.Add(r.overdue())
+	if !r.worthGathering(l, now) {
+		l.release()
 	}
-	l.release()
-	return time.Time{}
 }
 
 // worthGathering reports whether a new command should wait to share a packet with those that
-// follow, until l's next answer or until its own would be overdue. It should when an answer is
-// overdue already. If the replica is the cause, the command would only wait there instead. If this
+// follow, until l's next answer or until the command is late. It should when an answer is
+// overdue. If the replica is the cause, the command would only wait there instead. If this
 // process is, then most of its CPU goes on system calls, and fewer are what lets it catch up.
 func (r *router) worthGathering(l *link, now time.Time) bool {
 	return !r.request.Repeat && l.unsentBytes < maxGatheredBytes && now.Sub(l.owedSince) > r.overdue()

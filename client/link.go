@@ -37,6 +37,7 @@ type link struct {
 	awayUntil   [laneCount]time.Time // as asked by the replica
 	inFlight    int                  // every request gets one answer, whether or not its call still waits
 	owedSince   time.Time            // when the first request since the last answer was sent
+	unreadAt    time.Duration        // when input was found waiting; it still is while this is later than heard
 	out         *buffer
 	unsentBytes int
 	flushing    bool
@@ -45,6 +46,17 @@ type link struct {
 func (l *link) ready() bool { return l.notice != nil }
 
 func (l *link) full() bool { return l.unsentBytes >= maxUnsentBytes }
+
+// unreadFor reports whether input is waiting for the reader, and how long that is known to have been so.
+func (l *link) unreadFor(now time.Duration) (time.Duration, bool) {
+	if l.unreadAt <= time.Duration(l.heard.Load()) {
+		if !l.ready() || !l.eager.hasInput() {
+			return 0, false
+		}
+		l.unreadAt = now
+	}
+	return now - l.unreadAt, true
+}
 
 // run connects, and reads until the connection ends.
 func (l *link) run(ctx context.Context) {

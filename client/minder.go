@@ -9,14 +9,21 @@ import (
 // lookSpacing is the least time between two rounds of looks, so that what they send shares packets.
 const lookSpacing = time.Millisecond
 
+// While input waits to be read, appointments are put off by restFactor times as long as it has, up to maxRest.
+const (
+	restFactor = 8
+	maxRest    = time.Second
+)
+
 // A minder sends every copy of a call but the first, from one timer, so that a caller sleeps
 // until its call has ended. With a timer for each call, a stall woke every caller again and
 // again, and a busy client had the least CPU to spare just when it had a backlog to clear.
 type minder struct {
-	due    deadline
-	agenda agenda
-	nudged []*call // to be looked at now; some may have ended
-	spare  []*call // the other list, for reuse
+	due       deadline
+	restUntil time.Time // no appointment is kept before this
+	agenda    agenda
+	nudged    []*call // to be looked at now; some may have ended
+	spare     []*call // the other list, for reuse
 }
 
 // nudge has c looked at soon.
@@ -44,6 +51,9 @@ func (m *minder) keepAgenda(soonest, now time.Time) {
 	if first := m.agenda[0].at; first.After(soonest) {
 		soonest = first
 	}
+	if m.restUntil.After(soonest) {
+		soonest = m.restUntil
+	}
 	m.due.advanceTo(soonest, now)
 }
 
@@ -63,7 +73,10 @@ func (r *router) mind() {
 	r.reportHeard()
 	due := m.nudged
 	m.nudged = m.spare
-	for len(m.agenda) > 0 && !m.agenda[0].at.After(now) {
+	if m.hasDue(now) {
+		r.restIfBehind(now)
+	}
+	for m.hasDue(now) {
 		c := m.agenda[0].call
 		if m.agenda.book(c, time.Time{}); !c.nudged {
 			due = append(due, c)
@@ -79,6 +92,26 @@ func (r *router) mind() {
 	m.spare = due[:0]
 	m.keepAgenda(now.Add(lookSpacing), now)
 	r.schedulePlan(now)
+}
+
+func (m *minder) hasDue(now time.Time) bool {
+	return len(m.agenda) > 0 && !m.agenda[0].at.After(now) && !now.Before(m.restUntil)
+}
+
+// restIfBehind puts off the appointments if it is this process that is late. When it is short of CPU, it runs its
+// timers before it reads its sockets, so hedges and the timers themselves would keep it from ever catching up.
+// A link that has been read lately shows no such thing, however much more has come.
+func (r *router) restIfBehind(now time.Time) {
+	clock := r.clock(now)
+	for _, l := range r.links {
+		if l.inFlight == 0 || clock-time.Duration(l.heard.Load()) < minOverdue {
+			continue
+		}
+		if waited, unread := l.unreadFor(clock); unread {
+			r.minder.restUntil = now.Add(min(max(restFactor*waited, 2*lookSpacing), maxRest))
+			return
+		}
+	}
 }
 
 // look sends c's next copy if one is due, or stops c if it should not go on.

@@ -107,7 +107,7 @@ func (r *router) rerouteOnTime() {
 	now := time.Now()
 	r.rerouteDue.passed()
 	for _, l := range r.links {
-		if l.ready() && l.eager.hasInput() {
+		if _, unread := l.unreadFor(r.clock(now)); unread {
 			r.policy.Heard(l.endpoint.route, r.clock(now))
 		}
 	}

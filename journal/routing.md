@@ -21,13 +21,21 @@ Both have the same hedges and penalties. *Home and standby* (`-sticky` in c0ad4b
 | Busy, on a noisy host: p99; dials in 8 s | 15.0 ms; 96 | 13.8 ms; 0 |
 | Busy, in overload: copies for each call; dials in 4 s | 1.14; 66 | 1.08; 0 |
 
-For quiet clients they are the same thing. Eight busy clients cannot be spread evenly over five replicas by chance: the 63% is one draw, in which five shared a home.
+For quiet clients they are nearly the same. Eight busy clients cannot be spread evenly over five replicas by chance: the 63% is one draw, in which five shared a home.
 Spreading wins, at a price in packets. With real replicas and 8 clients at 60,000 calls a second, the clients used 2.1 cores with a home and 2.8 spread in one pair of runs.
 In another pair they used 4.2 cores when each call chose afresh, and 3.6 when calls went in runs, as they now do. The machine was busy with other work, so
 only runs within a pair compare, and roughly.
 
+In that second pair, with followers frozen, starved and losing 10 to 30% of their packets, the runs had 0 and 100 ms of windows over 25 ms. With 3,000 clients the machine was
+too busy to rank anything: the previous client and this one each had runs with seconds over 25 ms before any fault ([all runs](data/routing-runs.csv)).
+
 ## What failed
 
+- **Deleting the rule for a client that is short of CPU.** We took it for a patch for one run. But in a burst to 120,000 calls a second, 3,000 clients in one process fell
+  hundreds of milliseconds behind, in each of five runs. Go runs timers before it polls sockets, so the timers of late calls starved the readers. Our first remedy, a look at the socket for each
+  late call, stopped the hedges and not the collapse: the timers took 42% of the CPU. Now unread input puts off all of a client's timers, for eight times as long as it has waited, and they take 2%.
+  Two runs then failed no call, against 2,229 and 116; the previous client failed 0, 0 and 1,005.
+- Sending a quiet client's second call to its second connection at once made twice as many clients meet a faulty replica. It now stays on the first for up to four.
 - Ten hedges saved for each quiet client made 1.5 copies of each call in the first second of an overload. Four make 1.2.
 - A replica that is 7 ms behind wins its races, since the hedge starts 8 ms late. So a late winner with a prompt hedge is charged too. That then charged
   healthy replicas twice for one change of leader, until calls that were late together counted once. A quiet fleet still only just meets twice its healthy p99 there.

@@ -20,7 +20,7 @@ const (
 	minBurst   = 4
 	// maxCopies is enough to get past two slow replicas.
 	maxCopies = 3
-	// An endpoint goes on getting calls until it has runFactor times as many unanswered as another.
+	// An endpoint goes on getting calls until it has runFactor times as many unanswered as another would have.
 	runFactor = 4
 )
 
@@ -198,10 +198,10 @@ func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
 // load ranks endpoints by their unanswered calls. The last one used is favoured, so that a busy client's calls
 // go in runs, which share packets and system calls at both ends.
 func (r *Router[T]) load(e *Endpoint[T]) int {
-	if e == r.lastUsed {
+	if e == r.lastUsed && e.outstanding > 0 {
 		return e.outstanding
 	}
-	return e.outstanding * runFactor
+	return (e.outstanding + 1) * runFactor
 }
 
 // send records a copy, and returns when to look at the call again.
