@@ -1,7 +1,7 @@
 # One admission controller
 
 **Each door steers a window of writes by their round trip, and refuses calls only while its own queue keeps growing. The client fails no call early until one is about to fail anyway.
-Expiry lags by as long as renewals queue, up to 5 s.** In six simulated stalls, bursts and noisy settings no command fails, where the old rules failed some in four.
+Expiry lags by as long as renewals queue, up to 5 s.** In six simulated stalls, bursts and noisy settings no command fails, where the old rules failed some in four. **Real replicas under CPU quotas still miss the aims for overload.**
 [overload.md](../docs/overload.md#more-load-than-the-cluster-can-answer) has the rules. Figures are from the [scenarios](../docs/scenarios.md), one seed each unless it says otherwise ([the runs](data/admission-scenarios.txt)).
 
 ## The problem
@@ -11,7 +11,7 @@ So a stall of two seconds failed commands that had five to wait. And its window 
 
 ## The window
 
-Changes of leader were switched off for this table, so that it shows admission alone. Each cell is commands failed, and p99 unless it says otherwise.
+Changes of leader were switched off for this table, so that it shows admission alone. The steered window then allowed 10 ms of queueing. Each cell is commands failed, and p99 unless it says otherwise.
 
 | Scenario | Old rules and client | Fixed, 1 MiB (`2cc819a`) | Fixed, 8 MiB | **Steered** |
 |---|---|---|---|---|
@@ -23,6 +23,7 @@ Changes of leader were switched off for this table, so that it shows admission a
 | Twice saturation for 2 s, with CPU quotas | 28,140 | 0; 2.4 s | 0; 1.7 s | **0; 2.6 s** |
 
 A small fixed window starves slow disks, and a large one fills narrow links. The steered one costs something in the last row, where the delay is a quota's pauses and larger batches would have been cheaper.
+So it now allows **25 ms**. That took the last row from 2.0 to 1.8 s on later code, and goodput in creeping load with quotas from about 150,000 to 165,000. The first row's median became 91 ms.
 
 Each of its rules came from a failure, and has a test in `admission` or `sim/scenario`.
 
@@ -41,7 +42,13 @@ So it does that only once one call has used three quarters of its time. With sev
 Longer patience made the old throttle harmful. It was for one link and ended after 1.5 s, so a client threw its whole backlog at another replica, and then at the first again: one door was sent 291,000 calls in a second.
 It now covers every link, widens by one command at a time, and stays until the backlog has gone.
 
-Creeping to twice saturation, goodput at the top is over 90% of the peak, no lease is lost and no leader changes, with quotas and without. The last of those is the detector's doing, which was replaced at the same time.
+Creeping to twice saturation, goodput at the top is over 90% of the peak, no lease is lost and no leader changes, with quotas and without, **in the simulator**. The last of those is the detector's doing, which was replaced at the same time.
+
+## Real replicas
+
+The lab's `creep-quota` found what the scenarios had not, since its calls have one second and theirs five. The door's queue stopped growing as calls timed out, so nothing was refused, and goodput fell to **3.5%** of the peak.
+Calls that time out now count as growth, and a pause no longer ends an overload. Two shorter runs then kept **63% and 68%**, and were normal after 2.8 and 2.5 s ([the runs](data/admission-lab.txt)). No run lost a lease.
+**That misses both 90% and 2 s.** The machine was busy, and each of the two runs had five changes of leader, nearly all for a "slow disk" that was probably the quota's pauses. We did not run it with changes switched off, so we cannot say how much they cost.
 
 ## Renewals
 

@@ -7,7 +7,7 @@ import (
 
 const (
 	// targetDelay is how long writes may queue between leaving a replica and being applied there.
-	targetDelay = 10 * time.Millisecond
+	targetDelay = 25 * time.Millisecond
 	// standingAfter is how long every batch must have been late before that counts as a queue. A
 	// pause delays some batches, but only a queue delays them all.
 	standingAfter = 100 * time.Millisecond
