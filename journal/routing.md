@@ -35,10 +35,12 @@ too busy to rank anything: the previous client and this one each had runs with s
   hundreds of milliseconds behind, in each of five runs. Go runs timers before it polls sockets, so the timers of late calls starved the readers. Our first remedy, a look at the socket for each
   late call, stopped the hedges and not the collapse: the timers took 42% of the CPU. Now unread input puts off all of a client's timers, for eight times as long as it has waited, and they take 2%.
   Two runs then failed no call, against 2,229 and 116; the previous client failed 0, 0 and 1,005.
+- With ties broken by preference, four busy clients put 19% to 32% of their calls on each of four replicas. Equals now take turns while calls overlap.
 - Sending a quiet client's second call to its second connection at once made twice as many clients meet a faulty replica. It now stays on the first for up to four.
 - Ten hedges saved for each quiet client made 1.5 copies of each call in the first second of an overload. Four make 1.2.
 - A replica that is 7 ms behind wins its races, since the hedge starts 8 ms late. So a late winner with a prompt hedge is charged too. That then charged
-  healthy replicas twice for one change of leader, until calls that were late together counted once. A quiet fleet still only just meets twice its healthy p99 there.
+  healthy replicas twice for one change of leader, until calls that were late together counted once. A quiet fleet still misses twice its healthy p99 there, by about 0.2 ms, with three seeds of five; charging repeats more did not help.
+  Such a fault is left to the verdict. With one of those seeds, 600 quiet clients were also spread 22% to 29%, and a freeze on a noisy host left 4 calls over 50 ms.
 - We switched off each of 30 rules in turn. Four made no difference to any scenario, and were deleted: longer waits as the budget ran down, sampling only a call's newest copy,
   sampling the loser, and a charge for a late loser.
 - If replicas come out of a 300 ms stall up to 60 ms apart, 12% of quiet clients' connections are avoided for a while. Up to the winner's own lateness is forgiven, but a call hedged near the end has none.

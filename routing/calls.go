@@ -191,8 +191,11 @@ func (r *Router[T]) prefers(c *Call[T], a, b *Endpoint[T]) bool {
 		return true
 	case a.suspect != b.suspect:
 		return b.suspect
+	case r.load(a) != r.load(b):
+		return r.load(a) < r.load(b)
 	}
-	return r.load(a) < r.load(b)
+	// While calls overlap, equals take turns. Otherwise the order of preference decides.
+	return r.lastUsed != nil && r.lastUsed.outstanding > 0 && a.usedAt < b.usedAt
 }
 
 // load ranks endpoints by their unanswered calls. The last one used is favoured, so that a busy client's calls
@@ -208,7 +211,7 @@ func (r *Router[T]) load(e *Endpoint[T]) int {
 func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	s.generation = s.to.generation
 	s.to.outstanding++
-	r.lastUsed = s.to
+	r.lastUsed, s.to.usedAt = s.to, s.at
 	c.copies = append(c.copies, s)
 	switch {
 	case c.kind == Costly:

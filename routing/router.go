@@ -58,13 +58,13 @@ type Endpoint[T any] struct {
 	// Value is the owner's.
 	Value T
 
-	phase       phase
-	generation  int // counts connections, so that a copy can tell that its own has gone
-	state       State
-	suspect     bool // its penalty stands out, so it gets only hedges
-	surplus     bool // it is to be closed once it has answered what it was sent
-	outstanding int  // requests on this connection without an answer
-	heardAt     time.Duration
+	phase           phase
+	generation      int // counts connections, so that a copy can tell that its own has gone
+	state           State
+	suspect         bool // its penalty stands out, so it gets only hedges
+	surplus         bool // it is to be closed once it has answered what it was sent
+	outstanding     int  // requests on this connection without an answer
+	usedAt, heardAt time.Duration
 
 	member    uint64 // zero until known
 	notice    Notice
