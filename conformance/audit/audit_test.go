@@ -7,9 +7,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,10 +23,11 @@ import (
 )
 
 var (
-	seed    = flag.Uint64("seed", 1, "decides the faults and the requests, though not their timing")
-	full    = flag.Bool("full", false, "inject every fault, and not just one of each kind")
-	auth    = flag.Bool("auth", true, "turn authentication on")
-	workers = flag.Int("workers", 12, "scales the load")
+	seed     = flag.Uint64("seed", 1, "decides the faults and the requests, though not their timing")
+	full     = flag.Bool("full", false, "inject every fault, and not just one of each kind")
+	auth     = flag.Bool("auth", true, "turn authentication on")
+	workers  = flag.Int("workers", 12, "scales the load")
+	flooders = flag.Int("flood", 0, "how many callers write with no rest throughout")
 )
 
 const (
@@ -36,9 +35,6 @@ const (
 	// patience is how long anything may take once the faults are over, before it counts as stuck.
 	patience = 90 * time.Second
 )
-
-// identities matches the parts of an error that differ from call to call.
-var identities = regexp.MustCompile(`\S*\d\S*`)
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
@@ -227,6 +223,8 @@ func (r *run) record(faults []fault) *record {
 		r.saveDisk(i)
 	}
 	r.startLoad(loadCtx, &load)
+	stopFlood := r.flood(*flooders)
+	defer stopFlood()
 	r.rng.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	for _, f := range faults {
 		time.Sleep(500 * time.Millisecond)
@@ -238,6 +236,7 @@ func (r *run) record(faults []fault) *record {
 		r.t.Logf("%5.1f s to %5.1f s, from term %d, all serving %.1f s later: %s %v",
 			began.Seconds(), ended.Seconds(), term, (r.now() - ended).Seconds(), f.name, order)
 	}
+	stopFlood()
 	stopLoad()
 	load.Wait()
 
@@ -246,6 +245,7 @@ func (r *run) record(faults []fault) *record {
 		r.await(func() error { return behind(name, at.Load(), last) })
 	}
 	r.await(func() error { return behind("the watch of every key", logged.Load(), r.highest.Load()) })
+	r.describeLogs()
 	return &r.rec
 }
 
@@ -295,36 +295,4 @@ func (r *run) readBack() (last int64) {
 		})
 	}
 	return last
-}
-
-// describe logs how much the run covered.
-func describe(t *testing.T, rec *record, report report) {
-	counts := map[string]int{}
-	for _, c := range rec.calls {
-		counts["calls"]++
-		for name, is := range map[string]bool{
-			"acknowledged writes":       c.changed(),
-			"bare comparisons answered": c.outcome == answered && c.guard != nil && c.puts == nil && c.read == nil,
-			"deletes of over 4096 keys": c.deleted > 4096,
-			"costly writes answered":    c.changed() && c.read != nil && c.read.count > 5000,
-			"writes under the lock":     c.changed() && c.fenced,
-			"stale tokens refused":      c.outcome == answered && c.fenced && !c.succeeded,
-			"answers to Status":         c.way == "Status",
-			fmt.Sprintf("outcome %d: %.90s", c.outcome, identities.ReplaceAllString(c.err, "*")): c.err != "",
-		} {
-			if is {
-				counts[name]++
-			}
-		}
-	}
-	for _, w := range rec.watches {
-		for _, b := range w.batches {
-			counts["watch events"] += b.events
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		t.Logf("%9d %s", counts[name], name)
-	}
-	t.Logf("%d revisions, %d watches, %d restarts; %d leases, of which %d were lost; the longest overrun was %v",
-		len(rec.log), len(rec.watches), len(rec.restarts), len(rec.leases), report.lostLeases, report.overrun)
 }

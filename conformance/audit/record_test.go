@@ -40,6 +40,8 @@ const (
 	applied          // The call took effect, but its result was lost.
 )
 
+func (o outcome) String() string { return [...]string{"answered", "refused", "unknown", "applied"}[o] }
+
 type comparison int
 
 const (
@@ -93,7 +95,7 @@ type call struct {
 
 func (c call) String() string {
 	return fmt.Sprintf("{%s %v..%v guard=%+v puts=%q value=%q delete=%v read=%+v local=%t replica=%d: "+
-		"outcome=%d %q revision=%d succeeded=%t deleted=%d}",
+		"%v %q revision=%d succeeded=%t deleted=%d}",
 		c.way, c.start, c.end, c.guard, c.puts[:min(2, len(c.puts))], c.value, c.delete, c.read, c.local, c.replica,
 		c.outcome, c.err, c.revision, c.succeeded, c.deleted)
 }
