@@ -27,6 +27,7 @@ var (
 	full     = flag.Bool("full", false, "inject every fault, and not just one of each kind")
 	auth     = flag.Bool("auth", true, "turn authentication on")
 	workers  = flag.Int("workers", 12, "scales the load")
+	hiccups  = flag.Bool("hiccups", false, "pause replicas briefly throughout, on top of the faults")
 	flooders = flag.Int("flood", 0, "how many callers write with no rest throughout")
 )
 
@@ -78,8 +79,9 @@ type run struct {
 	highest atomic.Int64  // the highest revision in any answer
 	index   atomic.Uint64 // a recent applied index, with which to name requests
 
-	mu  sync.Mutex
-	rec record
+	mu     sync.Mutex
+	rec    record
+	frozen [replicas]int
 }
 
 func newRun(t *testing.T) *run {

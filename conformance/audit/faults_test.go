@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -53,13 +54,35 @@ func (r *run) between(least, most time.Duration) time.Duration {
 // seconds draws the length of a fault that may outlast a lease.
 func (r *run) seconds() time.Duration { return r.between(time.Second, 5*time.Second) }
 
+// freeze stops a replica until each freeze has had its thaw. It does nothing to one that is not running.
+func (r *run) freeze(replica int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.frozen[replica]++
+	r.cluster.Pause(replica)
+}
+
+func (r *run) thaw(replica int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.frozen[replica]--
+	if r.frozen[replica] == 0 {
+		r.cluster.Resume(replica)
+	}
+}
+
+// hiccup pauses any replica for a moment, so that leaders also change in the middle of other faults.
+func (r *run) hiccup(_ context.Context, rng *rand.Rand) {
+	r.pause(10*time.Millisecond<<rng.IntN(6), rng.IntN(replicas))
+}
+
 func (r *run) pause(d time.Duration, replicas ...int) {
 	for _, i := range replicas {
-		r.must(r.cluster.Pause(i))
+		r.freeze(i)
 	}
 	time.Sleep(d)
 	for _, i := range replicas {
-		r.must(r.cluster.Resume(i))
+		r.thaw(i)
 	}
 }
 
@@ -73,9 +96,9 @@ func (r *run) stutter([]int) {
 
 func (r *run) pauseSuccessors(order []int) {
 	for range 4 {
-		r.must(r.cluster.Pause(order[0]))
+		r.freeze(order[0])
 		r.pause(r.between(20*time.Millisecond, time.Second), r.order()[0])
-		r.must(r.cluster.Resume(order[0]))
+		r.thaw(order[0])
 		order = r.order()
 	}
 }
@@ -148,9 +171,9 @@ func (r *run) oldDisk(replica int) string { return r.cluster.DataDir(replica) + 
 
 // saveDisk copies a replica's folder, as a snapshot of its volume would.
 func (r *run) saveDisk(replica int) {
-	r.must(r.cluster.Pause(replica))
+	r.freeze(replica)
 	r.must(exec.Command("cp", "-Rp", r.cluster.DataDir(replica), r.oldDisk(replica)).Run())
-	r.must(r.cluster.Resume(replica))
+	r.thaw(replica)
 }
 
 // rollBack swaps a stopped replica's folder with its older one, which is thus newer the next time.
@@ -174,11 +197,11 @@ func (r *run) interruptCatchUp(order []int) {
 func (r *run) loseBareMajority(order []int) {
 	r.network.set(isolate(order[3:]), false)
 	time.Sleep(time.Second)
-	r.must(r.cluster.Pause(order[2]))
+	r.freeze(order[2])
 	r.restart(pick(r.rng, []func(int){r.wipe, r.rollBack}), order[:2])
 	r.network.set(nil, true)
 	time.Sleep(3 * time.Second)
-	r.must(r.cluster.Resume(order[2]))
+	r.thaw(order[2])
 }
 
 func (r *run) leaveBehind(order []int) {

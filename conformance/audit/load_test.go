@@ -57,6 +57,9 @@ func (r *run) startLoad(ctx context.Context, group *sync.WaitGroup) {
 	for i := range r.pinned {
 		loop(2, 10*time.Millisecond, func(_ context.Context, rng *rand.Rand) { r.probe(rng, i) })
 	}
+	if *hiccups {
+		loop(1, 200*time.Millisecond, r.hiccup)
+	}
 	if r.auth {
 		loop(1, 200*time.Millisecond, r.trespass)
 	}
