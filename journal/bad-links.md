@@ -30,8 +30,9 @@ Only the last was built. The others were ruled out by reasoning.
 - **The difference must last.** A replica that pauses falls silent on every link, and each peer notices at a slightly different time. For that moment a
   detour looks useful. So the link must be silent for `health.Freshness`, and then stay so for as long again while a third replica reaches both ends
   (`sim.TestAPauseIsNoBadLink`).
-- **Not for a replica that is slow on every link.** The first version had no such rule. On real processes, one with 5% of a CPU served its connections in turn, and
-  its peers' routes to it changed a dozen times in two seconds (`sim.TestAStarvedReplicaIsNoBadLink`).
+- **Not for a replica whose own loop is running late.** The first version had no such rule. On real processes, one with 5% of a CPU served its connections in turn, and
+  its peers' routes to it changed a dozen times in two seconds (`sim.TestAStarvedReplicaIsNoBadLink`). Going by the verdict instead was
+  wrong: among three replicas, a broken link draws one.
 - **A detour outlasts its evidence** by about 5 s, since a link that loses most packets still delivers some (`detour.TestALinkThatDeliversNowAndThenStaysBypassed`).
 
 ## What it costs, and what it leaves

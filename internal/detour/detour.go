@@ -107,17 +107,14 @@ func (t *Table) Via(id uint64) uint64 {
 }
 
 // Update chooses the routes, and returns the peers whose route has changed. It prefers an
-// intermediary that is not to be avoided. A replica that is slow on all its links falls silent on
-// one after another, and no detour would help, so there is none to or from it.
-func (t *Table) Update(now time.Duration, avoid, slow func(id uint64) bool) (changed []uint64) {
+// intermediary that is not to be avoided. A replica that is starved of CPU falls silent on one link
+// after another, and no detour would help, so its silence is no evidence against a link.
+func (t *Table) Update(now time.Duration, avoid, starved func(id uint64) bool) (changed []uint64) {
 	for _, p := range t.peers {
-		var via uint64
-		if slow(p.id) || slow(t.self) {
+		if starved(p.id) || starved(t.self) {
 			p.broken = false
-			p.holdUntil = now
-		} else {
-			via = t.route(p, now, avoid)
 		}
+		via := t.route(p, now, avoid)
 		if via != p.via {
 			p.via = via
 			changed = append(changed, p.id)

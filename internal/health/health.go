@@ -285,7 +285,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.slowerToReply = reply > 2*usualReply
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
-			m.disk.observe(diskRule, m.testimony.DiskDelay, usualDisk, elapsed, now)
+			m.disk.observe(diskRule, m.testimony.DiskDelay-m.throttling, usualDisk, elapsed, now)
 			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
 		}
 		charge := m.diagnose(usualPause.tail, now)

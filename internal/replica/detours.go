@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -44,11 +46,14 @@ func (r *Replica) receiveDetour(d *wire.Detour) {
 // stepRoutes keeps detours off the leader, which is the busiest, and off any replica that is slow.
 func (r *Replica) stepRoutes() {
 	avoid := func(id uint64) bool { return id == r.leader || r.health.Slow(id) }
-	slowToAnswer := func(id uint64) bool {
-		resource := r.health.Verdict(id).Resource
-		return r.health.Accused(id) && (resource == health.CPU || resource == health.Network)
+	starved := func(id uint64) bool {
+		late := r.loopDelay()
+		if p := r.peer(id); p != nil {
+			late = time.Duration(p.report.LoopDelay)
+		}
+		return late > health.QuotaPeriod/4
 	}
-	changed := r.routes.Update(r.now, avoid, slowToAnswer)
+	changed := r.routes.Update(r.now, avoid, starved)
 	for _, id := range changed {
 		r.gossip.urgent = true
 		if via := r.routes.Via(id); via != 0 {

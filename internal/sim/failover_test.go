@@ -154,3 +154,16 @@ func TestADelayJustBeyondTheMarginIsLeftBehind(t *testing.T) {
 	}
 	requireRecovery(t, c, healthy)
 }
+
+// Without the leader, an election would have to wait for one of the slow disks.
+func TestWithTwoSlowDisksALeaderMayPauseBriefly(t *testing.T) {
+	c, _ := warm(t, busy())
+	for _, m := range followers(c)[:2] {
+		m.Fsync = 300 * ms
+	}
+	c.Run(time.Second)
+	c.Leader().Pause(20 * ms)
+	if p99 := c.Measure(300 * ms); p99 > 25*ms || c.Elections() > 1 {
+		t.Errorf("p99 is %v, after %d changes of leader", p99, c.Elections()-1)
+	}
+}
