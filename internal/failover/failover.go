@@ -15,14 +15,10 @@ import "time"
 const (
 	// The leader may be overdue by minSilence, plus noiseFactor times the machines' longest normal
 	// pause. Pauses have a long tail, so the next one may well be twice the longest seen so far.
-	minSilence  = 25 * time.Millisecond
-	noiseFactor = 0.0
+	minSilence  = 5 * time.Millisecond
+	noiseFactor = 2.5
 	// grossSilence ends any leader's term, whatever the noise and the budget.
 	grossSilence = 150 * time.Millisecond
-
-	// One long pause draws a verdict, which its backlog then keeps up for a while. So a verdict must
-	// outlast proofFactor normal pauses. On quiet machines that is next to no time.
-	proofFactor = 16
 
 	// After one change, a slow leader stays for at least firstTenure. Each further change quadruples
 	// that, up to maxSpent of them, and doubles the silence that is allowed.
@@ -55,8 +51,6 @@ type Evidence struct {
 	Silence, Noise time.Duration
 	// Slow says that a majority accuses it now, and Gross that no load could explain the fault.
 	Slow, Gross bool
-	// SlowFor is how long the verdict against it has stood.
-	SlowFor time.Duration
 }
 
 // An Outcome is what a change of leader turned out to do.
@@ -105,7 +99,7 @@ func (p *Policy) advance(now time.Duration) {
 // SilenceLimit is how long the leader may now be overdue.
 func (p *Policy) SilenceLimit(noise time.Duration) time.Duration {
 	normal := time.Duration(noiseFactor * float64(min(noise, grossSilence)))
-	return min(minSilence+normal, grossSilence)
+	return min(minSilence<<p.spent+normal, grossSilence)
 }
 
 // Decide returns why the leader should go now, if it should.
@@ -114,11 +108,7 @@ func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 	switch {
 	case e.Silence >= p.SilenceLimit(e.Noise):
 		return Silent
-	case !e.Slow:
-		return None
-	case e.Gross:
-		return Slow
-	case e.SlowFor >= proofFactor*min(e.Noise, grossSilence) && (now >= p.tenureEnd() || p.throughputHalved()):
+	case e.Slow && (e.Gross || now >= p.tenureEnd() || p.throughputHalved()):
 		return Slow
 	}
 	return None
