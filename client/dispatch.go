@@ -101,6 +101,9 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		return time.Time{}
 	}
 
+	if c.held && !r.policy.NeedsCopy(&c.route) {
+		r.unhold(c) // Its replica has recovered.
+	}
 	var opensAt time.Time
 	to, next := r.policy.Route(&c.route, r.clock(now), func(e *route) bool {
 		open, at := r.admits(e.Value.link, c, now)
@@ -147,7 +150,7 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 	if c.class == renewal || r.throttle.free(l, 1) > 0 {
 		return true, time.Time{}
 	}
-	if c.route.Copies() == 0 {
+	if r.policy.NeedsCopy(&c.route) {
 		r.holdBack(c)
 	}
 	return false, now.Add(throttleLasts)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,5 +67,36 @@ func TestPatientCallsOutlastAnOverload(t *testing.T) {
 		if failed := offer(cli, 500, time.Millisecond, time.Hour)(); failed > 0 || c.revision() != 500 {
 			t.Errorf("%d failed, %d applied", failed, c.revision())
 		}
+	})
+}
+
+func TestCallsLeftOnASlowReplicaGoAheadOfYoungerOnes(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		connected := c.connected(cli)
+		for _, r := range c.replicas {
+			if !slices.Contains(connected, r) {
+				r.kill() // A new connection would have room.
+			}
+		}
+		slow := connected[0]
+		slow.follow(ignore)
+		stranded := offer(cli, 3, time.Millisecond, time.Second)
+
+		// The other replica refuses one call, which starts the throttle, and a backlog builds up behind that.
+		var refused atomic.Bool
+		connected[1].follow(func(call *service.Call) {
+			if refused.CompareAndSwap(false, true) {
+				call.Done(service.Answer{Err: refusal.Err, Outcome: service.Refused, RetryAfter: time.Millisecond})
+				return
+			}
+			c.serveAfter(20 * time.Millisecond)(call)
+		})
+		younger := offer(cli, 300, time.Millisecond, time.Hour)
+		c.update(verdict(slow))
+		if failed := stranded(); failed > 0 {
+			t.Errorf("%d failed, while younger calls took all the room", failed)
+		}
+		younger()
 	})
 }

@@ -42,6 +42,10 @@ So it does that only once one call has used three quarters of its time. With sev
 Longer patience made the old throttle harmful. It was for one link and ended after 1.5 s, so a client threw its whole backlog at another replica, and then at the first again: one door was sent 291,000 calls in a second.
 It now covers every link, widens by one command at a time, and stays until the backlog has gone.
 
+The throttle once queued only calls with no copy out. One left on a replica that fell behind was never given a turn, so it ran out of time while younger calls took the room, and its client began to shed.
+That failed 440 commands in `stall-on-vms`, seed 1. With such calls in the queue, seeds 1 to 12 fail none. Going back to 10 ms of queueing also passed four seeds, but would have left the cause in place.
+The leader still changes two or three times for its full link while that backlog drains.
+
 Creeping to twice saturation, goodput at the top is over 90% of the peak, no lease is lost and no leader changes, with quotas and without, **in the simulator**. The last of those is the detector's doing, which was replaced at the same time.
 
 ## Real replicas

@@ -61,7 +61,7 @@ These still fail, and the tests of the first three are skipped:
 |---|---|---|
 | `vms-faults`, seeds 1 and 3 | p99 is not back within 2x in 5 s, and in seed 1 stays at 1 to 2 s | Bringing a healed follower up to date fills the leader's link for over ten seconds. The slow disk's misses are single bad seconds, as runs without faults have too. |
 | `narrow-step`, `narrow-creep` | 3 and 5 changes of leader | Nothing measures a link's capacity, so a full link passes for a slow one, and the budget allows four changes in six seconds. |
-| `creep-quotas` | normal after 2.1 s, against 2 | Not looked into. |
+| `creep-quotas` | normal after 2.1 s, against 2 | [Since met](admission.md#refusals-and-the-client), and its test now runs. |
 | `random`, seed 14 | p99 stays at 9 ms, against a limit of 8.8 | A follower with cores seven times slower answers too soon for a hedge, and its cost for each command draws no verdict. |
 
 A frozen leader is replaced after 15 ms, and yet stalls one window in three seeds of five. Every waiting call is hedged, which adds to the backlog.

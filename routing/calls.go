@@ -102,16 +102,22 @@ type Filter[T any] func(*Endpoint[T]) bool
 // pacing retries is the owner's job. Endpoints that allowed rejects are passed over; it may be nil.
 func (r *Router[T]) Route(c *Call[T], now time.Duration, allowed Filter[T]) (*Endpoint[T], time.Duration) {
 	c.Prune()
-	best := r.Best()
-	if slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool { return s.to.state <= best }) {
+	if !r.NeedsCopy(c) {
 		return r.hedge(c, now, allowed)
 	}
 	r.Await()
-	to := r.pick(c, best, allowed)
+	to := r.pick(c, r.Best(), allowed)
 	if to == nil {
 		return nil, Never
 	}
 	return to, r.send(c, sentCopy[T]{to: to, at: now})
+}
+
+// NeedsCopy reports whether c has no copy on any of the best endpoints. Its next copy is then not a hedge, and
+// an owner that makes calls wait their turn should give it one.
+func (r *Router[T]) NeedsCopy(c *Call[T]) bool {
+	best := r.Best()
+	return !slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool { return s.to.state <= best })
 }
 
 // Await records that a call is waiting, so that dials are not put off if no replica is healthy. Route does so

@@ -189,7 +189,7 @@ func (c *client) dispatch(k *call) time.Duration {
 		}
 		return k.isRenewal() || c.throttle.allows(e.Value.inFlight)
 	})
-	k.held = to == nil && k.route.Copies() == 0
+	k.held = to == nil && c.router.NeedsCopy(&k.route)
 	if to == nil {
 		return min(next, opensAt)
 	}

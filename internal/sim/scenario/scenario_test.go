@@ -217,7 +217,6 @@ func TestNoisyVMs(t *testing.T) {
 
 func TestLoadThatCreepsPastSaturation(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	for _, s := range []Scenario{Creep("creep", 0, 240_000), Creep("creep-quotas", 2, 110_000)} {
 		play(t, s, func(t *testing.T, r *Result) {
 			atMostUnprovoked(t, r, 1)
