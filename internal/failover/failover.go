@@ -20,6 +20,10 @@ const (
 	// grossSilence ends any leader's term, whatever the noise and the budget.
 	grossSilence = 150 * time.Millisecond
 
+	// One long pause draws a verdict, which its backlog then keeps up for a while. So a verdict must
+	// outlast proofFactor normal pauses. On quiet machines that is next to no time.
+	proofFactor = 16
+
 	// After one change, a slow leader stays for at least firstTenure. Each further change quadruples
 	// that, up to maxSpent of them, and doubles the silence that is allowed.
 	firstTenure = 250 * time.Millisecond
@@ -51,6 +55,8 @@ type Evidence struct {
 	Silence, Noise time.Duration
 	// Slow says that a majority accuses it now, and Gross that no load could explain the fault.
 	Slow, Gross bool
+	// SlowFor is how long the verdict against it has stood.
+	SlowFor time.Duration
 }
 
 // An Outcome is what a change of leader turned out to do.
@@ -108,7 +114,11 @@ func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 	switch {
 	case e.Silence >= p.SilenceLimit(e.Noise):
 		return Silent
-	case e.Slow && (e.Gross || now >= p.tenureEnd() || p.throughputHalved()):
+	case !e.Slow:
+		return None
+	case e.Gross:
+		return Slow
+	case e.SlowFor >= proofFactor*min(e.Noise, grossSilence) && (now >= p.tenureEnd() || p.throughputHalved()):
 		return Slow
 	}
 	return None

@@ -96,3 +96,15 @@ func TestOnlyAChangeThatHelpedIsFree(t *testing.T) {
 		}
 	}
 }
+
+func TestOnNoisyMachinesAVerdictMustOutlastOnePause(t *testing.T) {
+	var p Policy
+	e := Evidence{Slow: true, Noise: 25 * ms, SlowFor: 200 * ms}
+	if p.Decide(e, 0) != None {
+		t.Error("the leader was to go for one pause")
+	}
+	e.SlowFor = time.Second
+	if p.Decide(e, 0) != Slow {
+		t.Error("a leader that stays slow was to be kept")
+	}
+}

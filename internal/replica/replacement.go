@@ -90,7 +90,8 @@ func (r *Replica) judgeLeader() failover.Reason {
 		Silence: r.health.Silence(r.leader, r.now), Noise: r.health.Noise(r.now),
 		Slow: r.health.Accused(r.leader), Gross: r.health.Verdict(r.leader).Gross(),
 	}
-	if !r.health.SyncsPromptly(r.cfg.ID, r.now) {
+	evidence.SlowFor, _ = r.health.Spell(r.leader, r.now)
+	if r.role != raft.StateLeader && !r.health.SyncsPromptly(r.cfg.ID, r.now) {
 		// An election that needs this replica's vote would wait for its disk, and that for longer than most pauses.
 		evidence.Noise = max(evidence.Noise, r.diskDelay())
 	}
