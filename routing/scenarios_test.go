@@ -16,6 +16,10 @@ func eachFleet(t *testing.T, test func(*testing.T, *fleet)) {
 		t.Parallel()
 		test(t, newFleet(4, 2500))
 	})
+	t.Run("busier", func(t *testing.T) {
+		t.Parallel()
+		test(t, newFleet(8, 2500))
+	})
 }
 
 func TestAFaultGoesUnnoticed(t *testing.T) {

@@ -60,18 +60,30 @@ func TestExpiryWaitsForRenewalsThatQueue(t *testing.T) {
 }
 
 func TestAFloodOfRenewalsPutsOffExpiryOnlySoLong(t *testing.T) {
-	c := withShortLease(t)
-	c.tamper = func(m *wire.Message) { m.Forward = nil } // The worst that a flood can do: none gets through.
-	repeat(c, 100*ms, func() {
-		for _, door := range c.Machines {
-			renew(c, door, 2)
-		}
-	})
-	c.Run(4 * time.Second)
-	if leases(c) == 0 {
-		t.Fatal("the flood did not delay expiry")
+	for name, flood := range map[string]struct {
+		renewals int
+		hinder   func(*Cluster)
+	}{
+		"more than get through": {400, delayForwarding},
+		"none gets through":     {1, func(c *Cluster) { c.tamper = func(m *wire.Message) { m.Forward = nil } }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := withShortLease(t)
+			flood.hinder(c)
+			repeat(c, 100*ms, func() {
+				for _, door := range c.Machines {
+					for range flood.renewals {
+						renew(c, door, 2)
+					}
+				}
+			})
+			c.Run(4 * time.Second)
+			if leases(c) == 0 {
+				t.Fatal("the flood did not delay expiry")
+			}
+			within(t, c, 4500*ms, "the lease to expire", func() bool { return leases(c) == 0 })
+		})
 	}
-	within(t, c, 4500*ms, "the lease to expire", func() bool { return leases(c) == 0 })
 }
 
 func TestAMinorityOfDoorsCannotPutOffExpiry(t *testing.T) {
