@@ -320,3 +320,36 @@ The four fixes to consensus (`a7827c0`, `52fdfff`, `b2db577`, `3daa3eb`) were re
   they gave the same hashes and results, but for the wording of errors. That program is not kept.
 - `sim.TestSeedsWithRanges` now watches the deleted ranges, moves records, and defers commands among hedges and retries. 1,500 seeds found nothing.
   Planted and caught: a watcher that does not wait for a deletion's markers, and a deferred command that runs.
+
+## Fifteenth reading
+
+Of every change to an existing test or checker from `3daa3f3` to `cfc546f`, as part of [the sixth audit](audit.md).
+**One deleted test stood for a part of promise 3 that the system no longer keeps, and one workload was eased by moving its hard part to a test that is skipped.**
+Neither is put right. Five other checks were weaker, and are restored; the system passes them. The restorations have had no separate review.
+
+| Not as strict, and open | |
+|---|---|
+| The tests of the floor went with the rule, in `c6aaac3` | They were not wrong. In the simulator, 0.75 or 1 ms each way on the leader's links now leaves p99 at 2.1 or 2.4 times its healthy 2.7 ms after 5 s. At `3daa3f3` the leader was replaced, and it was 1.1 times. From 1.25 ms it still is, which `TestADelayJustBeyondTheMarginIsLeftBehind` now holds. [The guarantees](../docs/guarantees.md#3-a-slow-minority) state the exception. |
+| The scenarios prepare their keys at the load's own rate of writes, since `f4468bd` | The faster preparation nearly filled a virtual machine's link. That step is now `TestLinksThatAreAllNarrow`, which fails in part and is skipped, as are `TestNoisyVMs` and `TestABacklogDoesNotFloodTheLeadersLink`. So nothing that runs in CI shows that a full link costs no needless change of leader. |
+
+| Weaker | How | Now |
+|---|---|---|
+| The floor's other cases | That distance alone draws no verdict is still meant, and was no longer tested. | `TestDistanceIsNoFault` has all four. |
+| `TestOnlySlownessThatGoesOnIsLasting` | Its short spell went from 60 to 120 ms, because 60 no longer draws a verdict. No promise needs one, and 120 is the harder case for "not lasting". But 60 was left untested. | `TestAMomentsSlownessIsNeverLasting` has it, without requiring a verdict. |
+| `TestAnHeirThatFreezesCostsOneShortPause` | The old test was wrong: its p99 failed on 6 seeds of 40, both at `3daa3f3` and afterwards, with 68 and 69 late requests in all. The new one is stricter for most requests, but those sent to the heir in the first 35 ms had no limit. | They get one retry's wait more. |
+| `TestAFloodOfRenewalsPutsOffExpiryOnlySoLong`, in `7c208c7` | The old flood no longer delays expiry, so the test failed before it reached its limit. The new one loses every renewal, and so has no flood that is being served. | A flood of four times the old one runs beside it, with the same limits. |
+| The busy fleet in `routing`'s scenarios, in `628df76` | It went from eight clients to four, and the journal's figures are for eight. | Both run. |
+
+| Accepted | Why |
+|---|---|
+| `TestALeaderThatPausesIsReplacedAtAnyLoad` | One case is reversed. It had required that a leader which loses 60 ms in every 100 keep its place during a surge, against promise 3. That load alone changes no leader is held by `TestAFaultAtPeak` and `TestLoadThatCreepsPastSaturation`, which run; but see narrow links, above. |
+| The tests of `Patience` | Package `failover` tests the back-off and its end, and the simulator a fault that moves and a spent budget. `TestLeaderChangesAreBounded` is unchanged. |
+| The simulator's measurement of the detector | It judged nothing. |
+| `native` no longer withholds verdicts on a majority | `health.TestOnlyAMajorityConvictsAndOnlyAMinorityIsConvicted` holds that there are none. |
+| `TestSlowDisksOpenTheWindow`; the script `entries-applied-from-the-tail`; the lab's healthy p99 | Stricter: 1 s for 3, three times the writes, and a further limit. |
+| The lab's `creep` and `creep-quota` rise in half the time, and to less | The generator had stalled, and the limits are the same. They still require twice saturation. A faster creep is nearer to a surge, so it shows less about a slow one. |
+| The simulated client's patience and throttle; four ported planted bugs; signatures; layers | They follow the code. The planted bugs were only read. |
+| The restorations in `5c3f268` and `0be63da` | Each has the earlier condition and removes none. The three in `5c3f268` were run; the fuzzer was only read. |
+
+**Submitting a large write again (`etcdapi/resubmit.go`) cannot apply it twice, as far as reading shows.** It follows only a refusal with a time to stay away. A replica gives that before it takes the call, and a relay
+turns any refusal into an unknown outcome once an earlier copy may have run. Planted and caught: submitting again after an unknown outcome. The audit's floods include such writes, directly and through a relay, and none was applied twice.
