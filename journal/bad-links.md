@@ -30,9 +30,10 @@ Only the last was built. The others were ruled out by reasoning.
 - **The difference must last.** A replica that pauses falls silent on every link, and each peer notices at a slightly different time. For that moment a
   detour looks useful. So the link must be silent for `health.Freshness`, and then stay so for as long again while a third replica reaches both ends
   (`sim.TestAPauseIsNoBadLink`).
-- **Not for a replica whose own loop is running late.** The first version had no such rule. On real processes, one with 5% of a CPU served its connections in turn, and
-  its peers' routes to it changed a dozen times in two seconds (`sim.TestAStarvedReplicaIsNoBadLink`). Going by the verdict instead was
-  wrong: among three replicas, a broken link draws one.
+- **Not for a replica that a quorum finds slow to reach.** The first version had no such rule. On real processes, one that was starved or lost 10% of its
+  packets fell silent on one link after another. The leader then sent its backlog through the only healthy followers, and p99 passed 25 ms
+  in the same seconds (`sim.TestAStarvedReplicaIsNoBadLink`). Going by the verdict was wrong, since among three replicas a broken link draws one. Going by
+  the replica's own lateness missed the lossy one.
 - **A detour outlasts its evidence** by about 5 s, since a link that loses most packets still delivers some (`detour.TestALinkThatDeliversNowAndThenStaysBypassed`).
 
 ## What it costs, and what it leaves

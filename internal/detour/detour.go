@@ -107,11 +107,12 @@ func (t *Table) Via(id uint64) uint64 {
 }
 
 // Update chooses the routes, and returns the peers whose route has changed. It prefers an
-// intermediary that is not to be avoided. A replica that is starved of CPU falls silent on one link
-// after another, and no detour would help, so its silence is no evidence against a link.
-func (t *Table) Update(now time.Duration, avoid, starved func(id uint64) bool) (changed []uint64) {
+// intermediary that is not to be avoided. A replica that is slow on most links, as one is that is starved
+// or loses packets, falls silent on one after another. A detour would only put its backlog in a healthy
+// replica's way, so its silence is no evidence against a link.
+func (t *Table) Update(now time.Duration, avoid, slow func(id uint64) bool) (changed []uint64) {
 	for _, p := range t.peers {
-		if starved(p.id) || starved(t.self) {
+		if slow(p.id) || slow(t.self) {
 			p.broken = false
 		}
 		via := t.route(p, now, avoid)

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -46,14 +44,7 @@ func (r *Replica) receiveDetour(d *wire.Detour) {
 // stepRoutes keeps detours off the leader, which is the busiest, and off any replica that is slow.
 func (r *Replica) stepRoutes() {
 	avoid := func(id uint64) bool { return id == r.leader || r.health.Slow(id) }
-	starved := func(id uint64) bool {
-		late := r.loopDelay()
-		if p := r.peer(id); p != nil {
-			late = time.Duration(p.report.LoopDelay)
-		}
-		return late > health.QuotaPeriod/4
-	}
-	changed := r.routes.Update(r.now, avoid, starved)
+	changed := r.routes.Update(r.now, avoid, r.slowOnMostLinks)
 	for _, id := range changed {
 		r.gossip.urgent = true
 		if via := r.routes.Via(id); via != 0 {
@@ -62,4 +53,22 @@ func (r *Replica) stepRoutes() {
 			r.log.Info("messages go directly again", "peer", r.name(id))
 		}
 	}
+}
+
+// slowOnMostLinks reports whether a quorum finds a replica slow to reach. A verdict would not do: one
+// broken link also leaves a replica behind, and among three that is enough for one.
+func (r *Replica) slowOnMostLinks(id uint64) bool {
+	links := 0
+	if r.slowToReach(id) {
+		links++
+	}
+	for _, p := range r.peers {
+		for _, a := range p.report.Accusations {
+			resource := health.Resource(a.Resource)
+			if a.Member == id && resource != health.Disk && resource != health.Behind {
+				links++
+			}
+		}
+	}
+	return links >= r.quorum
 }
