@@ -1,5 +1,7 @@
 # Telling that a replica is slow
 
+**This detector has been replaced: see [who-leads](who-leads.md).** It, and the script named below, are at `9e4ca84`.
+
 ## The problem
 
 Healthy machines pause: a follower under load heard nothing from its leader for over 5 ms a few times in 10 s, and for

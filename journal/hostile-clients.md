@@ -1,8 +1,8 @@
 # Hostile clients: what the defences achieve, and what they cost
 
 **Beside each of 22 attacks, a load of 20,000 commands a second kept its p99 within 17.3 ms, with no failed command, no election and no replica over its
-memory budget. The defences cost 4 to 6% more CPU. One target was missed: the p99 of `mixed` rose by 14%, from 6.1 to 7.0 ms, where 10% was allowed.**
-The figures are of `969a077`, and every run is in [data/hostile-clients.txt](data/hostile-clients.txt).
+memory budget. The defences cost 4 to 7% more CPU. The p99 of `mixed` rose by 14% at first, where 10% was allowed, and by 9.9% [with later code](#again-with-the-new-failover-routing-and-admission).**
+Unless said otherwise the figures are of `969a077`, and every run is in [data/hostile-clients.txt](data/hostile-clients.txt).
 
 ## The problem, and the parts of the answer
 
@@ -45,7 +45,21 @@ leader. Cores are the sum over the five replicas, and the change is that of the 
 
 The p99 of `writes` varies twofold between runs of one commit, so its 8% shows little either way. The cause of the rise in `mixed` is not known.
 The machine is virtual, and its cores waited longer for the host's in the later commit's second and third rounds (85 s against 19, and 168 against 109).
-In the first round, where they did not, the two p99s were equal. That suggests noise, but does not show it, so the target stands as missed.
+In the first round, where they did not, the two p99s were equal. That suggests noise, but does not show it, so that commit missed the target.
 
 etcd's own client fares worse. In one run each of `mixed` at 15,000 a second on 200,000 keys, the replicas went from 6.87 to 7.62 cores (+11%), the clients from
 3.08 to 4.01 (+30%), and p99 from 8.2 to 14.2 ms. The suspect is that [every PING is now answered at once](http2-limits.md#the-ping), which these runs did not isolate.
+
+## Again, with the new failover, routing and admission
+
+The same comparison, of `416e032` with `ba22cfa`. Every run was clean, with no change of leader.
+
+| | Before | After | Change |
+|---|---|---|--:|
+| `writes`, p99, ms | 8.81, 6.93, 8.06 | 7.30, 7.59, 7.45 | -8% |
+| `writes`, cores | 9.40, 8.84, 8.97 | 9.21, 9.40, 9.39 | +5% |
+| `mixed`, p99, ms | 5.65, 5.65, 6.08 | 6.21, 5.90, 6.49 | +9.9% |
+| `mixed`, cores | 9.14, 9.04, 9.30 | 9.77, 9.66, 9.81 | +7% |
+
+That is within 10%, but with no margin, and nothing was changed with the aim of getting there. `mixed` was slower in all three pairs, by 10, 4 and 7%,
+so some of the rise is real. etcd's client was not measured again.

@@ -1,1 +1,91 @@
-# Who leads
+# Deciding who leads
+
+**A follower wants another leader when this one has been silent for longer than the machines' own pauses explain, or has a verdict that rests on
+evidence which load cannot produce. One budget bounds the changes.** This replaces the rules that excused a leader under load. In the simulator a
+fault at peak is got over within 300 ms with no failed command, where [the old policy](simulated-load.md) took up to 5.4 s, or kept the leader and
+failed 17,860 commands. [docs/slowness.md](../docs/slowness.md) has the design. It is not finished: see [what is still wrong](#what-is-still-wrong).
+
+## The problem
+
+The old detector measured lateness, and the busiest replica is always the latest. So it had grown exceptions: for surges, for followers that were
+catching up, for the time after a change. Each was right in the run that prompted it. Together they excused a really slow leader for as long as a
+burst lasted, and still deposed healthy ones on noisy machines. One verdict also moved the clients and the leader at once, so a false one was expensive.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Lateness, with exceptions for load (`9e4ca84`) | The figures above; 6 changes of leader as load creeps to twice saturation. |
+| Evidence that load cannot produce, and a fixed 30 ms limit on silence (`6281042`, removed in `d656670`) | Simple, but 30 ms is already over the scheduler's 25. |
+| **The same, with a limit of 5 ms plus 2.5 times the noise** | Chosen. It replaces a frozen leader after about 10 ms on quiet machines, and waits longer on noisy ones. |
+
+The last two ran on three seeds of each scenario ([raw](data/who-leads-scenarios.txt)). A run *stalls* in each 100 ms whose p99 is over 25 ms.
+
+| | Fixed 30 ms | Follows the noise |
+|---|---|---|
+| The leader freezes: stalled, ms | 200, 200, 200 | 100, 0, 0 |
+| It is left a small CPU quota | 100, 100, 100 | 100, 0, 100 |
+| The same in a burst | 100, 100, 100 | 0, 0, 100 |
+| A busy host: changes of leader without a fault | 0, 0, 0 | 0, 0, 0 |
+| Noisy virtual machines: the same | 4, 2, 3 | 3, 3, 5 |
+
+The fixed limit did slightly better on the virtual machines, and neither did well. The changes there came from verdicts, not from silence: one long
+pause drew a verdict, which deposed a leader that the limit on silence had spared. Now a verdict must stand for 16 times the noise, and the
+counts are 0, 1, 1 (`723b2bf`). An early form of that rule is also in `6281042`, by mistake.
+
+## Each rule, and what fails without it
+
+Each rule was taken out in turn. Tests are in `internal/sim`, and scenarios in `internal/sim/scenario`.
+
+| Rule | Without it |
+|---|---|
+| Silence alone starts a change | `TestAFrozenLeaderIsReplacedBeforeAnyVerdict`: 33 ms |
+| A follower's own pause is netted out of the silence | The same test: 34 ms |
+| The successor waits a round trip for a follower that could rival it | The same test: 65 ms |
+| Limits widen with the noise | `busy-host`: 4 changes without a fault |
+| The budget | `TestLeaderChangesAreBounded`: 54 changes, against 9 |
+| A change that helped is refunded | `TestAFaultThatMovesIsAnsweredAtOnceEveryTime`: 2.5 s |
+| The budget protects no grossly slow leader | `TestASpentBudgetProtectsNoGrosslySlowLeader`: 4.2 s |
+| A quota that the others share earns one period | `creep-quotas`: 4 changes |
+| The successor's disk is prompt at that moment | `TestAnElectionDoesNotWaitForADiskThatHasJustGoneSlow`: 66 ms |
+| A follower with a slow disk waits longer | `TestWithTwoSlowDisksALeaderMayPauseBriefly` |
+| A leader whose only fault is its disk hands over | `TestALeaderWithASlowDiskHandsOverUnforced` |
+| A follower joins a change that a quorum has agreed on | `TestAPauseAtTheLimitLeavesNobodyWithoutALeader` |
+| Time to apply a command is evidence | `TestAProcessorThatSimplyRunsSlowlyIsFound` |
+
+Nothing failed without an allowance for a long step of the loop, or an exemption from the rule on lag, so both were deleted.
+
+There are not many fewer constants. `go run scripts/tuning-constants.go` counted 251 before, and at `81fd100` counts 232 in the same five packages,
+or 304 with the new ones. What has gone is the exceptions.
+
+## On real replicas
+
+These are single exploratory runs of the referee at `cbe6010`, before the last three fixes. Every answer was right, and no command failed.
+
+| Workload | Recoveries, ms | Stalled, ms, apart from the host's pauses |
+|---|---|--:|
+| `slow-leader` | 0, 50, 50 | 500 |
+| `scheduler` | 50, 0, 50 | 400 |
+| `peak`, in which 192,000 to 481,000 commands used to fail | 750, 3,850, 200 | 23,500 |
+| `busy-host` | | 18,600, against 7,400 before |
+| `two-slow` | never, 1,900, 10,350 | 1,900 |
+
+During `peak` the machine's cores waited 432 s for the host's, so its stalls say little. `two-slow` was a real regression, with the two causes below.
+
+## Wrong guesses
+
+- **That a change of leader always costs 5 ms.** With two slow disks, an election needs one of their votes, and takes a 300 ms sync. A brief pause of a
+  healthy leader became a long outage. Only a real run showed it; the simulator now does.
+- **That a detour is harmless.** A replica that was lossy or starved looked like a [bad link](bad-links.md) to each peer, which then sent its traffic
+  through the healthy ones. Taking no detour to a replica that a quorum finds slow cut a short local run's recovery from 7,150 to 250 ms (`046fcae`).
+- **That the leader's long steps needed an allowance.** No scenario did.
+- **That a better limit on silence would quieten noisy machines.** It was the verdicts.
+
+## What is still wrong
+
+- `TestNoisyVMs` is still skipped. With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
+- Nothing measures a link's capacity, so `TestLinksThatAreAllNarrow` and `TestABacklogDoesNotFloodTheLeadersLink` are skipped too.
+- Noise is learnt from pauses already seen, so its onset can draw one false verdict. In one short local run of `busy-host` p99 was 24.6 ms against 21.0 at `969a077`,
+  and watches' p99 was 71 ms against 32.
+- `lab creep-quota`, run once on a busy machine and before the quota's allowance covered the disk, kept 68% of its goodput with 5 changes of leader.
+- None of this has run on separate machines, or on the referee's random workloads.
