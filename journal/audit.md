@@ -3,10 +3,10 @@
 Each audit listed the promises from the brief, the README and `docs/`, recorded what clients sent and got while real replicas
 failed under load, and checked the record against each. These were the project's own audits, not outside ones. What kept them apart from
 the code is that each began without knowledge of the implementation, and made its list and its checks before reading the server or the client.
-Their recorders were not kept, so their runs cannot be repeated. **They missed wrong answers** that [other clients and checks found later](right-answers.md).
+The first five did not keep their recorders, so their runs cannot be repeated. **They missed wrong answers** that [other clients and checks found later](right-answers.md).
 
 **One wrong answer was found, in the fourth round, and fixed. No crash was found.** The other findings are about availability. Replicas got stuck only on disks far below the documented size, and one such case remains (20).
-The latest audit is [the fifth round](#fifth-round-power-cuts-and-checkpoints-that-rest), last repeated [on the final server code](#the-fifth-round-after-the-second-fix). The third leaves two misses of promise 3 unexplained, and the last one late second.
+The latest audit is [the sixth round](#sixth-round-a-recorder-that-is-kept). The third leaves two misses of promise 3 unexplained, and the fifth one late second.
 
 | Pass | Commit | Lab runs (seeds) | Lab records | Recorder runs (seeds) | Recorder operations |
 |---|---|---|--:|---|--:|
@@ -359,3 +359,46 @@ All finished, and none was repeated. The misbehaving control (1806003) was caugh
 
 16 and 19 were [fixed](small-disks.md), and each has a test. **20 was not.** The "documented least" was a sentence written with the fix for 16, and it has been withdrawn:
 the size to have is three times the data plus 14 GB, as before, and all three findings were on disks of about a third of that or less.
+
+## Sixth round: a recorder that is kept
+
+**No wrong answer, lost write, crash or stuck replica was found, at `046fcae` or before it. Promise 3 was not measured**, but the review that went with this audit found that
+[a small delay now breaks it](test-changes.md#fifteenth-reading). The recorder and its checks are in [`conformance/audit`](../conformance/README.md#the-audit), and a short form runs in CI.
+They were written from the documents before the server or the client was read. Large writes in the floods, a flood throughout, and pauses on top of other faults were added afterwards.
+
+| Pass | Commits | Runs (seeds) | Calls | Result |
+|---|---|---|--:|---|
+| Control: before this round's fixes | `9e4ca84` | 1 (103) | 0.29 million | **Caught**: 163 stale answers, 6 violations of a lock, and 2 of Status from an empty state. Those printed of the first two kinds were transactions of only comparisons |
+| First | `62ecef1` to `f86bdef` | 9 (101, 102, 104 to 110) | 2.5 million | Clean |
+| After the last fixes ([data](data/audit-sixth.txt)) | `046fcae` | 8 (201 to 208) | 2.1 million | Clean |
+
+No run was repeated or left out, but for two of the short form and a control that could not start for a flag's syntax. In each pass one run had the race detector and two had authentication off.
+The checker also catches 14 forgeries of a real record.
+
+Each run puts five replicas through twenty faults in random order: pauses from 10 ms to 6 s, of the leader, its successor, a follower or a majority; kills, of all five too; empty and old disks for one or two,
+also when a frozen third has the only other copy; kills during a catch-up; one broken link, either way; partitions; forced changes of leader; and overload, by up to 10,000 callers on replicas that run a fifth of the time.
+Both clients call every replica, a single one, or a relay. The figures below are the last pass's.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. Durability | Each of 1.1 million acknowledged writes is in the history at its revision, and each replica's final copy is the history's | Held |
+| 2, 4. Linearizable, whatever is slow or cut off | Every answer is the state at its revision, which is no older than any seen before the call. 28,586 were transactions of only comparisons | Held |
+| 2. Exactly once | No value appears twice, and no delete lacks a cause, with retries by identity or by name through other clients. None of 575,000 calls refused for overload had an effect | Held |
+| A command near the limit on cost runs once, or changes nothing | 734 writes that read over 5,000 keys were answered, and 69 commands refused | Held |
+| A large range delete is atomic | 268 of over 4,096 keys, with reads, past reads, comparisons, writes and watches inside and outside the range | Held |
+| 5. A replica catches up before it answers | After 136 restarts and 79 copies, among a churn of new names, no serializable read or Status was older than the restart | Held |
+| 6. A renewed lease lasts | None of 1,597 was gone before a grant, renewal or TimeToLive had said | Held; but see 21 |
+| 6. An abandoned lease expires, also in overload | The time in which the cluster was serving, beyond the TTL | Held: at most 1.1 s, and 3.4 s in the first pass |
+| Locks and fencing | 3,866 guarded writes were each by the oldest contender, and 5,648 stale tokens were refused | Held |
+| 7. Watches | 42 million events on 3,161 streams, with previous values, fragments and progress notices, are the history's, with no gap or repeat | Held; see 22 |
+| A revoked permission holds at once | Writes, reads and comparisons after the revocation, by every way in | Held |
+| The cluster recovers by itself | Every replica serves after every fault | Held: within 2.6 s, or 5.2 under the race detector |
+
+21. **etcd's client lost 12 leases of 3 s**, ten around a 6 s pause of a follower and two in partitions. It goes on sending to such a replica, and the holders gave each renewal only 1 s.
+    One more expired for a client that the record does not name. None had a renewal acknowledged in time, and no renewal by our client was told that its lease had gone.
+22. **When every replica is killed, a watch by etcd's client through a relay can end** with "request timed out, possibly due to connection lost", where a direct one waits and resumes.
+    It happened only with authentication on, and also at `9e4ca84`. The likely cause is the client's login for the new stream. That is within promise 7, and was not changed.
+
+**Not checked:** promise 3 and every latency; promise 8, since etcd was not run beside it; promise 9 beyond floods and costly commands; the full size (runs averaged 600 to 4,000 calls a second, on tens of megabytes);
+slow, full or corrupt disks and power cuts (the disks were in memory, so a kill lost nothing unsynced); packet loss; clocks; changes of membership, backups, `accept-risk` and `--trust-disk`; TLS and the JSON gateway;
+the Lock and Election services; compaction, and watches from "now". "Does not vote" is seen only through its consequences. Lease renewals and lock waits are judged by their effects, and are not counted as calls.
