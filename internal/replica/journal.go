@@ -78,7 +78,16 @@ func (r *Replica) queueRecord(record wal.Record, state wal.State) {
 // Without a leader none would, and one hang would be held against the disk for good.
 func (r *Replica) retimeDisk() {
 	const verySlow = time.Second
-	if j := &r.journal; j.written == j.synced && j.written != j.retiming && j.lastSync > verySlow && r.due(j.syncStarted+verySlow) {
+	j := &r.journal
+	if j.written != j.synced || j.lastSync <= verySlow {
+		return
+	}
+	rest := verySlow
+	if j.written == j.retiming {
+		// That sync may have met a hang too. A disk that is always slow must be free to vote for half the time.
+		rest = j.lastSync
+	}
+	if r.due(j.syncStarted + rest) {
 		r.queueRecord(wal.Record{}, j.state)
 		j.retiming = j.written
 	}

@@ -379,6 +379,23 @@ func TestAnElectionNeedsNoPatienceAfterDisksHaveHung(t *testing.T) {
 	within(t, c, 3*time.Second, "the election", func() bool { return c.Leader() != nil })
 }
 
+// Without a leader nothing is written, so only a sync that is made to be timed can show that a disk has recovered.
+// If that one meets a hang too, another must follow, or every election would allow for the hang.
+func TestADiskThatHangsWhileItIsRetimedIsRetimedAgain(t *testing.T) {
+	c := founded(t, Config{})
+	hung := followers(c)[0]
+	hung.HangDisk(3 * time.Second)
+	mustPut(t, c, c.Leader(), 1)
+	isolate(c, true, hung)
+	c.Run(3500 * ms)
+	hung.HangDisk(6 * time.Second)
+	c.Run(20 * time.Second)
+
+	if delay := hung.process.replica.Figures().DiskDelay; delay > time.Second {
+		t.Errorf("14 s after its hang, the disk is still said to take %v", delay)
+	}
+}
+
 func TestUniformlyDreadfulDisksStillElect(t *testing.T) {
 	c := newCluster(t, Config{Fsync: 2 * time.Second})
 	within(t, c, time.Minute, "the founding", c.Whole)
