@@ -47,7 +47,7 @@ another door may hold a copy.
 - One finding was the fuzzer's own: a single small record took 5 ms, which was one fault on a huge page. A server takes those ahead of time, so the fuzzer runs without huge pages.
 
 After the last of these fixes, five runs of five to eight minutes on 8 cores (277,000 inputs) found nothing. To look for near misses, three more
-ran with limits of 3 bytes and 4 ns a unit in place of 4 and 8, and found nothing in 147,000 inputs. The other twelve fuzz targets each ran for
+ran with limits of 3 bytes and 4 ns a unit in place of 4 and 8, and found nothing in 147,000 inputs. Nor did an hour at `4fec76f` (840,000 inputs). The other twelve fuzz targets each ran for
 ten minutes on 8 cores at 969a077, with no finding ([the counts](data/command-cost-fuzzing.txt)).
 
 ## Other wrong guesses

@@ -1,7 +1,7 @@
 # Hostile clients: what the defences achieve, and what they cost
 
 **Beside each of 22 attacks, a load of 20,000 commands a second kept its p99 within 17.3 ms, with no failed command, no election and no replica over its
-memory budget. The defences cost 4 to 7% more CPU. The p99 of `mixed` rose by 14% at first, where 10% was allowed, and by 9.9% [with later code](#again-with-the-new-failover-routing-and-admission).**
+memory budget. The defences cost 4 to 7% more CPU. The p99 of `mixed` rose by 14% at first, where 10% was allowed, and by 9.9% [with later code](#again-with-the-new-failover-routing-and-admission), on which one attack saw an unexplained election.**
 Unless said otherwise the figures are of `969a077`, and every run is in [data/hostile-clients.txt](data/hostile-clients.txt).
 
 ## The problem, and the parts of the answer
@@ -63,3 +63,7 @@ The same comparison, of `416e032` with `ba22cfa`. Every run was clean, with no c
 
 That is within 10%, but with no margin, and nothing was changed with the aim of getting there. `mixed` was slower in all three pairs, by 10, 4 and 7%,
 so some of the rise is real. etcd's client was not measured again.
+
+**One attack failed on the later code.** At `046fcae` the eighteen reproducers still held, and no bystander's p99 passed 17.3 ms, but the leader changed once during
+`anon-idle-calls`. A fault test shared the machine, and p99 with no attack was 8.7 ms against 3.5 before. A leader is now replaced after 10 ms of silence, so the
+cause may be that load or the attack. The run kept no logs, so it is not known. Five further runs of that attack alone had no election, which does not settle it.

@@ -353,3 +353,7 @@ Neither is put right. Five other checks were weaker, and are restored; the syste
 
 **Submitting a large write again (`etcdapi/resubmit.go`) cannot apply it twice, as far as reading shows.** It follows only a refusal with a time to stay away. A replica gives that before it takes the call, and a relay
 turns any refusal into an unknown outcome once an earlier copy may have run. Planted and caught: submitting again after an unknown outcome. The audit's floods include such writes, directly and through a relay, and none was applied twice.
+
+**The restorations in `dfdae1f` and `ecb7cb6` were reviewed in turn,** with planted bugs. They eased nothing, and the review asked for three things.
+The frozen heir's test no longer bounded the share of late requests, so `TestAnHeirThatFreezesDelaysUnderOneRequestInAHundred` does. The flood of 400 renewals
+passed without the cap that it tests, so one of 600 runs too. The delay that draws no verdict is about 2.4 ms and not 2, which is [still open](who-leads.md#what-is-still-wrong).

@@ -83,6 +83,8 @@ During `peak` the machine's cores waited 432 s for the host's, so its stalls say
 
 ## What is still wrong
 
+- **A very mild delay is no longer left behind, which breaks promise 3.** The rule that compared a link with its own past was deleted. With 1 to 1.1 ms each way on the links of
+  the leader and a follower, the simulator's p99 stays at 6.6 to 6.9 ms against a healthy 2.7. That passed at `9e4ca84`, and 1.2 ms still does. So that rule did have its scenario.
 - `TestNoisyVMs` is still skipped. With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
 - Nothing measures a link's capacity, so `TestLinksThatAreAllNarrow` and `TestABacklogDoesNotFloodTheLeadersLink` are skipped too.
 - Noise is learnt from pauses already seen, so its onset can draw one false verdict. In one short local run of `busy-host` p99 was 24.6 ms against 21.0 at `969a077`,

@@ -146,7 +146,7 @@ func TestAProcessorThatSimplyRunsSlowlyIsFound(t *testing.T) {
 	requireRecovery(t, c, healthy)
 }
 
-// The guarantees excuse a round trip that grows by less than 2 ms, and no more than that.
+// A round trip that grows by 2.5 ms is just enough for a verdict. One that grows by 2.2 ms is not.
 func TestADelayJustBeyondTheMarginIsLeftBehind(t *testing.T) {
 	c, healthy := warm(t, busy())
 	for _, m := range seats(c)[:2] {

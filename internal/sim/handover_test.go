@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +27,40 @@ func TestTheLeaderMovesAtTheFirstAttempt(t *testing.T) {
 		}
 	}
 	c.Finish()
+}
+
+// One run has too few requests for a p99, so this takes it over twenty.
+func TestAnHeirThatFreezesDelaysUnderOneRequestInAHundred(t *testing.T) {
+	var late, all atomic.Int64
+	t.Cleanup(func() { // after the subtests, which run in parallel
+		if late.Load()*100 > all.Load() {
+			t.Errorf("%d of %d requests took over 100 ms", late.Load(), all.Load())
+		}
+	})
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			cfg := busy()
+			cfg.Seed = seed + 1
+			c, _ := warm(t, cfg)
+			heir := followers(c)[0]
+			heir.Pause(3 * time.Second)
+			if err := moveLeader(c, heir); err != nil {
+				t.Fatal(err)
+			}
+			first := len(c.clients.requests)
+			c.Run(time.Second)
+			for _, r := range c.clients.requests[first:] {
+				end := c.now
+				if r.done && r.op.Outcome == history.OK {
+					end = r.op.Done
+				}
+				if end-r.op.Sent > 100*ms {
+					late.Add(1)
+				}
+				all.Add(1)
+			}
+		})
+	}
 }
 
 func TestAnHeirThatFreezesCostsOneShortPause(t *testing.T) {

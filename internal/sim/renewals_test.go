@@ -65,6 +65,7 @@ func TestAFloodOfRenewalsPutsOffExpiryOnlySoLong(t *testing.T) {
 		hinder   func(*Cluster)
 	}{
 		"more than get through": {400, delayForwarding},
+		"far more":              {600, delayForwarding},
 		"none gets through":     {1, func(c *Cluster) { c.tamper = func(m *wire.Message) { m.Forward = nil } }},
 	} {
 		t.Run(name, func(t *testing.T) {
