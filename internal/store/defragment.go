@@ -153,10 +153,13 @@ func (s *Store) drainPage(budget int) (cost int) {
 // freeStale frees slots that have been moved. After the last, their pages are empty or in use again.
 func (s *Store) freeStale(budget int) (cost int) {
 	d, a := &s.defrag, &s.arena
+	freedBefore := a.freed
 	for ; len(d.stale) > 0 && cost < budget; cost++ {
 		a.free(d.stale[len(d.stale)-1])
 		d.stale = d.stale[:len(d.stale)-1]
 	}
+	// What a pass frees is no reason for another, or two sparse pages could trade their contents for ever.
+	d.freedThen += a.freed - freedBefore
 	for len(d.stale) == 0 && len(d.drained) > 0 && cost < budget {
 		a.endDrain(d.drained[len(d.drained)-1])
 		d.drained = d.drained[:len(d.drained)-1]
