@@ -66,6 +66,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	}
 	s.dropDeletions()
 	s.partial, s.readings, s.sessions.exports, s.ending = true, nil, nil, nil
+	s.Release() // A sweep passes over what Tidy has not reached, so nothing may hold Tidy back.
 	s.epoch++
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})

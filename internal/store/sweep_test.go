@@ -112,6 +112,28 @@ func testConvergence(t *testing.T, churn func(failer, *Store, int), history int6
 	sameHistory(t, to, from)
 }
 
+// Watchers are not served during an import, so nobody would release their hold.
+func TestAWatchersHoldDoesNotKeepDeletedKeysThroughAnImport(t *testing.T) {
+	const keys = 1000
+	from, to := newStore(t), newStore(t)
+	fill(from, keys, 1)
+	at := transfer(t, from, to, nil, 0)
+	if !to.Hold(to.PositionOf(to.Revision())) {
+		t.Fatal("the hold was refused")
+	}
+	setLimits(from, 1, 0)
+	must[proto.Message](t, from, &pb.DeleteRangeRequest{Key: keyName(1), RangeEnd: keyName(keys)})
+	must[proto.Message](t, from, putOf(keyName(0), 1))
+	for from.Compacted() < from.Revision() {
+		apply(from, nil)
+	}
+	tidy(from)
+	transfer(t, from, to, at, 0)
+	if to.Hash() != from.Hash() {
+		t.Errorf("the states differ")
+	}
+}
+
 func TestTheEndOfAnImportIsSliced(t *testing.T) {
 	const keys, budget = 50_000, 500
 	from, to := newStore(t), newStore(t)
