@@ -56,6 +56,10 @@ func (r *Replica) stepDonor() {
 	}
 	size := piece.SizeVT()
 	r.background.Spend(background.CatchUp, size/(len(d.gifts)+1)) // each receiver has to outrun the writes
+	if g.state {
+		// A chunk is short while a range's markers are being written, and the receiver's queue is of chunks.
+		size = max(size, r.limits.BatchBytes/2)
+	}
 	if g.pieces, g.room = g.pieces+1, g.room-size; piece.End == wire.Piece_END_NONE && g.room <= 0 {
 		piece.End = wire.Piece_END_WINDOW
 	}
