@@ -137,3 +137,24 @@ func TestMovingChangesNoResult(t *testing.T) {
 	w.compare()
 	audit(t, w.limited)
 }
+
+// With little slack, no arrangement of the pages is dense enough, and Tidy must still come to an end.
+func TestPassesDoNotCauseEachOther(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newTwins(t, MemoryLimits{ArenaBytes: 1, SlackBytes: 16 << 10})
+		random := rand.New(rand.NewPCG(seed, 1))
+		for i := range 1500 {
+			key := fmt.Appendf(nil, "%04d", random.IntN(300))
+			if random.IntN(3) == 0 {
+				w.write(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: key})
+			} else {
+				w.write(api.Op_OP_PUT, &pb.PutRequest{Key: key, Value: make([]byte, random.IntN(600))})
+			}
+			for calls := 0; w.limited.Tidy(1); calls++ { // so that each pass ends with its call
+				if calls == 100_000 {
+					t.Fatalf("seed %d: after write %d, Tidy never ends", seed, i)
+				}
+			}
+		}
+	}
+}
