@@ -32,6 +32,20 @@ but a leader elected by former members would then never stop. Any campaign is vo
 
 Both are in changes of membership, which the spin model leaves out. That gap has now hidden three bugs.
 
+## Fresh seeds
+
+Each batch is up to 100,000 new seeds of each kind of `TestSeeds`, and none was run twice. **A clean batch shows little:** the ranges passed 100,000 seeds
+at `046fcae`, and failed five of the next 100,000 on the same store. A seed replays only on its commit.
+
+| Commit | Failures | Cause |
+|---|--:|---|
+| `416e032` | 3 | The roster, above; two copies of the state that never ended. |
+| `b4a47f0` | 1 | A replica that made no progress. |
+| `046fcae` | 1 | A disk hung during the one sync that was to show its recovery, so each campaign waited 18 s. It is now timed again. |
+| `30f18ab` | 2 | A watcher's hold on the history outlived the start of an import, and kept deleted keys from the sweep. The hash caught it, and the copy started again from nothing. |
+| | 2 | While a range's markers were being written, chunks were short, and too many fitted a window. |
+| | 1 | What a pass of the defragmenter freed began the next, for ever, and a restart hung. |
+
 ## Renewals, and copies of a write
 
 With writes filling a replica and no disk syncing, 27,907 of 40,000 renewals were refused, and the inbox took none at all. Renewals now have their own limit in both,
