@@ -45,6 +45,7 @@ at `046fcae`, and failed five of the next 100,000 on the same store. A seed repl
 | `30f18ab` | 2 | A watcher's hold on the history outlived the start of an import, and kept deleted keys from the sweep. The hash caught it, and the copy started again from nothing. |
 | | 2 | While a range's markers were being written, chunks were short, and too many fitted a window. |
 | | 1 | What a pass of the defragmenter freed began the next, for ever, and a restart hung. |
+| `d74b956` | 0 | All four kinds passed: 400,000 runs. |
 
 ## Renewals, and copies of a write
 

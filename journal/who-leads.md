@@ -3,7 +3,8 @@
 **A follower wants another leader when this one has been silent for longer than the machines' own pauses explain, or has a verdict that rests on
 evidence which load cannot produce. One budget bounds the changes.** This replaces the rules that excused a leader under load. In the simulator a
 fault at peak is got over within 300 ms with no failed command, where [the old policy](simulated-load.md) took up to 5.4 s, or kept the leader and
-failed 17,860 commands. [docs/slowness.md](../docs/slowness.md) has the design. It is not finished: see [what is still wrong](#what-is-still-wrong).
+failed 17,860 commands. [docs/slowness.md](../docs/slowness.md) has the design. **It is not finished, and with two slow replicas or a busy host, real runs are
+worse than before:** see [real replicas](#on-real-replicas) and [what is still wrong](#what-is-still-wrong).
 
 ## The problem
 
@@ -70,7 +71,19 @@ These are single exploratory runs of the referee at `cbe6010`, before the last t
 | `busy-host` | | 18,600, against 7,400 before |
 | `two-slow` | never, 1,900, 10,350 | 1,900 |
 
-During `peak` the machine's cores waited 432 s for the host's, so its stalls say little. `two-slow` was a real regression, with the two causes below.
+During `peak` the machine's cores waited 432 s for the host's, so its stalls say little. `two-slow` was a real regression. Two causes are under the wrong guesses, but they were not all.
+
+After those fixes, `9e4ca84` and `046fcae` ran once each, in turn ([raw](data/who-leads-referee.txt)). Times are in ms, and each cell is before, then after.
+
+| Workload | Healthy p99 | Whole p99 | Recoveries | Failed commands | Wait for the host's cores, s |
+|---|---|---|---|---|---|
+| `peak` | 9.3; 6.8 | no figure; 75 | 5,600, 8,700, 9,050; 8,950, 8,200, 5,300 | 193,609; **0** | 108; 12 |
+| `slow-leader` | 8.3; 8.0 | 8.7; 8.4 | 0, 100, 50; 0, 50, 100 | 0; 0 | 2; 9 |
+| `busy-host` | 25; 30 | 29; **40** | 50, 150, 150; 200, 150, 0 | 0; 0 | 111; 123 |
+| `two-slow` | 26; 8.8 | 20; **34** | 0, 150, 100; **never, 10,550, 5,200** | 0; 0 | 505; 176 |
+
+The new code has single seconds with a p99 of 60 to 130 ms, long after a fault began and once with none. The old code had none in `two-slow` on a noisier host,
+so they are not the host's. Their cause is not known, and the simulator does not show them. They are also why `peak` still misses 5 s.
 
 ## Wrong guesses
 
@@ -83,6 +96,7 @@ During `peak` the machine's cores waited 432 s for the host's, so its stalls say
 
 ## What is still wrong
 
+- **The late seconds above break promise 3 in `two-slow`, which the old code kept.**
 - **A very mild delay is no longer left behind, which breaks promise 3.** The rule that compared a link with its own past was deleted. With 1 to 1.1 ms each way on the links of
   the leader and a follower, the simulator's p99 stays at 6.6 to 6.9 ms against a healthy 2.7. That passed at `9e4ca84`, and 1.2 ms still does. So that rule did have its scenario.
 - `TestNoisyVMs` is still skipped. With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
