@@ -23,7 +23,7 @@ func TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity(t *testing.T) {
 		"stopped far below that quota":     {quota(2, 1), quota(2, 0.5), ms, 60 * ms, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(machine{reply: ms, disk: ms, capacity: c.peers})
+			w := newWorld(machine{reply: ms, disk: 4 * ms, capacity: c.peers}) // so that 2 ms more is harmless
 			w.machines[4].capacity = c.late
 			w.run(10 * ms)
 			w.machines[4].reply = c.reply

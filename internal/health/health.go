@@ -132,6 +132,8 @@ type member struct {
 	worstPause           recentMax
 	pauses, disk, behind gauge
 	replies, cost        standingDelay
+	distance             distanceGauge
+	replyTail            tail
 	loss                 lossGauge
 	pauseTail, lagTail   tail
 	charge               Accusation // this observer's own
@@ -177,7 +179,9 @@ func (d *Detector) Probed(id uint64, now time.Duration) { d.member(id).probes.se
 
 // Echoed records id's answer to the probe sent at sentAt.
 func (d *Detector) Echoed(id uint64, sentAt, now time.Duration) {
-	d.member(id).probes.answered(sentAt, now)
+	m := d.member(id)
+	m.probes.answered(sentAt, now)
+	m.distance.answered(now - sentAt)
 }
 
 // Received records a message of any kind from id.
@@ -265,6 +269,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		longest: noise,
 	}
 	usualDisk := norm{now: d.UsualDisk(now)}
+	harmful := harmfulRise(d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) }), usualDisk.now)
 	usualLag := norm{
 		now:  d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
 		tail: max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
@@ -281,6 +286,8 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.pauseTail.observe(silence, elapsed)
 		reply := m.probes.delay(now)
 		m.replies.observe(reply, usualReply, queueMargin+2*usualReply+m.throttling, noise, elapsed, now)
+		m.replyTail.observe(reply, elapsed)
+		m.distance.observe(reply, usualReply, max(harmful, usualReply)+m.throttling, noise, elapsed, now)
 		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
 		m.slowerToReply = reply > 2*usualReply
 		if m.fresh(now) {
@@ -358,6 +365,8 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return charge(Network, reply)
 	case m.cost.tripped(now) && (m.slowerToReply || m.charge.Resource == Cores):
 		return charge(Cores, &m.cost.gauge)
+	case m.distance.tripped(now):
+		return charge(Network, &m.distance.gauge)
 	case m.disk.tripped(now):
 		return charge(Disk, &m.disk)
 	case m.behind.tripped(now):

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -146,13 +147,42 @@ func TestAProcessorThatSimplyRunsSlowlyIsFound(t *testing.T) {
 	requireRecovery(t, c, healthy)
 }
 
-// A round trip that grows by 2.5 ms is just enough for a verdict. One that grows by 2.2 ms is not.
-func TestADelayJustBeyondTheMarginIsLeftBehind(t *testing.T) {
-	c, healthy := warm(t, busy())
-	for _, m := range seats(c)[:2] {
-		delayLinks(c, m, 1250*time.Microsecond)
+// The least of these delays just doubles p99, and only the greatest is enough for the rule on standing delay.
+func TestAMildDelayIsLeftBehind(t *testing.T) {
+	for _, micros := range []time.Duration{750, 1000, 1100, 1250} {
+		for slow := 1; slow <= 2; slow++ {
+			delay := micros * time.Microsecond
+			t.Run(fmt.Sprint(delay, " on ", slow), func(t *testing.T) {
+				c, healthy := warm(t, busy())
+				for _, m := range seats(c)[:slow] {
+					delayLinks(c, m, delay)
+				}
+				requireRecovery(t, c, healthy)
+				c.Run(30 * time.Second)
+				if p99 := c.Measure(time.Second); p99 > 2*healthy || c.Elections() > 3 {
+					t.Errorf("much later p99 is %v, after %d changes of leader", p99, c.Elections()-1)
+				}
+			})
+		}
 	}
-	requireRecovery(t, c, healthy)
+}
+
+func TestAReplicaThatHasAlwaysBeenFurtherAwayCostsAtMostOneChange(t *testing.T) {
+	for _, delay := range []time.Duration{ms, 3 * ms, 30 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, busy())
+			distant := c.Machines[0] // which would found the cluster
+			delayLinks(c, distant, delay)
+			c.Run(20 * time.Second)
+			if c.Elections() > 2 || c.Put(distant, 1) == 0 {
+				t.Errorf("%d changes of leader, or it takes no write%s", c.Elections()-1, c.describe())
+			}
+			if delay == ms && verdicts(c) > 0 {
+				t.Errorf("%d verdicts", verdicts(c))
+			}
+		})
+	}
 }
 
 // Without the leader, an election would have to wait for one of the slow disks.
