@@ -32,7 +32,7 @@ var layers = []string{
 	"store wal checkpoint",
 	"members auth detour lineage",
 	"service wire disk queue poll pace admission background",
-	"routing api latency chart version invariant share",
+	"routing api latency chart version invariant share uplink",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
@@ -45,7 +45,7 @@ var onlyImports = map[string]string{
 }
 
 // pure are the packages that the simulator must be able to replay.
-var pure = []string{"routing", "replica", "health", "failover", "store", "watch", "latency", "auth", "detour", "lineage", "pace", "admission", "background"}
+var pure = []string{"routing", "replica", "health", "failover", "store", "watch", "latency", "auth", "detour", "lineage", "pace", "admission", "background", "uplink"}
 
 // group names the entry in layers that a folder belongs to.
 func group(dir string) string {

@@ -3,6 +3,8 @@ package health
 import (
 	"slices"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/uplink"
 )
 
 // Delay cannot tell a busy replica from a slow one, and the leader is always the busiest. So each
@@ -28,12 +30,13 @@ type Processor struct {
 	Used float64
 }
 
-// Capacity is what a replica says of its own processors.
+// Capacity is what a replica says of its own processors and link.
 type Capacity struct {
 	Processor
 	// Cost is the time that it takes to apply one command. Every replica applies the same ones, so
 	// this compares directly, and shows a processor that is slow although the kernel sees nothing.
 	Cost time.Duration
+	Link uplink.Figures
 }
 
 // throttling is the delay that a replica's quota explains, if the others have no more. It is never

@@ -33,10 +33,12 @@ const (
 	Behind
 	Cores // the processor is not stopped, but slow
 	Silent
+	Narrowed // the link has lost much of its capacity
+	resources
 )
 
 func (r Resource) String() string {
-	names := [...]string{"", "disk", "cpu", "network", "behind", "cpu", "silent"}
+	names := [...]string{"", "disk", "cpu", "network", "behind", "cpu", "silent", "network"}
 	if int(r) >= len(names) {
 		return "unknown"
 	}
@@ -68,6 +70,8 @@ func (a Accusation) Evidence() string {
 		what = "applies entries late by"
 	case Cores:
 		return fmt.Sprintf("applies a command in %v against %v on its peers", a.Delay, a.Usual)
+	case Narrowed:
+		return fmt.Sprintf("its link is full at %s, having carried %s", rateText(a.Delay), rateText(a.Usual))
 	case Silent:
 		what = "no reply for"
 	}
@@ -77,7 +81,7 @@ func (a Accusation) Evidence() string {
 // Gross reports whether the fault is far beyond any that load could cause.
 func (a Accusation) Gross() bool {
 	const grossLoss = 50_000 // 5%
-	return a.Resource == Silent || a.Resource == Disk && a.Delay >= diskRule.acute || a.Loss >= grossLoss
+	return a.Resource == Silent || a.Resource == Narrowed || a.Resource == Disk && a.Delay >= diskRule.acute || a.Loss >= grossLoss
 }
 
 // Testimony is what a replica says of itself and of the others.
@@ -133,6 +137,7 @@ type member struct {
 	pauses, disk, behind gauge
 	replies, cost        standingDelay
 	distance             distanceGauge
+	narrowing            gauge
 	replyTail            tail
 	loss                 lossGauge
 	pauseTail, lagTail   tail
@@ -289,6 +294,9 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.replyTail.observe(reply, elapsed)
 		m.distance.observe(reply, usualReply, max(harmful, usualReply)+m.throttling, noise, elapsed, now)
 		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
+		if link := m.testimony.Link; narrowed(link) && reply > queueMargin+2*usualReply && m.fresh(now) {
+			m.narrowing = gauge{until: now + accusationHold, delay: timeAMegabyte(link.Full), usual: timeAMegabyte(link.Recent)}
+		}
 		m.slowerToReply = reply > 2*usualReply
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
@@ -359,6 +367,8 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return charge(Silent, reply)
 	case reply.tripped(now) && m.testimony.LoopDelay > max(pauseRule.margin+2*usualTail, reply.delay/8):
 		return charge(CPU, reply)
+	case m.narrowing.tripped(now):
+		return charge(Narrowed, &m.narrowing)
 	case m.loss.tripped(now):
 		return Accusation{Member: m.id, Resource: Network, Loss: uint32(1e6 * m.loss.share), UsualLoss: uint32(1e6 * m.loss.usual)}
 	case reply.tripped(now):
@@ -431,12 +441,12 @@ func (d *Detector) Convicts() (ids []uint64) {
 // majorityCharge returns what a majority holds against m, in the words of the first accuser
 // to name the resource that most do.
 func (d *Detector) majorityCharge(m *member, now time.Duration) (charge Accusation) {
-	var named [Silent + 1]int
-	var first [Silent + 1]Accusation
+	var named [resources]int
+	var first [resources]Accusation
 	accusers := 0
 	for _, witness := range d.members {
 		i := slices.IndexFunc(witness.testimony.Accusations, func(a Accusation) bool { return a.Member == m.id })
-		if i < 0 || !witness.fresh(now) || witness.testimony.Accusations[i].Resource > Silent {
+		if i < 0 || !witness.fresh(now) || witness.testimony.Accusations[i].Resource >= resources {
 			continue
 		}
 		a := witness.testimony.Accusations[i]

@@ -53,7 +53,7 @@ func (s *sentence) update(charge Accusation, upheld bool, now time.Duration) {
 		}
 	}
 	// A stopped processor looks like a slow network until the replica wakes and says otherwise.
-	explained := s.Resource == Network && charge.Resource == CPU
+	explained := s.Resource == Network && (charge.Resource == CPU || charge.Resource == Narrowed)
 	if s.Resource == None || s.Resource == charge.Resource || explained || now-s.namedAt >= renameAfter {
 		s.Accusation, s.namedAt = charge, now
 	}

@@ -190,7 +190,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs,
 		Roster: n.cluster.roster, ListenFirst: listenTime, Limits: n.cfg.Budget.Limits,
-		Processor: processor.Latest, Stopwatch: n.now,
+		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())

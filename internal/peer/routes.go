@@ -57,6 +57,7 @@ func (t *Transport) SetPeers(addresses map[uint64]string, roster *wire.Roster) {
 func (t *Transport) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	wg.Go(func() { t.uplink.run(ctx) })
 	open := map[*route]context.CancelFunc{}
 	for {
 		for r, end := range open {

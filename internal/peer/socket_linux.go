@@ -2,6 +2,7 @@ package peer
 
 import (
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,4 +43,33 @@ func readCounts(conn syscall.RawConn) (counts socketCounts, ok bool) {
 		}
 	})
 	return counts, ok
+}
+
+func readProgress(conn syscall.RawConn) (progress socketProgress, ok bool) {
+	_ = conn.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		unsent := uint64(info.Notsent_bytes)
+		progress = socketProgress{
+			written: info.Bytes_sent - info.Bytes_retrans + unsent,
+			acked:   info.Bytes_acked,
+			queued:  unsent + inDeviceQueue(fd),
+		}
+		ok = true
+	})
+	return progress, ok
+}
+
+// inDeviceQueue is the memory of the packets that TCP has passed on, and the network device has not yet sent.
+func inDeviceQueue(fd uintptr) uint64 {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memory))
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return 0
+	}
+	return uint64(memory[unix.SK_MEMINFO_WMEM_ALLOC])
 }

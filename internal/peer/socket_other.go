@@ -7,3 +7,5 @@ import "syscall"
 func TuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
 func readCounts(syscall.RawConn) (counts socketCounts, ok bool) { return counts, false }
+
+func readProgress(syscall.RawConn) (socketProgress, bool) { return socketProgress{}, false }

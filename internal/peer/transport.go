@@ -54,6 +54,7 @@ type Transport struct {
 	cfg     Config
 	peers   atomic.Pointer[peers]
 	changed chan struct{} // Run has routes to start or end
+	uplink  *uplinkWatch
 
 	mu           sync.Mutex
 	clientURLs   map[uint64][]string
@@ -63,6 +64,7 @@ type Transport struct {
 // New returns a transport, which does nothing until Run.
 func New(cfg Config) *Transport {
 	t := &Transport{cfg: cfg, changed: make(chan struct{}, 1), clientURLs: map[uint64][]string{cfg.ID: cfg.ClientURLs}}
+	t.uplink = newUplinkWatch()
 	t.peers.Store(new(peers))
 	t.SetPeers(cfg.Peers, nil)
 	return t
@@ -139,6 +141,9 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 	raw, err := socket.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return err
+	}
+	if lane != wire.Control {
+		defer t.uplink.watch(raw, lane)()
 	}
 	counter := packetCounter{total: &to.packets[lane], socket: raw}
 	var messages []*wire.Message

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/uplink"
 	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/watch"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -36,6 +37,8 @@ type Config struct {
 
 	// Processor, if not nil, returns the latest that the system has said. It must not block.
 	Processor func() health.Processor
+	// Uplink, if not nil, returns the latest look at the connections to peers. It must not block.
+	Uplink func() uplink.Sample
 	// Stopwatch, if not nil, reads a clock that also runs during a Step. It is used only to time
 	// the replica's own work, for its peers to compare with theirs.
 	Stopwatch func() time.Duration

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/latency"
+	"github.com/quarrystone/steadyhand/internal/uplink"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -63,6 +64,7 @@ type gossip struct {
 	assessedAt   time.Duration
 	newTestimony bool
 	meter        health.Meter
+	uplink       uplink.Meter
 	capacity     health.Capacity // as last assessed
 
 	hashes   []stateHash
@@ -105,7 +107,8 @@ func (r *Replica) report() *wire.Report {
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Interval: int64(r.gossip.interval), Spreading: r.spreading(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used),
-		Cost:    int64(capacity.Cost),
+		Cost:       int64(capacity.Cost),
+		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait),
 	}
 	if r.fenced(r.term) {
@@ -198,6 +201,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		Capacity: health.Capacity{
 			Processor: health.Processor{Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000},
 			Cost:      time.Duration(report.Cost),
+			Link:      uplink.Figures{Recent: report.LinkRecent, Best: report.LinkBest, Limit: report.LinkLimit, Full: report.LinkFull},
 		},
 	}
 	for _, a := range report.Accusations {
@@ -239,7 +243,11 @@ func (r *Replica) assessHealth() {
 		return
 	}
 	g.assessedAt, g.newTestimony = r.now, false
-	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost()}
+	g.uplink.Observe(r.cfg.Uplink())
+	link := g.uplink.Figures()
+	// Probes wait behind the data that fills the link.
+	g.urgent = g.urgent || link.Full > 0 && link != g.capacity.Link
+	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(), Link: link}
 	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
 	accusations, changed := r.health.Update(own, r.now)
 	g.urgent = g.urgent || accusations || len(changed) > 0

@@ -91,6 +91,10 @@ func (r *Replica) judgeLeader() failover.Reason {
 		Slow: r.health.Accused(r.leader), Gross: r.health.Verdict(r.leader).Gross(),
 	}
 	evidence.SlowFor, _ = r.health.Spell(r.leader, r.now)
+	if r.health.AtSharedLimit(r.leader) {
+		// The verdict still moves clients off its link, but the next leader's would be as full.
+		evidence.Slow = false
+	}
 	if r.role != raft.StateLeader && !r.health.SyncsPromptly(r.cfg.ID, r.now) {
 		// An election that needs this replica's vote would wait for its disk, and that for longer than most pauses.
 		evidence.Noise = max(evidence.Noise, r.diskDelay())

@@ -26,6 +26,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/uplink"
 	"github.com/quarrystone/steadyhand/internal/watch"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -86,6 +87,9 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	}
 	if cfg.Processor == nil {
 		cfg.Processor = func() health.Processor { return health.Processor{} }
+	}
+	if cfg.Uplink == nil {
+		cfg.Uplink = func() uplink.Sample { return uplink.Sample{} }
 	}
 	if cfg.Stopwatch == nil {
 		cfg.Stopwatch = func() time.Duration { return 0 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/health"
+	"github.com/quarrystone/steadyhand/internal/uplink"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // usageEvery is how often a process looks at what it has used, as a server reads its cgroup.
@@ -17,6 +19,9 @@ type gauges struct {
 
 	usage               health.Processor
 	usageAt, usedBefore time.Duration
+
+	uplink   uplink.Sample
+	uplinkAt time.Duration
 }
 
 // Usage is as of the last full period of usageEvery. It is zero without Hardware.
@@ -29,6 +34,25 @@ func (p *process) Usage() health.Processor {
 	p.usage = health.Processor{Limit: p.Cores.Quota, Used: float64(used-p.usedBefore) / float64(span)}
 	p.usageAt, p.usedBefore = p.c.now, used
 	return p.usage
+}
+
+// Uplink is what the kernel would say of the connections to peers. It is zero without Hardware.
+func (p *process) Uplink() uplink.Sample {
+	if p.threads == nil || p.clock()-p.uplink.At < uplink.SampleEvery {
+		return p.uplink
+	}
+	before := p.uplinkAt
+	p.uplinkAt = p.c.now
+	p.uplink = uplink.Sample{At: p.clock(), Peers: len(p.threads.peers) - 1}
+	for _, lanes := range p.threads.peers {
+		for _, lane := range lanes {
+			p.uplink.Delivered += lane.conn.Delivered()
+		}
+		if lanes[wire.Log].conn.Holds(before) {
+			p.uplink.Waiting++
+		}
+	}
+	return p.uplink
 }
 
 // Elapsed is a stopwatch which, unlike the time given to Step, goes on while entries are applied.

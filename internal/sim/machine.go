@@ -103,7 +103,7 @@ func (m *Machine) Start() {
 	c.ledger.started(p, recovered)
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: c.cfg.TrustDisk,
-		Processor: p.Usage, Stopwatch: p.Elapsed,
+		Processor: p.Usage, Uplink: p.Uplink, Stopwatch: p.Elapsed,
 		WatchProgressEvery: 300 * time.Millisecond,
 		Rand:               rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())

@@ -926,6 +926,10 @@ type Report struct {
 	CpuLimit      uint32  `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
 	CpuUsed       uint32  `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
 	Cost          int64   `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
+	LinkRecent    int64   `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these four are its uplink.Figures
+	LinkBest      int64   `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
+	LinkLimit     int64   `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
+	LinkFull      int64   `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
 	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"` // how long the oldest renewal at its door has waited
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
@@ -1173,6 +1177,34 @@ func (x *Report) GetCpuUsed() uint32 {
 func (x *Report) GetCost() int64 {
 	if x != nil {
 		return x.Cost
+	}
+	return 0
+}
+
+func (x *Report) GetLinkRecent() int64 {
+	if x != nil {
+		return x.LinkRecent
+	}
+	return 0
+}
+
+func (x *Report) GetLinkBest() int64 {
+	if x != nil {
+		return x.LinkBest
+	}
+	return 0
+}
+
+func (x *Report) GetLinkLimit() int64 {
+	if x != nil {
+		return x.LinkLimit
+	}
+	return 0
+}
+
+func (x *Report) GetLinkFull() int64 {
+	if x != nil {
+		return x.LinkFull
 	}
 	return 0
 }
@@ -1658,7 +1690,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa9\t\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa3\n" +
+	"\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1694,7 +1727,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\binterval\x18? \x01(\x03R\binterval\x12\x1b\n" +
 	"\tcpu_limit\x18@ \x01(\rR\bcpuLimit\x12\x19\n" +
 	"\bcpu_used\x18A \x01(\rR\acpuUsed\x12\x12\n" +
-	"\x04cost\x18C \x01(\x03R\x04cost\x12!\n" +
+	"\x04cost\x18C \x01(\x03R\x04cost\x12\x1f\n" +
+	"\vlink_recent\x18Z \x01(\x03R\n" +
+	"linkRecent\x12\x1b\n" +
+	"\tlink_best\x18[ \x01(\x03R\blinkBest\x12\x1d\n" +
+	"\n" +
+	"link_limit\x18\\ \x01(\x03R\tlinkLimit\x12\x1b\n" +
+	"\tlink_full\x18] \x01(\x03R\blinkFull\x12!\n" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +

@@ -777,6 +777,34 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkFull != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkFull))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.LinkLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkLimit))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.LinkBest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkBest))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.LinkRecent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkRecent))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RenewalWait != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalWait))
 		i--
@@ -1791,6 +1819,18 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.RenewalWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalWait))
+	}
+	if m.LinkRecent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkRecent))
+	}
+	if m.LinkBest != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkBest))
+	}
+	if m.LinkLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkLimit))
+	}
+	if m.LinkFull != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkFull))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4592,6 +4632,82 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RenewalWait |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkRecent", wireType)
+			}
+			m.LinkRecent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkRecent |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkBest", wireType)
+			}
+			m.LinkBest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkBest |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkLimit", wireType)
+			}
+			m.LinkLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkFull", wireType)
+			}
+			m.LinkFull = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkFull |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

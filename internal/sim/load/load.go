@@ -98,25 +98,24 @@ func New(c *sim.Cluster, cfg Config, scale int, seed uint64) (*Load, error) {
 	return l, l.prepare()
 }
 
-// prepare writes every key and grants every lease, with no more bytes a second than the load will write.
+// prepare writes every key and grants every lease, slowly enough to look like no burst.
 func (l *Load) prepare() error {
 	c, failed := l.cluster, 0
-	send := func(op api.Op, body []byte, share float64) {
+	send := func(op api.Op, body []byte) {
 		l.submit(op, body, func(a *service.Answer) {
 			if a == nil || a.Err != nil {
 				failed++
 			}
 		})
-		c.Run(l.gap(l.cfg.Rate * share))
+		c.Run(l.gap(l.cfg.Rate / 2))
 	}
 	if l.cfg.Reads > 0 {
 		for _, put := range l.puts {
-			send(api.Op_OP_PUT, put, 1-l.cfg.Reads-l.cfg.Renewals)
+			send(api.Op_OP_PUT, put)
 		}
 	}
 	for i := range int64(l.cfg.Rate * l.cfg.Renewals * l.cfg.LeaseTTL.Seconds() / 3 / float64(l.scale)) {
-		grant := &pb.LeaseGrantRequest{ID: i + 1, TTL: int64(l.cfg.LeaseTTL.Seconds())}
-		send(api.Op_OP_LEASE_GRANT, encode(grant), max(l.cfg.Renewals, 0.5))
+		send(api.Op_OP_LEASE_GRANT, encode(&pb.LeaseGrantRequest{ID: i + 1, TTL: int64(l.cfg.LeaseTTL.Seconds())}))
 		l.leases = append(l.leases, lease{renewal: encode(&pb.LeaseKeepAliveRequest{ID: i + 1})})
 	}
 	l.Drain()

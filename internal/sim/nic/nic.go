@@ -121,16 +121,18 @@ type Conn struct {
 	lastArrival       time.Duration
 
 	sent, lost uint64
+	delivered  uint64 // bytes that takeAcknowledgements has seen
 }
 
 type message struct {
 	size, bytes int // in all, and left to send
+	written     time.Duration
 	deliver     func()
 }
 
 type flight struct {
-	bytes         int
-	leaves, acked time.Duration
+	bytes                  int
+	written, leaves, acked time.Duration
 }
 
 // Connect returns a connection from one card to another.
@@ -145,13 +147,35 @@ func (c *Conn) Packets() (sent, lost uint64) { return c.sent, c.lost }
 // Unsent is the bytes that wait for the window or the card.
 func (c *Conn) Unsent() int { return c.unsentBytes }
 
+// Delivered counts the bytes that have been acknowledged.
+func (c *Conn) Delivered() uint64 {
+	bytes := c.delivered
+	for _, f := range c.flights {
+		if f.acked > c.net.Clock.Now() {
+			break
+		}
+		bytes += uint64(f.bytes)
+	}
+	return bytes
+}
+
+// Holds reports whether anything that was sent before a time has yet to leave the card.
+func (c *Conn) Holds(before time.Duration) bool {
+	for _, f := range c.flights {
+		if f.leaves > c.net.Clock.Now() {
+			return f.written < before
+		}
+	}
+	return len(c.unsent) > 0 && c.unsent[0].written < before
+}
+
 // Send has deliver called when the message has arrived, unless the buffer is full.
 func (c *Conn) Send(bytes int, deliver func()) {
 	if c.options.BufferBytes > 0 && c.unsentBytes >= c.options.BufferBytes {
 		return
 	}
 	bytes = max(bytes, 1)
-	c.unsent = append(c.unsent, message{bytes, bytes, deliver})
+	c.unsent = append(c.unsent, message{bytes, bytes, c.net.Clock.Now(), deliver})
 	c.unsentBytes += bytes
 	if c.losses == 1 && c.window > packetBytes {
 		// This message's acknowledgement will show that the one before it is missing.
@@ -195,6 +219,7 @@ func (c *Conn) takeAcknowledgements(now time.Duration) {
 		bytes := c.flights[0].bytes
 		c.flights = c.flights[1:]
 		c.flightBytes -= bytes
+		c.delivered += uint64(bytes)
 		if c.window >= c.threshold {
 			bytes = 1 + bytes*packetBytes/c.window
 		}
@@ -231,7 +256,7 @@ func (c *Conn) sendSegment(now time.Duration) {
 	}
 	arrives := leaves + n.Latency + time.Duration(n.Rand.ExpFloat64()*float64(n.Jitter))
 	c.lastArrival = max(c.lastArrival, arrives)
-	c.flights = append(c.flights, flight{bytes, leaves, c.lastArrival + n.Latency + n.Jitter})
+	c.flights = append(c.flights, flight{bytes, c.unsent[0].written, leaves, c.lastArrival + n.Latency + n.Jitter})
 	c.flightBytes += bytes
 	c.unsentBytes -= bytes
 	c.losses = 0

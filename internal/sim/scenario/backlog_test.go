@@ -46,7 +46,6 @@ func TestABacklogThatDrainsFailsNothing(t *testing.T) {
 // so the median shows how long that link's queue is.
 func TestABacklogDoesNotFloodTheLeadersLink(t *testing.T) {
 	t.Parallel()
-	knownToFail(t) // Each leader in turn is replaced for its full link, and the next gets the backlog again.
 	s := Scenario{Name: "narrow-links", Lasts: 5 * second, Machines: Quiet(), Load: Mixed(25_000)}
 	s.Machines.Card = nic.Card{BytesASecond: 60e6, QueueSegments: 100_000}
 	s.Load.Bursts = []load.Burst{{At: second, For: second, From: 3, To: 3}}
@@ -56,4 +55,15 @@ func TestABacklogDoesNotFloodTheLeadersLink(t *testing.T) {
 			t.Errorf("the median is %v", median)
 		}
 	})
+}
+
+// The second leader's link is as narrow as the first one's, but others have carried more.
+func TestTwoLeadersInTurnLoseTheirBandwidth(t *testing.T) {
+	t.Parallel()
+	s := Scenario{Name: "two-narrowed", Lasts: 8 * second, Machines: Quiet(), Load: Mixed(60_000)}
+	s.Faults = []Fault{
+		{At: 2 * second, For: 6 * second, Kind: Bandwidth, Amount: 500},
+		{At: 5 * second, For: 3 * second, Kind: Bandwidth, Amount: 500},
+	}
+	play(t, s, recovers(second))
 }

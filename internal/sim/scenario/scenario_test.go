@@ -172,6 +172,15 @@ func TestAFaultAtPeak(t *testing.T) {
 	} {
 		play(t, Peak(name, faults...), recovers(second))
 	}
+	// A real host pauses now and then, which must not delay the answer to a link that has plainly narrowed.
+	pausing := Peak("peak-bandwidth-pauses", Fault{Kind: Bandwidth, Amount: 400}, Fault{Target: Follower, Kind: Fsync, Amount: 100})
+	pausing.Machines.Pauses = Noise{4 * ms, 0.005}
+	play(t, pausing, func(t *testing.T, r *Result) {
+		recovers(second)(t, r)
+		if len(r.Changes) != 1 || r.Changes[0].At > r.Faults[0].At+75*ms {
+			t.Errorf("the changes of leader were %v", r.Changes)
+		}
+	})
 	play(t, Peak("peak-alone"), func(t *testing.T, r *Result) {
 		recovers(0)(t, r)
 		atMostUnprovoked(t, r, 0)
@@ -240,7 +249,6 @@ func TestLoadThatCreepsPastSaturation(t *testing.T) {
 // Every replica has the same narrow link, so no change of leader can help.
 func TestLinksThatAreAllNarrow(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	step := Scenario{Name: "narrow-step", Lasts: 5 * second, Machines: NoisyVMs(), Load: Writes(28_000)}
 	creep := Creep("narrow-creep", 0, 40_000)
 	creep.Machines.Card = step.Machines.Card

@@ -1,0 +1,46 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/uplink"
+)
+
+func TestAFullLinkIsExcusedOnlyIfAnotherWasAsNarrow(t *testing.T) {
+	full := uplink.Figures{Recent: 60e6, Best: 60e6, Full: 60e6, Limit: 60e6}
+	for name, c := range map[string]struct {
+		late, other uplink.Figures
+		shared      bool
+	}{
+		"no other has been full":    {full, uplink.Figures{Best: 55e6}, false},
+		"another was, at that rate": {full, uplink.Figures{Best: 55e6, Limit: 55e6}, true},
+		"at a lower rate":           {full, uplink.Figures{Best: 30e6, Limit: 30e6}, false},
+		"after it had done better":  {full, uplink.Figures{Best: 150e6, Limit: 60e6}, false},
+		"late, but far from full":   {uplink.Figures{Recent: 20e6, Best: 60e6}, full, false},
+		"nothing is known":          {},
+	} {
+		w := newWorld(fast)
+		w.machines[3].capacity.Link = c.other
+		w.machines[4].capacity.Link = c.late
+		w.machines[4].reply = 30 * ms
+		w.run(time.Second)
+		if d := w.detectors[0]; !d.Slow(4) || d.Verdict(4).Gross() || d.AtSharedLimit(4) != c.shared {
+			t.Errorf("%s: shared is %v, with the verdict %q", name, d.AtSharedLimit(4), d.Verdict(4).Evidence())
+		}
+	}
+}
+
+func TestALinkThatHasNarrowedIsGrosslySlow(t *testing.T) {
+	w := newWorld(fast)
+	w.machines[4].capacity.Link = uplink.Figures{Recent: 150e6, Best: 150e6, Full: 50e6, Limit: 50e6}
+	if w.run(time.Second); w.detectors[0].Slow(4) {
+		t.Error("it was convicted while its replies were prompt")
+	}
+	w.machines[4].reply = 30 * ms
+	w.run(20 * ms)
+	const want = "its link is full at 400 Mbit/s, having carried 1200 Mbit/s"
+	if v := w.detectors[0].Verdict(4); !v.Gross() || v.Evidence() != want {
+		t.Errorf("the verdict is %q", v.Evidence())
+	}
+}

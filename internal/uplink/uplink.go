@@ -1,0 +1,86 @@
+// Package uplink works out how much a replica's network link can send, from what its connections to
+// its peers deliver. It does no I/O and reads no clock.
+//
+// A rate alone says only how much was asked of the link. It is the link's capacity if data was waiting
+// to leave the machine all the while. That also tells a full link from a long path, where nothing waits.
+package uplink
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// SampleEvery is how often a Meter should be given a sample while the link is busy.
+	SampleEvery = 4 * time.Millisecond
+	// fullWindow is how long data must have waited without a break before the link counts as full.
+	fullWindow = 20 * time.Millisecond
+	// rateWindow is long enough that a burst of acknowledgements does not pass for capacity.
+	rateWindow = 100 * time.Millisecond
+	// rateWindows is how many of those count as recent. They must outlast what a full link was accused of.
+	rateWindows = 10
+)
+
+// A Sample is a look at all the connections to peers.
+type Sample struct {
+	At time.Duration
+	// Delivered counts the bytes that peers have acknowledged. It never falls.
+	Delivered uint64
+	// Waiting is how many of the Peers had data that was written before the previous sample, and has
+	// yet to leave this machine.
+	Waiting, Peers int
+}
+
+// Figures are in bytes a second. Zero means unknown.
+type Figures struct {
+	// Recent is the most that the link has delivered in the last second, and Best the most ever.
+	Recent, Best int64
+	// Full is what it delivers now, if it is full. Limit is the most that it did in its latest spell of that.
+	Full, Limit int64
+}
+
+// A Meter turns samples into Figures. The zero value is ready for use.
+type Meter struct {
+	figures  Figures
+	last     Sample
+	rateFrom Sample
+	fullFrom Sample
+	rates    [rateWindows]int64 // a ring
+	next     int
+}
+
+func rate(from, to Sample) int64 {
+	return int64(float64(to.Delivered-from.Delivered) / (to.At - from.At).Seconds())
+}
+
+// Observe takes a sample, unless it is no later than the last one.
+func (m *Meter) Observe(s Sample) {
+	if s.At <= m.last.At {
+		return
+	}
+	f := &m.figures
+	if s.At-m.rateFrom.At >= rateWindow {
+		m.rates[m.next] = rate(m.rateFrom, s)
+		f.Best = max(f.Best, m.rates[m.next])
+		m.next = (m.next + 1) % rateWindows
+		m.rateFrom = s
+	}
+	// Data that waits for a minority shows only that they are slow. A gap between samples may be a pause
+	// of this machine, in which it sent nothing.
+	if 2*s.Waiting <= s.Peers || s.At-m.last.At > fullWindow/2 {
+		m.fullFrom = s
+		f.Full = 0
+	} else if s.At-m.fullFrom.At >= fullWindow {
+		if f.Full == 0 {
+			f.Limit = 0
+		}
+		f.Full = rate(m.fullFrom, s)
+		f.Limit = max(f.Limit, f.Full)
+		m.fullFrom = s
+	}
+	m.last = s
+	f.Recent = max(f.Full, slices.Max(m.rates[:]))
+}
+
+// Figures returns what is known so far.
+func (m *Meter) Figures() Figures { return m.figures }
