@@ -213,10 +213,11 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		l.release()
 	}
 	l.inFlight--
-	if refusedForLoad(a) {
-		r.throttle.refused(l.inFlight, now)
-	} else {
+	switch {
+	case !refusedForLoad(a):
 		r.throttle.answered(len(r.held) > 0, now)
+	case l.endpoint.route.State() <= r.policy.Best(): // A slow replica's lack of room is its own.
+		r.throttle.refused(l.inFlight, now)
 	}
 	r.releaseHeld(l)
 	c := r.reportAnswer(l, a, now)

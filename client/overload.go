@@ -20,6 +20,8 @@ const (
 	// it would need for the replica's queue. From then on, others wait for one part in patienceShare of theirs.
 	reserveShare  = 4
 	patienceShare = 8
+	// That call says nothing of how those will fare whose timeout is over likeTimeout times its own.
+	likeTimeout = 2
 )
 
 // A throttle keeps each link to as many commands in flight as there was room for when a replica last
@@ -30,7 +32,7 @@ type throttle struct {
 	room      int
 	answers   int // since it last changed
 	refusedAt time.Time
-	shedding  bool // a call has been given up since the throttle came on
+	outlasted time.Duration // the longest timeout of a call that has been given up since the throttle came on
 }
 
 func refusedForLoad(a *api.Answer) bool {
@@ -94,6 +96,9 @@ func (r *router) releaseHeld(l *link) {
 	r.held = slices.Delete(r.held, 0, n)
 }
 
+// sheds reports whether a call with about this much time, or more, has been kept out for all of it.
+func (t *throttle) sheds(timeout time.Duration) bool { return timeout <= likeTimeout*t.outlasted }
+
 // giveUpAt returns when c should stop waiting to be let in, or zero. No call fails early until one
 // is about to fail anyway, so a stall or a burst that drains in time fails none. After that, calls
 // left to wait for their deadlines would only prolong the overload long after its cause. Renewals
@@ -107,7 +112,7 @@ func (r *router) giveUpAt(c *call) time.Time {
 		return time.Time{}
 	}
 	timeout := deadline.Sub(c.began)
-	if r.throttle.shedding {
+	if r.throttle.sheds(timeout) {
 		return c.began.Add(timeout / patienceShare)
 	}
 	return deadline.Add(-timeout / reserveShare)
@@ -116,8 +121,9 @@ func (r *router) giveUpAt(c *call) time.Time {
 // giveUp stops a call whose time to do so has come, and has the others that wait look at their own.
 func (r *router) giveUp(c *call) {
 	c.stopped = rpctypes.ErrGRPCRequestTooManyRequests
-	if !r.throttle.shedding {
-		r.throttle.shedding = true
+	deadline, _ := c.ctx.Deadline()
+	if timeout := deadline.Sub(c.began); !r.throttle.sheds(timeout) {
+		r.throttle.outlasted = timeout
 		r.nudgeAll()
 	}
 }

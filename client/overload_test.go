@@ -100,3 +100,40 @@ func TestCallsLeftOnASlowReplicaGoAheadOfYoungerOnes(t *testing.T) {
 		younger()
 	})
 }
+
+func TestAHastyCallDoesNotMakePatientOnesGiveUp(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		c.connected(cli)
+		overload(c)
+		wait := offer(cli, 200, time.Millisecond, 5*time.Second)
+		if _, err := cli.Put(within(t, 20*time.Millisecond), "k", "v"); !errors.Is(err, rpctypes.ErrTooManyRequests) {
+			t.Errorf("the hasty call ended with %v", err)
+		}
+		if failed := wait(); failed > 0 {
+			t.Errorf("%d others failed", failed)
+		}
+	})
+}
+
+func TestASlowReplicasRefusalHoldsBackNoCallToTheOthers(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		const answerTime = 200 * time.Millisecond
+		cli := c.client(withoutHedging)
+		slow := c.connected(cli)[0]
+		for _, r := range c.replicas {
+			r.follow(c.serveAfter(answerTime))
+		}
+		slow.follow(func(call *service.Call) {
+			time.AfterFunc(10*time.Millisecond, func() {
+				call.Done(service.Answer{Err: refusal.Err, Outcome: service.Refused, RetryAfter: 100 * time.Millisecond})
+			})
+		})
+		first := offer(cli, 1, time.Millisecond, time.Second)
+		c.update(verdict(slow))
+		time.Sleep(20 * time.Millisecond)
+		if failed := offer(cli, 20, time.Millisecond, 2*answerTime)() + first(); failed > 0 {
+			t.Errorf("%d failed", failed)
+		}
+	})
+}

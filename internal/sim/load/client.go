@@ -222,7 +222,9 @@ func (c *client) answered(k *call, from *route, a service.Answer) {
 	forLoad := errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests)
 	if forLoad {
 		e.awayUntil = max(e.awayUntil, now+c.between(a.RetryAfter, a.RetryAfter*3/2))
-		c.throttle.refused(e.inFlight, now)
+		if from.State() <= c.router.Best() {
+			c.throttle.refused(e.inFlight, now)
+		}
 	} else {
 		c.throttle.answered(slices.ContainsFunc(c.calls, func(other *call) bool { return other.held }), now)
 	}
