@@ -57,6 +57,8 @@ type Evidence struct {
 	Slow, Gross bool
 	// SlowFor is how long the verdict against it has stood.
 	SlowFor time.Duration
+	// Proven says that no pause could explain the verdict, so it need not outlast one.
+	Proven bool
 }
 
 // An Outcome is what a change of leader turned out to do.
@@ -118,7 +120,7 @@ func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 		return None
 	case e.Gross:
 		return Slow
-	case e.SlowFor >= proofFactor*min(e.Noise, grossSilence) && (now >= p.tenureEnd() || p.throughputHalved()):
+	case (e.Proven || e.SlowFor >= proofFactor*min(e.Noise, grossSilence)) && (now >= p.tenureEnd() || p.throughputHalved()):
 		return Slow
 	}
 	return None

@@ -81,7 +81,7 @@ func (a Accusation) Evidence() string {
 // Gross reports whether the fault is far beyond any that load could cause.
 func (a Accusation) Gross() bool {
 	const grossLoss = 50_000 // 5%
-	return a.Resource == Silent || a.Resource == Narrowed || a.Resource == Disk && a.Delay >= diskRule.acute || a.Loss >= grossLoss
+	return a.Resource == Silent || a.Resource == Disk && a.Delay >= diskRule.acute || a.Loss >= grossLoss
 }
 
 // Testimony is what a replica says of itself and of the others.
@@ -294,7 +294,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.replyTail.observe(reply, elapsed)
 		m.distance.observe(reply, usualReply, max(harmful, usualReply)+m.throttling, noise, elapsed, now)
 		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
-		if link := m.testimony.Link; narrowed(link) && reply > queueMargin+2*usualReply && m.fresh(now) {
+		if link := m.testimony.Link; d.narrowed(m) && reply > queueMargin+2*usualReply && m.fresh(now) {
 			m.narrowing = gauge{until: now + accusationHold, delay: timeAMegabyte(link.Full), usual: timeAMegabyte(link.Recent)}
 		}
 		m.slowerToReply = reply > 2*usualReply
@@ -320,6 +320,9 @@ func (d *Detector) Accusations() []Accusation { return d.accusations }
 func (d *Detector) UsualReply(now time.Duration) time.Duration {
 	return d.usual(func(m *member) time.Duration { return m.probes.delay(now) })
 }
+
+// ShortestReply is the least time in which id has answered a probe.
+func (d *Detector) ShortestReply(id uint64) time.Duration { return d.member(id).distance.shortest }
 
 // UsualQueueing is like UsualReply, less what each link takes at its best.
 func (d *Detector) UsualQueueing(now time.Duration) time.Duration {

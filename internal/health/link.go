@@ -2,9 +2,8 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
-
-	"github.com/quarrystone/steadyhand/internal/uplink"
 )
 
 // A full link delays everything, whether it is narrower than the others or all are too narrow for the
@@ -26,21 +25,46 @@ func (d *Detector) AtSharedLimit(id uint64) bool {
 	if r := m.sentence.Resource; r != Network && r != CPU {
 		return false
 	}
-	var best, othersLimit int64
-	for _, other := range d.members {
-		link := other.testimony.Link
-		best = max(best, link.Best)
-		if other != m {
-			othersLimit = max(othersLimit, link.Limit)
-		}
-	}
-	least := min(m.testimony.Link.Recent, othersLimit)
-	return least > 0 && float64(least) >= equalShare*float64(best)
+	limit, equal := d.sharedLimit(m)
+	return limit > 0 && m.testimony.Link.Recent >= equal
 }
 
-// narrowed reports whether a link is full at a rate far below what it has just carried. Load cannot do that.
-func narrowed(link uplink.Figures) bool {
-	return link.Full > 0 && float64(link.Full) < narrowedShare*float64(link.Recent)
+// sharedLimit returns the rate at which a link other than m's was full, unless some link has done clearly
+// better. Equal is the least rate that is about the best.
+func (d *Detector) sharedLimit(m *member) (limit, equal int64) {
+	for _, other := range d.members {
+		link := other.testimony.Link
+		equal = max(equal, int64(equalShare*float64(link.Best)))
+		if other != m {
+			limit = max(limit, link.Limit)
+		}
+	}
+	if limit < equal {
+		return 0, equal
+	}
+	return limit, equal
+}
+
+// LinkPause is how long id may go unheard because links have just been full at a limit that they share.
+// An entry may be a megabyte, and nothing behind it arrives until it has.
+func (d *Detector) LinkPause(id uint64) time.Duration {
+	limit, equal := d.sharedLimit(d.member(id))
+	busy := func(m *member) bool { return m.testimony.Link.Recent >= equal }
+	if limit == 0 || !slices.ContainsFunc(d.members, busy) {
+		return 0
+	}
+	return timeAMegabyte(limit)
+}
+
+// narrowed reports whether m's link is full at a rate far below what it has just carried. That shows
+// nothing if links are known to fill at the higher rate, where clients' answers can crowd out peers' messages.
+func (d *Detector) narrowed(m *member) bool {
+	link := m.testimony.Link
+	if link.Full == 0 || float64(link.Full) >= narrowedShare*float64(link.Recent) {
+		return false
+	}
+	limit, equal := d.sharedLimit(nil)
+	return limit == 0 || link.Recent < equal
 }
 
 // An accusation carries a rate as the time to send a megabyte.

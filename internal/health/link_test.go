@@ -18,6 +18,7 @@ func TestAFullLinkIsExcusedOnlyIfAnotherWasAsNarrow(t *testing.T) {
 		"at a lower rate":           {full, uplink.Figures{Best: 30e6, Limit: 30e6}, false},
 		"after it had done better":  {full, uplink.Figures{Best: 150e6, Limit: 60e6}, false},
 		"late, but far from full":   {uplink.Figures{Recent: 20e6, Best: 60e6}, full, false},
+		"clients crowd it":          {uplink.Figures{Recent: 60e6, Best: 60e6, Full: 20e6, Limit: 60e6}, full, true},
 		"nothing is known":          {},
 	} {
 		w := newWorld(fast)
@@ -25,13 +26,13 @@ func TestAFullLinkIsExcusedOnlyIfAnotherWasAsNarrow(t *testing.T) {
 		w.machines[4].capacity.Link = c.late
 		w.machines[4].reply = 30 * ms
 		w.run(time.Second)
-		if d := w.detectors[0]; !d.Slow(4) || d.Verdict(4).Gross() || d.AtSharedLimit(4) != c.shared {
+		if d := w.detectors[0]; !d.Slow(4) || d.Verdict(4).Resource == Narrowed || d.AtSharedLimit(4) != c.shared {
 			t.Errorf("%s: shared is %v, with the verdict %q", name, d.AtSharedLimit(4), d.Verdict(4).Evidence())
 		}
 	}
 }
 
-func TestALinkThatHasNarrowedIsGrosslySlow(t *testing.T) {
+func TestALinkThatHasNarrowedIsFoundAtOnce(t *testing.T) {
 	w := newWorld(fast)
 	w.machines[4].capacity.Link = uplink.Figures{Recent: 150e6, Best: 150e6, Full: 50e6, Limit: 50e6}
 	if w.run(time.Second); w.detectors[0].Slow(4) {
@@ -40,7 +41,7 @@ func TestALinkThatHasNarrowedIsGrosslySlow(t *testing.T) {
 	w.machines[4].reply = 30 * ms
 	w.run(20 * ms)
 	const want = "its link is full at 400 Mbit/s, having carried 1200 Mbit/s"
-	if v := w.detectors[0].Verdict(4); !v.Gross() || v.Evidence() != want {
+	if v := w.detectors[0].Verdict(4); v.Resource != Narrowed || v.Evidence() != want {
 		t.Errorf("the verdict is %q", v.Evidence())
 	}
 }

@@ -89,8 +89,10 @@ func (r *Replica) judgeLeader() failover.Reason {
 	evidence := failover.Evidence{
 		Silence: r.health.Silence(r.leader, r.now), Noise: r.health.Noise(r.now),
 		Slow: r.health.Accused(r.leader), Gross: r.health.Verdict(r.leader).Gross(),
+		Proven: r.health.Verdict(r.leader).Resource == health.Narrowed,
 	}
 	evidence.SlowFor, _ = r.health.Spell(r.leader, r.now)
+	evidence.Noise = max(evidence.Noise, r.health.LinkPause(r.leader))
 	if r.health.AtSharedLimit(r.leader) {
 		// The verdict still moves clients off its link, but the next leader's would be as full.
 		evidence.Slow = false

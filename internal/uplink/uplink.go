@@ -35,7 +35,8 @@ type Sample struct {
 type Figures struct {
 	// Recent is the most that the link has delivered in the last second, and Best the most ever.
 	Recent, Best int64
-	// Full is what it delivers now, if it is full. Limit is the most that it did in its latest spell of that.
+	// Full is what it delivers now, if it is full. Limit is the most that it ever has while full, since
+	// at times clients take much of the link.
 	Full, Limit int64
 }
 
@@ -45,7 +46,7 @@ type Meter struct {
 	last     Sample
 	rateFrom Sample
 	fullFrom Sample
-	rates    [rateWindows]int64 // a ring
+	rates    [rateWindows]int64 // a ring of the most in each window
 	next     int
 }
 
@@ -60,9 +61,11 @@ func (m *Meter) Observe(s Sample) {
 	}
 	f := &m.figures
 	if s.At-m.rateFrom.At >= rateWindow {
-		m.rates[m.next] = rate(m.rateFrom, s)
-		f.Best = max(f.Best, m.rates[m.next])
+		whole := rate(m.rateFrom, s)
+		f.Best = max(f.Best, whole)
+		m.rates[m.next] = max(m.rates[m.next], whole)
 		m.next = (m.next + 1) % rateWindows
+		m.rates[m.next] = 0
 		m.rateFrom = s
 	}
 	// Data that waits for a minority shows only that they are slow. A gap between samples may be a pause
@@ -71,15 +74,13 @@ func (m *Meter) Observe(s Sample) {
 		m.fullFrom = s
 		f.Full = 0
 	} else if s.At-m.fullFrom.At >= fullWindow {
-		if f.Full == 0 {
-			f.Limit = 0
-		}
 		f.Full = rate(m.fullFrom, s)
 		f.Limit = max(f.Limit, f.Full)
+		m.rates[m.next] = max(m.rates[m.next], f.Full)
 		m.fullFrom = s
 	}
 	m.last = s
-	f.Recent = max(f.Full, slices.Max(m.rates[:]))
+	f.Recent = slices.Max(m.rates[:])
 }
 
 // Figures returns what is known so far.

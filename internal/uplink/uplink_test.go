@@ -38,7 +38,7 @@ func TestFigures(t *testing.T) {
 		{"full", 50, 3, SampleEvery, fullWindow, Figures{Recent: 150, Best: 150, Full: 50, Limit: 50}},
 		{"a dip", 40, 4, SampleEvery, fullWindow, Figures{Recent: 150, Best: 150, Full: 40, Limit: 50}},
 		{"idle", 1, 0, SampleEvery, 2 * time.Second, Figures{Recent: 1, Best: 150, Limit: 50}},
-		{"full again", 30, 4, SampleEvery, fullWindow, Figures{Recent: 30, Best: 150, Full: 30, Limit: 30}},
+		{"full again", 30, 4, SampleEvery, fullWindow, Figures{Recent: 30, Best: 150, Full: 30, Limit: 50}},
 	} {
 		if got := l.send(step.rate, step.waiting, step.every, step.lasts); got != step.want {
 			t.Errorf("%s: got %+v, want %+v", step.name, got, step.want)
