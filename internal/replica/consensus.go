@@ -40,6 +40,7 @@ type link struct {
 	first, end, commit   uint64 // of the appends
 	entriesAt, appendsAt time.Duration
 	furthest             uint64 // of the entries sent while batches were being spread
+	laggard              bool   // it is to fetch its entries, and is sent none
 	acked                uint64
 	ackedAt              time.Duration
 }
@@ -236,7 +237,8 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		lane, warning = wire.Control, r.warningForCandidates()
 	case raftpb.MsgApp:
-		if !r.wantsEntries(p) || p.link.repeatsAppend(m, r.now) {
+		m = r.skipKnownEntries(p, m)
+		if !r.wantsEntries(p) || p.link.laggard && p.link.term == r.term || p.link.repeatsAppend(m, r.now) {
 			return
 		}
 	case raftpb.MsgAppResp:

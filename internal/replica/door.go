@@ -386,9 +386,9 @@ func (r *Replica) sendBatch(batch *wire.Batch, calls []*call, bytes admission.By
 		d.sent = append(d.sent, sentBatch{number: batch.Number, flight: d.admission.Sent(bytes, r.now), calls: calls})
 	}
 	if p := r.peer(r.leader); p != nil {
-		r.send(p, wire.Log, &wire.Message{Forward: batch, Holders: r.spreadBatch(batch)})
+		r.send(p, wire.Log, &wire.Message{Forward: batch, Holders: r.spreadBatch(batch), Applied: r.applied()})
 	} else {
-		r.takeBatch(batch, r.cfg.ID, nil)
+		r.takeBatch(batch, r.cfg.ID, r.applied(), nil)
 	}
 }
 

@@ -147,7 +147,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 	var behind []uint64
 	if r.role == raft.StateLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if progress.Next <= r.tail.base.Index {
+			if p := r.peer(id); progress.Next <= r.tail.base.Index || p != nil && p.link.laggard {
 				behind = append(behind, id)
 			}
 		})

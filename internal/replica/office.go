@@ -33,6 +33,7 @@ type office struct {
 	proposedAt time.Duration
 	encoded    []byte
 
+	taken    takenWrites
 	holders  recent[holders]
 	supplies map[supplyRoute]supply
 
@@ -60,7 +61,7 @@ func (r *Replica) resetOffice() {
 
 // takeBatch queues a front door's batch for the log. With no room it drops the batch, and
 // the door sends the commands again.
-func (r *Replica) takeBatch(b *wire.Batch, door uint64, holders []uint64) {
+func (r *Replica) takeBatch(b *wire.Batch, door, appliedThere uint64, holders []uint64) {
 	o := &r.office
 	if r.role != raft.StateLeader || r.puller.importing() || r.diskOverwhelmed() ||
 		o.batchBytes+r.tail.bytesAfter(r.applied()) >= r.limits.WindowBytes {
@@ -68,6 +69,9 @@ func (r *Replica) takeBatch(b *wire.Batch, door uint64, holders []uint64) {
 	}
 	if rest := r.takeChanges(b); rest != b {
 		b, holders = rest, nil // it is no longer what they hold
+	}
+	if len(holders) == 0 { // or else its bytes do not cross the leader's link
+		b = r.dropDuplicates(b, appliedThere)
 	}
 	r.noteHolders(b, door, holders)
 	o.batches, o.batchBytes = append(o.batches, b), o.batchBytes+b.SizeVT()+entryOverhead
@@ -99,6 +103,7 @@ func (r *Replica) stepOffice() {
 			return
 		}
 	}
+	r.noteLaggards()
 	if r.stepHandOver() {
 		return
 	}

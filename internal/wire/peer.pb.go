@@ -235,6 +235,7 @@ type Message struct {
 	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
 	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
+	Applied       uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
 	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -387,6 +388,13 @@ func (x *Message) GetHolders() []uint64 {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *Message) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 func (x *Message) GetLineage() *Lineage {
@@ -1629,7 +1637,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
-	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xb8\x06\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xd2\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1651,7 +1659,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
 	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
-	"\aholders\x18\r \x03(\x06R\aholders\x122\n" +
+	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
+	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\"t\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +

@@ -51,6 +51,7 @@ func TestABacklogDoesNotFloodTheLeadersLink(t *testing.T) {
 	s.Load.Bursts = []load.Burst{{At: second, For: second, From: 3, To: 3}}
 	play(t, s, func(t *testing.T, r *Result) {
 		clean(t, r)
+		atMostUnprovoked(t, r, 1)
 		if median := r.Sheet.Quantile(0.5, 3*second/2, 5*second/2); median > 150*ms {
 			t.Errorf("the median is %v", median)
 		}
@@ -66,4 +67,26 @@ func TestTwoLeadersInTurnLoseTheirBandwidth(t *testing.T) {
 		{At: 5 * second, For: 3 * second, Kind: Bandwidth, Amount: 500},
 	}
 	play(t, s, recovers(second))
+}
+
+// A follower that thaws is owed seconds of log, and the leader's link has room for little more than the load.
+func TestAFollowerThatCatchesUpDelaysNobody(t *testing.T) {
+	t.Parallel()
+	s := Scenario{Name: "thaw", Lasts: 9 * second, Machines: Quiet(), Load: Writes(25_000)}
+	s.Machines.Card = nic.Card{BytesASecond: 160e6, QueueSegments: 1000}
+	s.Faults = []Fault{{At: 2 * second, For: 2 * second, Target: Follower, Kind: Freeze}}
+	slowDisk := s
+	slowDisk.Name = "thaw-slow-disk"
+	slowDisk.Faults = []Fault{s.Faults[0], {At: 3 * second, For: 6 * second, Target: Same, Kind: Fsync, Amount: 300}}
+	for _, s := range []Scenario{s, slowDisk} {
+		play(t, s, func(t *testing.T, r *Result) {
+			clean(t, r)
+			atMostUnprovoked(t, r, 0)
+			for at := 4 * second; at < r.Lasts; at += second {
+				if p99 := r.Sheet.P99(at, at+second); p99 > 2*r.Healthy(0.99) {
+					t.Errorf("at %v p99 is %v, against %v when healthy", at, p99, r.Healthy(0.99))
+				}
+			}
+		})
+	}
 }

@@ -38,6 +38,8 @@ const (
 	Leader Target = iota
 	// Follower is any other that has no fault.
 	Follower
+	// Same is the machine that the first fault struck.
+	Same
 )
 
 // A Fault makes one machine slow for a time.
@@ -51,10 +53,7 @@ type Fault struct {
 }
 
 func (f Fault) String() string {
-	text := "leader "
-	if f.Target == Follower {
-		text = "follower "
-	}
+	text := [...]string{Leader: "leader ", Follower: "follower ", Same: "the same one "}[f.Target]
 	if f.Kind == Freeze {
 		text += "frozen"
 	} else {
@@ -95,6 +94,9 @@ func (r *run) choose(target Target) *sim.Machine {
 	healthy := func(m *sim.Machine) bool { return r.faultyUntil[r.index(m)] <= r.now() }
 	if target == Leader && healthy(r.leader) {
 		return r.leader
+	}
+	if target == Same {
+		return r.cluster.Machines[r.Victims[0]]
 	}
 	for {
 		m := r.cluster.Machines[r.rand.IntN(replicas)]

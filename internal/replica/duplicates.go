@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// When the leader's link has a queue, clients hedge, and a second door forwards the same write. Logging it
+// again would lengthen the queue, and so bring more hedges: a link that is 70% full would stay full.
+// So the leader leaves out a write whose first copy that door has yet to apply. That copy answers both
+// doors. If it does not, the second sends its own again, as it does whatever was lost.
+
+const (
+	// writesKept is how long, at least, a write is remembered. A link's queue is seldom longer.
+	writesKept = 50 * time.Millisecond
+	// reusedUpTo is the most writes for which a map is kept. Clearing one costs as much as it has ever held.
+	reusedUpTo = 1 << 14
+)
+
+// A writeKey is the same for two copies of a write that may share an answer.
+type writeKey struct {
+	identity
+	credential uint32 // a checksum
+}
+
+// takenWrites is those that the leader has lately taken. It forgets a generation at a time.
+type takenWrites struct {
+	// young and old give, for each write, an index that is no later than its own.
+	young, old map[writeKey]uint64
+	since      time.Duration
+}
+
+func (t *takenWrites) age(now time.Duration) {
+	if t.young != nil && now-t.since < writesKept {
+		return
+	}
+	if t.old == nil || len(t.old) > reusedUpTo {
+		t.old = map[writeKey]uint64{}
+	}
+	clear(t.old)
+	t.young, t.old, t.since = t.old, t.young, now
+}
+
+// dropDuplicates returns a door's batch without the writes that are on their way to it, and notes the rest.
+// The door had applied the given index when it sent the batch.
+func (r *Replica) dropDuplicates(b *wire.Batch, applied uint64) *wire.Batch {
+	t, next := &r.office.taken, r.tail.last().Index+1
+	t.age(r.now)
+	var rest []*api.Command // nil until one is dropped
+	for i, c := range b.Commands {
+		duplicate := false
+		if c.Session != b.Boot { // or else only this door has it
+			key := writeKey{identity{c.Session, c.Sequence}, crc32.Checksum(c.Credential, castagnoli)}
+			if duplicate = max(t.young[key], t.old[key]) > applied; !duplicate {
+				t.young[key] = next
+			}
+		}
+		if duplicate && rest == nil {
+			rest = append(make([]*api.Command, 0, len(b.Commands)), b.Commands[:i]...)
+		} else if !duplicate && rest != nil {
+			rest = append(rest, c)
+		}
+	}
+	if rest == nil {
+		return b
+	}
+	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: rest, CostAllowance: b.CostAllowance}
+}
