@@ -357,3 +357,14 @@ turns any refusal into an unknown outcome once an earlier copy may have run. Pla
 **The restorations in `dfdae1f` and `ecb7cb6` were reviewed in turn,** with planted bugs. They eased nothing, and the review asked for three things.
 The frozen heir's test no longer bounded the share of late requests, so `TestAnHeirThatFreezesDelaysUnderOneRequestInAHundred` does. The flood of 400 renewals
 passed without the cap that it tests, so one of 600 runs too. The delay that draws no verdict is about 2.4 ms and not 2, which is [still open](who-leads.md#what-is-still-wrong).
+
+## With the rules for links
+
+These came with [links.md](links.md), and have had no separate review. They close both rows of "Not as strict, and open" above, except for `TestNoisyVMs`.
+
+| Test | Change |
+|---|---|
+| `TestADelayJustBeyondTheMarginIsLeftBehind` | It is now one case of `TestAMildDelayIsLeftBehind`, which adds 0.75, 1 and 1.1 ms, and looks again after 30 s. |
+| `TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity` | Its disks take 4 ms, where they took 1. One case requires that replies which go from 1 to 3 ms draw no verdict. With 1 ms syncs that doubles a write, and is now rightly a fault. |
+| The scenarios' preparation of keys | It is as fast as before `f4468bd` again. |
+| `TestLinksThatAreAllNarrow`, `TestABacklogDoesNotFloodTheLeadersLink` | Neither is skipped. The second now also allows only one change of leader. |

@@ -97,10 +97,8 @@ so they are not the host's. Their cause is not known, and the simulator does not
 ## What is still wrong
 
 - **The late seconds above break promise 3 in `two-slow`, which the old code kept.**
-- **A very mild delay is no longer left behind, which breaks promise 3.** The rule that compared a link with its own past was deleted. With 1 to 1.1 ms each way on the links of
-  the leader and a follower, the simulator's p99 stays at 6.6 to 6.9 ms against a healthy 2.7. That passed at `9e4ca84`, and 1.2 ms still does. So that rule did have its scenario.
+- A very mild delay was no longer left behind, which broke promise 3, and nothing measured a link's capacity. Both are [since put right](links.md).
 - `TestNoisyVMs` is still skipped. With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
-- Nothing measures a link's capacity, so `TestLinksThatAreAllNarrow` and `TestABacklogDoesNotFloodTheLeadersLink` are skipped too.
 - Noise is learnt from pauses already seen, so its onset can draw one false verdict. In one short local run of `busy-host` p99 was 24.6 ms against 21.0 at `969a077`,
   and watches' p99 was 71 ms against 32.
 - `lab creep-quota`, run once on a busy machine and before the quota's allowance covered the disk, kept 68% of its goodput with 5 changes of leader.
