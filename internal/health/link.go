@@ -45,6 +45,13 @@ func (d *Detector) sharedLimit(m *member) (limit, equal int64) {
 	return limit, equal
 }
 
+// FoundNarrow reports whether id's link has been full, and never at a rate like the best.
+func (d *Detector) FoundNarrow(id uint64) bool {
+	m := d.member(id)
+	_, equal := d.sharedLimit(m)
+	return m.testimony.Link.Limit > 0 && m.testimony.Link.Limit < equal
+}
+
 // LinkPause is how long id may go unheard because links have just been full at a limit that they share.
 // An entry may be a megabyte, and nothing behind it arrives until it has.
 func (d *Detector) LinkPause(id uint64) time.Duration {

@@ -213,7 +213,7 @@ func (r *Replica) changeAgreed() bool {
 // isSuccessor reports whether this replica is the one to campaign, and would win. It does not wait
 // for peers that have yet to fence the leader, unless one of them could also think itself the best.
 func (r *Replica) isSuccessor() bool {
-	if !r.healthy(r.cfg.ID, r.unfit()) || !r.votes() {
+	if !r.healthy(r.cfg.ID, r.unfit()) || !r.votes() || r.passedOver(r.cfg.ID) {
 		return false
 	}
 	mine, voters, stragglers := r.report(), 1, false
@@ -229,7 +229,7 @@ func (r *Replica) isSuccessor() bool {
 			continue
 		}
 		order := compareLogs(p.report, mine)
-		if r.couldSucceed(p) && cmp.Or(order, cmp.Compare(r.seniority(p.ID), r.seniority(r.cfg.ID))) > 0 {
+		if r.couldSucceed(p) && !r.passedOver(p.ID) && cmp.Or(order, cmp.Compare(r.seniority(p.ID), r.seniority(r.cfg.ID))) > 0 {
 			return false
 		}
 		if order <= 0 {
@@ -238,6 +238,24 @@ func (r *Replica) isSuccessor() bool {
 	}
 	// A straggler joins in as soon as it hears of this fence, so its own report is a round trip away.
 	return voters >= r.quorum && (!stragglers || r.due(r.replacement.fencedAt+assessEvery+2*r.health.UsualReply(r.now)))
+}
+
+// passedOver reports whether id's link proved narrow when it led, and a quorum can elect another
+// without its vote. It looks well as a follower, whether or not the link has been put right.
+func (r *Replica) passedOver(id uint64) bool {
+	if !r.health.FoundNarrow(id) {
+		return false
+	}
+	others := 0
+	if r.healthy(r.cfg.ID, r.unfit()) && r.votes() && !r.health.FoundNarrow(r.cfg.ID) {
+		others++
+	}
+	for _, p := range r.peers {
+		if p.report.Fenced == r.term && r.couldSucceed(p) && !r.health.FoundNarrow(p.ID) {
+			others++
+		}
+	}
+	return others >= r.quorum
 }
 
 // seniority breaks ties between successors: the office goes round, so that it is slow to
