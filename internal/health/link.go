@@ -13,6 +13,9 @@ import (
 const (
 	// A link that delivers this share of another's rate counts as its equal.
 	equalShare = 0.8
+	// A leader that is replaced at once never sheds its clients, who leave its peers about this share of
+	// its link. So that is near enough, if the next leader's is full too.
+	servingShare = 2.0 / 3
 	// A full link that delivers under this share of what it just did has become narrower.
 	narrowedShare = 0.6
 )
@@ -32,13 +35,17 @@ func (d *Detector) AtSharedLimit(id uint64) bool {
 // sharedLimit returns the rate at which a link other than m's was full, unless some link has done clearly
 // better. Equal is the least rate that is about the best.
 func (d *Detector) sharedLimit(m *member) (limit, equal int64) {
+	var best int64
 	for _, other := range d.members {
-		link := other.testimony.Link
-		equal = max(equal, int64(equalShare*float64(link.Best)))
+		best = max(best, other.testimony.Link.Best)
 		if other != m {
-			limit = max(limit, link.Limit)
+			limit = max(limit, other.testimony.Link.Limit)
 		}
 	}
+	if m != nil && float64(limit) >= servingShare*float64(best) {
+		limit = max(limit, m.testimony.Link.Limit)
+	}
+	equal = int64(equalShare * float64(best))
 	if limit < equal {
 		return 0, equal
 	}

@@ -15,6 +15,7 @@ func TestAFullLinkIsExcusedOnlyIfAnotherWasAsNarrow(t *testing.T) {
 	}{
 		"no other has been full":    {full, uplink.Figures{Best: 55e6}, false},
 		"another was, at that rate": {full, uplink.Figures{Best: 55e6, Limit: 55e6}, true},
+		"while it served clients":   {full, uplink.Figures{Best: 44e6, Limit: 44e6}, true},
 		"at a lower rate":           {full, uplink.Figures{Best: 30e6, Limit: 30e6}, false},
 		"after it had done better":  {full, uplink.Figures{Best: 150e6, Limit: 60e6}, false},
 		"late, but far from full":   {uplink.Figures{Recent: 20e6, Best: 60e6}, full, false},
