@@ -9,8 +9,8 @@ None of this has run on real replicas under load.
 | 0.75 to 1.1 ms each way on the leader, or on it and a follower: p99, against 2.7 ms | 5.5 to 7.0 ms for good | 2.6 to 2.9 ms, after one change |
 | The leader is cut to 400 Mbit/s in a burst, on hosts that pause: time to the change; stalled | 219 to 327 ms; 400 to 500 ms | under 75 ms; 100 ms |
 | Every link is too narrow, and load creeps to twice it: changes of leader | 5 | 1 |
-| The same in a burst (`narrow-links`) | 4 | 1, on ten seeds of ten |
-| A follower thaws while the leader's link is 73% full: p99 of the whole run; changes | 177 ms; 1 | 7.8 to 8.2 ms; 0 |
+| The same in a burst (`narrow-links`) | 4 | 1, on four seeds of four |
+| A follower thaws while the leader's link is 73% full: p99 of the whole run; changes | 177 ms; 1 | 7.8 to 9.0 ms; 0 |
 
 ## A path that has grown longer
 
@@ -36,7 +36,7 @@ window and then mostly 9 to 12.
 - **Full at under 60% of what it carried in the last second** cannot be load or a pause, so that verdict need not outlast the noise. The wait for noise is the likely cause of the real `peak`'s
   long stall: the simulator showed 77 ms on quiet hosts, and up to 327 once they paused for 0.5% of the time.
 - **Full at a rate at which another's was, with nobody known to do a quarter better,** means that the next leader would be no better. Only a leader fills its link, so
-  this costs one change to learn.
+  this costs one change to learn. The former leader's rate may be a third lower, since its clients were still using the link.
 
 ## Backlogs
 
@@ -57,9 +57,11 @@ So the leader now leaves out a write whose first copy the forwarding door has ye
 | No link counts as narrowed at a known limit | `narrow-links`: 2 changes on two seeds of three |
 | A shared limit keeps the leader | `narrow-creep`: 5 changes |
 | At that limit, silence may last as long as a megabyte takes | `narrow-links`: 2 or 3 changes on four seeds of six |
+| The former leader's rate may be a third lower | `narrow-creep`: 2 changes, with 112 MB/s against 149 on like cards |
+| A link that proved narrow is passed over as a successor | `two-narrowed`: it is elected again, and recovery takes 1.2 s |
 | Laggards fetch | `thaw`: a change of leader, and p99 of 22 to 25 ms for a second |
 | Duplicates are left out | `thaw`: a change of leader, and 153 ms, on one seed of two |
-| Appends resume with no gap | `thaw-slow-disk`: seconds at 15 ms, long after the thaw, on six seeds of six |
+| Appends resume with no gap | `thaw-slow-disk`: single seconds at 15 ms, long after the thaw |
 | Entries that a follower has are not sent again | The same: a change of leader on seed 2 |
 
 ## Wrong guesses
@@ -75,9 +77,9 @@ So the leader now leaves out a write whose first copy the forwarding door has ye
 
 ## What is still wrong
 
-- If two leaders in turn are capped at about the same rate, and no link has ever carried a quarter more, the second stays although a third replica might do better.
+- If two leaders in turn are capped at rates within a third of each other, and no link has ever carried a quarter more than the second, the second stays although a third replica might do better.
   Telling that from links that are all narrow needs a second change, or a test of the followers' links.
-- A replica with a capped link looks well as a follower, and can be elected again. That made one recovery 1.2 s, on seed 2 of `two-narrowed`.
+- A replica with a capped link looks well as a follower. It can still be elected again if another follower is slow too, or by a handover.
 - Only the peers' bytes are counted, not the clients'. A queue beyond the machine, in a switch or a hypervisor, is seen only once TCP holds data back.
 - A delay under the 2 ms margin that comes in spells of under 350 ms draws no verdict. One that lasts keeps its verdict until it ends, or the replica restarts.
 - A replica that has always been 3 ms or more further away than a quorum still has a verdict, by the older rule. It answers its clients and costs at most one change of leader,
