@@ -132,7 +132,21 @@ func (t *trial) run(ctx context.Context, a attack) error {
 		return err
 	}
 	t.elections, t.finished = after.RaftTerm-before.RaftTerm, true
+	if t.elections > 0 {
+		t.printEvidence()
+	}
 	return nil
+}
+
+// printEvidence shows what the replicas logged about each other's health. Their logs do not outlive the trial.
+func (t *trial) printEvidence() {
+	for i := range t.Load.Replicas {
+		for line := range strings.Lines(t.cluster.Log(i)) {
+			if strings.Contains(line, " evidence=") {
+				fmt.Fprintf(t.out, "replica %d: %s", i+1, line)
+			}
+		}
+	}
 }
 
 func dial(ctx context.Context, endpoint string, u user) (*clientv3.Client, error) {
