@@ -15,20 +15,63 @@ const (
 	limitEvery = 20 * time.Millisecond
 	// Setting the limit stops every goroutine for a moment, so it moves in steps.
 	limitStep = 16 << 20
-	// An idle replica collects after this long, once it has so much garbage.
-	idleCollectEvery = time.Minute
-	idleGarbageBytes = 16 << 20
+	// The runtime's pace is a percentage of what is live, of which it assumes at least this much.
+	leastLiveBytes  = 4 << 20
+	spareProcessors = 2
 )
 
-// Manage takes over the pacing of garbage collection in a process that runs one replica, relay or load,
-// until ctx ends, unless GOGC is set. The heap may grow by garbageBytes between two collections.
+// Manage sets the pace of garbage collection in a process that runs one replica or relay, until ctx ends,
+// unless GOGC is set. The heap may grow by about garbageBytes between two collections. It holds only what is
+// in passing, so by default the runtime would collect it many times a second.
 //
-// The heap holds only what is in passing, and its scanning is mostly goroutines' stacks. The
-// runtime would collect it many times a second, and each time so late that whoever allocates,
-// the loop included, is made to help. In a collection that is asked for, with no limit in sight,
-// each goroutine helps about once, which costs little where there are few.
+// The runtime starts each collection itself. A goroutine that asks for one also sweeps, beside the runtime's
+// own sweeper, and the two together take half of a small machine for a twentieth of a second.
 func Manage(ctx context.Context, garbageBytes int) {
-	manage(ctx, garbageBytes, idleGarbageBytes, func(*ground) {})
+	addProcessors()
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	ground := newGround(garbageBytes / 2 * 3) // about what a busy replica's heap reaches
+	percent := 0
+	everyCheck(ctx, func(_, live int) {
+		ground.prepare()
+		// Setting it stops every goroutine for a moment, so small changes are let be.
+		wanted := 100 * garbageBytes / max(live, leastLiveBytes)
+		if wanted > percent+percent/8 || wanted < percent-percent/8 {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+	})
+}
+
+// addProcessors gives the runtime more processors than the process has cores, unless GOMAXPROCS is set.
+//
+// The runtime looks at the network, and at goroutines queued behind a busy one, only on a processor that has
+// nothing to do. The loop, the poller and the flusher can each keep one busy, and a collection always takes one.
+// With none to spare, messages to and from peers wait for tens of milliseconds. With some, the kernel shares
+// the cores among the threads, and favours those that have just woken.
+func addProcessors() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.SetDefaultGOMAXPROCS()
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareProcessors)
+	}
+}
+
+// everyCheck calls check with the size of the heap and of its live part, until ctx ends.
+func everyCheck(ctx context.Context, check func(size, live int)) {
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	ticker := time.NewTicker(checkEvery)
+	defer ticker.Stop()
+	for {
+		metrics.Read(heap)
+		check(int(heap[0].Value.Uint64()), int(heap[1].Value.Uint64()))
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
 }
 
 // Limit keeps the runtime's memory limit at what limit returns, until ctx ends, unless GOMEMLIMIT is
@@ -56,44 +99,22 @@ func Limit(ctx context.Context, limit func() int64) {
 	}
 }
 
-// ManageWarm starts Manage, and returns once all the memory for that garbage has been touched.
-// The process is then as large as it will be, so it does not collect merely because time has passed.
+// ManageWarm is for a generator of load, which should collect as late as it can: only once it has made
+// garbageBytes, and not merely because time has passed. It returns when all the memory for that has been touched.
 func ManageWarm(ctx context.Context, garbageBytes int) {
-	warm, signal := context.WithCancel(ctx)
-	go func() {
-		defer signal()
-		manage(ctx, garbageBytes, garbageBytes, func(g *ground) { g.touchAll(garbageBytes); signal() })
-	}()
-	<-warm.Done()
-}
-
-func manage(ctx context.Context, garbageBytes, idleBytes int, begin func(*ground)) {
-	// With one processor, the loop would wait out each sync and each collection.
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < 2 {
-		runtime.GOMAXPROCS(2)
-	}
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	ground := newGround(garbageBytes / 5 * 12) // about what a busy replica's heap reaches
-	begin(ground)
-
-	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	ticker := time.NewTicker(checkEvery)
-	defer ticker.Stop()
-	for collectedAt := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		ground.prepare()
-		metrics.Read(heap)
-		garbage := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
-		if garbage > int64(garbageBytes) || garbage > int64(idleBytes) && time.Since(collectedAt) > idleCollectEvery {
-			runtime.GC()
-			collectedAt = time.Now()
-		}
-	}
+	percent := debug.SetGCPercent(-1)
+	ground := newGround(garbageBytes / 5 * 12) // with room for what the generator keeps
+	ground.touchAll(garbageBytes)
+	go func() {
+		defer debug.SetGCPercent(percent)
+		everyCheck(ctx, func(size, live int) {
+			ground.prepare()
+			if size-live > garbageBytes {
+				runtime.GC()
+			}
+		})
+	}()
 }

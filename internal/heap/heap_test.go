@@ -2,6 +2,7 @@ package heap
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 	"testing"
@@ -28,6 +29,37 @@ func TestTheRuntimesLimitFollowsWhatIsLeft(t *testing.T) {
 		synctest.Wait()
 		if got := debug.SetMemoryLimit(-1); got != before {
 			t.Errorf("the limit was left at %d", got)
+		}
+	})
+}
+
+var sink []byte
+
+func TestTheHeapGrowsByAboutItsAllowanceBetweenCollections(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.SetDefaultGOMAXPROCS()
+	const garbageBytes, rounds, pieceBytes = 64 << 20, 10, 1 << 20
+	cores := runtime.GOMAXPROCS(0)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go Manage(ctx, garbageBytes)
+		synctest.Wait()
+		live := make([]byte, garbageBytes/4)
+		var before, after debug.GCStats
+		debug.ReadGCStats(&before)
+		for range rounds * garbageBytes / pieceBytes {
+			sink = make([]byte, pieceBytes)
+			time.Sleep(checkEvery)
+		}
+		debug.ReadGCStats(&after)
+		runtime.KeepAlive(live)
+		if n := after.NumGC - before.NumGC; n < rounds/2 || n > 2*rounds {
+			t.Errorf("%d collections, want about %d", n, rounds)
+		}
+		if got := runtime.GOMAXPROCS(0); got <= cores {
+			t.Errorf("%d processors for %d cores", got, cores)
 		}
 	})
 }
