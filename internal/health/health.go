@@ -483,6 +483,13 @@ func (d *Detector) Spell(id uint64, now time.Duration) (length, quiet time.Durat
 // Slow reports whether there is a verdict against id.
 func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None }
 
+// Harmless reports whether there is a verdict against id that its clients need not act on. A replica with a slow
+// disk answers from memory as quickly as any, until it falls behind, and the others need it to carry its share.
+func (d *Detector) Harmless(id uint64, now time.Duration) bool {
+	m := d.member(id)
+	return m.sentence.Resource == Disk && !m.behind.tripped(now)
+}
+
 // Lasting reports whether id has been slow for long enough to be worth a costly remedy.
 func (d *Detector) Lasting(id uint64) bool {
 	s := &d.member(id).sentence

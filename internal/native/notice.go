@@ -87,7 +87,7 @@ func sameAddress(a, b service.Member) bool {
 func slowMembers(s *service.Status) []uint64 {
 	var slow []uint64
 	for _, m := range s.Members {
-		if m.Slow != "" {
+		if m.Slow != "" && !m.Harmless {
 			slow = append(slow, m.ID)
 		}
 	}

@@ -100,7 +100,7 @@ func (r *Replica) Status() *service.Status {
 		lasting := r.health.Lasting(m.Id) && (m.Id != r.cfg.ID || !r.onlyRestarted())
 		s.Members = append(s.Members, service.Member{
 			ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner,
-			Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: lasting,
+			Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: lasting, Harmless: r.health.Harmless(m.Id, r.now),
 		})
 		r.observe(&s.Members[len(s.Members)-1])
 	}

@@ -182,6 +182,8 @@ type Member struct {
 	Evidence string
 	// Lasting says that the slowness has gone on for too long to be a passing hiccup.
 	Lasting bool
+	// Harmless says that the slowness does not delay the member's clients, as with a slow disk alone.
+	Harmless bool
 
 	// Via is the member that carries messages to this one while the direct link is down, or 0.
 	Via uint64

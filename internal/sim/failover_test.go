@@ -197,3 +197,23 @@ func TestWithTwoSlowDisksALeaderMayPauseBriefly(t *testing.T) {
 		t.Errorf("p99 is %v, after %d changes of leader", p99, c.Elections()-1)
 	}
 }
+
+// Its clients stay with it, so it must not wait for its disk to be sent the new leader's entries.
+func TestAReplicaWithASlowDiskKeepsUpAcrossAChangeOfLeader(t *testing.T) {
+	c, _ := warm(t, busy())
+	leader, follower := c.Leader(), followers(c)[1]
+	leader.Fsync, follower.Fsync = 300*ms, 300*ms
+	within(t, c, 5*time.Second, "a new leader", func() bool { return c.Leader() != nil && c.Leader() != leader })
+	for range 50 {
+		applied := c.Leader().Status().Applied
+		c.Run(20 * ms)
+		if behind := min(leader.Status().Applied, follower.Status().Applied); behind < applied {
+			t.Fatalf("after 20 ms a slow disk's replica has applied %d of %d", behind, applied)
+		}
+	}
+	for _, m := range c.Leader().Status().Members {
+		if m.Slow != "" && !m.Harmless {
+			t.Errorf("clients are told to avoid %s, which %s", m.Name, m.Evidence)
+		}
+	}
+}
