@@ -103,6 +103,9 @@ const (
 	Outcome_OUTCOME_REFUSED Outcome = 1
 	// This copy may be applied yet. Retry only under the same identity.
 	Outcome_OUTCOME_UNKNOWN Outcome = 2
+	// This copy went no further, since it is a hedge and this replica is as late as the first. It is no
+	// failure, and is sent only for a request with waited_us.
+	Outcome_OUTCOME_DECLINED Outcome = 3
 )
 
 // Enum value maps for Outcome.
@@ -111,11 +114,13 @@ var (
 		0: "OUTCOME_FINAL",
 		1: "OUTCOME_REFUSED",
 		2: "OUTCOME_UNKNOWN",
+		3: "OUTCOME_DECLINED",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_FINAL":   0,
-		"OUTCOME_REFUSED": 1,
-		"OUTCOME_UNKNOWN": 2,
+		"OUTCOME_FINAL":    0,
+		"OUTCOME_REFUSED":  1,
+		"OUTCOME_UNKNOWN":  2,
+		"OUTCOME_DECLINED": 3,
 	}
 )
 
@@ -157,6 +162,10 @@ type Request struct {
 	// Another replica has been slow to answer this command. This one sends a notice at once, so
 	// that if the answer is late here too, the client knows that the cluster is, and not the replica.
 	Hedge bool `protobuf:"varint,4,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	// A hedge that rests only on a call being late says how long the call has waited, in microseconds, and for
+	// which member. This replica may then decline it, if it would do no better.
+	WaitedUs  uint32 `protobuf:"varint,5,opt,name=waited_us,json=waitedUs,proto3" json:"waited_us,omitempty"`
+	WaitedFor uint64 `protobuf:"fixed64,6,opt,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
 	// An earlier copy may have run. If the replica has its result, this one need not cross the log.
 	Repeat bool `protobuf:"varint,43,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// From a relay: which of its clients this is, so that an overload is shared out among them, and
@@ -222,6 +231,20 @@ func (x *Request) GetHedge() bool {
 		return x.Hedge
 	}
 	return false
+}
+
+func (x *Request) GetWaitedUs() uint32 {
+	if x != nil {
+		return x.WaitedUs
+	}
+	return 0
+}
+
+func (x *Request) GetWaitedFor() uint64 {
+	if x != nil {
+		return x.WaitedFor
+	}
+	return 0
 }
 
 func (x *Request) GetRepeat() bool {
@@ -390,7 +413,7 @@ type Notice struct {
 	Applied   uint64                 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Serving   bool                   `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
 	Waiting   string                 `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the replica is not serving, or has no leader
-	// The members that the cluster has judged slow.
+	// The members that the cluster has judged slow, in a way that delays their clients.
 	Slow []uint64 `protobuf:"fixed64,8,rep,packed,name=slow,proto3" json:"slow,omitempty"`
 	// Left out unless the members or their URLs changed since the last notice.
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
@@ -916,13 +939,16 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xb1\x01\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xed\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x14\n" +
-	"\x05hedge\x18\x04 \x01(\bR\x05hedge\x12\x16\n" +
+	"\x05hedge\x18\x04 \x01(\bR\x05hedge\x12\x1b\n" +
+	"\twaited_us\x18\x05 \x01(\rR\bwaitedUs\x12\x1d\n" +
+	"\n" +
+	"waited_for\x18\x06 \x01(\x06R\twaitedFor\x12\x16\n" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
 	"\x06origin\x18& \x01(\rR\x06origin\"\xce\x01\n" +
 	"\x06Answer\x12\x0e\n" +
@@ -1000,11 +1026,12 @@ const file_api_frames_proto_rawDesc = "" +
 	"\vKIND_ANSWER\x10\x10\x12\x0f\n" +
 	"\vKIND_NOTICE\x10\x11\x12\x13\n" +
 	"\x0fKIND_WATCH_DATA\x10\x12\x12\x10\n" +
-	"\fKIND_GOODBYE\x10\x13*F\n" +
+	"\fKIND_GOODBYE\x10\x13*\\\n" +
 	"\aOutcome\x12\x11\n" +
 	"\rOUTCOME_FINAL\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01\x12\x13\n" +
-	"\x0fOUTCOME_UNKNOWN\x10\x02B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x0fOUTCOME_UNKNOWN\x10\x02\x12\x14\n" +
+	"\x10OUTCOME_DECLINED\x10\x03B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_frames_proto_rawDescOnce sync.Once

@@ -168,9 +168,10 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	if c.session != nil {
 		c.command.LowestUnanswered = c.session.lowest()
 	}
-	hedge := c.route.Copies() > 1
+	hedge, guess := c.route.Copies() > 1, c.route.Guess()
 	r.request = api.Request{
 		Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(c.ctx, now), Hedge: hedge, Repeat: c.mayRun || hedge,
+		WaitedUs: uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
 	if l.owedSince.IsZero() {
 		l.owedSince = now
@@ -224,6 +225,13 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	if c == nil {
 		return
 	}
+	if a.Outcome == api.Outcome_OUTCOME_DECLINED {
+		if r.policy.NeedsCopy(&c.route) {
+			c.paid = true
+			r.nudge(c)
+		}
+		return
+	}
 	if a.Outcome != api.Outcome_OUTCOME_FINAL {
 		r.turnedDown(c, l, a, now)
 		r.nudge(c)
@@ -251,9 +259,12 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 
 // reportAnswer tells the policy of an answer, and returns the call that was waiting for it, if any.
 func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
-	outcome := routing.Final
-	if a.Outcome != api.Outcome_OUTCOME_FINAL {
-		outcome = routing.Retry
+	outcome := routing.Retry
+	switch a.Outcome {
+	case api.Outcome_OUTCOME_FINAL:
+		outcome = routing.Final
+	case api.Outcome_OUTCOME_DECLINED:
+		outcome = routing.Declined
 	}
 	c := r.calls[a.Id]
 	var waiting *routing.Call[*endpoint]

@@ -42,6 +42,7 @@ type Call[T any] struct {
 	delay     time.Duration
 	copies    []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
 	refusedBy *Endpoint[T]
+	declined  time.Duration // how long the call had waited when it sent the latest hedge to be declined
 	storage   [2]sentCopy[T]
 }
 
@@ -54,6 +55,23 @@ type sentCopy[T any] struct {
 
 // Copies returns how many copies of c are unanswered.
 func (c *Call[T]) Copies() int { return len(c.copies) }
+
+// A Guess describes a hedge whose only ground is that its call is late. The replica that receives it may know
+// better, and decline it.
+type Guess struct {
+	// Waited is how long the call has waited for Member. It is zero if the copy is no guess.
+	Waited time.Duration
+	Member uint64
+}
+
+// Guess describes the copy that Route has just asked for.
+func (c *Call[T]) Guess() Guess {
+	first, last := c.copies[0], c.copies[len(c.copies)-1]
+	if !last.paid {
+		return Guess{}
+	}
+	return Guess{Waited: last.at - first.at, Member: first.to.member}
+}
 
 // Awaits reports whether c has an unanswered copy on e's present connection.
 func (c *Call[T]) Awaits(e *Endpoint[T]) bool { return c.copyOn(e) >= 0 }
@@ -141,7 +159,7 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	})
 	acknowledgeBy := max(first.at+c.delay, last.at) + c.delay/2
 
-	hedgeAt := last.at + c.delay
+	hedgeAt := max(last.at+c.delay, first.at+2*c.declined)
 	if unacknowledged && len(c.copies) > 1 {
 		hedgeAt = acknowledgeBy
 	}
@@ -237,6 +255,8 @@ const (
 	Final Outcome = iota
 	// Retry leaves the call to its other copies, or to a new one. It says nothing of the replica's latency.
 	Retry
+	// Declined says that a Guess was not run. The call may hedge again once it has waited twice as long.
+	Declined
 )
 
 // Answered records an answer on e's present connection. Every answer must be reported, since the one that loses
@@ -258,6 +278,12 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	c.copies = slices.Delete(c.copies, i, i+1)
 	if outcome == Retry {
 		c.refusedBy = e
+		return
+	}
+	if outcome == Declined {
+		if len(c.copies) > 0 {
+			c.declined = answered.at - c.copies[0].at
+		}
 		return
 	}
 	if c.kind == Costly {

@@ -73,9 +73,12 @@ func (r *Router[T]) startRaces(c *Call[T], winner sentCopy[T], now time.Duration
 func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duration) {
 	ended := e.race
 	e.race = race[T]{}
+	r.due = 0
+	if outcome == Declined {
+		return
+	}
 	r.decay(now)
 	e.penalty += ended.lag(now)
-	r.due = 0
 	if outcome != Final || now-ended.loser.at >= ended.delay {
 		return
 	}

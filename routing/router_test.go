@@ -146,3 +146,32 @@ func TestComingOutOfALongStallALittleLaterIsNoEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestADeclinedHedgeIsNoEvidenceAndIsRepeatedLater(t *testing.T) {
+	r := newRig()
+	var c Call[int]
+	r.Begin(&c, 1, Write, 0)
+	began := r.now
+	first, hedgeAt := r.Route(&c, began, nil)
+	if c.Guess() != (Guess{}) {
+		t.Errorf("the first copy is %+v", c.Guess())
+	}
+	for range 3 {
+		second, _ := r.Route(&c, hedgeAt, nil)
+		if want := (Guess{Waited: hedgeAt - began, Member: r.member(0)}); second == nil || c.Guess() != want {
+			t.Fatalf("the hedge is %+v; want %+v", c.Guess(), want)
+		}
+		r.Answered(second, 1, &c, Declined, hedgeAt+ms)
+		again, next := r.Route(&c, hedgeAt+ms, nil)
+		if again != nil || next-began != 2*(hedgeAt-began) {
+			t.Fatalf("after a hedge at %v, the next is due at %v", hedgeAt-began, next-began)
+		}
+		hedgeAt = next
+	}
+	second, _ := r.Route(&c, hedgeAt, nil)
+	r.Answered(first, 1, &c, Final, hedgeAt)
+	r.Answered(second, 1, nil, Declined, hedgeAt+100*ms)
+	if plan := r.Plan(hedgeAt + 100*ms); first.suspect || second.suspect || len(plan.Dial) > 0 {
+		t.Error("the client reacted")
+	}
+}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/hedge"
 	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
@@ -265,6 +266,8 @@ type call struct {
 	conn    *conn
 	id      uint64
 	bytes   int
+	class   hedge.Class
+	began   time.Duration
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
@@ -281,6 +284,13 @@ func (c *conn) submit(message []byte, w waiting) error {
 	if err != nil {
 		return err
 	}
+	call.class, call.began = hedge.ClassOf(call.command.Op), c.server.clock()
+	waited := time.Duration(c.request.WaitedUs) * time.Microsecond
+	if !c.server.hedges.Admits(call.class, c.request.WaitedFor, waited, call.began) {
+		c.decline(call.id)
+		return nil
+	}
+	c.server.hedges.Began(call.class, call.began)
 	if command := &call.command; len(message)-len(command.Body) > envelopeBytes {
 		// Every limit from here on counts only the body, so nothing else may be kept or passed on.
 		command.Body, command.Credential = bytes.Clone(command.Body), bytes.Clone(command.Credential)
@@ -305,6 +315,13 @@ func (c *conn) submit(message []byte, w waiting) error {
 	return nil
 }
 
+// decline answers a hedge that will not be run.
+func (c *conn) decline(id uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.enqueue(outgoing{kind: api.Kind_KIND_ANSWER, id: id, outcome: api.Outcome_OUTCOME_DECLINED})
+}
+
 // admit returns a command's party once its turn has come. Its body has not been looked at yet.
 func (c *conn) admit(command *api.Command, frameBytes int, w waiting) (share.Party, error) {
 	if service.IsLogin(command) {
@@ -326,6 +343,7 @@ func (c *conn) clientFor(origin uint32) uint64 {
 // done runs on the replica's loop. The reader, if it waits, is woken by the writer.
 func (call *call) done(a service.Answer) {
 	c := call.conn
+	c.server.hedges.Ended(call.class, call.began, c.server.clock())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.calls--
@@ -335,7 +353,7 @@ func (call *call) done(a service.Answer) {
 	}
 	c.enqueue(outgoing{
 		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err,
-		outcome: a.Outcome, retryAfter: a.RetryAfter, index: a.Index,
+		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index,
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/hedge"
 	"github.com/quarrystone/steadyhand/internal/poll"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
@@ -64,6 +65,9 @@ type Server struct {
 	polling sync.WaitGroup
 	flusher *flusher
 
+	hedges *hedge.Gate
+	clock  func() time.Duration // the gate's
+
 	relays                         []net.IPNet
 	allowances                     allowances
 	unsentRoom, frameRoom, streams *share.Limit
@@ -84,6 +88,8 @@ type Server struct {
 // NewServer returns a server for b. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s := &Server{backend: b, log: log, limits: defaultLimits, flusher: newFlusher()}
+	started := time.Now()
+	s.GateHedges(new(hedge.Gate), func() time.Duration { return time.Since(started) })
 	s.allowances.seed = maphash.MakeSeed()
 	s.frameRoom, s.streams = share.NewLimit(largeFrameBytes), share.NewLimit(totalStreams)
 	s.LimitUnsent(defaultUnsentBytes)
@@ -94,6 +100,12 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.running.Go(s.announce)
 	s.running.Go(func() { s.flusher.run(s.ctx) })
 	return s
+}
+
+// GateHedges has the server decline the hedges that gate does not admit. The caller tells the gate of its
+// peers' messages, by the same clock; without that, every hedge is run. Call it before ServeConn.
+func (s *Server) GateHedges(gate *hedge.Gate, clock func() time.Duration) {
+	s.hedges, s.clock = gate, clock
 }
 
 // LimitUnsent lets up to twice bytes wait for all clients together. Call it before ServeConn.

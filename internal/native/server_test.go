@@ -207,7 +207,7 @@ func TestAVerdictWaitsForAFrameThatIsSentAnyway(t *testing.T) {
 			r.mu.Lock()
 			r.status.Members = nil
 			for i, verdict := range verdicts {
-				r.status.Members = append(r.status.Members, service.Member{ID: uint64(i + 1), Slow: verdict})
+				r.status.Members = append(r.status.Members, service.Member{ID: uint64(i + 1), Slow: verdict, Harmless: verdict == "disk"})
 			}
 			close(r.changed)
 			r.changed = make(chan struct{})
@@ -221,7 +221,7 @@ func TestAVerdictWaitsForAFrameThatIsSentAnyway(t *testing.T) {
 		busy.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Id: 7, Command: &api.Command{}}))
 
 		start := time.Now()
-		judge("", "disk", "")
+		judge("", "cpu", "disk")
 		r.calls[0].Done(service.Answer{})
 		if n := busy.notice(); !slices.Equal(n.Slow, []uint64{2}) || time.Since(start) != 0 {
 			r.Errorf("with an answer: %v after %v", n, time.Since(start))
@@ -229,6 +229,30 @@ func TestAVerdictWaitsForAFrameThatIsSentAnyway(t *testing.T) {
 		busy.answer()
 		if n := idle.notice(); !slices.Equal(n.Slow, []uint64{2}) || time.Since(start) == 0 {
 			r.Errorf("to an idle client: %v after %v, want it in its turn", n, time.Since(start))
+		}
+	})
+}
+
+func TestAHedgeIsDeclinedInASharedStall(t *testing.T) {
+	simulate(t, func(r rig) {
+		const first, waited = 2, 10 * time.Millisecond
+		p := r.connect()
+		hedge := &api.Request{Id: 9, Hedge: true, WaitedUs: uint32(waited.Microseconds()), WaitedFor: first}
+		time.Sleep(time.Second)
+		p.request(1)
+		time.Sleep(waited)
+		r.server.hedges.Heard(first, r.server.clock())
+		p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, hedge))
+		if a := p.answer(); a.Id != hedge.Id || a.Outcome != api.Outcome_OUTCOME_DECLINED || len(r.calls) != 1 {
+			r.Errorf("the answer is %v, and the backend has %d calls", a, len(r.calls))
+		}
+
+		r.calls[0].Done(service.Answer{})
+		time.Sleep(2 * waited)
+		r.server.hedges.Heard(first, r.server.clock())
+		p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, hedge))
+		if len(r.calls) != 2 {
+			r.Error("it was not run after the stall either")
 		}
 	})
 }

@@ -29,7 +29,7 @@ type outgoing struct {
 	id         uint64 // of the request or the stream
 	body, tail []byte // the body is one followed by the other
 	err        error
-	outcome    service.Outcome
+	outcome    api.Outcome
 	retryAfter time.Duration
 	index      uint64
 }
@@ -216,7 +216,7 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	switch o.kind {
 	case api.Kind_KIND_ANSWER:
 		e.answer = api.Answer{
-			Id: o.id, Failure: failure, Outcome: wireOutcomes[o.outcome], Index: o.index,
+			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
 		}
 		m = &e.answer

@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/cpuquota"
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/hedge"
 	"github.com/quarrystone/steadyhand/internal/login"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
@@ -50,6 +51,7 @@ type node struct {
 	received   atomic.Uint64
 	transport  *peer.Transport
 	starvation *starvation
+	hedges     hedge.Gate
 	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
 	loading    atomic.Bool                     // the data folder is being read
 	writer     *writer
@@ -141,6 +143,7 @@ func (n *node) connect() {
 		Secure:    n.keys.dialPeer,
 		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
+			n.hedges.Heard(from, n.now())
 			if m.Vitals != nil {
 				n.monitor.heard(from, m.Vitals, n.now())
 				return

@@ -170,10 +170,11 @@ func (r *Relay) forward(c *call) {
 }
 
 func (r *Relay) send(c *call, out *link, left time.Duration) {
-	hedge := c.route.Copies() > 1
+	hedge, guess := c.route.Copies() > 1, c.route.Guess()
 	r.request = api.Request{
 		Id: c.id, Command: c.Command, Origin: uint32(c.Client), Hedge: hedge, Repeat: c.Repeat || c.mayRun || hedge,
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
+		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
 	if c.lane == largeReadLane {
 		out = r.sideOf(out)
@@ -186,9 +187,12 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 
 func (r *Relay) answered(l *link, a *api.Answer) {
 	l.applied = max(l.applied, a.Index)
-	outcome := routing.Final
-	if a.Outcome != api.Outcome_OUTCOME_FINAL {
-		outcome = routing.Retry
+	outcome := routing.Retry
+	switch a.Outcome {
+	case api.Outcome_OUTCOME_FINAL:
+		outcome = routing.Final
+	case api.Outcome_OUTCOME_DECLINED:
+		outcome = routing.Declined
 	}
 	c := r.calls[a.Id]
 	if c == nil || !c.route.Awaits(l.voter.route) {
@@ -196,6 +200,12 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		return
 	}
 	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
+	if outcome == routing.Declined {
+		if r.policy.NeedsCopy(&c.route) {
+			r.forward(c)
+		}
+		return
+	}
 	answer := service.Answer{Body: a.Body, Err: a.Failure.Err(), Index: a.Index, RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond}
 	switch a.Outcome {
 	case api.Outcome_OUTCOME_FINAL:

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/hedge"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -72,9 +73,16 @@ func (conn *Connection) work(bytes int) time.Duration {
 	return conn.machine.c.rack.scaled(1, clientPacketWork+copyWork(bytes))
 }
 
+// A Hedge says that a call is a second copy. Its replica either acknowledges it with a notice or declines it, in
+// which case Declined is called instead of the call's Done.
+type Hedge struct {
+	routing.Guess
+	Declined func()
+}
+
 // Call sends a call, whose Done is called when the answer has come back. A machine that is down
-// refuses it, and one whose process ends never answers. A hedge is acknowledged with a notice.
-func (conn *Connection) Call(call service.Call, hedge bool) {
+// refuses it, and one whose process ends never answers. For a first copy, h is nil.
+func (conn *Connection) Call(call service.Call, h *Hedge) {
 	m, done := conn.machine, call.Done
 	bytes := frameBytes + len(call.Command.Body)
 	reply := func(a service.Answer) output {
@@ -85,8 +93,13 @@ func (conn *Connection) Call(call service.Call, hedge bool) {
 		o.thread.Do(o.work, o.do)
 	}
 	read := func() {
-		p := m.process
-		if hedge {
+		p, class, began := m.process, hedge.ClassOf(call.Command.Op), m.c.now
+		if h != nil && p != nil && !p.hedges.Admits(class, h.Member, h.Waited, began) {
+			declined := func(service.Answer) { h.Declined() }
+			m.threads.clientsOut.Do(conn.work(frameBytes), func() { conn.writeAnswer(service.Answer{}, declined) })
+			return
+		}
+		if h != nil {
 			conn.sendNotice()
 		}
 		switch {
@@ -96,7 +109,11 @@ func (conn *Connection) Call(call service.Call, hedge bool) {
 			err := rpctypes.ErrGRPCRequestTooManyRequests
 			refuse(service.Answer{Err: err, Outcome: service.Refused, RetryAfter: backlogRest})
 		default:
-			call.Done = func(a service.Answer) { p.outputs = append(p.outputs, reply(a)) }
+			p.hedges.Began(class, began)
+			call.Done = func(a service.Answer) {
+				p.hedges.Ended(class, began, m.c.now)
+				p.outputs = append(p.outputs, reply(a))
+			}
 			p.tasks = append(p.tasks, task{&call, bytes})
 			p.taskBytes += bytes
 			p.wake(m.c.now)
@@ -135,7 +152,7 @@ func (p *process) notify() {
 		Member: p.id, Term: s.Term, Applied: s.Applied, Serving: s.Serving, HasLeader: now-p.ledAt < electionTime,
 	}
 	for _, member := range s.Members {
-		if member.Slow != "" {
+		if member.Slow != "" && !member.Harmless {
 			t.notice.Slow = append(t.notice.Slow, member.ID)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/hedge"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/sim/nic"
@@ -95,6 +96,7 @@ type peerLane struct {
 type metering struct {
 	tasks     []task // clients' calls that wait for the loop
 	taskBytes int
+	hedges    hedge.Gate
 	outputs   []output // of the turn in progress
 	charged   uint64   // the last entry whose applying has been paid for
 	noticeAt  time.Duration
@@ -182,6 +184,7 @@ func (p *process) meteredTurn() {
 			continue
 		}
 		p.spend(messageWork + c.rack.scaled(len(in.message.Forward.GetCommands()), proposeWork))
+		p.hedges.Heard(in.from, c.now)
 		p.replica.Receive(in.from, in.message, now)
 	}
 	clear(p.inbox)

@@ -206,13 +206,28 @@ func (c *client) send(k *call, to *route) {
 		oldest := slices.IndexFunc(c.calls, func(other *call) bool { return other.command.Session != 0 })
 		command.LowestUnanswered = c.calls[oldest].command.Sequence
 	}
+	var hedge *sim.Hedge
+	if k.route.Copies() > 1 {
+		hedge = &sim.Hedge{Guess: k.route.Guess(), Declined: func() { c.declined(k, to) }}
+	}
 	conn.Call(service.Call{
 		Command: command, Client: c.id, Repeat: k.sent, Timeout: max(k.began+Timeout-c.now(), time.Millisecond),
 		Done: func(a service.Answer) { c.answered(k, to, a) },
-	}, k.route.Copies() > 1)
+	}, hedge)
 	k.sent = true
 	to.Value.inFlight++
 	c.load.copies[to.Value.index] += c.load.scale
+}
+
+func (c *client) declined(k *call, by *route) {
+	by.Value.inFlight--
+	var waiting *routing.Call[*endpoint]
+	if k.done != nil && k.route.Awaits(by) {
+		waiting = &k.route
+	}
+	c.router.Answered(by, k.id, waiting, routing.Declined, c.now())
+	c.look(k)
+	c.schedulePlan()
 }
 
 func (c *client) answered(k *call, from *route, a service.Answer) {

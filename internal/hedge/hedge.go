@@ -1,0 +1,103 @@
+// Package hedge decides whether a replica runs a hedge or declines it.
+//
+// A client cannot tell a slow replica from a stall of the whole cluster, so in a stall every client
+// hedges at once. Running all those copies would double the load just when there is a backlog to clear,
+// which makes further calls late, and they are hedged in turn. The replica that receives a hedge can
+// tell: if its own calls are about as late, and the client's first replica is running, it would do
+// no better. Declining costs it one small answer, and never reaches its loop.
+//
+// The package reads no clock. Times are positive offsets on any monotonic clock.
+package hedge
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// A Class is a set of calls that stall together. Writes can wait for disks while reads go on.
+type Class uint8
+
+// The classes.
+const (
+	Read Class = iota
+	Write
+	classes
+)
+
+// ClassOf returns the class of a command. A transaction counts as a write, even if it only reads.
+func ClassOf(op api.Op) Class {
+	if op == api.Op_OP_RANGE {
+		return Read
+	}
+	return Write
+}
+
+// A Gate holds one replica's evidence. The zero value is ready, and it is safe for concurrent use.
+type Gate struct {
+	mu      sync.Mutex
+	samples [classes]sample
+	heardAt map[uint64]time.Duration // by member
+}
+
+// A sample times one call after another. It ends when that call or any later one is answered, so it
+// follows the quickest calls, and one that is slow by nature does not pass for a stall.
+type sample struct {
+	began         time.Duration // zero between samples
+	took, endedAt time.Duration // the latest that has ended
+}
+
+// delay is the least that a call now has to wait.
+func (s *sample) delay(now time.Duration) time.Duration {
+	var delay time.Duration
+	if s.began != 0 {
+		delay = now - s.began
+	}
+	if now-s.endedAt < s.took {
+		delay = max(delay, s.took)
+	}
+	return delay
+}
+
+// Began records that a call has arrived. It must be followed by Ended, however the call ends.
+func (g *Gate) Began(class Class, now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := &g.samples[class]; s.began == 0 {
+		s.began = now
+	}
+}
+
+// Ended records the end of a call that arrived at the given time.
+func (g *Gate) Ended(class Class, began, now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := &g.samples[class]; s.began != 0 && began >= s.began {
+		*s = sample{took: now - s.began, endedAt: now}
+	}
+}
+
+// Heard records that a message has come from another member.
+func (g *Gate) Heard(member uint64, now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.heardAt == nil {
+		g.heardAt = map[uint64]time.Duration{}
+	}
+	g.heardAt[member] = now
+}
+
+// Admits reports whether to run a hedge for a call that has waited so long for the given member. It
+// is worth running if this replica would answer in under half that time, or if that member has been silent
+// for as long. In the second case the copy is needed, and had better be in place when the stall ends.
+// A request that has not waited is no hedge, and is always admitted.
+func (g *Gate) Admits(class Class, member uint64, waited, now time.Duration) bool {
+	if waited == 0 {
+		return true
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	heardAt, known := g.heardAt[member]
+	return !known || now-heardAt >= waited/2 || g.samples[class].delay(now) < waited/2
+}
