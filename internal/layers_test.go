@@ -30,7 +30,7 @@ var layers = []string{
 	"replica etcdapi native peer login secure",
 	"watch storage health failover snapshot etcdimport",
 	"store wal checkpoint",
-	"members auth detour lineage",
+	"members auth detour lineage hedge",
 	"service wire disk queue poll pace admission background",
 	"routing api latency chart version invariant share uplink",
 }
@@ -41,7 +41,7 @@ var onlyImports = map[string]string{
 	"history": "",
 	"lab":     "api client history secure chart heap",
 	"etcdapi": "api service queue poll share",
-	"native":  "api service queue poll share",
+	"native":  "api service queue poll share hedge",
 }
 
 // pure are the packages that the simulator must be able to replay.

@@ -210,9 +210,8 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 // answerAppend sends the answer to an append, once the disk has all that it vouches for.
 //
 // A new leader, or one that has been rejected, sends a follower nothing more until it has an acceptance. With a
-// slow disk that would keep entries from this replica's memory, and stall its clients. So what vouches for nothing
-// goes at once: a rejection, and a first acknowledgement of only the entries that are committed already. Those
-// are on a quorum's disks, so no count of acknowledgements can commit more because of it.
+// slow disk that would keep entries from this replica's memory, and stall its clients. So what needs no further
+// sync goes at once: a rejection, and a first acknowledgement of the committed entries that are on the disk already.
 func (r *Replica) answerAppend(m *raftpb.Message) {
 	if m.GetReject() {
 		r.sendRaft(m, 0)
@@ -224,9 +223,9 @@ func (r *Replica) answerAppend(m *raftpb.Message) {
 		return
 	}
 	p.link.enter(m.GetTerm())
-	if p.link.ackedAt == longAgo {
-		committed := min(m.GetIndex(), r.commit)
-		r.sendRaft(&raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: &committed}, 0)
+	durable := min(m.GetIndex(), r.journal.syncedCommit)
+	if p.link.ackedAt == longAgo && durable > 0 {
+		r.sendRaft(&raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: &durable}, 0)
 	}
 }
 

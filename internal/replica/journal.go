@@ -21,13 +21,20 @@ type journal struct {
 	written uint64    // the number of the last record queued
 	synced  uint64
 
-	unsynced []int // the size of each record after synced
-	backlog  int   // their sum
+	unsynced []unsyncedRecord // those after synced
+	backlog  int              // their size
+	// syncedCommit is an index up to which the log is both committed and on this disk, or zero.
+	syncedCommit uint64
 	held     []heldMessage
 
 	syncStarted time.Duration
 	lastSync    time.Duration // how long the latest took
 	retiming    uint64        // the latest record that was written only to be timed
+}
+
+type unsyncedRecord struct {
+	bytes  int
+	commit uint64 // what syncedCommit will be
 }
 
 type heldMessage struct {
@@ -69,7 +76,15 @@ func (r *Replica) queueRecord(record wal.Record, state wal.State) {
 		j.syncStarted = r.now
 	}
 	j.written++
-	j.unsynced, j.backlog = append(j.unsynced, size), j.backlog+size
+	if record.Reset != nil {
+		// What the disk holds until then may be of a history that is being given up.
+		j.syncedCommit = 0
+		for i := range j.unsynced {
+			j.unsynced[i].commit = 0
+		}
+	}
+	j.unsynced = append(j.unsynced, unsyncedRecord{bytes: size, commit: state.Commit})
+	j.backlog += size
 	r.noteLogGrowth(size)
 	r.cfg.Effects.WriteLog(j.written, record)
 }
@@ -126,7 +141,9 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	r.advance(now)
 	j := &r.journal
 	for ; j.synced < number; j.synced++ {
-		j.backlog, j.unsynced = j.backlog-j.unsynced[0], j.unsynced[1:]
+		j.backlog -= j.unsynced[0].bytes
+		j.syncedCommit = j.unsynced[0].commit
+		j.unsynced = j.unsynced[1:]
 	}
 	j.lastSync, j.syncStarted = now-j.syncStarted, now
 
