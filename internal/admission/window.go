@@ -31,6 +31,8 @@ type window struct {
 	measuredAt     time.Duration
 	probes         int // round trips for which the window is still at its least, so that base can be measured
 
+	behind bool // the replica has more than a batch to apply, so no round trip is free of a queue
+
 	promptAt    time.Duration // when a batch last showed that there was no queue
 	queuedUntil time.Duration // a queue has stood, so until then one late batch is enough to show it
 
@@ -114,7 +116,7 @@ func (w *window) measure(f Flight, now time.Duration) {
 	switch {
 	case f.probe > 0:
 		if f.probe == w.probes {
-			if w.probes == probesAMeasure {
+			if w.probes == probesAMeasure && !w.behind {
 				w.quickest = took
 			}
 			w.probes--
@@ -122,7 +124,7 @@ func (w *window) measure(f Flight, now time.Duration) {
 		w.base, w.measuredAt = w.quickest, now
 	case w.base == 0:
 		w.base, w.measuredAt = min(took, targetDelay), now
-	case f.light && f.sentAt >= w.measuredAt:
+	case f.light && !w.behind && f.sentAt >= w.measuredAt:
 		// It is measured once in a round trip and rises by bounded steps, so a stall hardly moves it.
 		w.base += min(took-w.base, w.base+targetDelay) / smoothing
 		w.measuredAt = now
@@ -162,6 +164,10 @@ func (c *Controller) SetSyncTime(sync, now time.Duration) {
 	w.syncAt = now
 	w.forDisks = int(float64(c.usuallyReleased) * float64(syncsABatch*w.sync) / float64(interval))
 }
+
+// SetBehind says whether the replica has more than a batch of committed writes to apply. Its own writes
+// then queue behind other replicas', however few it has in flight.
+func (c *Controller) SetBehind(behind bool) { c.window.behind = behind }
 
 // Remeasure measures the base round trip afresh if it may be holding writes back, by letting the
 // pipeline drain for a moment. A full pipeline hides its base, and it is full of every replica's

@@ -274,6 +274,7 @@ func (r *Replica) endBatches(n int, applied uint64) {
 	var again [admission.Classes][]*call
 	for _, b := range d.sent[:n] {
 		if b.number == applied {
+			d.admission.SetBehind(r.tail.bytesAfter(r.applied()) > r.tail.bytesAfter(r.commit)+r.limits.BatchBytes)
 			r.background.Observe(d.admission.Applied(b.flight, r.now), r.now)
 		} else {
 			d.admission.Lost(b.flight)
@@ -436,11 +437,8 @@ func (r *Replica) expireWrites() {
 		d.waiting[class].deleteFunc(r.expireWrite)
 	}
 	d.costly.Sweep(r.now, func(c *call) bool { return c.write && r.expireWrite(c) })
+	// A batch keeps its place in the window when its callers have gone, since it is still ahead of the next.
 	for i := range d.sent {
-		b := &d.sent[i]
-		if b.calls = slices.DeleteFunc(b.calls, r.expireWrite); len(b.calls) == 0 {
-			d.admission.Lost(b.flight)
-		}
+		d.sent[i].calls = slices.DeleteFunc(d.sent[i].calls, r.expireWrite)
 	}
-	d.sent = slices.DeleteFunc(d.sent, func(b sentBatch) bool { return len(b.calls) == 0 })
 }
