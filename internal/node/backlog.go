@@ -13,11 +13,19 @@ import (
 type task struct {
 	call *service.Call
 	kind store.Kind
+	at   time.Duration // when the call came
 	do   func(now time.Duration)
 
 	holder share.Holder
 	bytes  int64
 	room   *share.Ledger // that the bytes count against; nil if the task was forced
+}
+
+// chargeWait takes the time that a call has spent in the backlog off the time that its client will wait.
+func (t *task) chargeWait(now time.Duration) {
+	if t.call.Timeout > 0 {
+		t.call.Timeout = max(t.call.Timeout-max(now-t.at, 0), 1)
+	}
 }
 
 // A backlog holds clients' tasks for the loop, which takes them in turn and only as many as it has

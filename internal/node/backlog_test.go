@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -29,5 +30,35 @@ func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {
 	more := n.runTasks(func() time.Duration { return now })
 	if !more || len(served) != 10 || slices.Index(served, share.User(2)) != 1 {
 		t.Errorf("one step served %v", served)
+	}
+}
+
+func TestLongStepsDoNotStarveClients(t *testing.T) {
+	const taskTakes, stepTakes = 10 * time.Microsecond, 8 * time.Millisecond
+	n := &node{backlog: newBacklog(64<<20, 1<<20)}
+	var now, forClients time.Duration
+	run := func(time.Duration) {
+		now += taskTakes
+		forClients += taskTakes
+	}
+	for client := range uint64(10_000) {
+		n.backlog.offer(share.Holder{Client: client}, task{do: run}, 0)
+	}
+	for range 20 {
+		n.runTasks(func() time.Duration { return now })
+		now += stepTakes
+	}
+	if forClients < now/4 || forClients > now/2 {
+		t.Errorf("clients had %v of %v", forClients, now)
+	}
+}
+
+func TestTimeInTheBacklogCountsAgainstACall(t *testing.T) {
+	const waited = 300 * time.Millisecond
+	for timeout, want := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second - waited, time.Millisecond: 1} {
+		waiting := task{call: &service.Call{Timeout: timeout}, at: time.Minute}
+		if waiting.chargeWait(time.Minute + waited); waiting.call.Timeout != want {
+			t.Errorf("of %v, %v was left", timeout, waiting.call.Timeout)
+		}
 	}
 }

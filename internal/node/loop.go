@@ -15,7 +15,10 @@ const (
 	handOverTime = time.Second
 	// clientSlice is how long one step may go on taking clients' tasks.
 	clientSlice = 500 * time.Microsecond
-	statusEvery = 10 * time.Millisecond
+	// While tasks are left over, that grows to half as long as the rest of the step took, up to longestSlice.
+	// Otherwise a loop that is short of processor time would leave calls to grow old where admission cannot see them.
+	longestSlice = 5 * time.Millisecond
+	statusEvery  = 10 * time.Millisecond
 	// freshStatusWait is how long a caller waits for the loop before it makes do with the last status.
 	freshStatusWait = 250 * time.Millisecond
 )
@@ -81,20 +84,27 @@ func (n *node) loop(ctx context.Context) error {
 	}
 }
 
-// runTasks runs clients' tasks for one clientSlice, and reports whether some may be left.
+// runTasks runs clients' tasks for one slice, and reports whether some may be left.
 func (n *node) runTasks(clock func() time.Duration) (more bool) {
-	began := clock()
-	for now := began; now-began < clientSlice; now = clock() {
+	began, slice := clock(), clientSlice
+	if n.tasksLeftAt != 0 {
+		slice = min(max(slice, (began-n.tasksLeftAt)/2), longestSlice)
+	}
+	n.tasksLeftAt = 0
+	now := began
+	for ; now-began < slice; now = clock() {
 		t, ok := n.backlog.next()
 		switch {
 		case !ok:
 			return false
 		case t.call != nil:
+			t.chargeWait(now)
 			n.replica.Submit(t.call, t.kind, began)
 		default:
 			t.do(began)
 		}
 	}
+	n.tasksLeftAt = now
 	return true
 }
 

@@ -35,6 +35,8 @@ import (
 )
 
 type node struct {
+	tasksLeftAt time.Duration // when the loop last left clients' tasks waiting, if it did; only it uses this
+
 	cfg     Config
 	log     *slog.Logger
 	cluster *cluster
