@@ -41,7 +41,8 @@ const (
 // A Budget meters the jobs of one replica.
 type Budget struct {
 	fullRate float64
-	level    float64 // the part of fullRate that is being given
+	delay    time.Duration // as of the last review
+	leeway   time.Duration
 	accounts [jobs]account
 	turnEnds time.Duration
 
@@ -60,7 +61,7 @@ type account struct {
 // New returns a budget of so many bytes a second, for jobs that work in pieces of about pieceBytes.
 // A catch-up may save up windowBytes, since it also earns while it waits to be asked for more.
 func New(bytesASecond, pieceBytes, windowBytes int) *Budget {
-	b := &Budget{fullRate: float64(bytesASecond), level: 1}
+	b := &Budget{fullRate: float64(bytesASecond)}
 	for job := range b.accounts {
 		b.accounts[job].most = float64(pieceBytes)
 	}
@@ -80,13 +81,25 @@ func (b *Budget) review(now time.Duration) {
 	if now < b.reviewAt {
 		return
 	}
-	b.level = 1
+	b.delay = 0
 	if n := min(b.observed, observations); n > 0 {
 		slices.Sort(b.delays[:n])
-		delay := max(b.delays[n-1-n/8], tolerableDelay)
-		b.level = max(float64(tolerableDelay)/float64(delay), leastLevel)
+		b.delay = b.delays[n-1-n/8]
 	}
 	b.observed, b.reviewAt = 0, now+reviewEvery
+}
+
+// SetLeeway says how much more delay is normal because the replicas are far apart. Only a catch-up is
+// allowed it, since until that ends the cluster has less room for a fault.
+func (b *Budget) SetLeeway(leeway time.Duration) { b.leeway = leeway }
+
+// level is the part of the full rate that a job is given.
+func (b *Budget) level(job Job) float64 {
+	tolerable := tolerableDelay
+	if job == CatchUp {
+		tolerable += b.leeway
+	}
+	return max(float64(tolerable)/float64(max(b.delay, tolerable)), leastLevel)
 }
 
 // Wrote pays every copy for bytes that were added to the log or to the records. They keep all of
@@ -111,7 +124,7 @@ func (b *Budget) ReadyAt(job Job, now time.Duration) time.Duration {
 			sharers++
 		}
 	}
-	rate := b.fullRate * b.level / float64(sharers)
+	rate := b.fullRate * b.level(job) / float64(sharers)
 
 	a := &b.accounts[job]
 	a.earn(rate*min(now-a.earnedAt, time.Second).Seconds(), a.most)

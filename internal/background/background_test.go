@@ -80,9 +80,19 @@ func TestTheBudgetRecovers(t *testing.T) {
 	b := New(rate, piece, piece)
 	b.Observe(time.Second, 0)
 	b.ReadyAt(Checkpoint, reviewEvery)
-	cut := b.level
+	cut := b.level(Checkpoint)
 	b.ReadyAt(Checkpoint, 2*reviewEvery)
-	if cut != leastLevel || b.level != 1 {
-		t.Errorf("the level was %v, and then %v", cut, b.level)
+	if cut != leastLevel || b.level(Checkpoint) != 1 {
+		t.Errorf("the level was %v, and then %v", cut, b.level(Checkpoint))
+	}
+}
+
+func TestOnlyACatchUpIsAllowedTheLeeway(t *testing.T) {
+	b := New(rate, piece, piece)
+	b.SetLeeway(20 * time.Millisecond)
+	b.Observe(15*time.Millisecond, 0)
+	b.ReadyAt(Checkpoint, reviewEvery)
+	if b.level(CatchUp) != 1 || b.level(Checkpoint) != leastLevel {
+		t.Errorf("a catch-up has %v, and a checkpoint %v", b.level(CatchUp), b.level(Checkpoint))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,7 +43,9 @@ func (w *Watcher) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		now, used := time.Now(), cpuTime()
-		w.latest.Store(&health.Processor{Limit: quota(root), Used: float64(used-lastUsed) / float64(now.Sub(lastAt))})
+		w.latest.Store(&health.Processor{
+			Limit: quota(root), Used: float64(used-lastUsed) / float64(now.Sub(lastAt)), Cores: float64(runtime.NumCPU()),
+		})
 		lastAt, lastUsed = now, used
 	}
 }

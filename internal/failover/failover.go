@@ -23,6 +23,9 @@ const (
 	// One long pause draws a verdict, which its backlog then keeps up for a while. So a verdict must
 	// outlast proofFactor normal pauses. On quiet machines that is next to no time.
 	proofFactor = 16
+	// A change between distant machines upsets calls for about a second. So a verdict must also stand for
+	// settleFactor times the leeway, which gives the clients that it moves time to relieve the leader.
+	settleFactor = 64
 
 	// After one change, a slow leader stays for at least firstTenure. Each further change quadruples
 	// that, up to maxSpent of them, and doubles the silence that is allowed.
@@ -53,12 +56,16 @@ const (
 type Evidence struct {
 	// Silence is how long the leader has been overdue, and Noise the longest pause that is normal.
 	Silence, Noise time.Duration
+	// Leeway is the further silence that the distance between the replicas allows. It is zero within a rack.
+	Leeway time.Duration
 	// Slow says that a majority accuses it now, and Gross that no load could explain the fault.
 	Slow, Gross bool
 	// SlowFor is how long the verdict against it has stood.
 	SlowFor time.Duration
 	// Proven says that no pause could explain the verdict, so it need not outlast one.
 	Proven bool
+	// Reply is how long it now takes to answer a probe.
+	Reply time.Duration
 }
 
 // An Outcome is what a change of leader turned out to do.
@@ -105,25 +112,35 @@ func (p *Policy) advance(now time.Duration) {
 }
 
 // SilenceLimit is how long the leader may now be overdue.
-func (p *Policy) SilenceLimit(noise time.Duration) time.Duration {
-	normal := time.Duration(noiseFactor * float64(min(noise, grossSilence)))
-	return min(minSilence<<p.spent+normal, grossSilence)
+func (p *Policy) SilenceLimit(e Evidence) time.Duration {
+	normal := time.Duration(noiseFactor * float64(min(e.Noise, grossSilence)))
+	return min((minSilence+e.Leeway)<<p.spent+normal, grossSilence)
 }
 
 // Decide returns why the leader should go now, if it should.
 func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 	p.advance(now)
 	switch {
-	case e.Silence >= p.SilenceLimit(e.Noise):
+	case e.Silence >= p.SilenceLimit(e):
 		return Silent
 	case !e.Slow:
 		return None
 	case e.Gross:
 		return Slow
-	case (e.Proven || e.SlowFor >= proofFactor*min(e.Noise, grossSilence)) && (now >= p.tenureEnd() || p.throughputHalved()):
+	case p.proven(e, now) && (now >= p.tenureEnd() || p.throughputHalved()):
 		return Slow
 	}
 	return None
+}
+
+// proven reports whether a verdict is for more than a pause and its backlog.
+func (p *Policy) proven(e Evidence, now time.Duration) bool {
+	proof := settleFactor * e.Leeway
+	if !e.Proven {
+		proof += proofFactor * min(e.Noise, grossSilence)
+	}
+	// Replies that late hurt too much to wait for, unless they are behind the last change's backlog.
+	return e.SlowFor >= proof || e.Reply >= grossSilence && now >= p.changedAt+proof
 }
 
 func (p *Policy) tenureEnd() time.Duration {

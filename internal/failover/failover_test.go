@@ -46,7 +46,7 @@ func TestEachChangeRaisesTheBarUntilTimePasses(t *testing.T) {
 	r.pass(2 * time.Second)
 	var lasted, limits []time.Duration
 	for range 4 {
-		limits = append(limits, r.SilenceLimit(0))
+		limits = append(limits, r.SilenceLimit(Evidence{}))
 		lasted = append(lasted, r.until(Evidence{Slow: true}))
 	}
 	if want := []time.Duration{0, 250 * ms, 1000 * ms, 4000 * ms}; !slices.Equal(lasted, want) {
@@ -56,7 +56,7 @@ func TestEachChangeRaisesTheBarUntilTimePasses(t *testing.T) {
 		t.Errorf("silence was allowed for %v, want %v", limits, want)
 	}
 	r.pass(maxSpent*refillEvery + ms)
-	if limit := r.SilenceLimit(0); limit != minSilence {
+	if limit := r.SilenceLimit(Evidence{}); limit != minSilence {
 		t.Errorf("long afterwards, silence is allowed for %v", limit)
 	}
 }
@@ -91,8 +91,8 @@ func TestOnlyAChangeThatHelpedIsFree(t *testing.T) {
 		_, early := p.Review(slow[0], slow[1], reviewAfter-ms)
 		outcome, judged := p.Review(slow[0], slow[1], reviewAfter)
 		_, twice := p.Review(slow[0], slow[1], reviewAfter)
-		if early || !judged || twice || outcome != want || (p.SilenceLimit(0) == minSilence) != (want == Helped) {
-			t.Errorf("want %v: got %v, and then silence is allowed for %v", want, outcome, p.SilenceLimit(0))
+		if early || !judged || twice || outcome != want || (p.SilenceLimit(Evidence{}) == minSilence) != (want == Helped) {
+			t.Errorf("want %v: got %v, and then silence is allowed for %v", want, outcome, p.SilenceLimit(Evidence{}))
 		}
 	}
 }
@@ -106,5 +106,31 @@ func TestOnNoisyMachinesAVerdictMustOutlastOnePause(t *testing.T) {
 	e.SlowFor = time.Second
 	if p.Decide(e, 0) != Slow {
 		t.Error("a leader that stays slow was to be kept")
+	}
+}
+
+func TestDistantReplicasWaitLongerExceptForGraveHarm(t *testing.T) {
+	const leeway = 20 * ms
+	for name, c := range map[string]struct {
+		evidence    Evidence
+		sinceChange time.Duration
+		want        Reason
+	}{
+		"a pause within the leeway":           {Evidence{Silence: leeway}, time.Minute, None},
+		"one beyond it":                       {Evidence{Silence: leeway + minSilence}, time.Minute, Silent},
+		"a fresh verdict":                     {Evidence{Slow: true, SlowFor: time.Second}, time.Minute, None},
+		"one that has stood":                  {Evidence{Slow: true, SlowFor: 2 * time.Second}, time.Minute, Slow},
+		"very late replies":                   {Evidence{Slow: true, Reply: grossSilence}, time.Minute, Slow},
+		"the same, behind a change's backlog": {Evidence{Slow: true, Reply: grossSilence}, time.Second, None},
+		"a gross fault, even then":            {Evidence{Slow: true, Gross: true}, ms, Slow},
+	} {
+		r := &run{load: 60}
+		r.pass(2 * time.Second)
+		r.Changed(r.now)
+		r.pass(c.sinceChange)
+		c.evidence.Leeway = leeway
+		if got := r.Decide(c.evidence, r.now); got != c.want {
+			t.Errorf("%s: the reason is %v, want %v", name, got, c.want)
+		}
 	}
 }

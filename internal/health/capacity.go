@@ -17,6 +17,9 @@ const (
 	QuotaPeriod = 100 * ms
 	// Two quotas count as equal unless one is this many times the other.
 	quotaRatio = 1.5
+	// A process that leaves under this much of a core unused has to wait for one, since the kernel's
+	// work on its packets is not counted as its own.
+	leastSpare = 0.5
 	// A processor is slow once it takes this many times as long as a quorum's. Healthy machines
 	// can differ by two, and so can one machine, with the number of clients that it answers.
 	costRatio = 3
@@ -28,6 +31,8 @@ type Processor struct {
 	Limit float64
 	// Used is how many cores it has lately used.
 	Used float64
+	// Cores is how many it may run on.
+	Cores float64
 }
 
 // Capacity is what a replica says of its own processors and link.
@@ -39,31 +44,41 @@ type Capacity struct {
 	Link uplink.Figures
 }
 
-// throttling is the delay that a replica's quota explains, if the others have no more. It is never
+// throttling is the delay that a replica's quota or its few cores explain, if the others have no more. It is never
 // over one period, so that a replica's own word cannot shield it for long.
 func throttling(c, usual Capacity) time.Duration {
 	// Use comes in bursts, so a process meets its quota well before its average does.
 	nearQuota := c.Limit > 0 && c.Used >= c.Limit/2
-	if nearQuota && usual.Limit > 0 && usual.Limit < quotaRatio*c.Limit {
+	sharedQuota := usual.Limit > 0 && usual.Limit < quotaRatio*c.Limit
+	outOfCores := c.Cores > 0 && c.Cores-c.Used < leastSpare
+	sharedCores := usual.Cores > 0 && usual.Cores < quotaRatio*c.Cores
+	if nearQuota && sharedQuota || outOfCores && sharedCores {
 		return QuotaPeriod
 	}
 	return 0
 }
 
-// usualCapacity returns the quota and the cost that a quorum has, or betters.
+// usualCapacity returns the quota, the cores and the cost that a quorum has, or betters.
 func (d *Detector) usualCapacity() (usual Capacity) {
 	usual.Cost = d.usual(func(m *member) time.Duration { return m.testimony.Cost })
-	limits := make([]float64, 0, 8)
+	usual.Limit = d.usualBound(func(p Processor) float64 { return p.Limit })
+	usual.Cores = d.usualBound(func(p Processor) float64 { return p.Cores })
+	return usual
+}
+
+// usualBound returns the greatest bound that a quorum has, or betters. Zero means none.
+func (d *Detector) usualBound(of func(Processor) float64) float64 {
+	bounds := make([]float64, 0, 8)
 	for _, m := range d.members {
-		if limit := m.testimony.Limit; limit > 0 {
-			limits = append(limits, limit)
+		if bound := of(m.testimony.Processor); bound > 0 {
+			bounds = append(bounds, bound)
 		}
 	}
-	slices.Sort(limits)
-	if i := len(d.members) - d.quorum; i >= 0 && i < len(limits) {
-		usual.Limit = limits[i]
+	slices.Sort(bounds)
+	if i := len(d.members) - d.quorum; i >= 0 && i < len(bounds) {
+		return bounds[i]
 	}
-	return usual
+	return 0
 }
 
 const (

@@ -7,7 +7,8 @@ import (
 
 func TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity(t *testing.T) {
 	const cost = 2 * time.Microsecond
-	quota := func(limit, used float64) Capacity { return Capacity{Processor: Processor{limit, used}, Cost: cost} }
+	quota := func(limit, used float64) Capacity { return Capacity{Processor: Processor{limit, used, 8}, Cost: cost} }
+	cores := func(n, used float64) Capacity { return Capacity{Processor: Processor{0, used, n}, Cost: cost} }
 	for name, c := range map[string]struct {
 		peers, late Capacity
 		reply       time.Duration
@@ -20,6 +21,9 @@ func TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity(t *testing.T) {
 		"at the quota that all have":       {quota(2, 1), quota(2, 2), ms, 60 * ms, false},
 		"at a smaller quota":               {quota(2, 1), quota(1, 1), ms, 60 * ms, true},
 		"the only one with a quota":        {quota(0, 1), quota(2, 2), ms, 60 * ms, true},
+		"out of the cores that all have":   {cores(2, 1), cores(2, 1.9), ms, 60 * ms, false},
+		"out of fewer cores":               {cores(2, 1), cores(1, 1), ms, 60 * ms, true},
+		"stopped with cores to spare":      {cores(2, 1), cores(2, 1.3), ms, 60 * ms, true},
 		"stopped far below that quota":     {quota(2, 1), quota(2, 0.5), ms, 60 * ms, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -109,6 +109,12 @@ const (
 
 	// noiseWindow is how long, at least, a pause counts towards what is normal for these machines.
 	noiseWindow = 4 * time.Second
+
+	// A round trip within one rack takes up to nearRoundTrip. What it takes beyond that earns leewayFactor
+	// times as much leeway, up to maxLeeway.
+	nearRoundTrip = 400 * time.Microsecond
+	leewayFactor  = 32
+	maxLeeway     = 30 * ms
 )
 
 // A Detector is one replica's view of the health of all.
@@ -139,7 +145,7 @@ type member struct {
 	distance             distanceGauge
 	narrowing            gauge
 	replyTail            tail
-	loss                 lossGauge
+	loss, lossInward     lossGauge
 	pauseTail, lagTail   tail
 	charge               Accusation // this observer's own
 	sentence             sentence
@@ -204,6 +210,12 @@ func (m *member) overdue(now time.Duration) time.Duration {
 	return max(0, now-m.silentFrom-m.testimony.Interval)
 }
 
+// Reply is how long id now takes to answer a probe, beyond what its load explains.
+func (d *Detector) Reply(id uint64, now time.Duration) time.Duration {
+	m := d.member(id)
+	return max(0, m.probes.delay(now)-m.throttling)
+}
+
 // Silence is for how long id has been overdue, beyond what its load explains.
 func (d *Detector) Silence(id uint64, now time.Duration) time.Duration {
 	m := d.member(id)
@@ -218,6 +230,14 @@ func (d *Detector) Noise(now time.Duration) time.Duration {
 	return d.usual(func(m *member) time.Duration { return m.worstPause.value(noiseWindow, now) })
 }
 
+// Leeway is how much longer a pause may be because the replicas are far apart. Every call and every change
+// of leader takes several round trips, so a short pause then matters less and its remedy costs more.
+// Unlike the noise, it is known before any pause has been seen, and load does not move it.
+func (d *Detector) Leeway() time.Duration {
+	roundTrip := d.usual(func(m *member) time.Duration { return m.probes.best })
+	return min(leewayFactor*max(roundTrip-nearRoundTrip, 0), maxLeeway)
+}
+
 // Heard records id's testimony, and how long ago this replica applied what id has not.
 func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
 	m := d.member(id)
@@ -227,6 +247,15 @@ func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
 // Carried records that so many more packets have been sent between this replica and id, either
 // way, and that so many had to be sent again.
 func (d *Detector) Carried(id uint64, sent, lost uint64, now time.Duration) {
+	d.weighLoss(&d.member(id).loss, sent, lost, now)
+}
+
+// SentTo is like Carried, for those among the packets that this replica sent.
+func (d *Detector) SentTo(id uint64, sent, lost uint64, now time.Duration) {
+	d.weighLoss(&d.member(id).lossInward, sent, lost, now)
+}
+
+func (d *Detector) weighLoss(g *lossGauge, sent, lost uint64, now time.Duration) {
 	shares := make([]float64, 0, 8)
 	for _, m := range d.members {
 		if m != d.self {
@@ -235,8 +264,17 @@ func (d *Detector) Carried(id uint64, sent, lost uint64, now time.Duration) {
 	}
 	if slices.Sort(shares); len(d.members) >= 3 && sent+lost > 0 {
 		// This replica, which loses nothing to itself, is one of the quorum.
-		d.member(id).loss.observe(float64(sent), float64(lost), shares[d.quorum-2], now)
+		g.observe(float64(sent), float64(lost), shares[d.quorum-2], now)
 	}
+}
+
+// Gross reports whether id has a fault that no load could cause. A burst can overflow a replica's own
+// queue, so only packets lost on their way to it count. They do whatever its verdict names, since loss
+// also makes a replica look stopped, and its link narrow.
+func (d *Detector) Gross(id uint64, now time.Duration) bool {
+	m := d.member(id)
+	inward := Accusation{Loss: uint32(1e6 * m.lossInward.share)}
+	return m.sentence.Loss == 0 && m.sentence.Gross() || m.lossInward.tripped(now) && inward.Gross()
 }
 
 // Restarted forgets what was held against id's previous run.
@@ -276,8 +314,9 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 	usualDisk := norm{now: d.UsualDisk(now)}
 	harmful := harmfulRise(d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) }), usualDisk.now)
 	usualLag := norm{
-		now:  d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
-		tail: max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
+		now:     d.usual(func(m *member) time.Duration { return m.ifFresh(m.lag, now) }),
+		tail:    max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
+		longest: d.Leeway(),
 	}
 	elapsed := now - d.updated
 	d.updated = now
@@ -294,13 +333,14 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.replyTail.observe(reply, elapsed)
 		m.distance.observe(reply, usualReply, max(harmful, usualReply)+m.throttling, noise, elapsed, now)
 		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
-		if link := m.testimony.Link; d.narrowed(m) && reply > queueMargin+2*usualReply && m.fresh(now) {
+		if link := m.testimony.Link; d.narrowed(m) && reply > queueMargin+2*usualReply+m.throttling && m.fresh(now) {
 			m.narrowing = gauge{until: now + accusationHold, delay: timeAMegabyte(link.Full), usual: timeAMegabyte(link.Recent)}
 		}
 		m.slowerToReply = reply > 2*usualReply
 		if m.fresh(now) {
 			m.lagTail.observe(m.lag, elapsed)
-			m.disk.observe(diskRule, m.testimony.DiskDelay-m.throttling, usualDisk, elapsed, now)
+			// A sync is timed by the process, so it includes any wait for a processor.
+			m.disk.observe(diskRule, m.testimony.DiskDelay-max(m.throttling, min(m.testimony.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
 			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
 		}
 		charge := m.diagnose(usualPause.tail, now)

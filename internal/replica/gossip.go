@@ -106,7 +106,7 @@ func (r *Replica) report() *wire.Report {
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Interval: int64(r.gossip.interval), Spreading: r.spreading(),
-		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used),
+		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait),
@@ -173,7 +173,11 @@ func (r *Replica) broadcast(lane wire.Lane) {
 // countPackets tells the detector what has been added to one of p's counts.
 func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
 	if latest.Sent >= known.Sent && latest.Lost >= known.Lost {
-		r.health.Carried(p.ID, latest.Sent-known.Sent, latest.Lost-known.Lost, r.now)
+		sent, lost := latest.Sent-known.Sent, latest.Lost-known.Lost
+		r.health.Carried(p.ID, sent, lost, r.now)
+		if known == &p.packetsOut {
+			r.health.SentTo(p.ID, sent, lost, r.now)
+		}
 	}
 	*known = latest
 }
@@ -199,9 +203,11 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
 		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
 		Capacity: health.Capacity{
-			Processor: health.Processor{Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000},
-			Cost:      time.Duration(report.Cost),
-			Link:      uplink.Figures{Recent: report.LinkRecent, Best: report.LinkBest, Limit: report.LinkLimit, Full: report.LinkFull},
+			Processor: health.Processor{
+				Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000, Cores: float64(report.CpuCores),
+			},
+			Cost: time.Duration(report.Cost),
+			Link: uplink.Figures{Recent: report.LinkRecent, Best: report.LinkBest, Limit: report.LinkLimit, Full: report.LinkFull},
 		},
 	}
 	for _, a := range report.Accusations {
@@ -250,6 +256,7 @@ func (r *Replica) assessHealth() {
 	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(), Link: link}
 	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
 	accusations, changed := r.health.Update(own, r.now)
+	r.background.SetLeeway(r.health.Leeway())
 	g.urgent = g.urgent || accusations || len(changed) > 0
 	for _, id := range changed {
 		r.statusChanged = true

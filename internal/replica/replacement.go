@@ -87,8 +87,8 @@ func (r *Replica) judgeLeader() failover.Reason {
 	}
 	x := &r.replacement
 	evidence := failover.Evidence{
-		Silence: r.health.Silence(r.leader, r.now), Noise: r.health.Noise(r.now),
-		Slow: r.health.Accused(r.leader), Gross: r.health.Verdict(r.leader).Gross(),
+		Silence: r.health.Silence(r.leader, r.now), Noise: r.health.Noise(r.now), Leeway: r.health.Leeway(),
+		Slow: r.health.Accused(r.leader), Gross: r.health.Gross(r.leader, r.now), Reply: r.health.Reply(r.leader, r.now),
 		Proven: r.health.Verdict(r.leader).Resource == health.Narrowed,
 	}
 	evidence.SlowFor, _ = r.health.Spell(r.leader, r.now)
@@ -106,7 +106,7 @@ func (r *Replica) judgeLeader() failover.Reason {
 	if reason != failover.None {
 		x.leader, x.judgedIn = r.leader, r.term
 	} else if evidence.Silence > 0 {
-		r.due(r.now + x.policy.SilenceLimit(evidence.Noise) - evidence.Silence)
+		r.due(r.now + x.policy.SilenceLimit(evidence) - evidence.Silence)
 	}
 	return reason
 }

@@ -933,6 +933,7 @@ type Report struct {
 	// Its health.Capacity.
 	CpuLimit      uint32  `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
 	CpuUsed       uint32  `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
+	CpuCores      uint32  `protobuf:"varint,94,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"` // in whole cores
 	Cost          int64   `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
 	LinkRecent    int64   `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these four are its uplink.Figures
 	LinkBest      int64   `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
@@ -1178,6 +1179,13 @@ func (x *Report) GetCpuLimit() uint32 {
 func (x *Report) GetCpuUsed() uint32 {
 	if x != nil {
 		return x.CpuUsed
+	}
+	return 0
+}
+
+func (x *Report) GetCpuCores() uint32 {
+	if x != nil {
+		return x.CpuCores
 	}
 	return 0
 }
@@ -1699,7 +1707,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa3\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc0\n" +
 	"\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
@@ -1735,7 +1743,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bconvicts\x18\x1e \x03(\x06R\bconvicts\x12\x1a\n" +
 	"\binterval\x18? \x01(\x03R\binterval\x12\x1b\n" +
 	"\tcpu_limit\x18@ \x01(\rR\bcpuLimit\x12\x19\n" +
-	"\bcpu_used\x18A \x01(\rR\acpuUsed\x12\x12\n" +
+	"\bcpu_used\x18A \x01(\rR\acpuUsed\x12\x1b\n" +
+	"\tcpu_cores\x18^ \x01(\rR\bcpuCores\x12\x12\n" +
 	"\x04cost\x18C \x01(\x03R\x04cost\x12\x1f\n" +
 	"\vlink_recent\x18Z \x01(\x03R\n" +
 	"linkRecent\x12\x1b\n" +

@@ -784,6 +784,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CpuCores != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuCores))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LinkFull != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkFull))
 		i--
@@ -1841,6 +1848,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.LinkFull != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkFull))
+	}
+	if m.CpuCores != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuCores))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4737,6 +4747,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LinkFull |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuCores", wireType)
+			}
+			m.CpuCores = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuCores |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
