@@ -74,6 +74,8 @@ So the leader now leaves out a write whose first copy the forwarding door has ye
 - **That 200 ms would do for a laggard.** What was already in its socket still cost a change of leader on one seed in four.
 - **That a door's last report tells what it has applied.** It is up to 50 ms old, and a retry got a timeout in place of its real error. Each batch now says.
 - **That Raft would find its own way back to a laggard.** Its rejections wait for the follower's disk, and with 300 ms syncs the follower was a laggard again by then, over and over.
+- **That a laggard can always fetch.** Two that lacked the same entries asked each other for ever, and with the other followers down nothing was committed. Three seeds of 8,000
+  found it, after `035aa48` had passed every test. A donor must now be ahead, or else the leader sends them (`TestLaggardsDoNotAskEachOtherForEver`).
 
 ## What is still wrong
 

@@ -368,3 +368,4 @@ These came with [links.md](links.md), and have had no separate review. They clos
 | `TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity` | Its disks take 4 ms, where they took 1. One case requires that replies which go from 1 to 3 ms draw no verdict. With 1 ms syncs that doubles a write, and is now rightly a fault. |
 | The scenarios' preparation of keys | It is as fast as before `f4468bd` again. |
 | `TestLinksThatAreAllNarrow`, `TestABacklogDoesNotFloodTheLeadersLink` | Neither is skipped. The second now also allows only one change of leader. |
+| The simulator's count of `follower beyond the leader's tail` | It now includes laggards, so it no longer shows by itself that the first case was reached. `state copied` still does. |

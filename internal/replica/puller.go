@@ -192,6 +192,9 @@ func (r *Replica) unsuitableDonor(p *peer) bool {
 	needed := r.applied()
 	if leader := r.reportedLeader(); leader != nil {
 		needed = max(needed, leader.report.FirstIndex-1) // or laggards could ask each other for ever
+		if leader.report.YouAreBehind && !r.puller.importing() && leader.report.Applied > r.commit {
+			needed = max(needed, r.commit+1) // likewise, while the leader withholds entries that it still has
+		}
 	}
 	return p == nil || !p.present(r.now) || p.report.Unfit || p.report.Leading || r.health.Slow(p.ID) ||
 		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < needed || r.needlesslyShort(p)
