@@ -109,11 +109,23 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
 	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.startedReadRound(m.Context):
 	default:
-		r.stepRaft(r.fromWire(p.ID, m))
+		r.stepRaft(r.skipCommitted(r.fromWire(p.ID, m)))
 		if fromLeader {
 			r.drainRaft() // keeps the tail, by which the next message is judged, up to date
 		}
 	}
+}
+
+// skipCommitted makes an append that begins among the committed entries begin after them. Raft would ignore all
+// of it, and leave the leader to start again from the next acknowledgement, which may wait for a slow disk.
+func (r *Replica) skipCommitted(m *raftpb.Message) *raftpb.Message {
+	if m.GetIndex() >= r.commit || r.commit-m.GetIndex() >= uint64(len(m.Entries)) {
+		return m
+	}
+	known := r.commit - m.GetIndex()
+	previous := m.Entries[known-1]
+	m.Index, m.LogTerm, m.Entries = previous.Index, previous.Term, m.Entries[known:]
+	return m
 }
 
 // hasRoom reports whether the replica can take more entries into its log. Those not yet

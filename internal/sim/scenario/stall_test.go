@@ -1,6 +1,9 @@
 package scenario
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // While the leader is being replaced every call is late, so every client hedges. If all those copies were
 // run, the backlog would take far longer to clear.
@@ -12,6 +15,24 @@ func TestHedgesDoNotProlongAChangeOfLeader(t *testing.T) {
 	eachSeed(t, 3, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
 		if p99 := r.Sheet.P99(frozen.At, frozen.At+second); p99 > 25*ms {
 			t.Errorf("p99 is %v in the second of the change", p99)
+		}
+	})
+}
+
+// The replicas with slow disks keep their clients, so they must be sent the new leader's entries at once.
+func TestTwoSlowDisksStallNobody(t *testing.T) {
+	t.Parallel()
+	disks := []Fault{{Kind: Fsync, Amount: 300}, {Target: Follower, Kind: Fsync, Amount: 300}}
+	s := Steady("two-disks", Quiet(), Mixed(60_000), disks...)
+	s.Lasts = 5 * second
+	eachSeed(t, 6, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
+		for at := s.Faults[0].At; at < s.Lasts; at += 100 * ms {
+			if p99 := r.Sheet.P99(at, at+100*ms); p99 > 3*r.Healthy(0.99) {
+				t.Errorf("p99 is %v at %v", p99, at)
+			}
+		}
+		if last := r.Seconds[4]; slices.Min(last.Copies[:]) < slices.Max(last.Copies[:])/2 {
+			t.Errorf("the calls were spread as %d", last.Copies)
 		}
 	})
 }
