@@ -33,6 +33,7 @@ const (
 	Kind_KIND_WATCH_CONTROL Kind = 2 // WatchControl
 	Kind_KIND_INSPECT       Kind = 3 // Request whose command, if any, has only a credential; the answer's body is a Status
 	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command, if any, has only a credential; the answer has no body
+	Kind_KIND_PING          Kind = 5 // Request whose command, if any, has only a credential; a notice is sent at once, and no answer
 	// From the replica. Clients skip kinds that they do not know.
 	Kind_KIND_ANSWER     Kind = 16 // Answer
 	Kind_KIND_NOTICE     Kind = 17 // Notice
@@ -48,6 +49,7 @@ var (
 		2:  "KIND_WATCH_CONTROL",
 		3:  "KIND_INSPECT",
 		4:  "KIND_ACCEPT_RISK",
+		5:  "KIND_PING",
 		16: "KIND_ANSWER",
 		17: "KIND_NOTICE",
 		18: "KIND_WATCH_DATA",
@@ -59,6 +61,7 @@ var (
 		"KIND_WATCH_CONTROL": 2,
 		"KIND_INSPECT":       3,
 		"KIND_ACCEPT_RISK":   4,
+		"KIND_PING":          5,
 		"KIND_ANSWER":        16,
 		"KIND_NOTICE":        17,
 		"KIND_WATCH_DATA":    18,
@@ -1016,13 +1019,14 @@ const file_api_frames_proto_rawDesc = "" +
 	"\tWatchData\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xb7\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xc6\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_REQUEST\x10\x01\x12\x16\n" +
 	"\x12KIND_WATCH_CONTROL\x10\x02\x12\x10\n" +
 	"\fKIND_INSPECT\x10\x03\x12\x14\n" +
-	"\x10KIND_ACCEPT_RISK\x10\x04\x12\x0f\n" +
+	"\x10KIND_ACCEPT_RISK\x10\x04\x12\r\n" +
+	"\tKIND_PING\x10\x05\x12\x0f\n" +
 	"\vKIND_ANSWER\x10\x10\x12\x0f\n" +
 	"\vKIND_NOTICE\x10\x11\x12\x13\n" +
 	"\x0fKIND_WATCH_DATA\x10\x12\x12\x10\n" +

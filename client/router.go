@@ -153,7 +153,7 @@ func (r *router) logFailure(e *endpoint, err error) {
 // broken handles the failure of a link's reader or writer.
 func (r *router) broken(l *link, err error) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	if now := time.Now(); !l.closed {
 		r.fail(l, now, err)
 		r.reroute(now)
@@ -163,7 +163,7 @@ func (r *router) broken(l *link, err error) {
 // noticed handles a notice.
 func (r *router) noticed(l *link, n *api.Notice) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	if l.closed {
 		return
 	}

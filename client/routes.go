@@ -78,6 +78,9 @@ func (r *router) reroute(now time.Time) {
 	for _, e := range plan.Dial {
 		r.connect(e.Value)
 	}
+	for _, e := range plan.Ping {
+		e.Value.link.enqueue(api.Kind_KIND_PING, &api.Request{Command: &api.Command{Credential: r.account.token}})
+	}
 	r.trackLeader(now)
 	r.releaseRetries(now)
 	if plan.RouteCalls || r.changed {
@@ -103,7 +106,7 @@ func (r *router) schedulePlan(now time.Time) {
 // reads its sockets, so input that is still waiting there must not pass for a replica's silence.
 func (r *router) rerouteOnTime() {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	now := time.Now()
 	r.rerouteDue.passed()
 	for _, l := range r.links {

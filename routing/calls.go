@@ -42,6 +42,7 @@ type Call[T any] struct {
 	delay     time.Duration
 	copies    []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
 	refusedBy *Endpoint[T]
+	pingedAt  time.Duration // when it last asked whether its first replica was running
 	declined  time.Duration // how long the call had waited when it sent the latest hedge to be declined
 	storage   [2]sentCopy[T]
 }
@@ -161,6 +162,16 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 
 	hedgeAt := max(last.at+c.delay, first.at+2*c.declined)
 	if unacknowledged && len(c.copies) > 1 {
+		// The first replica has had no reason to speak, so it is asked before both are given up. Otherwise, in a
+		// shared stall, every client whose hedge met a busy or faulty replica would dial another.
+		if c.pingedAt < last.at {
+			if pingAt := last.at + c.delay/4; now < pingAt {
+				return nil, pingAt
+			}
+			r.ping(first.to, now)
+			c.pingedAt = now
+		}
+		acknowledgeBy = c.pingedAt + c.delay/4
 		hedgeAt = acknowledgeBy
 	}
 	if now < hedgeAt {
@@ -243,7 +254,7 @@ func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	case len(c.copies) == 1:
 		return s.at + c.delay
 	}
-	return s.at + c.delay/2
+	return s.at + c.delay/4
 }
 
 // An Outcome says what an answer did for its call.

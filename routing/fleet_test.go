@@ -202,6 +202,10 @@ func (c *fleetClient) plan() {
 			c.noticeEverySecond(conn, scale(time.Second, f.rng.Float64()))
 		})
 	}
+	for _, e := range plan.Ping {
+		conn := c.conns[e.Value]
+		c.up(conn, f.now, func() { c.notice(conn) })
+	}
 	if plan.RouteCalls {
 		for _, call := range c.calls {
 			c.look(call)

@@ -51,6 +51,8 @@ type Plan[T any] struct {
 	Expired []*Endpoint[T]
 	// Dial these, after closing the others.
 	Dial []*Endpoint[T]
+	// Ping these, so that each sends a notice at once if it is running.
+	Ping []*Endpoint[T]
 	// RouteCalls asks for Route to be called for every unanswered call.
 	RouteCalls bool
 	// CheckWatches asks for every watch to be moved, unless its endpoint is Suitable.
@@ -73,6 +75,10 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	r.pending(r.extraUntil, now)
 	for _, e := range r.endpoints {
 		r.pending(r.expiry(e), now)
+		if e.pingDue && e.phase == connected {
+			plan.Ping = append(plan.Ping, e)
+		}
+		e.pingDue = false
 	}
 	plan.CheckWatches = r.statesChanged
 	plan.RouteCalls = r.statesChanged || r.ranksChanged
@@ -96,6 +102,13 @@ func (r *Router[T]) expire(plan *Plan[T], now time.Duration) {
 			r.Lost(e, now)
 			plan.Expired = append(plan.Expired, e)
 		}
+	}
+}
+
+// ping has the next plan ping e, unless it has yet to respond to the last.
+func (r *Router[T]) ping(e *Endpoint[T], now time.Duration) {
+	if e.heardAt >= e.pingedAt {
+		e.pingDue, e.pingedAt, r.due = true, now, 0
 	}
 }
 

@@ -65,6 +65,8 @@ type Endpoint[T any] struct {
 	surplus         bool // it is to be closed once it has answered what it was sent
 	outstanding     int  // requests on this connection without an answer
 	usedAt, heardAt time.Duration
+	pingDue         bool
+	pingedAt        time.Duration
 
 	member    uint64 // zero until known
 	notice    Notice

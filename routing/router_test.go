@@ -75,7 +75,7 @@ func TestUnreadInputIsNotSilence(t *testing.T) {
 		r.now += time.Second
 		var c Call[int]
 		r.Begin(&c, 1, Write, 0)
-		for range 2 {
+		for range 3 { // the first copy, the hedge and the ping
 			_, r.now = r.Route(&c, r.now, nil)
 		}
 		r.Route(&c, r.now, nil)

@@ -106,6 +106,18 @@ func TestSharedStallsMoveNobody(t *testing.T) {
 	}
 }
 
+// Every call is late, and a quarter of the hedges go to the frozen leader. Those clients' own replicas are running.
+func TestAFrozenLeaderCausesNoRushOfDials(t *testing.T) {
+	f := newFleet(2000, 20)
+	start := f.now
+	f.servers[0].runs, f.stall = stopped(start, time.Hour), stopped(start, start+40*ms)
+	before := f.dials[start/time.Second]
+	f.run(40 * ms)
+	if dials := f.dials[start/time.Second] - before; dials > len(f.clients)/100 {
+		t.Errorf("%d of %d clients dialled during the change of leader", dials, len(f.clients))
+	}
+}
+
 func TestHedgesHelpOnABusyHost(t *testing.T) {
 	eachFleet(t, func(t *testing.T, f *fleet) {
 		f.stall = f.noisy()

@@ -248,7 +248,7 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 		err = c.submit(message, w)
 	case api.Kind_KIND_WATCH_CONTROL:
 		err = c.controlWatch(message, w)
-	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK:
+	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK, api.Kind_KIND_PING:
 		err = c.administer(kind, message, w)
 	default:
 		err = errors.New("no such kind")
@@ -366,7 +366,7 @@ func (c *conn) canHold(bodyBytes int) bool {
 	return c.unsentBytes < l.backlogBytes && c.server.unsentRoom.Admits(c.holder(), int64(bodyBytes))
 }
 
-// administer answers an operator's request.
+// administer answers a request that has no command to run: an operator's, or a ping.
 func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	var request api.Request
 	if err := request.UnmarshalVTUnsafe(message); err != nil {
@@ -376,6 +376,12 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	party := c.identify(credential)
 	if err := c.pace(party, len(message), w); err != nil {
 		return err
+	}
+	if kind == api.Kind_KIND_PING {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.acknowledge()
+		return nil
 	}
 	answer := outgoing{kind: api.Kind_KIND_ANSWER, id: request.Id}
 	if kind == api.Kind_KIND_INSPECT {

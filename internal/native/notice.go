@@ -102,7 +102,7 @@ func (c *conn) addHint() {
 	}
 }
 
-// acknowledge tells a client at once that its hedge has reached a replica that is running. It needs c.mu.
+// acknowledge tells a client at once that its hedge or ping has reached a replica that is running. It needs c.mu.
 func (c *conn) acknowledge() {
 	if notice := c.server.latest.Load(); notice != nil {
 		c.briefNotice = *notice

@@ -233,6 +233,18 @@ func TestAVerdictWaitsForAFrameThatIsSentAnyway(t *testing.T) {
 	})
 }
 
+func TestAPingBringsANoticeAtOnce(t *testing.T) {
+	simulate(t, func(r rig) {
+		p := r.connect()
+		p.notice()
+		start := time.Now()
+		p.write(api.AppendFrame(nil, api.Kind_KIND_PING, &api.Request{}))
+		if p.notice(); time.Since(start) != 0 {
+			r.Errorf("it came after %v", time.Since(start))
+		}
+	})
+}
+
 func TestAHedgeIsDeclinedInASharedStall(t *testing.T) {
 	simulate(t, func(r rig) {
 		const first, waited = 2, 10 * time.Millisecond

@@ -193,6 +193,9 @@ func (r *Relay) reroute() {
 	for _, e := range plan.Dial {
 		e.Value.link = r.connect(r.ctx, e.Value)
 	}
+	for _, e := range plan.Ping {
+		e.Value.link.enqueue(api.Kind_KIND_PING, &api.Request{})
+	}
 	if plan.RouteCalls {
 		r.routeCalls(routing.Never)
 	}

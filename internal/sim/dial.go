@@ -73,6 +73,11 @@ func (conn *Connection) work(bytes int) time.Duration {
 	return conn.machine.c.rack.scaled(1, clientPacketWork+copyWork(bytes))
 }
 
+// Ping asks for a notice.
+func (conn *Connection) Ping() {
+	conn.up.Send(frameBytes, func() { conn.machine.threads.clientsIn.Do(conn.work(frameBytes), conn.sendNotice) })
+}
+
 // A Hedge says that a call is a second copy. Its replica either acknowledges it with a notice or declines it, in
 // which case Declined is called instead of the call's Done.
 type Hedge struct {

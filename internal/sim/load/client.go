@@ -103,6 +103,9 @@ func (c *client) plan() {
 	for _, e := range plan.Dial {
 		c.dial(e)
 	}
+	for _, e := range plan.Ping {
+		e.Value.conn.Ping()
+	}
 	if plan.RouteCalls {
 		c.lookAtAll()
 	}
