@@ -85,4 +85,5 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
 - [hostile-clients](hostile-clients.md): an overview of the defences against one bad client, measured under attack and without one.
+- [late-seconds](late-seconds.md): a collection on the leader set off a storm of hedges and dials; replicas now decline hedges that cannot help.
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.

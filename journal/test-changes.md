@@ -369,3 +369,13 @@ These came with [links.md](links.md), and have had no separate review. They clos
 | The scenarios' preparation of keys | It is as fast as before `f4468bd` again. |
 | `TestLinksThatAreAllNarrow`, `TestABacklogDoesNotFloodTheLeadersLink` | Neither is skipped. The second now also allows only one change of leader. |
 | The simulator's count of `follower beyond the leader's tail` | It now includes laggards, so it no longer shows by itself that the first case was reached. `state copied` still does. |
+
+## With declined hedges
+
+These came with [late-seconds.md](late-seconds.md).
+
+| Test | Change |
+|---|---|
+| `TestUnreadInputIsNotSilence` | It routes the call once more, since a ping now comes before the dial. The dial is due at the same time as before. |
+| `TestAVerdictWaitsForAFrameThatIsSentAnyway` | The verdict that must be passed on is against a processor. One against a disk stands beside it, and must not be. |
+| The fleet in `routing`, and the simulator's clients and connections | They answer pings, and the simulator's replicas decline hedges, as real ones do. The fleet's do not decline. |
