@@ -250,3 +250,23 @@ func TestOverloadFallsOnThoseWhoCauseIt(t *testing.T) {
 		t.Error("a renewal was held up")
 	}
 }
+
+func TestAReplicaThatIsBehindLearnsNoBase(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+		now := time.Second
+		fly := func(takes time.Duration) {
+			flight := c.Sent(Bytes{Ordinary: callBytes}, now)
+			now += takes
+			c.Applied(flight, now)
+		}
+		fly(3 * ms)
+		c.SetBehind(behind)
+		for range 50 {
+			fly(300 * ms)
+		}
+		if rose := c.window.base > 3*ms; rose == behind {
+			t.Errorf("behind %v: the base is %v", behind, c.window.base)
+		}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	// pause. Pauses have a long tail, so the next one may well be twice the longest seen so far.
 	minSilence  = 5 * time.Millisecond
 	noiseFactor = 2.5
+	// A leader with a small CPU quota is silent for most of every 100 ms, so leeway adds nothing beyond starvedSilence.
+	starvedSilence = 75 * time.Millisecond
 	// grossSilence ends any leader's term, whatever the noise and the budget.
 	grossSilence = 150 * time.Millisecond
 
@@ -114,7 +116,8 @@ func (p *Policy) advance(now time.Duration) {
 // SilenceLimit is how long the leader may now be overdue.
 func (p *Policy) SilenceLimit(e Evidence) time.Duration {
 	normal := time.Duration(noiseFactor * float64(min(e.Noise, grossSilence)))
-	return min((minSilence+e.Leeway)<<p.spent+normal, grossSilence)
+	limit := minSilence<<p.spent + normal
+	return min(max(limit, min(limit+e.Leeway<<p.spent, starvedSilence)), grossSilence)
 }
 
 // Decide returns why the leader should go now, if it should.

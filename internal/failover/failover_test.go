@@ -118,6 +118,7 @@ func TestDistantReplicasWaitLongerExceptForGraveHarm(t *testing.T) {
 	}{
 		"a pause within the leeway":           {Evidence{Silence: leeway}, time.Minute, None},
 		"one beyond it":                       {Evidence{Silence: leeway + minSilence}, time.Minute, Silent},
+		"a small quota, on noisy machines":    {Evidence{Silence: 90 * ms, Noise: 30 * ms}, time.Minute, Silent},
 		"a fresh verdict":                     {Evidence{Slow: true, SlowFor: time.Second}, time.Minute, None},
 		"one that has stood":                  {Evidence{Slow: true, SlowFor: 2 * time.Second}, time.Minute, Slow},
 		"very late replies":                   {Evidence{Slow: true, Reply: grossSilence}, time.Minute, Slow},

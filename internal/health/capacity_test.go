@@ -76,3 +76,35 @@ func TestABacklogThatDrainsIsNoFault(t *testing.T) {
 		t.Errorf("convicted %v", w.everConvicted())
 	}
 }
+
+func TestOnlyAQuorumsDistanceEarnsLeeway(t *testing.T) {
+	for far, want := range map[int]time.Duration{0: 0, 2: 0, 3: maxLeeway} {
+		d := NewDetector(0, []uint64{0, 1, 2, 3, 4}, 0)
+		for id := 1; id < 5; id++ {
+			roundTrip := nearRoundTrip / 2
+			if id <= far {
+				roundTrip = 3 * ms
+			}
+			d.Echoed(uint64(id), time.Second, time.Second+roundTrip)
+		}
+		if d.Leeway() != want {
+			t.Errorf("with %d far away, the leeway is %v", far, d.Leeway())
+		}
+	}
+}
+
+func TestAWaitForAProcessorIsNotTheDisksFault(t *testing.T) {
+	for loopDelay, want := range map[time.Duration]bool{0: true, 12 * ms: false} {
+		d := NewDetector(0, []uint64{0, 1, 2}, 0)
+		for now := ms; now < 3*time.Second; now += ms {
+			d.Received(1, now)
+			d.Received(2, now)
+			d.Heard(1, Testimony{DiskDelay: ms}, 0, now)
+			d.Heard(2, Testimony{DiskDelay: 13 * ms, LoopDelay: loopDelay}, 0, now)
+			d.Update(Testimony{DiskDelay: ms}, now)
+		}
+		if accused := len(d.Accusations()) > 0; accused != want {
+			t.Errorf("with its loop %v late, the accusations are %v", loopDelay, d.Accusations())
+		}
+	}
+}

@@ -76,3 +76,20 @@ func TestOneBurstOfLossIsForgiven(t *testing.T) {
 func everywhere(share float64) [replicas]float64 {
 	return [replicas]float64{share, share, share, share, share}
 }
+
+func TestLossIsGrossOnlyOnTheWayIn(t *testing.T) {
+	for _, inward := range []bool{false, true} {
+		w := newWorld(fast)
+		random := rand.New(rand.NewPCG(1, 2))
+		w.lose(time.Second, [replicas]float64{}, random)
+		for range 40 {
+			w.lose(5*ms, [replicas]float64{0: 0.2}, random)
+			if inward {
+				w.detectors[1].SentTo(0, 10, 2, w.now)
+			}
+		}
+		if d := w.detectors[1]; !d.Accused(0) || d.Gross(0, w.now) != inward {
+			t.Errorf("inward %v: gross is %v, with the verdict %q", inward, d.Gross(0, w.now), d.Verdict(0).Evidence())
+		}
+	}
+}

@@ -15,12 +15,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/invariant"
 )
 
-// promisesHold switches on the tests that the present policies are known to fail.
-const promisesHold = false
-
 var (
-	table    = flag.Bool("table", false, "run every chosen scenario, known failures too, and print a table of them")
-	timeline = flag.Bool("timeline", false, "the same, and print each run second by second")
+	table    = flag.Bool("table", false, "print a table of the chosen scenarios")
+	timeline = flag.Bool("timeline", false, "the same, and each run second by second")
 	trace    = flag.Bool("logs", false, "print the replicas' logs; choose one scenario and one seed")
 	messages = flag.Bool("messages", false, "the same, with every message between them")
 	seeds    = flag.Int("seeds", 0, "how many seeds to run each scenario with, if not its usual number")
@@ -43,12 +40,6 @@ func TestMain(m *testing.M) {
 		_ = w.Flush()
 	}
 	os.Exit(code)
-}
-
-func knownToFail(t *testing.T) {
-	if !promisesHold && !*table && !*timeline {
-		t.Skip("the present policies fail some of these; -table runs them")
-	}
 }
 
 // eachSeed runs a scenario once for each seed, in parallel, and has check judge the results.
@@ -207,7 +198,6 @@ func TestABusyHost(t *testing.T) {
 
 func TestNoisyVMs(t *testing.T) {
 	t.Parallel()
-	knownToFail(t)
 	calm := Scenario{Name: "vms", Lasts: 20 * second, Machines: NoisyVMs(), Load: Mixed(60_000)}
 	faulty := calm
 	faulty.Name, faulty.Lasts = "vms-faults", 30*second
