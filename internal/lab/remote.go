@@ -94,17 +94,27 @@ func (p *progress) line(format string, args ...any) {
 // because fresh pages are slow in a virtual machine.
 func (p *progress) prepare(ctx context.Context, g *load.Generator) (start time.Time, err error) {
 	const least = 64 << 20
-	heap.ManageWarm(ctx, max(generatorHeapBytes(g.Scenario), least))
+	garbageBytes := max(generatorHeapBytes(g.Scenario), least)
+	heap.ManageWarm(ctx, garbageBytes)
 	p.line("storing %d keys under %s", g.Scenario.Keys, g.Prefix)
-	return g.Prepare(ctx, runtime.GC)
+	return g.Prepare(ctx, func() {
+		// After an early collection the runtime gives back the memory that was touched. So only a
+		// heap that is meant to last the whole run is emptied first.
+		if garbageBytes > mostCycledBytes {
+			runtime.GC()
+		}
+	})
 }
+
+// mostCycledBytes is the most garbage that a generator makes between collections, if it is to have any.
+const mostCycledBytes = 4 << 30
 
 // generatorHeapBytes is how much garbage the generator makes between two collections. Each stops
 // all of its clients together, as would never happen to separate machines: for 40 ms at full load,
 // and for seconds with an overload's goroutines or a huge heap to sweep. So a heavy run gets enough
 // to need none if the machine can spare it, and otherwise little enough to keep each one short.
 func generatorHeapBytes(s *scenario.Scenario) int {
-	const perCommandASecond, most, fullLoad = 64 << 10, 4 << 30, 50_000
+	const perCommandASecond, most, fullLoad = 64 << 10, mostCycledBytes, 50_000
 	const perCommand, shareOfMachine = 4500, 4 // and twice that for one that is retried
 	var peak, commands float64
 	for at := time.Duration(0); at < s.Seconds.Duration(); at += time.Second {
