@@ -57,7 +57,6 @@ func (r *Replica) assertLoggable(record wal.Record, state wal.State) {
 func (t *tail) assertFollows(entries []*raftpb.Entry) {
 	index := entries[0].GetIndex() - 1
 	invariant.Ordered("new entries join the tail", t.base.Index, index, t.last().Index)
-	invariant.Holds("each entry has its running total", len(t.ends) == len(t.entries))
 	term, _ := t.Term(index)
 	for _, e := range entries {
 		invariant.Holds("indexes are consecutive", e.GetIndex() == index+1)

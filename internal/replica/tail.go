@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,9 +17,8 @@ func entryBytes(e *raftpb.Entry) int { return len(e.Data) + entryOverhead }
 // never reads a disk for a laggard; and it has no snapshot, so the leader never sends one.
 type tail struct {
 	base    wal.Position // just before the first entry
-	entries []*raftpb.Entry
-	ends    []int // the running total of bytes, up to and including each entry
-	start   int   // that total before the first entry
+	entries []heldEntry
+	start   int // the running total of bytes before the first entry
 	// recovered is the last index whose entry came from the disk when this run began.
 	recovered uint64
 
@@ -29,22 +26,38 @@ type tail struct {
 	voters  *raftpb.ConfState
 }
 
+// A heldEntry is one place in the tail. Raft's form of an entry is five objects, and with tens of thousands of
+// entries those would be most of what a garbage collection has to mark. So it is kept only until the entry is applied.
+type heldEntry struct {
+	raftForm *raftpb.Entry // nil once dropped
+	term     uint64
+	data     []byte
+	end      int // the running total of bytes, up to and including this entry
+}
+
 func (t *tail) last() wal.Position {
 	if len(t.entries) == 0 {
 		return t.base
 	}
-	e := t.entries[len(t.entries)-1]
-	return wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+	return wal.Position{Index: t.base.Index + uint64(len(t.entries)), Term: t.entries[len(t.entries)-1].term}
 }
 
-func (t *tail) at(index uint64) *raftpb.Entry { return t.entries[index-t.base.Index-1] }
+func (t *tail) held(index uint64) *heldEntry { return &t.entries[index-t.base.Index-1] }
+
+func (t *tail) at(index uint64) *raftpb.Entry {
+	e := t.held(index)
+	if e.raftForm != nil {
+		return e.raftForm
+	}
+	return &raftpb.Entry{Index: new(index), Term: new(e.term), Data: e.data}
+}
 
 // total is the running total of bytes at index, or at the nearest index held.
 func (t *tail) total(index uint64) int {
 	if index = min(index, t.last().Index); index <= t.base.Index {
 		return t.start
 	}
-	return t.ends[index-t.base.Index-1]
+	return t.held(index).end
 }
 
 func (t *tail) bytesAfter(index uint64) int { return t.total(t.last().Index) - t.total(index) }
@@ -60,24 +73,28 @@ func (t *tail) append(entries []*raftpb.Entry) {
 	keep := entries[0].GetIndex() - t.base.Index - 1
 	t.recovered = min(t.recovered, t.base.Index+keep)
 	clear(t.entries[keep:])
-	t.entries, t.ends = t.entries[:keep], t.ends[:keep]
+	t.entries = t.entries[:keep]
 	total := t.total(t.last().Index)
 	for _, e := range entries {
 		total += entryBytes(e)
-		t.entries, t.ends = append(t.entries, e), append(t.ends, total)
+		t.entries = append(t.entries, heldEntry{raftForm: e, term: e.GetTerm(), data: e.Data, end: total})
 	}
 }
 
-// trim drops the oldest entries until those up to applied fit in keepBytes.
+// trim drops the oldest entries until those up to applied fit in keepBytes, and raft's form of the rest of them.
 func (t *tail) trim(applied uint64, keepBytes int) {
+	for index := min(applied, t.last().Index); index > t.base.Index && t.held(index).raftForm != nil; index-- {
+		t.held(index).raftForm = nil
+	}
 	for end := t.total(applied); end-t.start > keepBytes; {
-		t.base = wal.Position{Index: t.base.Index + 1, Term: t.entries[0].GetTerm()}
-		t.start, t.entries[0] = t.ends[0], nil
-		t.entries, t.ends = t.entries[1:], t.ends[1:]
+		t.base = wal.Position{Index: t.base.Index + 1, Term: t.entries[0].term}
+		t.start = t.entries[0].end
+		t.entries[0] = heldEntry{}
+		t.entries = t.entries[1:]
 	}
 }
 
-func (t *tail) reset(base wal.Position) { t.base, t.entries, t.ends = base, nil, nil }
+func (t *tail) reset(base wal.Position) { t.base, t.entries = base, nil }
 
 // The remaining methods are raft.Storage.
 
@@ -96,8 +113,11 @@ func (t *tail) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	for before := t.total(lo - 1); end < hi && uint64(t.total(end)-before) <= maxBytes; {
 		end++
 	}
-	from, to := lo-t.base.Index-1, end-t.base.Index-1
-	return slices.Clone(t.entries[from:to]), nil // the caller keeps it, while append and trim clear the original
+	entries := make([]*raftpb.Entry, 0, end-lo)
+	for index := lo; index < end; index++ {
+		entries = append(entries, t.at(index))
+	}
+	return entries, nil
 }
 
 func (t *tail) Term(index uint64) (uint64, error) {
@@ -109,7 +129,7 @@ func (t *tail) Term(index uint64) (uint64, error) {
 	case index > t.last().Index:
 		return 0, raft.ErrUnavailable
 	}
-	return t.at(index).GetTerm(), nil
+	return t.held(index).term, nil
 }
 
 func (t *tail) LastIndex() (uint64, error)  { return t.last().Index, nil }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 func entriesOfTerm(term, first, last uint64) (entries []*raftpb.Entry) {
@@ -32,5 +33,21 @@ func TestEntriesBelongToTheCaller(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("after %s, the entries already handed out are %v", name, got)
 		}
+	}
+}
+
+func TestAppliedEntriesAreRebuiltAsTheyWere(t *testing.T) {
+	log, want := new(tail), slices.Concat(entriesOfTerm(1, 1, 2), entriesOfTerm(3, 3, 5))
+	for i, e := range want {
+		e.Data = []byte{byte(i)}
+	}
+	log.append(want)
+	log.trim(4, math.MaxInt)
+	got, err := log.Entries(1, 6, math.MaxUint64)
+	if err != nil || !slices.EqualFunc(got, want, func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) }) {
+		t.Fatalf("got %v and %v, want %v", got, err, want)
+	}
+	if got[0] == want[0] || got[3] == want[3] {
+		t.Error("raft's form of an applied entry was kept")
 	}
 }
