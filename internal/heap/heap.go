@@ -16,13 +16,20 @@ const (
 	// Setting the limit stops every goroutine for a moment, so it moves in steps.
 	limitStep = 16 << 20
 	// The runtime's pace is a percentage of what is live, of which it assumes at least this much.
-	leastLiveBytes  = 4 << 20
-	spareProcessors = 2
+	leastLiveBytes = 4 << 20
+	// Sweeping so many bytes takes about as long as marking one that may hold pointers.
+	growthPerScannedByte = 20
+	// leastGrowthShare is the fraction of its allowance by which a heap may always grow.
+	leastGrowthShare = 8
+	spareProcessors  = 2
 )
 
 // Manage sets the pace of garbage collection in a process that runs one replica or relay, until ctx ends,
-// unless GOGC is set. The heap may grow by about garbageBytes between two collections. It holds only what is
-// in passing, so by default the runtime would collect it many times a second.
+// unless GOGC is set. The heap may grow by up to about garbageBytes between two collections.
+//
+// A collection costs a marking, which depends on the live objects that have pointers, and a sweep, which depends on
+// the garbage. Clients feel a long one far more than several short ones, since its backlog builds up. So the
+// heap grows by only as much as makes the two about equal.
 //
 // The runtime starts each collection itself. A goroutine that asks for one also sweeps, beside the runtime's
 // own sweeper, and the two together take half of a small machine for a twentieth of a second.
@@ -32,12 +39,13 @@ func Manage(ctx context.Context, garbageBytes int) {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	ground := newGround(garbageBytes / 2 * 3) // about what a busy replica's heap reaches
+	ground := newGround(garbageBytes)
 	percent := 0
-	everyCheck(ctx, func(_, live int) {
+	everyCheck(ctx, func(heap sizes) {
 		ground.prepare()
+		growth := min(max(growthPerScannedByte*heap.scanned, garbageBytes/leastGrowthShare), garbageBytes)
 		// Setting it stops every goroutine for a moment, so small changes are let be.
-		wanted := 100 * garbageBytes / max(live, leastLiveBytes)
+		wanted := 100 * growth / max(heap.live, leastLiveBytes)
 		if wanted > percent+percent/8 || wanted < percent-percent/8 {
 			percent = wanted
 			debug.SetGCPercent(percent)
@@ -58,14 +66,31 @@ func addProcessors() {
 	}
 }
 
-// everyCheck calls check with the size of the heap and of its live part, until ctx ends.
-func everyCheck(ctx context.Context, check func(size, live int)) {
-	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+// sizes describes the heap, in bytes.
+type sizes struct {
+	all int
+	// As of the last collection: what was live, and how much of that and of the stacks may hold pointers.
+	live, scanned int
+}
+
+// everyCheck calls check at intervals, until ctx ends.
+func everyCheck(ctx context.Context, check func(sizes)) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/scan/total:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
+	value := func(i int) int { return int(samples[i].Value.Uint64()) }
+	var heap sizes
+	cycles := 0
 	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
 	for {
-		metrics.Read(heap)
-		check(int(heap[0].Value.Uint64()), int(heap[1].Value.Uint64()))
+		metrics.Read(samples)
+		heap.all, heap.live = value(0), value(1)
+		if value(3) != cycles { // Between collections the runtime adds all new objects to its figure.
+			heap.scanned, cycles = value(2), value(3)
+		}
+		check(heap)
 		select {
 		case <-ctx.Done():
 			return
@@ -110,9 +135,9 @@ func ManageWarm(ctx context.Context, garbageBytes int) {
 	ground.touchAll(garbageBytes)
 	go func() {
 		defer debug.SetGCPercent(percent)
-		everyCheck(ctx, func(size, live int) {
+		everyCheck(ctx, func(heap sizes) {
 			ground.prepare()
-			if size-live > garbageBytes {
+			if heap.all-heap.live > garbageBytes {
 				runtime.GC()
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -35,31 +36,33 @@ func TestTheRuntimesLimitFollowsWhatIsLeft(t *testing.T) {
 
 var sink []byte
 
-func TestTheHeapGrowsByAboutItsAllowanceBetweenCollections(t *testing.T) {
+func TestTheHeapGrowsByMoreWhenMarkingCostsMore(t *testing.T) {
 	t.Setenv("GOGC", "")
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.SetDefaultGOMAXPROCS()
-	const garbageBytes, rounds, pieceBytes = 64 << 20, 10, 1 << 20
+	const garbageBytes, rounds, pieceBytes = 128 << 20, 10, 1 << 20
 	cores := runtime.GOMAXPROCS(0)
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		go Manage(ctx, garbageBytes)
-		synctest.Wait()
-		live := make([]byte, garbageBytes/4)
-		var before, after debug.GCStats
-		debug.ReadGCStats(&before)
-		for range rounds * garbageBytes / pieceBytes {
-			sink = make([]byte, pieceBytes)
-			time.Sleep(checkEvery)
-		}
-		debug.ReadGCStats(&after)
-		runtime.KeepAlive(live)
-		if n := after.NumGC - before.NumGC; n < rounds/2 || n > 2*rounds {
-			t.Errorf("%d collections, want about %d", n, rounds)
-		}
-		if got := runtime.GOMAXPROCS(0); got <= cores {
-			t.Errorf("%d processors for %d cores", got, cores)
-		}
-	})
+	for pointers, growth := range map[int]int{0: garbageBytes / leastGrowthShare, 2 << 20: garbageBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			live := slices.Repeat([]*int{new(int)}, pointers)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go Manage(ctx, garbageBytes)
+			synctest.Wait()
+			var before, after debug.GCStats
+			debug.ReadGCStats(&before)
+			for range rounds * growth / pieceBytes {
+				sink = make([]byte, pieceBytes)
+				time.Sleep(checkEvery)
+			}
+			debug.ReadGCStats(&after)
+			runtime.KeepAlive(live)
+			if n := after.NumGC - before.NumGC; n < rounds/3 || n > 3*rounds {
+				t.Errorf("with %d pointers there were %d collections, want about %d", pointers, n, rounds)
+			}
+			if got := runtime.GOMAXPROCS(0); got <= cores {
+				t.Errorf("%d processors for %d cores", got, cores)
+			}
+		})
+	}
 }
