@@ -360,7 +360,7 @@ passed without the cap that it tests, so one of 600 runs too. The delay that dra
 
 ## With the rules for links
 
-These came with [links.md](links.md), and have had no separate review. They close both rows of "Not as strict, and open" above, except for `TestNoisyVMs`.
+These came with [links.md](links.md), and were reviewed in [the sixteenth reading](#sixteenth-reading). They close both rows of "Not as strict, and open" above, except for `TestNoisyVMs`.
 
 | Test | Change |
 |---|---|
@@ -372,10 +372,43 @@ These came with [links.md](links.md), and have had no separate review. They clos
 
 ## With declined hedges
 
-These came with [late-seconds.md](late-seconds.md).
+These came with [late-seconds.md](late-seconds.md), and were reviewed in the same reading.
 
 | Test | Change |
 |---|---|
 | `TestUnreadInputIsNotSilence` | It routes the call once more, since a ping now comes before the dial. The dial is due at the same time as before. |
 | `TestAVerdictWaitsForAFrameThatIsSentAnyway` | The verdict that must be passed on is against a processor. One against a disk stands beside it, and must not be. |
 | The fleet in `routing`, and the simulator's clients and connections | They answer pings, and the simulator's replicas decline hedges, as real ones do. The fleet's do not decline. |
+
+## Sixteenth reading
+
+Of every change to an existing test, harness, model or generator from `ec18212` to `dc8698b`, apart from the work concerned.
+**Two checks were weaker, and three planted bugs had stopped working. All five are restored, and the system passes.** The restorations remove no check, and have had no separate review.
+
+| Weaker | How | Now |
+|---|---|---|
+| The count of `follower beyond the leader's tail` | Laggards alone could satisfy it. | It needs the follower's log to end before the tail. The other case has its own count, which is required too. Of 400 seeds, 204 and 269 reach them. |
+| `TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity` | One case needed slower disks, and all got them. | Every other case runs with both. |
+| The planted bug `script-storage-acknowledged-before-sync` | It still applied, but no longer reached acknowledgements, and **was not caught**. | Ported, and caught. |
+| `ack-before-fsync` and `script-repeats-are-dropped` | The first applied and did not compile. The second did not apply. | Ported, and caught. |
+
+| Accepted | Why |
+|---|---|
+| `TestAMildDelayIsLeftBehind`; the preparation of keys; the three tests that were skipped | Stricter. The old case is among the new ones, and `TestNoisyVMs` runs with its old limits. |
+| `TestUnreadInputIsNotSilence`, `TestAVerdictWaitsForAFrameThatIsSentAnyway` | They follow intended changes, with the same assertions. The first has never bounded when the dial comes. |
+| The simulator's pings, declined hedges, harmless verdicts, throttle and gauge of the link | Each follows the real code, and no limit moved. |
+| The lab's generator no longer collects just before a run, unless its heap is to last the whole run | No limit moved. But its collections fall at other times, so figures from before and after differ in the generator as well as the server. |
+| The attacks' printing of evidence; the target `Same`; signatures; layers | They judge nothing, or follow the code. |
+
+**The changes to consensus were read too, and no breach of safety was found.** Scripts with a laggard in a unanimous election, and after `accept-risk`, recovered; they are not kept.
+The scripts have no `--trust-disk`, so that was only read and simulated. `early-acknowledgement` is new, and every script now fails if a replica acknowledges an entry that is not synced.
+
+**Not fixed.** Each costs time, and no answer.
+
+- *The early acknowledgement does not help after a rejection in the same term.* The leader's `Match` is by then beyond `syncedCommit`, so Raft ignores it and goes on probing.
+  With a hung disk and one lost append, a follower applied only what the probes brought. Repeating the last true acknowledgement should end that, but needs a trial with a follower that has no room.
+- *Nor does it help if it is for the very index at which the probe began.* The leader's next append then begins there too, and is dropped as a repeat, for up to 80 ms. This was seen only with the planted bug,
+  but needs no more than a follower whose synced commit index is the end of the new leader's log.
+- *One client can make a quiet replica decline everybody's hedges.* The gate goes by one call until that or a later one is answered, and a declined hedge is never timed. In a test of the gate alone,
+  calls of 100 ms, one after another, had it decline every hedge that had waited as long, for a minute. Logins and deferred calls can be that slow. It takes a replica with no other calls of that class, and a first replica that is still heard.
+  A ping, or a false `waited_us`, costs nothing unbounded: notices replace each other, declines count as unsent bytes, and neither changes the gate.

@@ -26,22 +26,28 @@ func TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity(t *testing.T) {
 		"stopped with cores to spare":      {cores(2, 1), cores(2, 1.3), ms, 60 * ms, true},
 		"stopped far below that quota":     {quota(2, 1), quota(2, 0.5), ms, 60 * ms, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(machine{reply: ms, disk: 4 * ms, capacity: c.peers}) // so that 2 ms more is harmless
-			w.machines[4].capacity = c.late
-			w.run(10 * ms)
-			w.machines[4].reply = c.reply
-			for range 20 {
-				w.machines[4].frozen = true
-				w.run(c.stops)
-				w.machines[4].frozen = false
-				w.detectors[4].Paused(c.stops, w.now)
-				w.run(QuotaPeriod - c.stops)
-			}
-			if slow := w.detectors[0].Slow(4); slow != c.slow {
-				t.Errorf("slow: %v %s", slow, w.detectors[0].Verdict(4).Evidence())
-			}
-		})
+		disks := []time.Duration{ms, 4 * ms}
+		if !c.slow && c.reply > ms {
+			disks = disks[1:] // with quick disks, the delay doubles a write and is a fault by itself
+		}
+		for _, disk := range disks {
+			t.Run(name+", syncs of "+disk.String(), func(t *testing.T) {
+				w := newWorld(machine{reply: ms, disk: disk, capacity: c.peers})
+				w.machines[4].capacity = c.late
+				w.run(10 * ms)
+				w.machines[4].reply = c.reply
+				for range 20 {
+					w.machines[4].frozen = true
+					w.run(c.stops)
+					w.machines[4].frozen = false
+					w.detectors[4].Paused(c.stops, w.now)
+					w.run(QuotaPeriod - c.stops)
+				}
+				if slow := w.detectors[0].Slow(4); slow != c.slow {
+					t.Errorf("slow: %v %s", slow, w.detectors[0].Verdict(4).Evidence())
+				}
+			})
+		}
 	}
 }
 

@@ -378,7 +378,15 @@ func (s *safety) stepped(n *node) {
 
 func (s *safety) sent(n *node, m *wire.Message) {
 	r := m.Raft
-	if raftpb.MessageType(r.GetType()) == raftpb.MsgAppResp && !r.Reject && n.log[r.Index] > r.Term {
+	if raftpb.MessageType(r.GetType()) != raftpb.MsgAppResp || r.Reject {
+		return
+	}
+	if n.log[r.Index] > r.Term {
 		s.breach("%s acknowledged, to the leader of an earlier term, an entry which that leader never had", n.name)
+	}
+	for _, unsynced := range n.records {
+		if len(unsynced.Entries) > 0 && unsynced.Entries[0].GetIndex() <= r.Index {
+			s.breach("%s acknowledged an entry that is not on its disk", n.name)
+		}
 	}
 }

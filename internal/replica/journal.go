@@ -25,7 +25,7 @@ type journal struct {
 	backlog  int              // their size
 	// syncedCommit is an index up to which the log is both committed and on this disk, or zero.
 	syncedCommit uint64
-	held     []heldMessage
+	held         []heldMessage
 
 	syncStarted time.Duration
 	lastSync    time.Duration // how long the latest took

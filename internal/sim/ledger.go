@@ -263,7 +263,7 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 	case m.Raft != nil:
 		l.sentRaft(p, to, m.Raft)
 	case m.Report != nil:
-		l.sentReport(p, m.Report)
+		l.sentReport(p, to, m.Report)
 	case m.Piece != nil && m.Piece.End != wire.Piece_END_NONE:
 		l.c.Reached["piece "+m.Piece.End.String()]++
 	case m.Fetch != nil && m.Fetch.State:
@@ -309,7 +309,7 @@ func (l *ledger) sentRaft(p *process, to uint64, m *wire.Raft) {
 	}
 }
 
-func (l *ledger) sentReport(p *process, r *wire.Report) {
+func (l *ledger) sentReport(p *process, to uint64, r *wire.Report) {
 	last := l.find(p, wal.Position{Index: r.LastIndex, Term: r.LastTerm})
 	base := p.witness.log[r.FirstIndex-1]
 	if base == nil {
@@ -320,7 +320,12 @@ func (l *ledger) sentReport(p *process, r *wire.Report) {
 	if held := last.total - base.total; held > limits.TailBytes+limits.WindowBytes+2*l.slack() {
 		l.c.fail("bounded queues", "%s holds %d bytes of log in memory, from %d to %d, having applied %d", p.name, held, r.FirstIndex, r.LastIndex, r.Applied)
 	}
-	if r.YouAreBehind {
+	m := l.c.machine(to)
+	switch {
+	case !r.YouAreBehind || m == nil || m.process == nil:
+	case uint64(len(m.process.witness.log)) < r.FirstIndex:
 		l.c.Reached["follower beyond the leader's tail"]++
+	default:
+		l.c.Reached["follower within the leader's tail told to fetch"]++
 	}
 }
