@@ -1,7 +1,7 @@
 # The late seconds were the leader's collections, made five times worse by the clients
 
 **Conclusion.** A garbage collection delayed a busy leader's work by 20 to 30 ms. Every client then hedged, and up to all of them dialled another replica, which turned that into 100 ms or more.
-Four changes deal with it: collections take fewer cores, a replica declines a hedge that it would answer no sooner, a client pings before it dials, and a slow disk no longer moves clients at all.
+Four changes deal with it: collections are shorter and take fewer cores, a replica declines a hedge that it would answer no sooner, a client pings before it dials, and a slow disk no longer moves clients at all.
 [who-leads.md](who-leads.md#on-real-replicas) has the full-size runs, and [the data file](data/late-seconds.txt) every exploratory one. Those are single runs on a noisy machine: only differences of about twofold mean anything.
 
 ## The problem
@@ -19,14 +19,21 @@ The runtime's trace of a collection showed:
 - the goroutines that write to peers, and the log's writer, runnable but not running for up to 25 ms. A sweeper yields to the global queue and finds itself there again, so its processor never
   steals work or polls the network. The loop and the flusher kept the other two.
 
-A leader at this load needs 2.7 of its 4 cores. One sweeper fits beside that, and two do not. So the runtime now starts collections itself, at a percentage that we keep adjusted to the same 640 MiB, and it has two more processors than there are cores.
+A leader at this load needs 2.7 of its 4 cores. One sweeper fits beside that, and two do not. So the runtime now starts collections itself, at a percentage that we keep adjusted, and it has two more processors than there are cores.
 
 | Windows over 25 ms, of 260, with hedges declined | 4 processors | 6 or 8 |
 |---|--:|--:|
 | Collections asked for | 18 | 10, 12, 13, 16 |
 | Started by the runtime | 17, 7 | 7, 5, 10, 20, 26 |
 
-The last two figures had other changes and other work beside them, so the choice rests on the trace as much as on the table. More frequent, smaller collections gained nothing, since marking costs the same each time.
+The last two figures had other changes and other work beside them, so the choice rests on the trace as much as on the table.
+
+With that and the changes below, a leader's collection at 100,000 a second still gave a p99 of 30 to 80 ms. Its loop is then about 80% busy, so a slowdown that lasts for a whole sweep builds a backlog.
+The least that a collection can cost is its marking, about 40 ms of one core. Sweeping 640 MiB costs 70 to 100. So the heap now grows by twenty times what has to be scanned, which is about 160 MiB here,
+and up to the old figure where there are many more connections. In `peak`'s first burst the share of calls over 13 ms fell from 1.6 to 3.2% in four runs, to 0.3 to 1.5% in three, of which most was the fault's onset.
+A replica's peak memory fell from 3.6 to 3.0 GB.
+
+Seven tenths of the live objects were the log's tail, at five to an entry. An applied entry now keeps only its data. That took perhaps a fifth off the marking, and by itself changed no p99.
 
 ## The amplifier
 
@@ -56,6 +63,8 @@ It could not stay before, because after a change of leader Raft sends a follower
 - **That dropping the entries which a follower reports having is only message loss.** It is, but a leader that is probing sends nothing else. Four seeds never recovered.
 - **That the simulator's slow leader covered two slow disks.** With both, a real handover stalled 40% of the calls for 120 ms. Raft ignores an append that begins before the follower's commit index, even if most of it is new.
   `TestTwoSlowDisksStallNobody` showed it in five seeds of six.
+- **That smaller collections gain nothing.** They did not while every one could set off the amplifier, so we dropped the idea too early.
+- **That a declined hedge should be refunded,** since on a busy host they use up the budget. Windows over 25 ms rose from 48 to 65 and 69; with no hedges at all there were 87.
 - **That more processors alone would do.** They halved the spikes, and made no difference once hedging was off.
 
 ## What each rule is for
