@@ -75,4 +75,7 @@ It could not stay before, because after a change of leader Raft sends a follower
 | The ping | `routing.TestAFrozenLeaderCausesNoRushOfDials`: 212 dials |
 | Taking the new part of an append | `scenario.TestTwoSlowDisksStallNobody`: 105 ms |
 
+A review found that one client's slow calls could make an otherwise idle replica decline every hedge. It now runs one when it has taken no call for a while, and goes by that (`hedge.TestSlowCallsAloneDoNotKeepHedgesOut`).
+Two of [its findings](test-changes.md) are open, and cost only time: a follower with a slow disk that loses an append advances by probes until its next sync, and the filter on repeats can drop the first append after an early acknowledgement.
+
 The simulator has no garbage collector, so nothing but real runs holds the changes to collections. A leader still makes 2 KB of garbage a command, and no single source is over a seventh of it.

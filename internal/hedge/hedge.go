@@ -45,7 +45,8 @@ type Gate struct {
 // follows the quickest calls, and one that is slow by nature does not pass for a stall.
 type sample struct {
 	began         time.Duration // zero between samples
-	took, endedAt time.Duration // the latest that has ended
+	took, endedAt time.Duration // of the call that ended the last one
+	newestBegan   time.Duration // of any call
 }
 
 // delay is the least that a call now has to wait.
@@ -64,7 +65,9 @@ func (s *sample) delay(now time.Duration) time.Duration {
 func (g *Gate) Began(class Class, now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s := &g.samples[class]; s.began == 0 {
+	s := &g.samples[class]
+	s.newestBegan = now
+	if s.began == 0 {
 		s.began = now
 	}
 }
@@ -74,7 +77,7 @@ func (g *Gate) Ended(class Class, began, now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s := &g.samples[class]; s.began != 0 && began >= s.began {
-		*s = sample{took: now - s.began, endedAt: now}
+		s.began, s.took, s.endedAt = 0, now-began, now
 	}
 }
 
@@ -99,5 +102,10 @@ func (g *Gate) Admits(class Class, member uint64, waited, now time.Duration) boo
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	heardAt, known := g.heardAt[member]
-	return !known || now-heardAt >= waited/2 || g.samples[class].delay(now) < waited/2
+	if !known || now-heardAt >= waited/2 {
+		return true
+	}
+	// A replica that has taken no call for a while knows too little. This hedge will show how quickly it answers.
+	s := &g.samples[class]
+	return s.delay(now) < waited/2 || now-s.newestBegan >= 2*waited
 }

@@ -53,3 +53,27 @@ func TestWhichHedgesAreRun(t *testing.T) {
 		}
 	}
 }
+
+// The only calls at this replica are one client's slow ones, such as logins, one after another.
+func TestSlowCallsAloneDoNotKeepHedgesOut(t *testing.T) {
+	const slowCall, promptCall, hedges = 100 * ms, 2 * ms, 1000
+	var g Gate
+	admitted := map[time.Duration]bool{}
+	for now := slowCall; now < slowCall+hedges*ms; now += ms {
+		if now%slowCall == 0 {
+			g.Ended(Write, now-slowCall, now)
+			g.Began(Write, now)
+		}
+		if admitted[now-promptCall] {
+			g.Ended(Write, now-promptCall, now)
+		}
+		g.Heard(first, now)
+		if now > 2*slowCall && g.Admits(Write, first, waited, now) {
+			g.Began(Write, now)
+			admitted[now] = true
+		}
+	}
+	if len(admitted) < hedges/2 {
+		t.Errorf("%d of about %d hedges were run", len(admitted), hedges)
+	}
+}
