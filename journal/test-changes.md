@@ -412,3 +412,14 @@ The scripts have no `--trust-disk`, so that was only read and simulated. `early-
 - *One client can make a quiet replica decline everybody's hedges.* The gate goes by one call until that or a later one is answered, and a declined hedge is never timed. In a test of the gate alone,
   calls of 100 ms, one after another, had it decline every hedge that had waited as long, for a minute. Logins and deferred calls can be that slow. It takes a replica with no other calls of that class, and a first replica that is still heard.
   A ping, or a false `waited_us`, costs nothing unbounded: notices replace each other, declines count as unsent bytes, and neither changes the gate.
+
+## With noisy machines
+
+These came with [noisy-machines.md](noisy-machines.md), and have had no separate review. No expectation was eased.
+
+| Test | Change |
+|---|---|
+| `TestNoisyVMs` | It is no longer skipped. |
+| The tests of `SilenceLimit`, `TestTheBudgetRecovers`, `TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity` | They follow new signatures. In the last, machines with a quota now have eight cores, and there are three more cases. |
+| The simulator's client | Like the real one, it does not throttle on a slow replica's refusal. |
+| The lab's generator | It does not collect just before the load, unless its heap is meant to last the whole run. |

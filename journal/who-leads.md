@@ -98,8 +98,8 @@ so they are not the host's. Their cause is not known, and the simulator does not
 
 - **The late seconds above break promise 3 in `two-slow`, which the old code kept.**
 - A very mild delay was no longer left behind, which broke promise 3, and nothing measured a link's capacity. Both are [since put right](links.md).
-- `TestNoisyVMs` is still skipped. With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
+- `TestNoisyVMs` was skipped, and [now runs](noisy-machines.md). With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
 - Noise is learnt from pauses already seen, so its onset can draw one false verdict. In one short local run of `busy-host` p99 was 24.6 ms against 21.0 at `969a077`,
   and watches' p99 was 71 ms against 32.
 - `lab creep-quota`, run once on a busy machine and before the quota's allowance covered the disk, kept 68% of its goodput with 5 changes of leader.
-- None of this has run on separate machines, or on the referee's random workloads.
+- None of this had run on separate machines ([it has since](noisy-machines.md)), or on the referee's random workloads.
