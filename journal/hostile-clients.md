@@ -1,7 +1,7 @@
 # Hostile clients: what the defences achieve, and what they cost
 
 **Beside each of 22 attacks, a load of 20,000 commands a second kept its p99 within 17.3 ms, with no failed command, no election and no replica over its
-memory budget. The defences cost 4 to 7% more CPU. The p99 of `mixed` rose by 14% at first, where 10% was allowed, and by 9.9% [with later code](#again-with-the-new-failover-routing-and-admission), on which one attack saw an unexplained election.**
+memory budget. The defences cost 4 to 7% more CPU. The p99 of `mixed` rose by 14% at first, where 10% was allowed, and by 9.9% [with later code](#again-with-the-new-failover-routing-and-admission). One run of that code saw an unexplained election, and [four later runs](#after-the-changes-to-collections) none.**
 Unless said otherwise the figures are of `969a077`, and every run is in [data/hostile-clients.txt](data/hostile-clients.txt).
 
 ## The problem, and the parts of the answer
@@ -67,3 +67,19 @@ so some of the rise is real. etcd's client was not measured again.
 **One attack failed on the later code.** At `046fcae` the eighteen reproducers still held, and no bystander's p99 passed 17.3 ms, but the leader changed once during
 `anon-idle-calls`. A fault test shared the machine, and p99 with no attack was 8.7 ms against 3.5 before. A leader is now replaced after 10 ms of silence, so the
 cause may be that load or the attack. The run kept no logs, so it is not known. Five further runs of that attack alone had no election, which does not settle it.
+
+### After the changes to collections
+
+The lab now prints the replicas' evidence for any change of leader, but there has been none to explain. In between we found that a collection could keep the goroutines that write to peers from running for 25 ms,
+which is more than the 10 that a leader may be silent, and [fixed that](late-seconds.md#the-trigger). It would account for that election, but we cannot show that it did.
+
+| Code | Machine, and time stolen from it | Attacks passed | Worst p99, ms | Elections | Most memory, MiB of 2,048 |
+|---|---|--:|--:|--:|--:|
+| `da0ee16` | its own, 11 s | 22 | 18.6 | 0 | 1,472 |
+| about `700f365` | shared, 80 s | **21** | **29.6**, in `kept-results` | 0 | 1,474 |
+| `dc8698b` | its own, 9 s | 22 | 20.5 | 0 | 1,313 |
+| `dc8698b` | its own, 3 s | 22 | 18.2 | 0 | 1,333 |
+
+`kept-results` had a p99 of about 5 ms in the other three. The eighteen reproducers all held at `872c2b8`.
+
+**A bulk load can still change the leader.** Storing 2 GB as fast as the cluster takes it cost up to three changes on a shared machine. In the six such loads at `dc8698b` on a machine of its own it cost none.

@@ -3,8 +3,8 @@
 **A follower wants another leader when this one has been silent for longer than the machines' own pauses explain, or has a verdict that rests on
 evidence which load cannot produce. One budget bounds the changes.** This replaces the rules that excused a leader under load. In the simulator a
 fault at peak is got over within 300 ms with no failed command, where [the old policy](simulated-load.md) took up to 5.4 s, or kept the leader and
-failed 17,860 commands. [docs/slowness.md](../docs/slowness.md) has the design. **It is not finished, and with two slow replicas or a busy host, real runs are
-worse than before:** see [real replicas](#on-real-replicas) and [what is still wrong](#what-is-still-wrong).
+failed 17,860 commands. [docs/slowness.md](../docs/slowness.md) has the design. On real replicas `peak` now fails no command, and mostly recovers within 0.4 s.
+**It is not finished:** a busy host is worse than before, and deep overload loses much of the goodput. See [the latest runs](#the-latest-runs) and [what is still wrong](#what-is-still-wrong).
 
 ## The problem
 
@@ -57,7 +57,7 @@ Each rule was taken out in turn. Tests are in `internal/sim`, and scenarios in `
 Nothing failed without an allowance for a long step of the loop, or an exemption from the rule on lag, so both were deleted.
 
 There are not many fewer constants. `go run scripts/tuning-constants.go` counted 251 before, and at `81fd100` counts 232 in the same five packages,
-or 304 with the new ones. What has gone is the exceptions.
+or 304 with the new ones. With the rules for links, noisy machines and hedges it counts 245 and 324. What has gone is the exceptions.
 
 ## On real replicas
 
@@ -83,7 +83,22 @@ After those fixes, `9e4ca84` and `046fcae` ran once each, in turn ([raw](data/wh
 | `two-slow` | 26; 8.8 | 20; **34** | 0, 150, 100; **never, 10,550, 5,200** | 0; 0 | 505; 176 |
 
 The new code has single seconds with a p99 of 60 to 130 ms, long after a fault began and once with none. The old code had none in `two-slow` on a noisier host,
-so they are not the host's. Their cause is not known, and the simulator does not show them. They are also why `peak` still misses 5 s.
+so they are not the host's. They were also why `peak` missed 5 s. [late-seconds.md](late-seconds.md) has their cause and cure.
+
+### The latest runs
+
+These are at `dc8698b`, on a machine that ran nothing else ([raw](data/who-leads-referee-2.txt), with the earlier and worse runs). All were clean. They did not alternate with the old code, whose figures are above.
+
+| Workload | Wait for the host's cores, s | Healthy p99, ms | Recoveries, ms | Stalled, ms |
+|---|--:|--:|---|--:|
+| `peak` | 74 | 10.5 | **2,600**, 0, 400 | 1,400 |
+| `peak` | 5 | 5.6 | 100, 0, 200 | 300 |
+| `peak` | 10 | 6.1 | 50, 50, 200 | 300 |
+| `two-slow` | 14 | 7.0 | 0, 50, 150 | 800 |
+| `slow-leader` | 2 | 7.4 | 0, 50, 100 | 100 |
+| `slow-follower` | 5 | 7.6 | 0, 0, 0 | 0 |
+
+In the lab, a forced change of leader every second at 60,000 a second gave 1.6 times the healthy p99. Four batches of 100,000 new simulator seeds passed at `872c2b8`.
 
 ## Wrong guesses
 
@@ -96,10 +111,15 @@ so they are not the host's. Their cause is not known, and the simulator does not
 
 ## What is still wrong
 
-- **The late seconds above break promise 3 in `two-slow`, which the old code kept.**
+- **Creeping overload keeps too little goodput:** 74% of its peak with equal quotas, and 32% with one core each, against a required 90. The leader stays and no lease is lost. The cause is not known;
+  the host took no time, and the spare processors are not it.
+- **`busy-host` stalls for 13,600 ms, against 7,400 with the old code** in a run of its own. Its leader stays until there is a fault.
+- **On a noisy host the 5 s is still missed now and then.** `random-2` took 7.9 s while the host took over two cores, and `peak` 6.5 and 9 s in one exploratory run.
+- A leader that loses packets, or whose link narrows, takes 35 to 70 ms to find, so the scheduler still notices for a window or two.
+- Once, as two slow disks healed, the followers found a healthy leader silent and replaced it. We do not know why.
 - A very mild delay was no longer left behind, which broke promise 3, and nothing measured a link's capacity. Both are [since put right](links.md).
 - `TestNoisyVMs` was skipped, and [now runs](noisy-machines.md). With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
 - Noise is learnt from pauses already seen, so its onset can draw one false verdict. In one short local run of `busy-host` p99 was 24.6 ms against 21.0 at `969a077`,
   and watches' p99 was 71 ms against 32.
-- `lab creep-quota`, run once on a busy machine and before the quota's allowance covered the disk, kept 68% of its goodput with 5 changes of leader.
-- None of this had run on separate machines ([it has since](noisy-machines.md)), or on the referee's random workloads.
+- On separate machines one set of three [missed the 5 s](noisy-machines.md).
+- The sweep, `laggard` and `rebuild` have not been run on this design.
