@@ -18,6 +18,9 @@ const (
 	// however busy it is, it can hedge all that is caught in a change of leader.
 	hedgeShare = 0.05
 	minBurst   = 4
+	// A declined hedge is refunded once calls are answered in good time again, by refundShare for each. So a stall
+	// gets no more hedges than were saved before it, and frequent short ones leave some for a replica that stops.
+	refundShare = 0.25
 	// maxCopies is enough to get past two slow replicas.
 	maxCopies = 3
 	// An endpoint goes on getting calls until it has runFactor times as many unanswered as another would have.
@@ -92,6 +95,7 @@ func (c *Call[T]) copyOn(e *Endpoint[T]) int {
 type hedging struct {
 	latency [Costly]median
 	tokens  float64
+	owed    float64 // tokens that went on declined hedges, and have yet to be refunded
 	// promptSentAt is when the latest copy to be answered in good time was sent. The cluster was working then.
 	promptSentAt time.Duration
 }
@@ -112,6 +116,20 @@ func (h *hedging) hedgeDelay(kind Kind) time.Duration {
 func (r *Router[T]) burst() float64 { return max(minBurst, r.rate*hedgeShare) }
 
 func (r *Router[T]) earn(tokens float64) { r.tokens = min(r.tokens+tokens, r.burst()) }
+
+// oweFor records that a copy was declined.
+func (r *Router[T]) oweFor(s sentCopy[T]) {
+	if s.paid {
+		r.owed = min(r.owed+1, r.burst())
+	}
+}
+
+// refundDeclined is told that a call was answered in good time.
+func (r *Router[T]) refundDeclined() {
+	refund := min(r.owed, refundShare)
+	r.owed -= refund
+	r.earn(refund)
+}
 
 // A Filter reports whether an endpoint can take a call, as far as the owner's own limits go.
 type Filter[T any] func(*Endpoint[T]) bool
@@ -292,6 +310,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 		return
 	}
 	if outcome == Declined {
+		r.oweFor(answered)
 		if len(c.copies) > 0 {
 			c.declined = answered.at - c.copies[0].at
 		}
@@ -303,6 +322,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	r.latency[c.kind].observe(now-answered.at, now)
 	if now-answered.at < c.delay {
 		r.promptSentAt = max(r.promptSentAt, answered.at)
+		r.refundDeclined()
 		if answered.paid {
 			r.earn(1) // A hedge that is answered promptly has met no overload, so it is not charged.
 		}

@@ -75,6 +75,7 @@ func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duratio
 	e.race = race[T]{}
 	r.due = 0
 	if outcome == Declined {
+		r.oweFor(ended.loser)
 		return
 	}
 	r.decay(now)

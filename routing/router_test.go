@@ -175,3 +175,39 @@ func TestADeclinedHedgeIsNoEvidenceAndIsRepeatedLater(t *testing.T) {
 		t.Error("the client reacted")
 	}
 }
+
+func TestDeclinedHedgesAreRefundedOnlyAfterTheStall(t *testing.T) {
+	r := newRig()
+	var id uint64
+	// stall has ten calls go unanswered for a while, and returns how many were hedged.
+	stall := func() (hedged int) {
+		var calls [10]Call[int]
+		for i := range calls {
+			id++
+			r.Begin(&calls[i], id, Write, 0)
+			r.Route(&calls[i], r.now, nil)
+		}
+		r.now += 2 * minHedgeDelay
+		for i := range calls {
+			if second, _ := r.Route(&calls[i], r.now, nil); second != nil {
+				r.Answered(second, calls[i].id, &calls[i], Declined, r.now)
+				hedged++
+			}
+		}
+		return hedged
+	}
+	if hedged := stall(); hedged != minBurst {
+		t.Errorf("%d calls were hedged in the first stall", hedged)
+	}
+	for range int(minBurst / refundShare) {
+		var c Call[int]
+		id++
+		r.Begin(&c, id, Write, 0)
+		to, _ := r.Route(&c, r.now, nil)
+		r.Answered(to, id, &c, Final, r.now+ms)
+	}
+	r.now += ms
+	if hedged := stall(); hedged != minBurst {
+		t.Errorf("%d calls were hedged in the second stall", hedged)
+	}
+}

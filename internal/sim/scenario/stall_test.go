@@ -36,3 +36,17 @@ func TestTwoSlowDisksStallNobody(t *testing.T) {
 		}
 	})
 }
+
+// Each pause of the leader draws hedges that are declined. They must not leave a client without one for a replica
+// that stops for good.
+func TestABusyHostDoesNotUseUpTheHedges(t *testing.T) {
+	t.Parallel()
+	frozen := Fault{At: 8 * second, For: second, Target: Follower, Kind: Freeze}
+	s := Scenario{Name: "busy-host-frozen", Lasts: 9 * second, Machines: BusyHost(), Load: Mixed(60_000)}
+	s.Faults = []Fault{frozen}
+	eachSeed(t, 3, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
+		if p999 := r.Sheet.Quantile(0.999, frozen.At, s.Lasts); p999 > 50*ms {
+			t.Errorf("p99.9 is %v in the second of the freeze", p999)
+		}
+	})
+}
