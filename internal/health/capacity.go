@@ -58,6 +58,14 @@ func throttling(c, usual Capacity) time.Duration {
 	return 0
 }
 
+// Lesser reports whether id has a smaller quota than a quorum has, or a link that proved narrow when it led.
+// That may be enough for a follower, which then has no verdict, and still too little for a leader.
+func (d *Detector) Lesser(id uint64) bool {
+	quota := d.member(id).testimony.Limit
+	usual := d.usualBound(func(p Processor) float64 { return p.Limit })
+	return quota > 0 && (usual == 0 || usual >= quotaRatio*quota) || d.foundNarrow(id)
+}
+
 // usualCapacity returns the quota, the cores and the cost that a quorum has, or betters.
 func (d *Detector) usualCapacity() (usual Capacity) {
 	usual.Cost = d.usual(func(m *member) time.Duration { return m.testimony.Cost })

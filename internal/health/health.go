@@ -84,6 +84,9 @@ func (a Accusation) Gross() bool {
 	return a.Resource == Silent || a.Resource == Disk && a.Delay >= diskRule.acute || a.Loss >= grossLoss
 }
 
+// Proven reports whether the fault is one that no pause could explain.
+func (a Accusation) Proven() bool { return a.Resource == Narrowed || a.Loss > 0 }
+
 // Testimony is what a replica says of itself and of the others.
 type Testimony struct {
 	// DiskDelay is its latest sync, or the one in progress if that is longer.

@@ -52,8 +52,8 @@ func (d *Detector) sharedLimit(m *member) (limit, equal int64) {
 	return limit, equal
 }
 
-// FoundNarrow reports whether id's link has been full, and never at a rate like the best.
-func (d *Detector) FoundNarrow(id uint64) bool {
+// foundNarrow reports whether id's link has been full, and never at a rate like the best.
+func (d *Detector) foundNarrow(id uint64) bool {
 	m := d.member(id)
 	_, equal := d.sharedLimit(m)
 	return m.testimony.Link.Limit > 0 && m.testimony.Link.Limit < equal

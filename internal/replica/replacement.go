@@ -89,7 +89,7 @@ func (r *Replica) judgeLeader() failover.Reason {
 	evidence := failover.Evidence{
 		Silence: r.health.Silence(r.leader, r.now), Noise: r.health.Noise(r.now), Leeway: r.health.Leeway(),
 		Slow: r.health.Accused(r.leader), Gross: r.health.Gross(r.leader, r.now), Reply: r.health.Reply(r.leader, r.now),
-		Proven: r.health.Verdict(r.leader).Resource == health.Narrowed,
+		Proven: r.health.Verdict(r.leader).Proven(),
 	}
 	evidence.SlowFor, _ = r.health.Spell(r.leader, r.now)
 	evidence.Noise = max(evidence.Noise, r.health.LinkPause(r.leader))
@@ -147,13 +147,20 @@ func (r *Replica) handOverForSlowDisk(reason failover.Reason) {
 	}
 	var heir *peer
 	for _, p := range r.peers {
-		if r.couldSucceed(p) && (heir == nil || r.seniority(p.ID) > r.seniority(heir.ID)) {
+		if r.couldSucceed(p) && (heir == nil || r.betterHeir(p.ID, heir.ID)) {
 			heir = p
 		}
 	}
 	if heir != nil && r.MoveLeader(heir.ID, r.now) == nil {
 		r.logReplacement()
 	}
+}
+
+func (r *Replica) betterHeir(id, than uint64) bool {
+	if r.health.Lesser(id) != r.health.Lesser(than) {
+		return r.health.Lesser(than)
+	}
+	return r.seniority(id) > r.seniority(than)
 }
 
 func (r *Replica) logReplacement() {
@@ -240,18 +247,18 @@ func (r *Replica) isSuccessor() bool {
 	return voters >= r.quorum && (!stragglers || r.due(r.replacement.fencedAt+assessEvery+2*r.health.UsualReply(r.now)))
 }
 
-// passedOver reports whether id's link proved narrow when it led, and a quorum can elect another
-// without its vote. It looks well as a follower, whether or not the link has been put right.
+// passedOver reports whether id has less capacity than its peers, and a quorum can elect another
+// without its vote.
 func (r *Replica) passedOver(id uint64) bool {
-	if !r.health.FoundNarrow(id) {
+	if !r.health.Lesser(id) {
 		return false
 	}
 	others := 0
-	if r.healthy(r.cfg.ID, r.unfit()) && r.votes() && !r.health.FoundNarrow(r.cfg.ID) {
+	if r.healthy(r.cfg.ID, r.unfit()) && r.votes() && !r.health.Lesser(r.cfg.ID) {
 		others++
 	}
 	for _, p := range r.peers {
-		if p.report.Fenced == r.term && r.couldSucceed(p) && !r.health.FoundNarrow(p.ID) {
+		if p.report.Fenced == r.term && r.couldSucceed(p) && !r.health.Lesser(p.ID) {
 			others++
 		}
 	}
