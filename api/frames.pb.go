@@ -274,7 +274,9 @@ type Answer struct {
 	// How long the client should stay away from this replica.
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The replica's applied index: a source for Command.born.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// The write had to queue for the log, so its sender should keep fewer in flight.
+	Congested     bool `protobuf:"varint,7,opt,name=congested,proto3" json:"congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *Answer) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Answer) GetCongested() bool {
+	if x != nil {
+		return x.Congested
+	}
+	return false
 }
 
 // A Failure is a gRPC status.
@@ -953,14 +962,15 @@ const file_api_frames_proto_rawDesc = "" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\x06R\twaitedFor\x12\x16\n" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
-	"\x06origin\x18& \x01(\rR\x06origin\"\xce\x01\n" +
+	"\x06origin\x18& \x01(\rR\x06origin\"\xec\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
 	"\afailure\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\afailure\x121\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x17.steadyhand.api.OutcomeR\aoutcome\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"7\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tcongested\x18\a \x01(\bR\tcongested\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\x02\n" +

@@ -63,7 +63,8 @@ type call struct {
 	paid     bool      // the next copy is the first, or the retry budget has allowed it
 	queued   bool      // waiting in a lane for that
 	held     bool      // waiting for room in a throttle
-	place    int       // in the minder's agenda, from 1; 0 if it is looked at only when nudged
+	turn     turn
+	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
 	stopped error // why it ended without an answer
@@ -218,6 +219,7 @@ func (r *router) recycle(c *call) {
 	}
 	r.laneOf(c).leave(c)
 	r.unhold(c)
+	r.leaveWindow(c)
 	if len(r.idle) < maxIdleCalls {
 		*c = call{wake: c.wake}
 		r.idle = append(r.idle, c)

@@ -85,6 +85,9 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		r.policy.Await()
 		return time.Time{}
 	}
+	if !r.enterWindow(c, now) {
+		return r.timeOf(r.window.OpensAt())
+	}
 	if l := c.failedOn; l != nil && (l.closed || l.endpoint.route.State() > r.policy.Best()) {
 		// The failure was that replica's own, so it is no reason to spare the others.
 		c.paid, c.failedOn, c.notUntil = true, nil, time.Time{}
@@ -220,6 +223,9 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	case l.endpoint.route.State() <= r.policy.Best(): // A slow replica's lack of room is its own.
 		r.throttle.refused(l.inFlight, now)
 	}
+	if !r.throttle.on() && now.Sub(r.shedding.at) >= throttleLasts {
+		r.shedding = shedding{}
+	}
 	r.releaseHeld(l)
 	c := r.reportAnswer(l, a, now)
 	if c == nil {
@@ -236,6 +242,11 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		r.turnedDown(c, l, a, now)
 		r.nudge(c)
 		return
+	}
+	if c.turn == inWindow {
+		// A slow replica's queue is its own, like its refusals.
+		r.window.Answered(a.Congested && l.endpoint.route.State() <= r.policy.Best(), r.clock(now))
+		r.leaveWindow(c)
 	}
 	defer signal(c.wake)
 	c.done, c.err, c.origin = true, a.Failure.Err(), l.notice

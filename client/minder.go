@@ -121,13 +121,14 @@ func (r *router) look(c *call, now time.Time) {
 	}
 	giveUpAt := r.giveUpAt(c)
 	if c.stopped = r.reasonToStop(c); c.stopped == nil && !giveUpAt.IsZero() && now.After(giveUpAt) {
-		r.giveUp(c)
+		r.giveUp(c, now)
 	}
 	if c.stopped != nil {
 		signal(c.wake)
 		return
 	}
 	next := r.advance(c, now)
+	giveUpAt = r.giveUpAt(c) // It may just have been kept out.
 	if !giveUpAt.IsZero() && c.route.Copies() == 0 && (next.IsZero() || next.After(giveUpAt)) {
 		next = giveUpAt.Add(time.Millisecond)
 	}

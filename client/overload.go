@@ -32,7 +32,6 @@ type throttle struct {
 	room      int
 	answers   int // since it last changed
 	refusedAt time.Time
-	outlasted time.Duration // the longest timeout of a call that has been given up since the throttle came on
 }
 
 func refusedForLoad(a *api.Answer) bool {
@@ -96,15 +95,24 @@ func (r *router) releaseHeld(l *link) {
 	r.held = slices.Delete(r.held, 0, n)
 }
 
+// shedding records that calls are being given up. It is cleared once they have ceased to be, and the throttle is off.
+type shedding struct {
+	outlasted time.Duration // the longest timeout of such a call
+	at        time.Time     // when the latest was
+}
+
 // sheds reports whether a call with about this much time, or more, has been kept out for all of it.
-func (t *throttle) sheds(timeout time.Duration) bool { return timeout <= likeTimeout*t.outlasted }
+func (r *router) sheds(timeout time.Duration) bool {
+	return timeout <= likeTimeout*r.shedding.outlasted
+}
 
 // giveUpAt returns when c should stop waiting to be let in, or zero. No call fails early until one
 // is about to fail anyway, so a stall or a burst that drains in time fails none. After that, calls
 // left to wait for their deadlines would only prolong the overload long after its cause. Renewals
 // never give up, nor do calls without a deadline.
 func (r *router) giveUpAt(c *call) time.Time {
-	if c.route.Copies() > 0 || c.class == renewal || !r.throttle.on() || r.primary() == nil {
+	keptOut := c.turn == awaitingRoom || r.throttle.on() && c.route.Copies() == 0 && c.class != renewal
+	if !keptOut || r.primary() == nil {
 		return time.Time{}
 	}
 	deadline, ok := c.ctx.Deadline()
@@ -112,18 +120,19 @@ func (r *router) giveUpAt(c *call) time.Time {
 		return time.Time{}
 	}
 	timeout := deadline.Sub(c.began)
-	if r.throttle.sheds(timeout) {
+	if r.sheds(timeout) {
 		return c.began.Add(timeout / patienceShare)
 	}
 	return deadline.Add(-timeout / reserveShare)
 }
 
 // giveUp stops a call whose time to do so has come, and has the others that wait look at their own.
-func (r *router) giveUp(c *call) {
+func (r *router) giveUp(c *call, now time.Time) {
+	r.shedding.at = now
 	c.stopped = rpctypes.ErrGRPCRequestTooManyRequests
 	deadline, _ := c.ctx.Deadline()
-	if timeout := deadline.Sub(c.began); !r.throttle.sheds(timeout) {
-		r.throttle.outlasted = timeout
+	if timeout := deadline.Sub(c.began); !r.sheds(timeout) {
+		r.shedding.outlasted = timeout
 		r.nudgeAll()
 	}
 }

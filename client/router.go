@@ -54,6 +54,9 @@ type router struct {
 	floors   [2]latencyFloor // of reads, and of the rest
 	throttle throttle
 	held     []*call // by the throttle, oldest first
+	window   routing.Window
+	outside  []*call // writes that wait for room in the window, oldest first; each is a blocked caller
+	shedding shedding
 	lanes    [laneCount]lane
 }
 

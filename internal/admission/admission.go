@@ -52,6 +52,8 @@ type Controller struct {
 	held   [Classes]*share.Ledger // calls admitted and not yet released
 	window window
 
+	saturated bool
+
 	endsAt     time.Duration // of the present interval
 	heldBefore int64         // at its start, less what has been dropped since
 	released   int64         // during it

@@ -131,11 +131,31 @@ func (w *window) measure(f Flight, now time.Duration) {
 	}
 }
 
+// allowed is the round trip at which a full window neither grows nor shrinks.
+func (w *window) allowed() time.Duration { return w.base + targetDelay + syncsABatch*w.sync }
+
+// Congested reports whether the sender of a write that took so long to answer should be told to slow down.
+//
+// It should if the write took twice what the window allows, since a queue of one round trip keeps the window full.
+// That limit is generous when processors are saturated, because even the base round trip then includes waiting for
+// them. But all such delay is known to be a queue, so it is measured from the quickest round trip instead. This
+// cannot hold clients below the cluster's capacity: it ceases as soon as the processors have time to spare.
+func (c *Controller) Congested(took time.Duration) bool {
+	w := &c.window
+	if c.saturated {
+		return took > w.quickest+targetDelay+syncsABatch*w.sync
+	}
+	return took > 2*w.allowed()
+}
+
+// SetSaturated says whether this replica or its leader is using nearly all the processor time that it can get.
+func (c *Controller) SetSaturated(saturated bool) { c.saturated = saturated }
+
 // resize is such that, over one round trip, a full window doubles if batches take no time, stays as it is
 // if they take what is allowed, and halves if they take twice that.
 func (w *window) resize(f Flight, now time.Duration) {
 	took := max(now-f.sentAt, 1)
-	allowed := w.base + targetDelay + syncsABatch*w.sync
+	allowed := w.allowed()
 	growth := float64(allowed-took) / float64(max(allowed, took))
 	if f.limited {
 		// A smaller window gains more, so those that compete for the leader tend to be equal.

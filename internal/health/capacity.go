@@ -20,6 +20,8 @@ const (
 	// A process that leaves under this much of a core unused has to wait for one, since the kernel's
 	// work on its packets is not counted as its own.
 	leastSpare = 0.5
+	// A process is saturated when it uses this share of its quota or of its cores.
+	saturatedShare = 0.9
 	// A processor is slow once it takes this many times as long as a quorum's. Healthy machines
 	// can differ by two, and so can one machine, with the number of clients that it answers.
 	costRatio = 3
@@ -64,6 +66,12 @@ func (d *Detector) Lesser(id uint64) bool {
 	quota := d.member(id).testimony.Limit
 	usual := d.usualBound(func(p Processor) float64 { return p.Limit })
 	return quota > 0 && (usual == 0 || usual >= quotaRatio*quota) || d.foundNarrow(id)
+}
+
+// Saturated reports whether a member says that it uses nearly all the processor time that it may.
+func (d *Detector) Saturated(id uint64) bool {
+	p := d.member(id).testimony.Processor
+	return p.Limit > 0 && p.Used >= saturatedShare*p.Limit || p.Cores > 0 && p.Used >= saturatedShare*p.Cores
 }
 
 // usualCapacity returns the quota, the cores and the cost that a quorum has, or betters.

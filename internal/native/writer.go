@@ -32,6 +32,7 @@ type outgoing struct {
 	outcome    api.Outcome
 	retryAfter time.Duration
 	index      uint64
+	congested  bool
 }
 
 func (o *outgoing) cost() int { return overheadBytes + len(o.body) + len(o.tail) }
@@ -216,7 +217,7 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	switch o.kind {
 	case api.Kind_KIND_ANSWER:
 		e.answer = api.Answer{
-			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index,
+			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
 		}
 		m = &e.answer

@@ -206,7 +206,10 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		}
 		return
 	}
-	answer := service.Answer{Body: a.Body, Err: a.Failure.Err(), Index: a.Index, RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond}
+	answer := service.Answer{
+		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested,
+		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond,
+	}
 	switch a.Outcome {
 	case api.Outcome_OUTCOME_FINAL:
 	case api.Outcome_OUTCOME_REFUSED:

@@ -189,6 +189,7 @@ func (r *Replica) answer(c *call, a service.Answer) {
 // answerCopy ends a call, but not its twins.
 func (r *Replica) answerCopy(c *call, a service.Answer) {
 	a.Index = r.applied()
+	a.Congested = c.write && r.door.admission.Congested(r.now-c.takenAt)
 	request := c.Call
 	c.Call = nil
 	if a.Outcome == service.Final {
@@ -307,6 +308,7 @@ func (r *Replica) stepDoor() {
 		r.expireReads()
 		d.renewalWait = d.oldestRenewal(r.now)
 		d.admission.SetSyncTime(r.quorumSyncTime(), r.now)
+		d.admission.SetSaturated(r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.leader))
 	}
 	r.stepCostly()
 	switch {

@@ -103,6 +103,8 @@ type Answer struct {
 	RetryAfter time.Duration
 	// Index is the replica's applied index: a source for api.Command.Born.
 	Index uint64
+	// Congested says that the write had to queue for the log, so its sender should keep fewer in flight.
+	Congested bool
 }
 
 // An Outcome classifies an answer by what the client should do next.

@@ -33,6 +33,9 @@ type client struct {
 	calls                    []*call // oldest first
 	retries                  [2]retryBudget
 	throttle                 throttle
+	window                   routing.Window
+	shedding                 bool          // calls are being given up
+	shedAt                   time.Duration // when the latest was
 }
 
 type route = routing.Endpoint[*endpoint]
@@ -52,6 +55,7 @@ type call struct {
 	done    func(*service.Answer) // nil once it has ended
 
 	sent, unpaid, held bool // a copy has gone; the next needs the retry budget; a throttle has stopped it
+	outside, inWindow  bool // it is a write that waits for room in the window; one that has had it
 	failures           int
 	notUntil           time.Duration
 	lookAt             time.Duration // for which a timer is set, or routing.Never
@@ -153,9 +157,10 @@ func (c *client) look(k *call) {
 	}
 	now, giveUpAt := c.now(), k.began+Timeout
 	k.route.Prune()
-	keptOut := k.route.Copies() == 0 && !k.isRenewal() && c.throttle.on()
+	c.enterWindow(k)
+	keptOut := k.outside || k.route.Copies() == 0 && !k.isRenewal() && c.throttle.on()
 	if keptOut {
-		giveUpAt = k.began + c.throttle.patience()
+		giveUpAt = k.began + patience(c.shedding)
 	}
 	if now < giveUpAt {
 		c.advance(&k.lookAt, min(c.dispatch(k), giveUpAt), func() { c.look(k) })
@@ -163,9 +168,43 @@ func (c *client) look(k *call) {
 		return
 	}
 	c.end(k, nil)
-	if keptOut && !c.throttle.shedding {
-		c.throttle.shedding = true
+	if !keptOut {
+		return
+	}
+	c.shedAt = now
+	if !c.shedding {
+		c.shedding = true
 		c.lookAtAll()
+	}
+}
+
+// enterWindow lets a write in if there is room, and no older one waits.
+func (c *client) enterWindow(k *call) {
+	if k.inWindow || k.command.Session == 0 || k.isRenewal() {
+		return
+	}
+	k.outside = c.window.Room(1, c.now()) == 0
+	if !k.outside && c.window.Limits(c.now()) {
+		first := c.firstOutside()
+		k.outside = first != nil && first.id < k.id
+	}
+	if !k.outside {
+		k.inWindow = true
+		c.window.Enter()
+	}
+}
+
+func (c *client) firstOutside() *call {
+	if i := slices.IndexFunc(c.calls, func(k *call) bool { return k.outside }); i >= 0 {
+		return c.calls[i]
+	}
+	return nil
+}
+
+// fillWindow sends the oldest writes that there is room for.
+func (c *client) fillWindow() {
+	for k := c.firstOutside(); k != nil && c.window.Room(1, c.now()) > 0; k = c.firstOutside() {
+		c.look(k)
 	}
 }
 
@@ -178,6 +217,9 @@ func (c *client) lookAtAll() {
 // dispatch sends a copy if one is due, and returns when to try again.
 func (c *client) dispatch(k *call) time.Duration {
 	now, opensAt := c.now(), routing.Never
+	if k.outside {
+		return c.window.OpensAt()
+	}
 	if now < k.notUntil {
 		return k.notUntil
 	}
@@ -246,6 +288,9 @@ func (c *client) answered(k *call, from *route, a service.Answer) {
 	} else {
 		c.throttle.answered(slices.ContainsFunc(c.calls, func(other *call) bool { return other.held }), now)
 	}
+	if !c.throttle.on() && now-c.shedAt >= throttleLasts {
+		c.shedding = false
+	}
 	outcome := routing.Retry
 	if a.Outcome == service.Final {
 		outcome = routing.Final
@@ -260,6 +305,9 @@ func (c *client) answered(k *call, from *route, a service.Answer) {
 	case outcome == routing.Final:
 		c.retries[0].succeeded(now)
 		c.retries[1].succeeded(now)
+		if k.inWindow {
+			c.window.Answered(a.Congested && from.State() <= c.router.Best(), now)
+		}
 		c.end(k, &a)
 	default:
 		k.failures++
@@ -285,4 +333,8 @@ func (c *client) end(k *call, a *service.Answer) {
 	i := slices.Index(c.calls, k)
 	c.calls = slices.Delete(c.calls, i, i+1)
 	done(a)
+	if k.inWindow {
+		c.window.Leave()
+		c.fillWindow()
+	}
 }

@@ -20,7 +20,6 @@ const (
 type throttle struct {
 	room, answers int
 	refusedAt     time.Duration
-	shedding      bool // a call has been given up since it came on
 }
 
 func (t *throttle) on() bool { return t.room > 0 }
@@ -46,8 +45,8 @@ func (t *throttle) answered(holding bool, now time.Duration) {
 }
 
 // patience is how long a call may be kept out.
-func (t *throttle) patience() time.Duration {
-	if t.shedding {
+func patience(shedding bool) time.Duration {
+	if shedding {
 		return Timeout / patienceShare
 	}
 	return Timeout - Timeout/reserveShare

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// A fakeLog serves the whole cluster's writes one after another, and marks those that had to queue.
+type fakeLog struct {
+	mu      sync.Mutex
+	freeAt  time.Time
+	longest time.Duration // that a write has queued
+}
+
+func congest(c *fakeCluster, perWrite, tolerated time.Duration) *fakeLog {
+	log := new(fakeLog)
+	c.follow(func(call *service.Call) {
+		if call.Command.Op != api.Op_OP_PUT {
+			c.serveAfter(fakeLatency)(call)
+			return
+		}
+		log.mu.Lock()
+		defer log.mu.Unlock()
+		wait := max(time.Until(log.freeAt), 0)
+		log.freeAt = time.Now().Add(wait + perWrite)
+		log.longest = max(log.longest, wait)
+		done := call.Done
+		call.Done = func(a service.Answer) {
+			a.Congested = wait > tolerated
+			done(a)
+		}
+		c.serveAfter(wait + perWrite)(call)
+	})
+	return log
+}
+
+func TestCongestionKeepsTheExcessAtTheClient(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		c.connected(cli)
+		log := congest(c, 2*time.Millisecond, 25*time.Millisecond)
+		began := time.Now()
+		wait := offer(cli, 5000, time.Millisecond, time.Second) // twice what the log can do
+
+		readAt := time.Now()
+		if _, err := cli.Get(within(t, time.Second), "k"); err != nil || time.Since(readAt) > 2*fakeLatency {
+			t.Errorf("a read took %v, and ended with %v", time.Since(readAt), err)
+		}
+		if _, err := cli.KeepAliveOnce(within(t, 2*fakeLatency), 1); err != nil {
+			t.Errorf("a renewal ended with %v", err)
+		}
+
+		failed := wait()
+		busy := time.Duration(c.revision()) * 2 * time.Millisecond
+		if c.revision() != 5000-failed || busy < time.Since(began)*99/100 || log.longest > 100*time.Millisecond {
+			t.Errorf("%d applied and %d failed in %v; the longest queue was %v",
+				c.revision(), failed, time.Since(began), log.longest)
+		}
+	})
+}
+
+func TestCongestionThatDrainsInTimeFailsNoCall(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		c.connected(cli)
+		congest(c, 2*time.Millisecond, 25*time.Millisecond)
+		if failed := offer(cli, 3000, time.Millisecond, 5*time.Second)(); failed > 0 {
+			t.Errorf("%d failed", failed)
+		}
+	})
+}
+
+func TestWritesThatHangCloseTheWindowOnlyForAWhile(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		c.connected(cli)
+		congest(c, time.Millisecond, -1)
+		put(t, cli, "k", "v")
+		c.follow(ignore)
+		hung := offer(cli, 2, time.Millisecond, 10*time.Second)
+		c.follow(c.serveAfter(fakeLatency))
+		if _, took := put(t, cli, "k", "v"); took < time.Second || took > 2*time.Second {
+			t.Errorf("the next write took %v", took)
+		}
+		hung()
+	})
+}
