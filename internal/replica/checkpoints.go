@@ -83,9 +83,9 @@ func (r *Replica) logCrowdsCheckpoint() bool {
 }
 
 // checkpointUrgent reports whether clients had better feel the checkpoint than have it become
-// overdue on every replica.
+// overdue on every replica. While this one is copying state, or waiting to, it has no clients.
 func (r *Replica) checkpointUrgent() bool {
-	return r.checkpoints.logBytes > urgentFactor*r.limits.MaxLogBytes || r.roomShort()
+	return r.checkpoints.logBytes > urgentFactor*r.limits.MaxLogBytes || r.roomShort() || r.puller.importing()
 }
 
 // checkpointDue staggers the replicas, so that a quorum is seldom busy with them at once.
@@ -109,14 +109,16 @@ func (r *Replica) baseDue() bool {
 
 func (r *Replica) stepCheckpoints() {
 	c := &r.checkpoints
-	if r.puller.importing() || r.gossip.diverged || c.failed {
+	copyWaits := r.puller.phase == finishingCheckpoint
+	barred := r.puller.importing() && !copyWaits || r.gossip.diverged
+	if barred || c.failed {
 		c.exporting = false
 	}
 	if !c.exporting {
-		if r.puller.importing() || r.gossip.diverged || !r.checkpointDue() || !r.checkpointsIdle() {
+		if barred || !r.checkpointDue() || !r.checkpointsIdle() {
 			return
 		}
-		c.exporting, c.cursor = true, r.beginFile(r.baseDue())
+		c.exporting, c.cursor = true, r.beginFile(r.baseDue() && !copyWaits)
 		if r.roomShort() {
 			r.log.Warn("the disk is short of room, so checkpoints are frequent and writes may wait for them",
 				"free_bytes", r.cfg.Effects.DiskRoom(), "state_bytes", r.wholeFileBytes())
@@ -146,6 +148,21 @@ func (r *Replica) stepCheckpoints() {
 	r.again()
 }
 
+// checkpointWorthAwaiting reports whether a copy of state should let a checkpoint end first. The copy has to
+// go on from the latest, so it would otherwise fetch again all that the store has gained since then.
+func (r *Replica) checkpointWorthAwaiting() bool {
+	c := &r.checkpoints
+	return (c.exporting || r.checkpointDue()) && !c.failed && !r.gossip.diverged && !r.roomShort()
+}
+
+// dropLongBase gives up a base if an increment, which is no larger than its log, would end sooner.
+func (r *Replica) dropLongBase() {
+	c := &r.checkpoints
+	if c.file.base && len(c.latest.Cursor) > 0 && r.wholeFileBytes()-c.file.bytes > c.logBytes {
+		c.exporting = false
+	}
+}
+
 func (r *Replica) checkpointRests() bool {
 	c := &r.checkpoints
 	return c.diskBusy && (len(c.queued) > 0 || !r.due(c.restUntil))
@@ -170,7 +187,7 @@ func (r *Replica) beginFile(base bool) store.Cursor {
 // writeChunk adds to the file.
 func (r *Replica) writeChunk(chunk store.Chunk) {
 	c := &r.checkpoints
-	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data, Urgent: r.checkpointUrgent() || r.puller.importing()}
+	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data, Urgent: r.checkpointUrgent()}
 	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
 	if chunk.Current {
 		c.file.index, c.file.term = r.store.Applied()

@@ -32,8 +32,9 @@ const (
 type pullPhase uint8
 
 const (
-	pullingEntries pullPhase = iota // whenever the leader cannot, or may not, send them
-	awaitingDisk                    // state is needed; the checkpoint in progress must drain first
+	pullingEntries      pullPhase = iota // whenever the leader cannot, or may not, send them
+	finishingCheckpoint                  // state is needed, and less of it once the store as it stands is on disk
+	awaitingDisk                         // state is needed; the checkpoint in progress must drain first
 	copyingState
 	sweepingState // it has all come, and the keys that were deleted meanwhile are being removed
 	savingState   // it is all in memory, but may not be vouched for until it is on disk
@@ -95,10 +96,10 @@ func (p *puller) importing() bool { return p.phase != pullingEntries }
 
 func (r *Replica) stepPuller() {
 	p := &r.puller
-	if p.importing() && p.phase != awaitingDisk && r.checkpoints.failed {
+	if p.phase > awaitingDisk && r.checkpoints.failed {
 		r.restartFile()
 	}
-	if p.importing() && p.phase != awaitingDisk && r.copyIsOutdated() {
+	if p.phase > awaitingDisk && r.copyIsOutdated() {
 		r.log.Info("the leader is in another era; copying everything")
 		r.restartImport(true)
 	}
@@ -117,6 +118,11 @@ func (r *Replica) stepPuller() {
 			p.fetching = false
 		} else if r.hasRoom() {
 			r.fetch()
+		}
+	case finishingCheckpoint:
+		if !r.checkpointWorthAwaiting() {
+			p.phase = awaitingDisk
+			r.again()
 		}
 	case awaitingDisk:
 		if r.checkpointsIdle() {
@@ -258,6 +264,8 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	case piece.End == wire.Piece_END_TOO_OLD:
 		p.leftAt, r.histories.copied = r.applied(), r.lineage()
 		r.restartImport(false)
+		r.dropLongBase()
+		p.phase = finishingCheckpoint
 		r.updateServing()
 	case p.importing() && !r.mayAddToCopy(from):
 		r.restartImport(true)
