@@ -91,6 +91,8 @@ func (a Accusation) Proven() bool { return a.Resource == Narrowed || a.Loss > 0 
 type Testimony struct {
 	// DiskDelay is its latest sync, or the one in progress if that is longer.
 	DiskDelay time.Duration
+	// DiskBacklogged says that so much waits for its disk that the leader will soon send it no more.
+	DiskBacklogged bool
 	// LoopDelay is how late its loop has recently run. It convicts nobody, and only tells a
 	// slow CPU from a slow network.
 	LoopDelay time.Duration
@@ -153,6 +155,7 @@ type member struct {
 	charge               Accusation // this observer's own
 	sentence             sentence
 	slowerToReply        bool // than a quorum, by however little
+	backlogged           bool // its disk, at any time in the present verdict
 	announced            Resource
 }
 
@@ -436,6 +439,7 @@ func (d *Detector) judge(now time.Duration) (changed []uint64) {
 	slow := 0
 	for _, m := range d.members {
 		m.sentence.update(d.majorityCharge(m, now), d.upheld(m, now), now)
+		m.backlogged = m.sentence.Resource != None && (m.backlogged || m.testimony.DiskBacklogged)
 		if m.sentence.Resource != None {
 			slow++
 		}
@@ -528,9 +532,10 @@ func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None 
 
 // Harmless reports whether there is a verdict against id that its clients need not act on. A replica with a slow
 // disk answers from memory as quickly as any, until it falls behind, and the others need it to carry its share.
+// Once the disk has been backlogged the verdict is never harmless again, or clients would leave and return at every sync.
 func (d *Detector) Harmless(id uint64, now time.Duration) bool {
 	m := d.member(id)
-	return m.sentence.Resource == Disk && !m.behind.tripped(now)
+	return m.sentence.Resource == Disk && !m.backlogged && !m.behind.tripped(now)
 }
 
 // Lasting reports whether id has been slow for long enough to be worth a costly remedy.

@@ -22,6 +22,9 @@ const (
 	// repeatAfter is how long an identical append or acknowledgement is not sent again.
 	// Raft repeats them for each heartbeat, and every round of reads is one.
 	repeatAfter = 80 * time.Millisecond
+
+	// windowAppends bounds the appends that a follower has yet to acknowledge, as WindowBytes does their size.
+	windowAppends = 8192
 )
 
 // consensus is the raft library, and what it last said of itself.
@@ -69,7 +72,7 @@ func (r *Replica) startConsensus(from storage.Recovered) (err error) {
 		StepDownOnRemoval:         true,
 		MaxSizePerMsg:             uint64(2 * r.limits.BatchBytes),
 		MaxCommittedSizePerReady:  uint64(r.limits.WindowBytes),
-		MaxInflightMsgs:           8192,
+		MaxInflightMsgs:           windowAppends,
 		MaxInflightBytes:          uint64(r.limits.WindowBytes),
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, // it still panics
 	})
@@ -132,6 +135,13 @@ func (r *Replica) skipCommitted(m *raftpb.Message) *raftpb.Message {
 // committed are bounded by the leader.
 func (r *Replica) hasRoom() bool {
 	return !r.diskOverwhelmed() && r.tail.total(r.commit)-r.tail.total(r.applied()) < r.limits.WindowBytes
+}
+
+// diskBacklogged reports whether what waits for the disk has nearly filled the leader's window. The rest of
+// the window is the time that clients have to leave, before this replica gets its entries late.
+func (r *Replica) diskBacklogged() bool {
+	j := &r.journal
+	return j.backlog > r.limits.WindowBytes/4*3 || len(j.unsynced) > windowAppends/4*3
 }
 
 func (r *Replica) diskOverwhelmed() bool {

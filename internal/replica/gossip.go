@@ -105,7 +105,7 @@ func (r *Replica) report() *wire.Report {
 		WantsChange:  r.replacement.wantsIn,
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
-		Interval: int64(r.gossip.interval), Spreading: r.spreading(),
+		Interval: int64(r.gossip.interval), Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
@@ -202,6 +202,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	testimony := health.Testimony{
 		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
 		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
+		DiskBacklogged: report.DiskBacklogged,
 		Capacity: health.Capacity{
 			Processor: health.Processor{
 				Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000, Cores: float64(report.CpuCores),
@@ -255,6 +256,7 @@ func (r *Replica) assessHealth() {
 	g.urgent = g.urgent || link.Full > 0 && link != g.capacity.Link
 	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(), Link: link}
 	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
+	own.DiskBacklogged = r.diskBacklogged()
 	accusations, changed := r.health.Update(own, r.now)
 	r.background.SetLeeway(r.health.Leeway())
 	g.urgent = g.urgent || accusations || len(changed) > 0

@@ -919,10 +919,11 @@ type Report struct {
 	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
 	// Replacing a slow leader. Each names the term of that leader.
-	WantsChange uint64 `protobuf:"varint,16,opt,name=wants_change,json=wantsChange,proto3" json:"wants_change,omitempty"`
-	Fenced      uint64 `protobuf:"varint,17,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	DiskDelay   int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
-	LoopDelay   int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
+	WantsChange    uint64 `protobuf:"varint,16,opt,name=wants_change,json=wantsChange,proto3" json:"wants_change,omitempty"`
+	Fenced         uint64 `protobuf:"varint,17,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	DiskDelay      int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
+	DiskBacklogged bool   `protobuf:"varint,70,opt,name=disk_backlogged,json=diskBacklogged,proto3" json:"disk_backlogged,omitempty"` // the leader will soon stop sending it entries, for want of acknowledgements
+	LoopDelay      int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
 	// On the sender's log connections to the recipient, in this run.
 	PacketsSent uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
 	PacketsLost uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
@@ -1118,6 +1119,13 @@ func (x *Report) GetDiskDelay() int64 {
 		return x.DiskDelay
 	}
 	return 0
+}
+
+func (x *Report) GetDiskBacklogged() bool {
+	if x != nil {
+		return x.DiskBacklogged
+	}
+	return false
 }
 
 func (x *Report) GetLoopDelay() int64 {
@@ -1707,7 +1715,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc0\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe9\n" +
 	"\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
@@ -1733,7 +1741,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\fwants_change\x18\x10 \x01(\x04R\vwantsChange\x12\x16\n" +
 	"\x06fenced\x18\x11 \x01(\x04R\x06fenced\x12\x1d\n" +
 	"\n" +
-	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12\x1d\n" +
+	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12'\n" +
+	"\x0fdisk_backlogged\x18F \x01(\bR\x0ediskBacklogged\x12\x1d\n" +
 	"\n" +
 	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12!\n" +
 	"\fpackets_sent\x18< \x01(\x04R\vpacketsSent\x12!\n" +
