@@ -31,14 +31,16 @@ func (s *flushSteps) due(unflushed int64, urgent bool, now time.Time) bool {
 	return unflushed >= max(s.bytes, leastStepBytes) && (!urgent || now.After(s.urgentAt))
 }
 
-func (s *flushSteps) flushed(began time.Time, took time.Duration) {
+// flushed takes the time of a flush. That includes any wait for a processor, which no rest would shorten. So a rest
+// needs the flush to be late by more than the replica's loop has lately been.
+func (s *flushSteps) flushed(began time.Time, took, loopDelay time.Duration) {
 	if s.quickest == 0 || took < s.quickest || began.Sub(s.quickestAt) > quickestLasts {
 		s.quickest, s.quickestAt = took, began
 	}
-	switch late := took > s.quickest+max(s.quickest, tolerableQueue); {
-	case late && s.bytes > leastStepBytes:
+	switch limit := s.quickest + max(s.quickest, tolerableQueue); {
+	case took > limit && s.bytes > leastStepBytes:
 		s.bytes /= 2
-	case late:
+	case took > limit+loopDelay:
 		s.rest = min(max(2*s.rest, took), longestRest)
 	case s.rest > leastRest:
 		s.rest /= 2

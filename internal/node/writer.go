@@ -173,7 +173,7 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 			err := chunk.WriteTo(chain)
 			if began := time.Now(); err == nil && steps.due(chain.Unflushed(), chunk.Urgent, began) {
 				err = chain.Flush()
-				steps.flushed(began, time.Since(began))
+				steps.flushed(began, time.Since(began), chunk.LoopDelay)
 			}
 			if chunk.Commit != nil {
 				w.room.Store(w.files.Log.Room()) // the next file is chosen by it

@@ -188,6 +188,7 @@ func (r *Replica) beginFile(base bool) store.Cursor {
 func (r *Replica) writeChunk(chunk store.Chunk) {
 	c := &r.checkpoints
 	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data, Urgent: r.checkpointUrgent()}
+	write.LoopDelay = r.loopDelay()
 	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
 	if chunk.Current {
 		c.file.index, c.file.term = r.store.Applied()

@@ -79,6 +79,8 @@ type Chunk struct {
 	Commit      *checkpoint.Meta // it ends the file
 	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
 	Urgent bool
+	// LoopDelay is how long the replica has lately waited for a processor. A flush may wait as long on an idle disk.
+	LoopDelay time.Duration
 }
 
 // WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
