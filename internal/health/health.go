@@ -130,6 +130,8 @@ type Detector struct {
 	quorum  int
 	updated time.Duration
 
+	meanReply time.Duration // a moving average of UsualReply, less its rare extremes
+
 	accusations []Accusation
 	scratch     []time.Duration
 }
@@ -326,6 +328,9 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 	}
 	elapsed := now - d.updated
 	d.updated = now
+	d.meanReply += (min(usualReply, harmful) - d.meanReply) * min(elapsed, window) / window
+	distance := distanceNorm{usual: usualReply, mean: d.meanReply, harmful: harmful, noise: noise}
+	distance.paired = d.pairedPaths(now)
 
 	d.accusations = d.accusations[:0]
 	for _, m := range d.members {
@@ -337,7 +342,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		reply := m.probes.delay(now)
 		m.replies.observe(reply, usualReply, queueMargin+2*usualReply+m.throttling, noise, elapsed, now)
 		m.replyTail.observe(reply, elapsed)
-		m.distance.observe(reply, usualReply, max(harmful, usualReply)+m.throttling, noise, elapsed, now)
+		m.distance.observe(reply, m.throttling, distance, elapsed, now)
 		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
 		if link := m.testimony.Link; d.narrowed(m) && reply > queueMargin+2*usualReply+m.throttling && m.fresh(now) {
 			m.narrowing = gauge{until: now + accusationHold, delay: timeAMegabyte(link.Full), usual: timeAMegabyte(link.Recent)}
@@ -532,7 +537,7 @@ func (d *Detector) Slow(id uint64) bool { return d.Verdict(id).Resource != None 
 
 // Harmless reports whether there is a verdict against id that its clients need not act on. A replica with a slow
 // disk answers from memory as quickly as any, until it falls behind, and the others need it to carry its share.
-// Once the disk has been backlogged the verdict is never harmless again, or clients would leave and return at every sync.
+// A verdict stays harmful once the disk has been backlogged, or clients would leave and return at every sync.
 func (d *Detector) Harmless(id uint64, now time.Duration) bool {
 	m := d.member(id)
 	return m.sentence.Resource == Disk && !m.backlogged && !m.behind.tripped(now)

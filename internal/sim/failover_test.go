@@ -167,6 +167,16 @@ func TestAMildDelayIsLeftBehind(t *testing.T) {
 	}
 }
 
+func TestAMildDelayOnEveryLinkDrawsNoVerdict(t *testing.T) {
+	c, _ := warm(t, busy())
+	for _, m := range c.Machines {
+		delayLinks(c, m, 500*time.Microsecond)
+	}
+	if c.RunUntil(5*time.Second, func() bool { return verdicts(c) > 0 }) {
+		t.Errorf("%d verdicts%s", verdicts(c), c.describe())
+	}
+}
+
 func TestAReplicaThatHasAlwaysBeenFurtherAwayCostsAtMostOneChange(t *testing.T) {
 	for _, delay := range []time.Duration{ms, 3 * ms, 30 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {

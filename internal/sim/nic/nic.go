@@ -50,6 +50,8 @@ type Card struct {
 	QueueSegments int
 	// Loss is the share of segments that are lost, in either direction.
 	Loss float64
+	// Delay is added to all that it sends.
+	Delay time.Duration
 
 	// Dropped counts the segments that found the queue full, and Sent the bytes that left.
 	Dropped, Sent int
@@ -254,9 +256,10 @@ func (c *Conn) sendSegment(now time.Duration) {
 		c.lose(bytes, now)
 		return
 	}
-	arrives := leaves + n.Latency + time.Duration(n.Rand.ExpFloat64()*float64(n.Jitter))
+	arrives := leaves + c.from.Delay + n.Latency + time.Duration(n.Rand.ExpFloat64()*float64(n.Jitter))
 	c.lastArrival = max(c.lastArrival, arrives)
-	c.flights = append(c.flights, flight{bytes, c.unsent[0].written, leaves, c.lastArrival + n.Latency + n.Jitter})
+	acknowledged := c.lastArrival + c.to.Delay + n.Latency + n.Jitter
+	c.flights = append(c.flights, flight{bytes, c.unsent[0].written, leaves, acknowledged})
 	c.flightBytes += bytes
 	c.unsentBytes -= bytes
 	c.losses = 0

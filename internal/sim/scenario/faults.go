@@ -23,11 +23,13 @@ const (
 	Bandwidth
 	// Freeze stops the process.
 	Freeze
+	// Delay adds so many milliseconds to all that the machine sends, to clients too.
+	Delay
 )
 
 var kindFormats = [...]string{
 	Fsync: "fsync +%g ms", Quota: "quota %g cores", Slowdown: "%gx slower", Loss: "loss %g%%",
-	Bandwidth: "%g Mbit/s",
+	Bandwidth: "%g Mbit/s", Delay: "delay %g ms",
 }
 
 // A Target is a role, which picks a machine when a fault begins.
@@ -119,6 +121,8 @@ func (r *run) inject(f Fault, m *sim.Machine, lasts time.Duration) {
 		setFor(r.cluster, lasts, &m.Card.Loss, f.Amount/100)
 	case Bandwidth:
 		setFor(r.cluster, lasts, &m.Card.BytesASecond, f.Amount*1e6/8)
+	case Delay:
+		setFor(r.cluster, lasts, &m.Card.Delay, time.Duration(f.Amount*float64(ms)))
 	case Freeze:
 		m.Pause(lasts)
 	}
