@@ -17,6 +17,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 
 - [who-leads](who-leads.md): replace a leader for silence, or on evidence that load cannot produce, within one budget.
 - [links](links.md): judge a link by its least round trip and by what it delivers when full, and keep backlogs off the leader's.
+- [random-workloads](random-workloads.md): ten random workloads on real replicas; replace a lossy leader at once, and pass over a follower with a small quota.
 - [noisy-machines](noisy-machines.md): give a distant leader more time, in proportion to the round trip; runs on separate machines, and creeping load.
 - [detector](detector.md): accuse by time spent late against a quorum's own delays, and not by a fixed timeout; since replaced by [who-leads](who-leads.md).
 - [retransmission](retransmission.md): count lost packets as evidence, since hiding the loss only blinds the detector.

@@ -115,7 +115,7 @@ In the lab, a forced change of leader every second at 60,000 a second gave 1.6 t
   the host took no time, and the spare processors are not it.
 - **`busy-host` stalls for 13,600 ms, against 7,400 with the old code** in a run of its own. Its leader stays until there is a fault.
 - **On a noisy host the 5 s is still missed now and then.** `random-2` took 7.9 s while the host took over two cores, and `peak` 6.5 and 9 s in one exploratory run.
-- A leader that loses packets, or whose link narrows, takes 35 to 70 ms to find, so the scheduler still notices for a window or two.
+- A leader whose link narrows takes about 60 ms to find, so the scheduler still notices for a window or two. One that loses packets [now goes sooner](random-workloads.md).
 - Once, as two slow disks healed, the followers found a healthy leader silent and replaced it. We do not know why.
 - A very mild delay was no longer left behind, which broke promise 3, and nothing measured a link's capacity. Both are [since put right](links.md).
 - `TestNoisyVMs` was skipped, and [now runs](noisy-machines.md). With faults on those machines there were 0, 4 and 1 needless changes, and one recovery took the whole 5 s.
