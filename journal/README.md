@@ -88,4 +88,5 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
 - [hostile-clients](hostile-clients.md): an overview of the defences against one bad client, measured under attack and without one.
 - [late-seconds](late-seconds.md): a collection on the leader set off a storm of hedges and dials; replicas now decline hedges that cannot help.
+- [busy-host](busy-host.md): the floor that random pauses set, and the backlog that keeps us above it; declined hedges are refunded after a stall.
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.

@@ -113,7 +113,7 @@ In the lab, a forced change of leader every second at 60,000 a second gave 1.6 t
 
 - **Creeping overload keeps too little goodput:** 74% of its peak with equal quotas, and 32% with one core each, against a required 90. The leader stays and no lease is lost. The cause is not known;
   the host took no time, and the spare processors are not it.
-- **`busy-host` stalls for 13,600 ms, against 7,400 with the old code** in a run of its own. Its leader stays until there is a fault.
+- **`busy-host` stalls for 13,600 ms, against 7,400 with the old code** in a run of its own. Its leader stays until there is a fault. [Later runs](busy-host.md) gave 8,700 to 14,400, against 7,800 and 9,000.
 - **On a noisy host the 5 s is still missed now and then.** `random-2` took 7.9 s while the host took over two cores, and `peak` 6.5 and 9 s in one exploratory run.
 - A leader whose link narrows takes about 60 ms to find, so the scheduler still notices for a window or two. One that loses packets [now goes sooner](random-workloads.md).
 - Once, as two slow disks healed, the followers found a healthy leader silent and replaced it. We do not know why.
