@@ -56,23 +56,21 @@ func TestABusyHostDoesNotUseUpTheHedges(t *testing.T) {
 // gets entries late, and must not keep its clients.
 func TestHungDisksStallNobodyOnceTheirWindowsAreFull(t *testing.T) {
 	t.Parallel()
-	for _, rate := range []float64{5_000, 20_000, 60_000} {
-		t.Run(fmt.Sprint(rate), func(t *testing.T) {
-			t.Parallel()
-			traffic := Writes(rate)
-			traffic.Clients = 300
-			s := Scenario{Name: "two-hung-disks", Lasts: 15 * second, Machines: Quiet(), Load: traffic}
-			s.Faults = []Fault{
-				{At: 3 * second, For: 12 * second, Kind: Fsync, Amount: 60_000},
-				{At: 3 * second, For: 12 * second, Kind: Fsync, Amount: 60_000, Target: Follower},
-			}
-			eachSeed(t, 2, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
-				for at := s.Faults[0].At; at < s.Lasts; at += 100 * ms {
-					if p99 := r.Sheet.P99(at, at+100*ms); p99 > 25*ms {
-						t.Errorf("p99 is %v at %v", p99, at)
-					}
+	// Large values fill the window's bytes first, and small ones its count of appends.
+	for _, valueBytes := range []int{1024, 16} {
+		traffic := Writes(60_000)
+		traffic.Clients, traffic.ValueBytes = 300, valueBytes
+		s := Scenario{Name: fmt.Sprint("two-hung-disks-", valueBytes), Lasts: 11 * second, Machines: Quiet(), Load: traffic}
+		s.Faults = []Fault{
+			{At: 3 * second, For: 8 * second, Kind: Fsync, Amount: 60_000},
+			{At: 3 * second, For: 8 * second, Kind: Fsync, Amount: 60_000, Target: Follower},
+		}
+		eachSeed(t, 2, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
+			for at := s.Faults[0].At; at < s.Lasts; at += 100 * ms {
+				if p99 := r.Sheet.P99(at, at+100*ms); p99 > 25*ms {
+					t.Errorf("p99 is %v at %v", p99, at)
 				}
-			})
+			}
 		})
 	}
 }
