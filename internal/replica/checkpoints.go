@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// chunksInFlight is how many chunks of its own state a replica queues for the disk. On a saturated machine a
-	// chunk takes tens of milliseconds to come back, and the checkpoint must still outrun the writes.
-	chunksInFlight = 32
+	// chunksInFlight is how many chunks of its own state a replica queues for the disk.
+	chunksInFlight = 4
 	// checkpointRetry is the pause after a checkpoint has failed, as on a full disk.
 	checkpointRetry = time.Second
 	// urgentFactor times the largest log between checkpoints ends the pacing of one. Until then
@@ -125,22 +124,10 @@ func (r *Replica) stepCheckpoints() {
 				"free_bytes", r.cfg.Effects.DiskRoom(), "state_bytes", r.wholeFileBytes())
 		}
 	}
-	if r.checkpointUrgent() {
-		if len(c.queued) < chunksInFlight {
-			r.exportChunk()
-		}
+	paced := !r.checkpointUrgent()
+	if len(c.queued) >= chunksInFlight || paced && (r.checkpointRests() || !r.mayWork(background.Checkpoint)) {
 		return
 	}
-	// A step that has applied much earns more than one chunk, and the budget does not keep that for the next.
-	for c.exporting && len(c.queued) < chunksInFlight && !r.checkpointRests() && r.mayWork(background.Checkpoint) {
-		r.background.Spend(background.Checkpoint, r.exportChunk())
-	}
-}
-
-// exportChunk passes the next chunk to the disk, and returns its size.
-func (r *Replica) exportChunk() (bytes int) {
-	c := &r.checkpoints
-	r.again()
 	var buffer []byte
 	if n := len(c.spare); n > 0 {
 		buffer, c.spare = c.spare[n-1], c.spare[:n-1]
@@ -151,12 +138,14 @@ func (r *Replica) exportChunk() (bytes int) {
 	if err != nil {
 		r.log.Error("the state cannot be exported", "error", err)
 		r.diverge()
-		c.exporting = false
-		return 0
+	} else {
+		c.cursor, c.exporting = chunk.Next, !chunk.Final
+		if paced {
+			r.background.Spend(background.Checkpoint, len(chunk.Data))
+		}
+		r.writeChunk(chunk)
 	}
-	c.cursor, c.exporting = chunk.Next, !chunk.Final
-	r.writeChunk(chunk)
-	return len(chunk.Data)
+	r.again()
 }
 
 // checkpointWorthAwaiting reports whether a copy of state should let a checkpoint end first. The copy has to
