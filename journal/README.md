@@ -24,6 +24,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest; since replaced by [routing](routing.md).
 - [stock-clients](stock-clients.md): an HTTP/2 server of our own bounces the calls of etcd's clients, and sends them away.
 - [admission](admission.md): one window, steered by the round trip; refusals only for a growing queue; expiry waits for late renewals.
+- [congestion](congestion.md): a long queue in a replica lowers goodput, so marked answers keep an overload in the clients.
 - [background](background.md): one budget for copies and huge reads; a checkpoint adds 0.3 ms to the median.
 - [overload](overload.md): the first rules for overload, since replaced.
 - [starved-machines](starved-machines.md): where every answer is late, the door waits for a long queue before it refuses modest clients (since replaced).

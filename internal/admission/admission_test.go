@@ -270,3 +270,35 @@ func TestAReplicaThatIsBehindLearnsNoBase(t *testing.T) {
 		}
 	}
 }
+
+// On a starved host every write is late with no queue, and marking them all would hold clients below capacity.
+func TestDelayIsCongestionOnlyBeyondTheUsualUnlessProcessorsAreSaturated(t *testing.T) {
+	c := New(Bytes{1 << 20, 1 << 20}, 256<<10)
+	now := time.Duration(0)
+	roundTrip := func(takes time.Duration) {
+		flight := c.Sent(Bytes{Ordinary: 1000}, now)
+		now += takes
+		c.Applied(flight, now)
+	}
+	roundTrip(3 * ms)
+	if c.Congested(40*ms) || !c.Congested(60*ms) {
+		t.Error("on quiet machines, the limit is not about 56 ms")
+	}
+	for range 50 {
+		roundTrip(60 * ms)
+	}
+	if c.Congested(100*ms) || !c.Congested(200*ms) {
+		t.Error("where writes take 60 ms, the limit is not about 170")
+	}
+	c.SetSaturated(true)
+	if c.Congested(20*ms) || !c.Congested(40*ms) {
+		t.Error("with saturated processors, the limit is not about 28 ms")
+	}
+	for range 10 {
+		now += 50 * ms
+		c.SetSyncTime(300*ms, now)
+	}
+	if c.Congested(600 * ms) {
+		t.Error("waiting for slow disks was taken for congestion")
+	}
+}
