@@ -53,7 +53,9 @@ func (w *Window) Answered(congested bool, now time.Duration) {
 	}
 	used := float64(w.inFlight)
 	if w.Limits(now) {
-		used = min(used, w.size)
+		// The window may be larger than its use. But the last answer's room may not have been taken yet, and
+		// counting that as unused would close the window by a whole write for each mark.
+		used = min(used+1, w.size)
 	}
 	w.size = max(used-narrowing, leastWindow)
 	w.opensAt = now + windowLasts

@@ -1,0 +1,32 @@
+package routing
+
+import "testing"
+
+// roundTrip answers all that is in flight, for a client that always has more to send, and returns what is then.
+func roundTrip(w *Window, congested bool) int {
+	for range w.inFlight {
+		w.Answered(congested, 1)
+		w.Leave()
+		for range w.Room(1000, 1) {
+			w.Enter()
+		}
+	}
+	return w.inFlight
+}
+
+func TestAWindowHalvesAndDoublesInARoundTrip(t *testing.T) {
+	var w Window
+	for range 64 {
+		w.Enter()
+	}
+	for _, want := range []int{32, 16, 8, 4, 2, 2} {
+		if got := roundTrip(&w, true); got != want {
+			t.Fatalf("%d in flight after a round trip of marks, not %d", got, want)
+		}
+	}
+	for _, want := range []int{4, 8, 16} {
+		if got := roundTrip(&w, false); got != want {
+			t.Fatalf("%d in flight after a round trip without, not %d", got, want)
+		}
+	}
+}
