@@ -71,5 +71,6 @@ The price is that a lasting overload lets the log reach 6 GiB, and the checkpoin
 ## Limits
 
 - etcd's own clients get no marks, so for them the queue is in the replica as before.
-- The simulator has the window but not the rising cost, so it does not show the gain. `client/congestion_test.go` and `admission`'s tests hold the rules.
+- The simulator has the window but not the rising cost, so there the marks only cost something. In its `creep-quotas` (one seed) goodput is 3% lower and 125,000 commands fail where 87,000 did. Without quotas nothing changes.
+  `TestAnOverloadWaitsInTheClients` holds the rule: the replicas hold 7,000 to 8,000 writes with it, and 41,000 to 61,000 without.
 - A replica whose loop is saturated while it has idle cores marks only by the looser limit.

@@ -76,6 +76,14 @@ func (m *Machine) Status() *service.Status {
 	return m.process.status
 }
 
+// Pending is how many writes the replica has taken from clients and not answered.
+func (m *Machine) Pending() int {
+	if m.process == nil {
+		return 0
+	}
+	return m.process.replica.Figures().Pending
+}
+
 // Start recovers the disk and runs a replica, unless one is running.
 func (m *Machine) Start() {
 	c := m.c

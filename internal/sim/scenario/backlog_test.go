@@ -42,6 +42,20 @@ func TestABacklogThatDrainsFailsNothing(t *testing.T) {
 	}
 }
 
+// Real replicas answer fewer writes when they hold many, which the model leaves out. So this looks at how many they hold.
+func TestAnOverloadWaitsInTheClients(t *testing.T) {
+	t.Parallel()
+	s := Scenario{Name: "overload", Lasts: 4 * second, Machines: Quiet(), Load: Writes(40_000)}
+	s.Machines.Quota = 1.5
+	s.Load.Bursts = []load.Burst{{At: second, For: 3 * second, From: 4, To: 4}}
+	play(t, s, func(t *testing.T, r *Result) {
+		goodput := r.Goodput(3*second, 4*second)
+		if held := r.Seconds[3].Pending; goodput > 140_000 || float64(held) > goodput/8 {
+			t.Errorf("the replicas answer %.0f writes a second, and hold %d", goodput, held)
+		}
+	})
+}
+
 // Two commands in three are reads and renewals. They cross the leader's link as its peers' messages do,
 // so the median shows how long that link's queue is.
 func TestABacklogDoesNotFloodTheLeadersLink(t *testing.T) {

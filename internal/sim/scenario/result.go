@@ -32,6 +32,7 @@ type Second struct {
 	SentBytes [replicas]float64
 	Copies    [replicas]int // of calls, from clients
 	Dropped   int           // segments, by full cards
+	Pending   int           // writes that the replicas held at its end
 }
 
 // A Cause says why a leader changed, as far as the scenario knows.

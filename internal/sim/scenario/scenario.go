@@ -162,6 +162,9 @@ func (r *run) playSecond(clients *load.Load) {
 	r.cluster.Run(time.Second)
 	tally(+1)
 	copy(second.Copies[:], clients.TakeCopies())
+	for _, m := range r.cluster.Machines {
+		second.Pending += m.Pending() * r.Scale
+	}
 	second.Leader = r.index(r.leader)
 	r.Seconds = append(r.Seconds, second)
 }
