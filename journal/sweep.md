@@ -1,0 +1,66 @@
+# What the sweep found in the new design
+
+**The first [sweep](../docs/sweep.md) since [the redesign](who-leads.md) found two regressions, and both are mended.** Two hung disks kept their clients after the leader had stopped sending them entries.
+And a millisecond of delay on two replicas doubled p99 without a verdict. RECORD
+
+Each cell ran once for `a2e84b2` and once for `9e4ca84`, one after the other on the same machine ([raw](data/sweep-first.txt)). No command failed in either.
+
+| | `9e4ca84` | `a2e84b2` |
+|---|--:|--:|
+| Cells that recovered in 5 s; in 500 ms | 125; 120 | 121; 116 |
+| Stalled, over all cells | 14.5 s | 7.9 s |
+| CPU-seconds that the hosts took | 360 | 160 |
+
+| Cell that was worse | Cause |
+|---|---|
+| Hung fsync on both, steady: 1.8 s stalled | Ours: see below. It stalled again on nine machines of nine. |
+| 1 ms of delay on both, steady and intermittent: never recovered | Ours: see below. |
+| CPU 20% on a follower, intermittent; 2% loss on both, intermittent | p99 rose in just the seconds in which the host took 1 to 2 cores. The old code's one miss was alike. |
+| fsync +3 ms on both, steady: 5.6 s | One second had a p99 of 65 ms, with no steal and no verdict. The cause is not known. Both commits had such seconds before any fault, in three or four cells each. |
+
+## A hung disk fills its window
+
+[Slow disks keep their clients](late-seconds.md), since they answer from memory. But the leader sends a follower only 64 MB, or 8,192 appends, that it has not acknowledged, and a hung disk acknowledges nothing.
+After 4.5 s at this load, or 1 s at full load, the replica got entries only by falling 100 ms behind and fetching them. Each fetch cleared the evidence of lag, so its clients stayed or came back, and p99 stood at 60 to 160 ms.
+With one such replica the sweep showed nothing, probably because hedges covered it.
+
+| Option | Verdict |
+|---|---|
+| A larger window | Not built. It would pass this cell, and only put the trouble off. |
+| A verdict stays harmful once its replica has lagged | Not built. It acts after the harm, and a moment's lag in a change of leader would cost two doors for the whole fault. |
+| A sync of over half a second is harmful | Not built. The time that the window lasts depends on the load. |
+| **The replica reports that its backlog is three quarters of the window** | Chosen. Its clients leave before anything is late, and stay away until the verdict ends. |
+
+| Stalled, s | Without | With |
+|---|---|---|
+| `scenario.TestHungDisksStallNobodyOnceTheirWindowsAreFull`, 1 KB values, two seeds | 1.3, 1.8 | 0, 0 |
+| The same with small values, which needs the count of appends | 2.0, 1.9 | 0, 0 |
+| The cell, on two sets of nine machines ([raw](data/sweep-trials.txt)) | 1.7 to 11.7 | 0 on eight, and 0.2 |
+
+The first set had far more steal, but its two machines with none stalled for 2.3 and 7.4 s.
+
+## A pair meets a delay four times
+
+[The rule for a longer path](links.md) asks for half the p99 of a write, since a write crosses the leader's links twice. Through a delayed door it crosses that one's twice as well.
+On these machines the rule wanted 1.4 to 4 ms, the quickest reply rose by 1.2, and p99 went from 4.3 to 10. The old code accused at 0.5 ms, which on separate machines [deposed healthy leaders](detector.md).
+
+So the margin is lower only when **two** replicas' quickest replies have both risen, and a quorum's have not. A leader's own traffic lengthens only one replica's.
+
+| Margin for a pair | Machines on which the steady cell changed its leader |
+|---|--:|
+| None | 1 of 5, which had 76 CPU-seconds stolen |
+| Half the usual one, and a quorum's round trip at that moment | 5 of 9 |
+| A quarter, and twice a quorum's average | 6 of 10 |
+| **A quarter, and a quorum's average** | 10 of 10 |
+| `9e4ca84` | 10 of 10 |
+
+Each row had machines of its own. With the chosen margin the intermittent cell changed its leader on five machines of ten, and missed the 5 s on two, whose hosts took 43 and 60 CPU-seconds. The old code changed its leader on nine of nine.
+On the same ten machines, load that crept to 75,000 a second, which overloaded eight of them, never made a pair.
+
+| Rule | Without it |
+|---|---|
+| The pair's margin | `scenario.TestAMildDelayOnAPairIsLeftBehind`: 1.2 and 1.4 ms never recover |
+| It is at least a quorum's average | `TestNobodyIsAccusedInGoodHealth`: 20 verdicts between zones |
+| A quorum's paths are unchanged | The same: 5 verdicts |
+
+**Wrong guess.** That the margin had only to be halved. The healthy replicas' round trips are far from steady, and whenever one of them was slow for a moment the spell began again.
