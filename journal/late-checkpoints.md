@@ -19,7 +19,7 @@ in one more run ([raw](data/late-checkpoints.txt)). These are the same replica's
 | under 0.5 | 2.5; 3.6 ms, for 5 MB each | 0 | 133 MB/s | 25 MB/s |
 | 2.3 to 2.5 | 2.1; 5.7 ms, for mostly one chunk each | 65 to 69% | 26 to 30 MB/s | 25 MB/s |
 
-An export [ends only by outrunning the writes](export-by-revision.md), and this one barely did. That run's steal did not last, so it did not itself go without a checkpoint.
+An export [ends only by outrunning the writes](export-by-revision.md), and this one barely did. Two other replicas were starved at the time, so this one also had more clients. That run's steal did not last, so it did not itself go without a checkpoint.
 
 ## Options
 

@@ -8,9 +8,34 @@ Creeping load no longer changes the leader repeatedly or collapses, but keeps on
 Each set is nine 8-core virtual machines, taken as they came: five replicas with default flags, and four generators. No memory was touched beforehand.
 Packets cross a tunnel that uses the machines' own cores, and hosts took up to 5 cores of the 8. Every figure is one run.
 
+**The latest six sets** are [below](#the-latest-runs). At `a096621` each failed two or three commands, and no leader was replaced without a fault.
+
+## The latest runs
+
+`machines` at `a096621`, once on each of three fresh sets, with no machine swapped and no run repeated. Sets 4 to 6 came afterwards, to try a remedy for the failed commands ([raw](data/noisy-machines-record-2.txt)).
+
+| | Set 1 | Set 2 | Set 3 | Set 4 | Set 5 | Set 6 |
+|---|---|---|---|---|---|---|
+| Most cores stolen in 10 s: from a replica; a generator | 3.0; 2.8 | 4.1; 3.2 | 4.5; 4.2 | 3.1; 3.2 | 4.6; 2.8 | 3.7; 4.2 |
+| **Failed commands**, of 8.8 million | **3** | **2** | **2** | 0 | 0 | 0 |
+| Wrong answers; leases lost | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Changes that deposed a leader with a fault; others | 7; 0 | 6; 0 | 6; 0 | 6; 0 | 6; **2** | 6; 0 |
+| Healthy p50, p99, ms | 7.8, 22.9 | 10.7, 26.8 | 24.0, 67.2 | 13.2, 57.9 | 12.3, 38.8 | 9.8, 38.3 |
+| Recovery from the leader's disk, CPU and loss, s | 0, **9.4**, 0 | 0, 0.35, 0 | 0, 0, 0.2 | 0, 0.2, 0 | 0, **10.9**, 0 | 0, 0.9, 3.7 |
+| The same for a pair | **never**, 0.4, 0.25 | 0, **never**, 3.55 | 0, 0.3, 0.35 | 2, 0.35, 0.4 | **7.05**, **5.1**, **never** | **never**, 0.2, **never** |
+
+**All seven failures were "too many requests", in the first second of a fault on a pair.** A call with the usual 5 s cannot be given up so soon. But some increments first try with a deadline of 0.1 to 2 ms, and ask again when it passes.
+One that was waiting for room in the client was given up for load instead, which the lab does not retry. That is inferred from the times and the code, and a test of the client shows the same error.
+Sets 4 to 6 ran `157fde6` with one change: a call with at most 10 ms is left to its deadline.
+
+Nine recoveries of 36 missed the 5 s, with p99 at 51 to 145 ms. Hosts took 2 to 4 cores from some machine in nearly every fault, missed or not, so we have not shown that they were the cause.
+Set 5's two other changes were both reviewed as `unproven`. They deposed a leader whose replies took 49 ms as the load set in, and one that was silent for 108 ms.
+
+Every replica wrote 5 to 13 checkpoints, and [no copy was of the whole state](late-checkpoints.md): the largest was 363 MB.
+
 ## The runs for the record
 
-`machines` at `dc8698b`, once on each of three fresh sets. No machine was swapped and no run repeated ([raw](data/noisy-machines-record.txt)).
+These are earlier: `machines` at `dc8698b`, once on each of three fresh sets. No machine was swapped and no run repeated ([raw](data/noisy-machines-record.txt)).
 
 | | Set 1 | Set 2 | Set 3 |
 |---|---|---|---|
@@ -111,8 +136,7 @@ The lab holds every saturated window to the highest, so it counts that as a loss
 
 ## What is still wrong
 
-- **A replica can go without a checkpoint, and then a short fault costs a whole copy.** In run 15 one whose host took up to 3.9 cores finished none in 160 s. After 12 s of starvation it copied 2.4 GB, for 38 s, and the next pair of faults left no healthy quorum.
-  We suspect the [rest for a busy disk](busy-disk.md), since stolen time makes syncs look slow, but have not shown it.
+- A replica could go without a checkpoint, and then a short fault cost a whole copy (run 15). That is [since put right](late-checkpoints.md).
 - **With two replicas out, a weak leader cannot be judged,** since it is then part of the yardstick. Nor does the choice of an heir look at steal. In runs 2 and 6 the leader's host took 3 cores, and p50 was 0.2 to 1.4 s.
 - Promise 3 is not kept on every set, as set 1 shows.
 - A replacement that finds no successor is not tried again for a second (run 6).

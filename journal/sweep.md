@@ -1,7 +1,7 @@
 # What the sweep found in the new design
 
 **The first [sweep](../docs/sweep.md) since [the redesign](who-leads.md) found two regressions, and both are mended.** Two hung disks kept their clients after the leader had stopped sending them entries.
-And a millisecond of delay on two replicas doubled p99 without a verdict. RECORD
+And a millisecond of delay on two replicas doubled p99 without a verdict. **Even so, the last pass was worse than the old code:** on busy hosts 17 cells missed the 5 s, against 8.
 
 Each cell ran once for `a2e84b2` and once for `9e4ca84`, one after the other on the same machine ([raw](data/sweep-first.txt)). No command failed in either.
 
@@ -64,3 +64,11 @@ On the same ten machines, load that crept to 75,000 a second, which overloaded e
 | A quorum's paths are unchanged | The same: 5 verdicts |
 
 **Wrong guess.** That the margin had only to be halved. The healthy replicas' round trips are far from steady, and whenever one of them was slow for a moment the spell began again.
+
+## What is still wrong
+
+[The pass for the record](../docs/sweep.md), at `a096621`, met hosts that took nine times as much. The hung pair stalled for 0 ms. But at like steal the settled p99 is 12 to 26% above the old code's, and more cells missed.
+
+- **A lead, not followed up.** Over the cells of both passes that had next to no steal, each second's median p99 is the same for both commits, about 4.6 ms, except in seconds 14 and 20. There it is 5.4 and 6.5 ms, against 4.5.
+  Seconds 2 and 8 are high for both. Something recurs every 6 s whatever the fault, and [more frequent collections](late-seconds.md) are the suspect. The replicas also use 3.1 cores together, against 2.9.
+- **A millisecond of delay on a busy host** still draws no verdict, or a late one. The old code's fixed 0.5 ms found it, at the price of deposing healthy leaders.

@@ -98,7 +98,7 @@ These are at `dc8698b`, on a machine that ran nothing else ([raw](data/who-leads
 | `slow-leader` | 2 | 7.4 | 0, 50, 100 | 100 |
 | `slow-follower` | 5 | 7.6 | 0, 0, 0 | 0 |
 
-In the lab, a forced change of leader every second at 60,000 a second gave 1.6 times the healthy p99. Four batches of 100,000 new simulator seeds passed at `872c2b8`.
+In the lab, a forced change of leader every second at 60,000 a second gave 1.6 times the healthy p99. Four batches of 100,000 new simulator seeds passed at `872c2b8`, and seeds 26,000,000 to 26,099,999 of all four kinds at `a096621`.
 
 ## Wrong guesses
 
@@ -122,4 +122,5 @@ In the lab, a forced change of leader every second at 60,000 a second gave 1.6 t
 - Noise is learnt from pauses already seen, so its onset can draw one false verdict. In one short local run of `busy-host` p99 was 24.6 ms against 21.0 at `969a077`,
   and watches' p99 was 71 ms against 32.
 - On separate machines one set of three [missed the 5 s](noisy-machines.md).
-- The sweep, `laggard` and `rebuild` have not been run on this design.
+- [The sweep](sweep.md) is somewhat worse than before on busy hosts.
+- `laggard` and `rebuild` have not been run on this design.
