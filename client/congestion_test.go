@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -87,5 +89,24 @@ func TestWritesThatHangCloseTheWindowOnlyForAWhile(t *testing.T) {
 			t.Errorf("the next write took %v", took)
 		}
 		hung()
+	})
+}
+
+// Its caller expects a deadline that short to pass, and a brief wait for the window is no overload.
+func TestACallWithAVeryShortDeadlineIsLeftToIt(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		c.connected(cli)
+		congest(c, 100*time.Millisecond, -1)
+		put(t, cli, "k", "v")
+		wait := offer(cli, 4, time.Millisecond, 5*time.Second)
+		for _, timeout := range []time.Duration{time.Millisecond, 8 * time.Millisecond, 60 * time.Millisecond} {
+			if _, err := cli.Put(within(t, timeout), "k", "v"); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("a call with %v ended with %v", timeout, err)
+			}
+		}
+		if failed := wait(); failed > 0 {
+			t.Errorf("%d others failed", failed)
+		}
 	})
 }

@@ -22,6 +22,9 @@ const (
 	patienceShare = 8
 	// That call says nothing of how those will fare whose timeout is over likeTimeout times its own.
 	likeTimeout = 2
+	// A call that no replica has refused waits at least this long, or until its deadline. A brief stall closes
+	// the window too, and is no overload.
+	leastWait = 100 * time.Millisecond
 )
 
 // A throttle keeps each link to as many commands in flight as there was room for when a replica last
@@ -111,8 +114,8 @@ func (r *router) sheds(timeout time.Duration) bool {
 // left to wait for their deadlines would only prolong the overload long after its cause. Renewals
 // never give up, nor do calls without a deadline.
 func (r *router) giveUpAt(c *call) time.Time {
-	keptOut := c.turn == awaitingRoom || r.throttle.on() && c.route.Copies() == 0 && c.class != renewal
-	if !keptOut || r.primary() == nil {
+	throttled := r.throttle.on() && c.route.Copies() == 0 && c.class != renewal
+	if !throttled && c.turn != awaitingRoom || r.primary() == nil {
 		return time.Time{}
 	}
 	deadline, ok := c.ctx.Deadline()
@@ -120,10 +123,14 @@ func (r *router) giveUpAt(c *call) time.Time {
 		return time.Time{}
 	}
 	timeout := deadline.Sub(c.began)
+	wait := timeout - timeout/reserveShare
 	if r.sheds(timeout) {
-		return c.began.Add(timeout / patienceShare)
+		wait = timeout / patienceShare
 	}
-	return deadline.Add(-timeout / reserveShare)
+	if !throttled {
+		wait = max(wait, leastWait)
+	}
+	return c.began.Add(wait)
 }
 
 // giveUp stops a call whose time to do so has come, and has the others that wait look at their own.

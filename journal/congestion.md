@@ -67,6 +67,8 @@ The price is that a lasting overload lets the log reach 6 GiB, and the checkpoin
 - **That it was the generator.** It uses 8 to 14 cores in overload, and a fixed loop on another core does run up to 40% slower then. That bounds how flat the figures can be here, but the same generator sees 91% now.
 - **That refusing sooner would do.** It was only reasoned about: a refusal costs packets, and is an error for etcd's clients.
 - **That the window halved.** As first committed it lost a whole write for each mark, and so fell to two in one round trip. Quiet clients are at two anyway, so the runs above did not show it. Reading the code did.
+- **That a call could be given up for the window as for a refusal.** A change of leader closes the window for a moment, and a write with a deadline of 2 ms then ended as "too many requests". That failed
+  [seven commands on separate machines](noisy-machines.md#the-latest-runs). A write now waits for the window for at least 100 ms, or until its deadline.
 
 ## Limits
 

@@ -26,7 +26,7 @@ Packets cross a tunnel that uses the machines' own cores, and hosts took up to 5
 
 **All seven failures were "too many requests", in the first second of a fault on a pair.** A call with the usual 5 s cannot be given up so soon. But some increments first try with a deadline of 0.1 to 2 ms, and ask again when it passes.
 One that was waiting for room in the client was given up for load instead, which the lab does not retry. That is inferred from the times and the code, and a test of the client shows the same error.
-Sets 4 to 6 ran `157fde6` with one change: a call with at most 10 ms is left to its deadline.
+Sets 4 to 6 ran `157fde6` with one change: a call with at most 10 ms is left to its deadline. What was committed is wider: no call is given up for the window in under 100 ms.
 
 Nine recoveries of 36 missed the 5 s, with p99 at 51 to 145 ms. Hosts took 2 to 4 cores from some machine in nearly every fault, missed or not, so we have not shown that they were the cause.
 Set 5's two other changes were both reviewed as `unproven`. They deposed a leader whose replies took 49 ms as the load set in, and one that was silent for 108 ms.
