@@ -13,8 +13,12 @@ import (
 	"github.com/quarrystone/steadyhand/internal/store"
 )
 
-// A store whose last region lasted this long can wait half as long for the next.
-const leisurelyGrowth = 500 * time.Millisecond
+const (
+	// A store whose last region lasted this long can wait half as long for the next.
+	leisurelyGrowth = 500 * time.Millisecond
+	// longestPopulating is the most time over which a region's faults are spread, on average.
+	longestPopulating = 4 * time.Second
+)
 
 // populateAhead takes a growing store's page faults off the loop: in a virtual machine, one can
 // last milliseconds. It uses several goroutines while loading is set, since the faults of a
@@ -30,18 +34,7 @@ func populateAhead(st *store.Store, loading *atomic.Bool) (stop func()) {
 	})
 	go func() {
 		defer close(done)
-		var last time.Time
-		for region := range regions {
-			slowly := time.Since(last) > leisurelyGrowth
-			switch last = time.Now(); {
-			case loading.Load():
-				populateTogether(region)
-			case slowly:
-				populateGently(region, func() bool { return len(regions) > 0 })
-			default:
-				store.Populate(region)
-			}
-		}
+		populateEach(regions, loading, store.Populate)
 	}()
 	return func() {
 		st.MapAhead(nil)
@@ -50,19 +43,48 @@ func populateAhead(st *store.Store, loading *atomic.Bool) (stop func()) {
 	}
 }
 
-// populateGently pauses at random between pieces. Every replica's store grows at the same entry,
-// and a burst of faults on all of them at once shows in p99.
-func populateGently(region []byte, overtaken func() bool) {
-	const pieceBytes, mostPieces = 2 << 20, 32
-	for piece := range slices.Chunk(region, pieceBytes) {
-		if store.Populate(piece); !overtaken() {
-			time.Sleep(rand.N(leisurelyGrowth / mostPieces))
+// populateEach populates regions as they come, until their channel is closed.
+func populateEach(regions <-chan []byte, loading *atomic.Bool, populate func([]byte)) {
+	var last time.Time
+	for region := <-regions; region != nil; {
+		lasted := time.Since(last)
+		last = time.Now()
+		switch {
+		case loading.Load():
+			populateTogether(region, populate)
+			region = <-regions
+		case lasted > leisurelyGrowth:
+			region = populateGently(region, min(lasted/2, longestPopulating), regions, populate)
+		default:
+			populate(region)
+			region = <-regions
 		}
 	}
 }
 
+// populateGently spreads a region's faults at random over about the given time, and returns the next region, or nil
+// if there will be none. Every replica's store grows at the same entry, and a piece can take 5 ms in a virtual
+// machine, so a burst of them on all replicas at once shows in p99 (journal/sweep.md).
+func populateGently(region []byte, over time.Duration, regions <-chan []byte, populate func([]byte)) []byte {
+	const pieceBytes = 2 << 20
+	longestPause := 2 * over / time.Duration(max(len(region)/pieceBytes, 1))
+	for piece := range slices.Chunk(region, pieceBytes) {
+		populate(piece)
+		region = region[len(piece):]
+		select {
+		case <-time.After(rand.N(longestPause)):
+		case next := <-regions:
+			if next != nil { // The store has begun on this one.
+				populate(region)
+			}
+			return next
+		}
+	}
+	return <-regions
+}
+
 // populateTogether goes from the front, where the store will begin, and leaves the store a core.
-func populateTogether(region []byte) {
+func populateTogether(region []byte, populate func([]byte)) {
 	const pieceBytes, mostWorkers = 4 << 20, 4
 	pieces := slices.Collect(slices.Chunk(region, pieceBytes))
 	var taken atomic.Int64
@@ -70,7 +92,7 @@ func populateTogether(region []byte) {
 	for range min(max(runtime.GOMAXPROCS(0)-1, 1), mostWorkers) {
 		workers.Go(func() {
 			for n := int(taken.Add(1)); n <= len(pieces); n = int(taken.Add(1)) {
-				store.Populate(pieces[n-1])
+				populate(pieces[n-1])
 			}
 		})
 	}
