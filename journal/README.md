@@ -91,5 +91,5 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [late-seconds](late-seconds.md): a collection on the leader set off a storm of hedges and dials; replicas now decline hedges that cannot help.
 - [busy-host](busy-host.md): the floor that random pauses set, and the backlog that keeps us above it; declined hedges are refunded after a stall.
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
-- [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, and a pair meets a delay four times.
+- [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
