@@ -1,7 +1,7 @@
 # Keeping an overload in the clients
 
 **A replica marks the answer to a write that queued, and the client then keeps fewer writes in flight, as TCP does with explicit congestion notification.**
-With load creeping to twice saturation, the worst 2 s window kept 54 to 74% of the peak goodput before. It now keeps about 90%, with no unknown outcomes, no verdicts and flat memory.
+With load creeping to twice saturation, the worst 2 s window kept 54 to 74% of the peak goodput before. It now keeps 87 to 91% with one core each, with next to no unknown outcomes, no verdicts and flat memory. **With equal quotas it is less, and the aim of 90% is missed.**
 [overload.md](../docs/overload.md#more-load-than-the-cluster-can-answer) has the rules, and [data/congestion.txt](data/congestion.txt) the runs.
 
 ## The problem
@@ -59,6 +59,22 @@ We took that for a cause of the loss, and lifted three limits in turn. All three
 
 Keeping up means writing everything twice just when the replica has least to spare, and the three runs that did so kept 85 to 86%. So the last two remedies (`daed84d`) were removed by the next commit.
 The price is that a lasting overload lets the log reach 6 GiB, and the checkpoint then runs with no pacing. A 30 s creep does not get that far.
+
+## The runs for the record
+
+These are of `157fde6` with `--rate 16000`, on an otherwise idle machine ([raw](data/who-leads-referee-3.txt)). No run changed its leader or lost a lease, and p99 was normal again within 200 ms in all.
+
+| Scenario | Least share of peak goodput | Peak goodput | Highest load over that | A fixed loop's slowest window over its fastest, during the overload |
+|---|--:|--:|--:|--:|
+| `creep` | 90.9% | 107,900 | 2.01 | 0.55 |
+| | **88.5%** | 115,400 | 1.88 | 0.78 |
+| | **87.2%** | 112,200 | 1.93 | 0.67 |
+| `creep-quota` | **77.4%** | 101,400 | 2.13 | 0.33 |
+| | **19.5%** | 84,900 | 2.55 | 0.55 |
+| | **88.6%** | 88,800 | 2.44 | 0.87 |
+
+The last column is a loop of fixed work on another core. This machine's cores change speed by more than the tenth that the scenario allows, and in the run with 77% the goodput rose as the loop did.
+In the run with 19.5% the generator printed nothing for over 3 s, although it collected no garbage and the loop ran on. We do not know why. Its other windows kept 84% or more.
 
 ## Wrong guesses
 

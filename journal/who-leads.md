@@ -4,7 +4,7 @@
 evidence which load cannot produce. One budget bounds the changes.** This replaces the rules that excused a leader under load. In the simulator a
 fault at peak is got over within 300 ms with no failed command, where [the old policy](simulated-load.md) took up to 5.4 s, or kept the leader and
 failed 17,860 commands. [docs/slowness.md](../docs/slowness.md) has the design. On real replicas `peak` now fails no command, and mostly recovers within 0.4 s.
-**It is not finished:** a busy host is worse than before, and deep overload loses much of the goodput. See [the latest runs](#the-latest-runs) and [what is still wrong](#what-is-still-wrong).
+**It is not finished:** a busy host is no better than before and may be worse, and a few faults miss the 5 s when the host takes many cores. See [the latest runs](#the-latest-runs) and [what is still wrong](#what-is-still-wrong).
 
 ## The problem
 
@@ -57,7 +57,7 @@ Each rule was taken out in turn. Tests are in `internal/sim`, and scenarios in `
 Nothing failed without an allowance for a long step of the loop, or an exemption from the rule on lag, so both were deleted.
 
 There are not many fewer constants. `go run scripts/tuning-constants.go` counted 251 before, and at `81fd100` counts 232 in the same five packages,
-or 304 with the new ones. With the rules for links, noisy machines and hedges it counts 245 and 324. What has gone is the exceptions.
+or 304 with the new ones. With the rules for links, noisy machines and hedges it counts 245 and 324, and with [marks of congestion](congestion.md) CONSTS. What has gone is the exceptions.
 
 ## On real replicas
 
@@ -87,6 +87,31 @@ so they are not the host's. They were also why `peak` missed 5 s. [late-seconds.
 
 ### The latest runs
 
+Every run was clean, and none was repeated ([raw](data/who-leads-referee-3.txt), with each second's p99 and stolen time). The first four rows are of `a096621`, on a virtual machine that ran nothing else.
+The rest are of `157fde6`, on one where a compiler ran now and then at idle priority. They did not alternate with the old code. Recoveries and stalls leave out the windows in which the host stopped the machine.
+
+| Workload | Slowest recovery in each run, ms | Stalled, ms | Stolen, core-seconds |
+|---|---|---|---|
+| `slow-leader` | 0, 50, **7,600** | 3,300, 300, 500 | 225, 82, 184 |
+| `slow-follower` | 0, 0, 0 | 0, 0, 0 | 9, 6, 8 |
+| `two-slow` | 100, 200, 150 | 400, 300, 400 | 234, 89, 136 |
+| `scheduler` | 50, 50, 100 | 100, 300, 400 | 2, 6, 23 |
+| `peak` | 100, **4,650**, 400 | 400, 500, 400 | 29, 29, 95 |
+| `busy-host`, with three changes of leader each, all at faults | 50, 100, 100 | 10,800, 10,200, 14,100 | 97, 101, 107 |
+| `laggard`; `rebuild` | 0; 50 | 100; 400 | 79; 34 |
+| `random-1` to `random-20` | 15 within 1,000; 1,100, 4,250, 5,000, **7,450**, **never** | median 350; four over 500, the worst 1,300 | 51 to 214 |
+NEWSEEDS
+
+**The three misses of the 5 s each came while the host took up to 8, 9 and 11 of the 32 cores, having taken at most 2 while the healthy p99 was measured.** Over all seconds of the random workloads, the median p99 is
+STEALP99. So such a host doubles p99 by itself. None of the three stalled for over 400 ms in that fault.
+
+**The 4,650 in `peak` is one second with a p99 of 98 ms,** four seconds after the leader had been replaced. No time was stolen, and no replica logged anything. It fell 36 to 37 s after an even minute.
+A sleeping thread that was started after that run woke late only at 37 to 39 s after even minutes, which is [this machine's beat](two-minute-stall.md). That is strong evidence, but it was not taken during the run. In the same run the start of the burst deposed a healthy leader, which had paused for 7 ms.
+
+A forced change of leader every second gave 1.1 times the healthy p99. [congestion.md](congestion.md#the-runs-for-the-record) has the runs of creeping load.
+
+### The runs before them
+
 These are at `dc8698b`, on a machine that ran nothing else ([raw](data/who-leads-referee-2.txt), with the earlier and worse runs). All were clean. They did not alternate with the old code, whose figures are above.
 
 | Workload | Wait for the host's cores, s | Healthy p99, ms | Recoveries, ms | Stalled, ms |
@@ -111,10 +136,9 @@ In the lab, a forced change of leader every second at 60,000 a second gave 1.6 t
 
 ## What is still wrong
 
-- **Creeping overload keeps too little goodput:** 74% of its peak with equal quotas, and 32% with one core each, against a required 90. The leader stays and no lease is lost. The cause is not known;
-  the host took no time, and the spare processors are not it.
-- **`busy-host` stalls for 13,600 ms, against 7,400 with the old code** in a run of its own. Its leader stays until there is a fault. [Later runs](busy-host.md) gave 8,700 to 14,400, against 7,800 and 9,000.
-- **On a noisy host the 5 s is still missed now and then.** `random-2` took 7.9 s while the host took over two cores, and `peak` 6.5 and 9 s in one exploratory run.
+- **Creeping overload keeps 87 to 91% of the peak goodput** with one core each, against a required 90, and less with equal quotas. See [congestion.md](congestion.md#the-runs-for-the-record).
+- **`busy-host` stalls for 13,600 ms, against 7,400 with the old code** in a run of its own. Its leader stays until there is a fault. [Later runs](busy-host.md) gave 8,700 to 14,400, against 7,800 and 9,000 on a quieter host.
+- **On a noisy host the 5 s is still missed now and then.** See the latest runs.
 - A leader whose link narrows takes about 60 ms to find, so the scheduler still notices for a window or two. One that loses packets [now goes sooner](random-workloads.md).
 - Once, as two slow disks healed, the followers found a healthy leader silent and replaced it. We do not know why.
 - A very mild delay was no longer left behind, which broke promise 3, and nothing measured a link's capacity. Both are [since put right](links.md).
@@ -123,4 +147,4 @@ In the lab, a forced change of leader every second at 60,000 a second gave 1.6 t
   and watches' p99 was 71 ms against 32.
 - On separate machines one set of three [missed the 5 s](noisy-machines.md).
 - [The sweep](sweep.md) is somewhat worse than before on busy hosts.
-- `laggard` and `rebuild` have not been run on this design.
+- `laggard` and `rebuild` have been run only once each. They stalled for 100 and 400 ms, where [an older commit](baseline.md#every-workload-three-times-on-the-final-code) had 0 and 200.
