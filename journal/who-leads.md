@@ -57,7 +57,7 @@ Each rule was taken out in turn. Tests are in `internal/sim`, and scenarios in `
 Nothing failed without an allowance for a long step of the loop, or an exemption from the rule on lag, so both were deleted.
 
 There are not many fewer constants. `go run scripts/tuning-constants.go` counted 251 before, and at `81fd100` counts 232 in the same five packages,
-or 304 with the new ones. With the rules for links, noisy machines and hedges it counts 245 and 324, and with [marks of congestion](congestion.md) CONSTS. What has gone is the exceptions.
+or 304 with the new ones. With the rules for links, noisy machines and hedges it counts 245 and 324, and with [marks of congestion](congestion.md) 248 and 331. What has gone is the exceptions.
 
 ## On real replicas
 
@@ -100,10 +100,10 @@ The rest are of `157fde6`, on one where a compiler ran now and then at idle prio
 | `busy-host`, with three changes of leader each, all at faults | 50, 100, 100 | 10,800, 10,200, 14,100 | 97, 101, 107 |
 | `laggard`; `rebuild` | 0; 50 | 100; 400 | 79; 34 |
 | `random-1` to `random-20` | 15 within 1,000; 1,100, 4,250, 5,000, **7,450**, **never** | median 350; four over 500, the worst 1,300 | 51 to 214 |
-NEWSEEDS
+| `random-7301` to `random-7310`, never run before | 8 within 200; 1,400, **never** | median 400; four over 500, the worst 900 | 30 to 181 |
 
-**The three misses of the 5 s each came while the host took up to 8, 9 and 11 of the 32 cores, having taken at most 2 while the healthy p99 was measured.** Over all seconds of the random workloads, the median p99 is
-STEALP99. So such a host doubles p99 by itself. None of the three stalled for over 400 ms in that fault.
+**The four misses of the 5 s each came while the host took up to 7, 8, 9 and 11 of the 32 cores, having taken at most 2 while the healthy p99 was measured.** Over all seconds of the random workloads, the median p99 is
+5 ms with no core stolen, 8 with three or four, and 13 with five or more. So such a host doubles p99 by itself. None of the four stalled for over 400 ms in that fault.
 
 **The 4,650 in `peak` is one second with a p99 of 98 ms,** four seconds after the leader had been replaced. No time was stolen, and no replica logged anything. It fell 36 to 37 s after an even minute.
 A sleeping thread that was started after that run woke late only at 37 to 39 s after even minutes, which is [this machine's beat](two-minute-stall.md). That is strong evidence, but it was not taken during the run. In the same run the start of the burst deposed a healthy leader, which had paused for 7 ms.
