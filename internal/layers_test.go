@@ -32,7 +32,7 @@ var layers = []string{
 	"store wal checkpoint",
 	"members auth detour lineage hedge",
 	"service wire disk queue poll pace admission background",
-	"routing api latency chart version invariant share uplink",
+	"routing api latency chart version invariant knownbug share uplink",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/version"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -144,7 +145,7 @@ func (r *Replica) proposeBatches() {
 func (r *Replica) propose(e *wire.Entry) {
 	o := &r.office
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
-	e.DivideSessions = true
+	e.DivideSessions, e.Rules = true, version.Rules
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	size := e.SizeVT()

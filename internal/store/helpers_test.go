@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/version"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func entryOf(commands ...*api.Command) *wire.Entry {
 // slices stays as the previous entry had it, unless this one sets it.
 func apply(s *Store, e *wire.Entry) (last Result) {
 	if e != nil {
-		e.DivideSessions = true
+		e.DivideSessions, e.Rules = true, version.Rules
 		if e.DeleteSliceKeys == 0 {
 			e.DeleteSliceKeys = s.sliceKeys
 		}

@@ -77,6 +77,7 @@ type Store struct {
 	defrag    defragmenter
 	awaited   func(*api.Command) bool
 
+	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration
 	running *api.Command
 	meter   meter // of the running command
@@ -166,7 +167,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		defer s.assertApplied(s.counters)
 	}
 	s.index, s.term, s.position = index, term, 0
-	s.sessions.undivided = !e.GetDivideSessions()
+	s.sessions.undivided, s.rules = !e.GetDivideSessions(), e.GetRules()
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
