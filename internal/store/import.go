@@ -55,8 +55,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	switch {
 	case h.From > s.nextSeq:
 		return nil, false, fmt.Errorf("%w: the chunk starts at record %d, but this store ends before %d", ErrCorrupt, h.From, s.nextSeq)
-	case chunk.before.Bytes > 0 && (chunk.before != s.arrived || h.Next.Index != s.imported.Index),
-		chunk.before.Bytes > maxSmallStateBytes:
+	case chunk.before.Bytes > 0 && (chunk.before != s.arrived || h.Next.Index != s.imported.Index):
 		return nil, false, fmt.Errorf("%w: a part of the small state is out of order", ErrCorrupt)
 	case len(chunk.smallState) > 0 && (h.Next.Index < held.Index || h.Next.Seq < s.nextSeq):
 		return nil, false, ErrCursorAhead

@@ -165,3 +165,30 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 		t.Errorf("final %v, %v", final, err)
 	}
 }
+
+// Only the quota limits the leases, and fifty million of them pass a gigabyte. To be quick, both ends
+// here take it that so much has already gone by, in memory that is never touched.
+func TestASmallStateOfAnySizeCanBeReadBack(t *testing.T) {
+	const passed = 1 << 30
+	from, to := fleetStore(t, 1000, 10), newStore(t)
+	var at Cursor
+	for part, final := 0, false; !final; part++ {
+		if part == 1 {
+			small := from.sessions.exports[0]
+			small.sent.Bytes += passed
+			at, to.arrived = small.header.cursorAfter(cursorDetail{small: small.sent}), small.sent
+			to.arriving = append(make([]byte, passed, passed+1<<20), to.arriving...)
+		}
+		chunk, err := from.Export(at, make([]byte, 0, 4<<10))
+		if err == nil {
+			at, final, err = to.Receive(chunk.Data)
+		}
+		if err != nil {
+			t.Fatalf("part %d: %v", part, err)
+		}
+	}
+	to.ending.smallState = to.ending.smallState[passed:]
+	if done, err := to.FinishImport(1); !done || to.Hash() != from.Hash() {
+		t.Errorf("the import ended with another state: %v", err)
+	}
+}

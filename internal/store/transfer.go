@@ -118,10 +118,9 @@ func (h *chunkHeader) cursorAfter(detail cursorDetail) Cursor {
 }
 
 const (
-	defaultChunkBytes  = 1 << 20
-	maxSmallStateBytes = 1 << 30 // far more than its limits allow, unless there are tens of millions of leases
-	usualRecordPrefix  = 24
-	maxRecordPrefix    = 9 * binary.MaxVarintLen64
+	defaultChunkBytes = 1 << 20
+	usualRecordPrefix = 24
+	maxRecordPrefix   = 9 * binary.MaxVarintLen64
 )
 
 var (
