@@ -15,7 +15,7 @@ Alternatives here were reasoned about, not built, unless numbers are given.
 - **Each sector carries a stamp** (1.6% of the space). See "What failed".
 - **Every start begins a new segment**, whose opening names the exact length of the one before.
   Frames beyond a torn tail can then never come back, with nothing to zero. After damage the same one
-  write cuts the log and clears `Whole`, so no crash can come between the two.
+  write cuts the log and clears `Whole`, so no crash can come between the two. [It now waits](b20-damaged-folder.md) until it is needed.
 - **A segment is left only when it has nothing unsynced**; otherwise it is stretched. So there is
   one file to sync, and only the newest can be torn.
 - **Recovery syncs, then drops the page cache, then reads.** A killed process leaves dirty pages,

@@ -41,12 +41,13 @@ type Meta struct {
 // A Chain is for one goroutine at a time. Any error abandons the unfinished file
 // and leaves the chain as it was, so the caller may try again from Begin.
 type Chain struct {
-	fs         disk.FS
-	latest     trailer // zero when there is no checkpoint
-	bytes      int64
-	evidence   string // the file for Tidy to set aside
-	unfinished *draft
-	superseded []uint64 // files before the base, which Sweep has yet to free
+	fs          disk.FS
+	latest      trailer // zero when there is no checkpoint
+	bytes       int64
+	evidence    string // the file for Tidy to set aside
+	unfinished  *draft
+	superseded  []uint64 // files before the base, which Sweep has yet to free
+	beforeBegin func() error
 }
 
 // A draft is a file being written.
@@ -61,8 +62,16 @@ type draft struct {
 // Both are zero when there is none.
 func (c *Chain) Latest() (m Meta, chainBytes int64) { return c.latest.Meta, c.bytes }
 
+// Postpone lets Tidy wait: every Begin first calls tidy, which must see that Tidy has succeeded.
+func (c *Chain) Postpone(tidy func() error) { c.beforeBegin = tidy }
+
 // Begin starts a base or an increment, abandoning any unfinished file.
 func (c *Chain) Begin(base bool) error {
+	if c.beforeBegin != nil {
+		if err := c.beforeBegin(); err != nil {
+			return err
+		}
+	}
 	c.Abort()
 	if !base && c.latest.number == 0 {
 		return ErrNoBase

@@ -110,7 +110,7 @@ func (r *Replica) baseDue() bool {
 func (r *Replica) stepCheckpoints() {
 	c := &r.checkpoints
 	copyWaits := r.puller.phase == finishingCheckpoint
-	barred := r.puller.importing() && !copyWaits || r.gossip.diverged
+	barred := r.puller.importing() && !copyWaits || r.gossip.diverged || r.sparesFolder()
 	if barred || c.failed {
 		c.exporting = false
 	}

@@ -20,6 +20,7 @@ type journal struct {
 	state   wal.State // its Commit may be newer than the last record's
 	written uint64    // the number of the last record queued
 	synced  uint64
+	damaged bool // the folder was, when this run began
 
 	unsynced []unsyncedRecord // those after synced
 	backlog  int              // their size
@@ -44,11 +45,13 @@ type heldMessage struct {
 }
 
 func (r *Replica) startJournal(from storage.Recovered) {
-	r.journal.state = from.State
-	if len(from.Damage) > 0 && from.State.Term == 0 {
-		// Never let a disk that has lost everything pass for a new one, which may found a cluster.
-		r.writeLog(wal.Record{}, wal.State{Term: 1})
-	}
+	r.journal.state, r.journal.damaged = from.State, len(from.Damage) > 0
+}
+
+// sparesFolder reports whether nothing may be written unasked. The first write to a damaged folder gives
+// up all that follows the damage, so it waits for an election, or for a leader that has every write.
+func (r *Replica) sparesFolder() bool {
+	return r.journal.damaged && r.journal.written == 0 && r.reportedLeader() == nil
 }
 
 // writeLog queues a record. A new commit index alone is not worth a sync, since it can be

@@ -460,3 +460,40 @@ func rewriteOnSmallDisks(t *testing.T, spare int64) {
 	}
 	c.Finish()
 }
+
+// A checkpoint is due on the damaged disks as soon as they start, and would give up the rest of them.
+func TestDamagedDisksAreLeftAloneWhileTheyWaitForAnOperator(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		cfg := tight()
+		cfg.Replicas, cfg.Load = replicas, Load{ValueBytes: 1000}
+		cfg.Limits.MinLogBytes, cfg.Limits.MaxLogBytes = 1<<20, 1<<20
+		c := founded(t, cfg)
+		var value uint64
+		for range 300 {
+			value = mustPut(t, c, c.Leader(), 1)
+		}
+		c.cfg.Limits.MinLogBytes = 1 << 10
+		for _, m := range c.Machines {
+			m.PowerOff()
+		}
+		const name = "log-000000000004"
+		hit := c.Machines[:replicas/2+1]
+		for _, m := range hit {
+			if m.lost, m.flipped = true, true; m.Disk.Rename(name, "elsewhere") != nil {
+				t.Fatal("the log is too short")
+			}
+		}
+		for _, m := range c.Machines {
+			m.Start()
+		}
+		c.Run(10 * time.Second)
+		requireWaiting(t, hit[0], "operator")
+		for _, m := range hit {
+			m.Kill()
+			_ = m.Disk.Rename("elsewhere", name)
+			m.Start()
+		}
+		within(t, c, 2*time.Second, "the return", c.Whole)
+		requireValue(t, c, 1, value)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,7 +35,7 @@ type Machine interface {
 	ApplyEntry(*raftpb.Entry)
 }
 
-// Recovered is what Open found. All of it is durable.
+// Recovered is what Open found. Another Open would find it again.
 type Recovered struct {
 	// State.Commit is the index that the Machine has reached.
 	State wal.State
@@ -55,11 +56,17 @@ type Recovered struct {
 type Storage struct {
 	Log         *wal.Log
 	Checkpoints *checkpoint.Chain
+
+	mu     sync.Mutex   // held across I/O, by the first of the two to write
+	resume func() error // nil once it has succeeded
 }
 
 // Open recovers a folder, which may be new, into m, which must be empty. Damage
 // is not an error; a folder that is somebody else's, or a disk that fails, is.
 // After disk.ErrFull, Open may be tried again with the same m.
+//
+// What follows the damage in a folder may be the only copy, and of use again once an operator
+// has put a file back. So such a folder is left as it is, until the first record or checkpoint is written.
 func Open(fs disk.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recovered, err error) {
 	defer func() {
 		if err != nil {
@@ -86,21 +93,43 @@ func Open(fs disk.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recove
 	}
 	got.noteMissingFiles(label, log)
 	got.State.Whole = got.State.Whole && len(got.Damage) == 0
+	if len(got.Damage) > 0 {
+		// Never let a disk that has lost everything pass for a new one, which may found a cluster.
+		got.State.Term = max(got.State.Term, 1)
+	}
 
 	// Nothing has been altered so far. Resume records Whole first of all.
 	how.State = got.State
-	s := &Storage{Checkpoints: chain}
-	if s.Log, err = log.Resume(how); err != nil {
-		return nil, Recovered{}, err
-	}
-	if err = chain.Tidy(); err == nil && label != labelIntact {
-		err = writeIdentity(fs, id)
-	}
-	if err != nil {
-		s.Close()
-		return nil, Recovered{}, err
+	s := &Storage{Checkpoints: chain, resume: func() error {
+		if _, err := log.Resume(how); err != nil {
+			return err
+		}
+		if err := chain.Tidy(); err != nil || label == labelIntact {
+			return err
+		}
+		return writeIdentity(fs, id)
+	}}
+	s.Log = log.Postpone(s.resumeOnce)
+	chain.Postpone(s.resumeOnce)
+	if len(got.Damage) == 0 {
+		if err := s.resumeOnce(); err != nil {
+			s.Close()
+			return nil, Recovered{}, err
+		}
 	}
 	return s, got, nil
+}
+
+// resumeOnce makes the folder hold what was recovered and no more, unless that has been done.
+func (s *Storage) resumeOnce() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.resume != nil {
+		if err = s.resume(); err == nil {
+			s.resume = nil
+		}
+	}
+	return err
 }
 
 // inspect refuses a folder that is not id's to use.

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"errors"
+	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -143,7 +145,21 @@ func TestAnOlderFolderIsReadAndMarked(t *testing.T) {
 	}
 }
 
-// TestDamageSurvivesACrashInRecovery stops Open at each operation in turn.
+// repair opens a folder, and writes to its log or begins a checkpoint.
+func repair(fs disk.FS, byLog bool) (Recovered, error) {
+	s, got, err := Open(fs, self, small, &machine{})
+	if err != nil {
+		return got, err
+	}
+	if byLog {
+		err = s.Log.Write([]wal.Record{{}})
+	} else {
+		err = s.Checkpoints.Begin(true)
+	}
+	return got, errors.Join(err, s.Close())
+}
+
+// TestDamageSurvivesACrashInRecovery stops the repair at each operation in turn.
 func TestDamageSurvivesACrashInRecovery(t *testing.T) {
 	spoil := func(name string, at int64) func(disk.FS) {
 		return func(fs disk.FS) {
@@ -172,7 +188,7 @@ func TestDamageSurvivesACrashInRecovery(t *testing.T) {
 		for seed := range uint64(200) {
 			mem := spoilt.Clone()
 			mem.CrashAt(1 + int(seed%50))
-			if _, got, err := Open(mem, self, small, &machine{}); err == nil {
+			if got, err := repair(mem, seed < 100); err == nil {
 				if names, _ := mem.List(); got.Damage == nil || !slices.Contains(names, c.aside) {
 					t.Fatalf("%s: damage %q, files %q", name, got.Damage, names)
 				}
@@ -182,6 +198,8 @@ func TestDamageSurvivesACrashInRecovery(t *testing.T) {
 			if got.Whole || got.Term != filled.Term || got.Vote != filled.Vote || got.Commit < 5 || (got.Commit < filled.Commit) != c.short {
 				t.Fatalf("%s, seed %d: state %+v", name, seed, got)
 			}
+			_, err := repair(mem, seed%2 == 0)
+			must(t, err)
 			if again := reopen(t, mem); again.State != got || again.Damage != nil {
 				t.Fatalf("%s, seed %d: then state %+v, damage %q", name, seed, again.State, again.Damage)
 			}
@@ -251,5 +269,54 @@ func TestResetBelowWhatWasAppliedStartsOver(t *testing.T) {
 	must(t, s.Log.Write([]wal.Record{{Reset: &wal.Position{Index: 10, Term: 1}}}), s.Close())
 	if got := reopen(t, mem); got.State.Commit != 10 || len(got.Entries) != 0 || got.Damage != nil {
 		t.Errorf("commit %d, %d entries, damage %q", got.State.Commit, len(got.Entries), got.Damage)
+	}
+}
+
+func contents(t *testing.T, fs disk.FS) map[string]string {
+	t.Helper()
+	files := map[string]string{}
+	names, _ := fs.List()
+	for _, name := range names {
+		file, err := fs.Open(name)
+		must(t, err)
+		b, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<20))
+		must(t, err)
+		files[name] = string(b)
+	}
+	return files
+}
+
+func TestAFileThatIsPutBackAfterAStartLosesNothing(t *testing.T) {
+	sound := disk.NewMem()
+	fill(t, sound, ones(5))
+	s, _ := open(t, sound)
+	c := s.Checkpoints
+	must(t, c.Begin(false), c.Append(chunkOf(ones(15), 5, 15)), c.Commit(checkpoint.Meta{Index: 15, Term: 1}))
+	must(t, s.Log.Release(15), s.Log.Prepare(), s.Close())
+	damaged := 0
+	for name, good := range contents(t, sound) {
+		for _, spoil := range []func(disk.FS){
+			func(fs disk.FS) { fs.Remove(name) },
+			func(fs disk.FS) { put(fs, name, []byte("rot"+good[3:])) },
+		} {
+			mem := sound.Clone()
+			spoil(mem)
+			before := contents(t, mem)
+			s, got := open(t, mem)
+			s.Log.Yield(0)
+			if must(t, s.Log.Prepare(), s.Log.Sync(), s.Close()); got.Damage == nil {
+				continue // a spare, or a segment that holds nothing
+			}
+			if damaged++; !maps.Equal(before, contents(t, mem)) {
+				t.Errorf("%s: the start altered the folder", name)
+			}
+			put(mem, name, []byte(good))
+			if got := reopen(t, mem); got.State != filled || got.Damage != nil {
+				t.Errorf("%s: state %+v, damage %q", name, got.State, got.Damage)
+			}
+		}
+	}
+	if damaged < 8 {
+		t.Errorf("only %d cases were damage", damaged)
 	}
 }

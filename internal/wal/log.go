@@ -88,15 +88,17 @@ type Log struct {
 	segmentBytes int64
 
 	// These belong to the writer.
-	active  *tip
-	last    Position
-	state   State
-	payload []byte // of the frame being built
-	buffer  []byte // frames that belong at active.end
+	beforeWrite func() error // see Postpone
+	active      *tip         // nil until Resume
+	last        Position
+	state       State
+	payload     []byte // of the frame being built
+	buffer      []byte // frames that belong at active.end
 
 	// filing is held, across I/O, by whoever creates, renames or removes files.
 	// The writer never waits for it.
 	filing     sync.Mutex
+	resumed    bool
 	nextNumber uint64
 	pool       pool
 
@@ -114,6 +116,12 @@ type Log struct {
 func (l *Log) Write(records []Record) error {
 	if err := l.failed(); err != nil || len(records) == 0 {
 		return err
+	}
+	if l.beforeWrite != nil {
+		if err := l.beforeWrite(); err != nil {
+			return l.failUnlessFull(err)
+		}
+		l.beforeWrite = nil
 	}
 	bytes, err := l.measure(records)
 	if err != nil {
@@ -247,7 +255,7 @@ func (l *Log) begin(next *tip, o opening) {
 // fails: the kernel may have dropped the data, and would call a retry a success.
 func (l *Log) Sync() error {
 	a := l.active
-	if err := l.failed(); err != nil || a.end == a.length {
+	if err := l.failed(); err != nil || a == nil || a.end == a.length {
 		return err
 	}
 	if err := a.file.Sync(); err != nil {
@@ -297,7 +305,7 @@ func (l *Log) Close() error {
 	if errors.Is(err, ErrClosed) {
 		return err
 	}
-	if err == nil {
+	if err == nil && l.active != nil {
 		err = l.active.file.Sync() // the last mark
 	}
 	l.mu.Lock()
@@ -306,6 +314,9 @@ func (l *Log) Close() error {
 	l.mu.Unlock()
 	if ready != nil {
 		ready.file.Close()
+	}
+	if l.active == nil {
+		return err
 	}
 	return errors.Join(err, l.active.file.Close())
 }

@@ -220,11 +220,44 @@ type Resumption struct {
 // Resume makes the outcome of recovery durable and returns the log, ready to
 // write. It always starts a new segment, whose opening at one stroke records the
 // state and cuts off any torn or damaged frames; only then does it tidy up.
+// After disk.ErrFull it may be called again.
 func (r *Recovery) Resume(how Resumption) (*Log, error) {
 	l := r.log
-	l.last, l.state = how.Last, how.State
-	if err := r.reclaimUnopened(); err != nil {
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	if err := l.failed(); err != nil || l.resumed {
+		return l, err
+	}
+	if l.active == nil {
+		if err := r.beginSegment(how); err != nil {
+			return nil, l.failUnlessFull(err)
+		}
+	}
+	if err := l.flush(); err != nil {
 		return nil, err
+	}
+	if err := l.Sync(); err != nil {
+		return nil, err
+	}
+	if err := r.tidy(); err != nil {
+		return nil, l.failUnlessFull(err)
+	}
+	l.resumed = true
+	return l, nil
+}
+
+// Postpone returns the log before Resume. Its Write first calls resume, until that has succeeded,
+// and its other methods leave the segments as they are until then.
+func (r *Recovery) Postpone(resume func() error) *Log {
+	r.log.beforeWrite = resume
+	return r.log
+}
+
+func (r *Recovery) beginSegment(how Resumption) error {
+	l := r.log
+	l.last, l.state, l.live = how.Last, how.State, nil
+	if err := r.reclaimUnopened(); err != nil {
+		return err
 	}
 	o := opening{last: how.Last, state: how.State}
 	if how.Reset {
@@ -239,22 +272,11 @@ func (r *Recovery) Resume(how Resumption) (*Log, error) {
 		l.nextNumber = r.files[n-1].number + 1
 	}
 	if err := l.makeReady(min(firstSegmentBytes, l.segmentBytes), true); err != nil {
-		return nil, err
+		return err
 	}
 	l.begin(l.ready, o)
 	l.ready = nil
-	err := l.flush()
-	if err == nil {
-		err = l.Sync()
-	}
-	if err == nil {
-		err = r.tidy()
-	}
-	if err != nil {
-		l.active.file.Close()
-		return nil, err
-	}
-	return l, nil
+	return nil
 }
 
 // reclaimUnopened pools the files after the head, so that a full disk has room
@@ -284,6 +306,7 @@ func (r *Recovery) tidy() error {
 			l.released = append(l.released, f.segment)
 		}
 	}
+	r.evidence, r.files = nil, nil // in case this is tried again
 	if err := l.recycle(); err != nil || len(r.chain) == 0 {
 		return err
 	}
