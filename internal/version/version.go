@@ -9,7 +9,7 @@ import (
 // A format's number goes up with any change that an older program would misread.
 const (
 	Folder     = 4 // which files a data folder has, and what the log's entries may say
-	Log        = 1 // a segment of the log
+	Log        = 2 // a segment of the log
 	Checkpoint = 1 // a checkpoint file
 	State      = 7 // the chunks in checkpoints, catch-ups and backups
 	Backup     = 1 // a backup file
@@ -21,6 +21,8 @@ const (
 
 	// OldestFolder is the oldest that can still be read. It is marked as Folder when it is opened.
 	OldestFolder = 1
+	// OldestLog is the oldest that can still be read.
+	OldestLog = 1
 	// OldestState is the oldest that can still be read.
 	OldestState = 2
 )

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,10 +14,12 @@ import (
 // A segment is a header followed by frames, each of which carries one payload:
 // first an opening, then records. Numbers are little-endian, and sums CRC-32C.
 //
-//	header   magic:8 version:4 number:8 salt:8 cluster:8 member:8 sum:4
+//	header   magic:8 version:4 number:4 size:4 salt:8 cluster:8 member:8 sum:4
 //	opening  previous:8 previousLength:8 record
 //	record   flags:1 [index:8 term:8] [term:8 vote:8 commit:8] [firstIndex:8 entry...]
 //	entry    term:8 type:1 length:4 data
+//
+// Size is what the file is known to have had durably, which no crash takes back. In format 1 it is zero.
 const (
 	magic         = "STDYHLOG"
 	formatVersion = version.Log
@@ -57,11 +60,13 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 type header struct {
 	number, salt uint64
 	owner        Owner
+	size         int64
 }
 
 func (h header) encode() []byte {
 	b := le.AppendUint32([]byte(magic), formatVersion)
-	b = appendNumbers(b, h.number, h.salt, h.owner.ClusterID, h.owner.MemberID)
+	b = le.AppendUint32(le.AppendUint32(b, uint32(h.number)), uint32(min(h.size, math.MaxUint32)))
+	b = appendNumbers(b, h.salt, h.owner.ClusterID, h.owner.MemberID)
 	return le.AppendUint32(b, checksum(b))
 }
 
@@ -71,10 +76,13 @@ func decodeHeader(b []byte) (header, error) {
 	if len(b) < headerBytes || string(b[:8]) != magic || !sealed(b[:headerBytes]) {
 		return header{}, errMalformed
 	}
-	if found := le.Uint32(b[8:]); found != formatVersion {
+	if found := le.Uint32(b[8:]); found < version.OldestLog || found > formatVersion {
 		return header{}, &version.FormatError{What: "it", Found: int(found), Readable: formatVersion}
 	}
-	return header{le.Uint64(b[12:]), le.Uint64(b[20:]), Owner{le.Uint64(b[28:]), le.Uint64(b[36:])}}, nil
+	return header{
+		number: uint64(le.Uint32(b[12:])), size: int64(le.Uint32(b[16:])),
+		salt: le.Uint64(b[20:]), owner: Owner{le.Uint64(b[28:]), le.Uint64(b[36:])},
+	}, nil
 }
 
 // An opening lets a segment be read without those before it, and names the

@@ -72,9 +72,10 @@ type segment struct {
 // A tip is a segment that is open for writing, or ready to be.
 type tip struct {
 	segment
-	file disk.File
-	salt uint64
-	end  int64 // where the next frame goes
+	file     disk.File
+	salt     uint64
+	end      int64 // where the next frame goes
+	recorded int64 // the size in its header
 }
 
 // A Log takes Write, Sync and Close from one goroutine at a time. Release and
@@ -264,7 +265,11 @@ func (l *Log) Sync() error {
 	a.length = a.end
 	// The mark vouches for the newest frames until there are newer ones.
 	mark := appendFrame(l.buffer, nil, a.salt, a.length, a.end)
-	if _, err := a.file.WriteAt(mark, a.end); err != nil {
+	_, err := a.file.WriteAt(mark, a.end)
+	if err == nil && a.size > a.recorded {
+		err = a.writeHeader(l.owner)
+	}
+	if err != nil {
 		return l.fail(err)
 	}
 

@@ -260,7 +260,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	mem := disk.NewMem()
 	newWriter(t, mem, 4<<10, 10)
 	overwrite(t, mem, 1, 0, func(b []byte) { b[8]++; le.PutUint32(b[44:], checksum(b[:44])) }, headerBytes)
-	if _, err := Inspect(mem, testOwner, 0); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, err := Inspect(mem, testOwner, 0); err == nil || !strings.Contains(err.Error(), "has format 3") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -322,5 +322,36 @@ func TestSparesAreRoomAndYieldToOtherFiles(t *testing.T) {
 	}
 	if w.Yield(capacity / 2); mem.Free() < capacity/2 {
 		t.Errorf("only %d bytes are free after yielding", mem.Free())
+	}
+}
+
+func TestAShortenedSegmentIsDamage(t *testing.T) {
+	for name, entryBytes := range map[string]int{"as allocated": 300, "stretched": 3000} {
+		mem := disk.NewMem()
+		w := newWriter(t, mem, 4<<10, entryBytes)
+		must(t, errors.Join(w.write(), w.write(), w.write(), w.Close()))
+		for size := range w.active.end {
+			short := mem.Clone()
+			file, _ := short.Open(segmentName(w.active.number))
+			must(t, file.Truncate(size))
+			if _, last, damage := recoverLog(t, short, 4<<10, 0); damage == nil {
+				t.Fatalf("%s, cut to %d bytes: %d entries of 3, and no damage", name, size, last)
+			}
+		}
+	}
+}
+
+func TestTheFirstFormatIsRead(t *testing.T) {
+	mem := disk.NewMem()
+	newWriter(t, mem, 4<<10, 10).commit(t, 3)
+	overwrite(t, mem, 1, 0, func(b []byte) {
+		le.PutUint32(b[8:], 1)
+		le.PutUint64(b[12:], 1) // the number
+		le.PutUint32(b[44:], checksum(b[:44]))
+	}, headerBytes)
+	for range 2 {
+		if _, last, damage := recoverLog(t, mem, 4<<10, 0); last != 3 || damage != nil {
+			t.Errorf("last %d, damage %q", last, damage)
+		}
 	}
 }

@@ -231,8 +231,18 @@ func (t *tip) format(owner Owner, size int64, urgent bool) error {
 	if err != nil {
 		return err
 	}
-	if _, err := t.file.WriteAt(header{t.number, t.salt, owner}.encode(), 0); err != nil {
+	if err := t.writeHeader(owner); err != nil {
 		return err
 	}
 	return t.file.Sync()
+}
+
+// writeHeader may be called again when the file has durably grown. The header lies within one
+// sector, so a crash leaves one or the other.
+func (t *tip) writeHeader(owner Owner) error {
+	_, err := t.file.WriteAt(header{t.number, t.salt, owner, t.size}.encode(), 0)
+	if err == nil {
+		t.recorded = t.size
+	}
+	return err
 }

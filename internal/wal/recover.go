@@ -101,6 +101,7 @@ func (r *Recovery) Replay(covered uint64, visit func(Record) error) error {
 	if err := r.checkUnopened(); err != nil {
 		return err
 	}
+	r.checkSizes()
 	r.findChain(covered)
 	for i, f := range r.chain {
 		whole, err := r.replaySegment(i, func(record Record) error {
@@ -145,6 +146,16 @@ func (r *Recovery) checkUnopened() error {
 		}
 	}
 	return nil
+}
+
+// checkSizes tells a file that has been cut short from a torn write. Before the head, the next
+// opening says what a segment must hold, and the rest of it may have been given up.
+func (r *Recovery) checkSizes() {
+	for _, f := range r.files[max(r.head, 0):] {
+		if f.size < f.recorded {
+			r.report(f, "The log file %s has been cut from %d bytes to %d.", segmentName(f.number), f.recorded, f.size)
+		}
+	}
 }
 
 // findChain follows the openings back from the head to one that the checkpoint
