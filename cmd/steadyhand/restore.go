@@ -57,13 +57,16 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 	st := store.New()
 	defer st.Close()
 	origin, err := load(st, founding.ClusterID())
-	if err != nil {
-		return err
-	}
-	if f.bump > 0 || f.markCompacted {
-		if err := st.CompactAt(st.Revision() + f.bump); err != nil {
-			return fmt.Errorf("--bump-revision: %w", err)
+	if err == nil && (f.bump > 0 || f.markCompacted) {
+		if err = st.CompactAt(st.Revision() + f.bump); err != nil {
+			err = fmt.Errorf("--bump-revision: %w", err)
 		}
+	}
+	switch {
+	case err != nil && cmd.Context().Err() == nil:
+		return errors.Join(err, founding.Withdraw())
+	case err != nil: // It was cut short by a signal, and the folder stays marked.
+		return err
 	}
 	bar := newByteBar(cmd.ErrOrStderr(), "writing", st.Bytes())
 	err = founding.Write(cmd.Context(), st, bar)

@@ -8,11 +8,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -235,6 +237,21 @@ func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {
 		resp.Header.Revision != saved.Revision+1001 || string(resp.PrevKv.GetValue()) != "safe" {
 		t.Errorf("after revision %d and a bump, a put gave %v, %v", saved.Revision, resp, err)
 	}
+}
+
+// The file is a pipe, so the restore is surely still reading it when it is killed.
+func TestAReplicaRefusesTheFolderOfARestoreThatWasKilled(t *testing.T) {
+	dir := t.TempDir()
+	file, folder := filepath.Join(dir, "backup"), filepath.Join(dir, "data")
+	must(t, syscall.Mkfifo(file, 0o600))
+	restore := exec.Command(localtest.Binary(t), "snapshot", "restore", file, "--data-dir", folder)
+	must(t, restore.Start())
+	pipe, err := os.OpenFile(file, os.O_WRONLY, 0) // which waits for the reader
+	must(t, errors.Join(err, restore.Process.Kill()))
+	_ = restore.Wait()
+	must(t, pipe.Close())
+	mustRefuse(t, "did not finish", "serve", "--data-dir", folder,
+		"--listen-client-urls=http://127.0.0.1:0", "--listen-peer-urls=http://127.0.0.1:0")
 }
 
 func TestAMemberRestoredFromAnotherBackupNeverServes(t *testing.T) {

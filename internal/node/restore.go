@@ -20,6 +20,7 @@ type Founding struct {
 }
 
 // NewFounding checks the names, URLs and folder in cfg, and holds the folder until Close.
+// From now on a replica refuses the folder, until Write has succeeded or Withdraw is called.
 func NewFounding(cfg Config) (*Founding, error) {
 	cluster, err := cfg.parseCluster()
 	if err != nil {
@@ -29,7 +30,7 @@ func NewFounding(cfg Config) (*Founding, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := storage.CheckEmpty(folder); err != nil {
+	if err := storage.Reserve(folder); err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", cfg.DataDir, err), folder.Close())
 	}
 	return &Founding{cfg, cluster, folder}, nil
@@ -57,6 +58,9 @@ func (f *Founding) Write(ctx context.Context, st *store.Store, progress io.Write
 	}
 	return nil
 }
+
+// Withdraw leaves the folder empty again. It is instead of Write.
+func (f *Founding) Withdraw() error { return storage.Unreserve(f.folder) }
 
 // Close lets go of the folder.
 func (f *Founding) Close() error { return f.folder.Close() }

@@ -317,6 +317,9 @@ func restore(t *testing.T, m *Machine, earlierRestores int, values ...uint64) {
 	index, term := st.Refound()
 	m.Replace(disk.NewMem())
 	identity := storage.Identity{ClusterID: 1, MemberID: m.id, Name: m.name}
+	if err := storage.Reserve(m.Disk); err != nil {
+		t.Fatal(err)
+	}
 	err := storage.Found(m.Disk, identity, func(add func([]byte) error) (checkpoint.Meta, error) {
 		chunk, err := st.Export(nil, nil)
 		if err == nil {

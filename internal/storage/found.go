@@ -13,8 +13,19 @@ import (
 // was cut short would pass for a new one, and might help to found an empty cluster.
 const foundingName = "restore-unfinished"
 
-// CheckEmpty returns an error unless Found may use the folder.
-func CheckEmpty(fs disk.FS) error {
+// Reserve marks an empty folder, so that no replica takes it until Found has ended.
+func Reserve(fs disk.FS) error {
+	if err := checkUnused(fs); err != nil {
+		return err
+	}
+	marker, err := fs.Create(foundingName)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), fs.SyncDir())
+}
+
+func checkUnused(fs disk.FS) error {
 	names, err := fs.List()
 	if err == nil && slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 		return errors.New("it is not empty, and a restore never overwrites anything: move it aside, or use another")
@@ -22,17 +33,18 @@ func CheckEmpty(fs disk.FS) error {
 	return err
 }
 
-// Found makes an empty folder that of a replica whose history begins with a given state.
+// Unreserve undoes Reserve.
+func Unreserve(fs disk.FS) error {
+	if err := fs.Remove(foundingName); err != nil {
+		return err
+	}
+	return fs.SyncDir()
+}
+
+// Found makes a reserved folder that of a replica whose history begins with a given state.
 // Export appends the state's chunks, and describes it.
 func Found(fs disk.FS, id Identity, export func(add func(chunk []byte) error) (checkpoint.Meta, error)) error {
-	if err := CheckEmpty(fs); err != nil {
-		return err
-	}
-	marker, err := fs.Create(foundingName)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(marker.Close(), fs.SyncDir()); err != nil {
+	if err := checkUnused(unmarked{fs}); err != nil {
 		return err
 	}
 	s, _, err := Open(unmarked{fs}, id, Options{}, emptyMachine{})
@@ -42,10 +54,7 @@ func Found(fs disk.FS, id Identity, export func(add func(chunk []byte) error) (c
 	if err := errors.Join(s.begin(export), s.Close()); err != nil {
 		return err
 	}
-	if err := fs.Remove(foundingName); err != nil {
-		return err
-	}
-	return fs.SyncDir()
+	return Unreserve(fs)
 }
 
 func (s *Storage) begin(export func(add func(chunk []byte) error) (checkpoint.Meta, error)) error {
