@@ -51,6 +51,7 @@ func (l *lane) endLag(w *watcher) {
 	}
 	st.lagging.Delete(w.id)
 	w.lag = nil
+	st.reviewProgress()
 }
 
 // moveHold changes the position from which the store keeps changes for a watcher. Zero is none.

@@ -46,8 +46,9 @@ type Hub struct {
 
 	streams  list.List // of *Stream
 	periodic list.List // of *Stream with progress_notify watchers, the next due first
-	asking   list.List // of *Stream that owe an answer to a progress request
+	asking   list.List // of *Stream whose progress requests may have become answerable
 	now      time.Duration
+	opened   uint64 // streams, ever
 
 	reviewed   *auth.State
 	unreviewed int // streams, from the front, that have yet to be checked against it
@@ -72,7 +73,8 @@ func NewHub(s *store.Store, header func() (clusterID, memberID, term uint64)) *H
 
 // Open starts a stream.
 func (h *Hub) Open(sink service.WatchSink) *Stream {
-	st := &Stream{hub: h, sink: sink}
+	h.opened++
+	st := &Stream{hub: h, sink: sink, number: h.opened}
 	st.inStreams = h.streams.PushBack(st)
 	return st
 }
@@ -110,7 +112,8 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 		l.pump(max(budget/max(busy, 1), 1))
 	}
 	h.hold()
-	h.sendProgress()
+	more = h.answerProgress(budget) || more
+	h.notifyIdle()
 	return more || slices.ContainsFunc(h.lanes, (*lane).busy)
 }
 
@@ -137,12 +140,7 @@ func (h *Hub) hold() {
 	}
 }
 
-func (h *Hub) sendProgress() {
-	for e := h.asking.Front(); e != nil; {
-		st := e.Value.(*Stream)
-		e = e.Next()
-		st.answerProgress()
-	}
+func (h *Hub) notifyIdle() {
 	for range h.periodic.Len() {
 		st := h.periodic.Front().Value.(*Stream)
 		if st.progressDue > h.now {

@@ -2,7 +2,7 @@ package watch
 
 import (
 	"cmp"
-	"math/bits"
+	"hash/maphash"
 )
 
 // A span is an etcd key range: one key if end is empty, and all from key if end is "\x00".
@@ -46,7 +46,8 @@ type group struct {
 type index struct {
 	keys   map[string]*group
 	ranges *group // a treap by span, in which lastEnd prunes the search
-	drawn  uint64
+	// seed makes the priorities. They decide no result, and a client that knew them could make the tree a list.
+	seed maphash.Seed
 }
 
 func (x *index) empty() bool { return len(x.keys) == 0 && x.ranges == nil }
@@ -58,7 +59,7 @@ func (x *index) add(w *watcher) {
 		if w.end == "" {
 			x.keys[w.key] = g
 		} else {
-			g.priority = x.draw()
+			g.priority = maphash.Comparable(x.seed, g.span)
 			below, above := x.ranges.split(g.span)
 			x.ranges = join(join(below, g), above)
 		}
@@ -81,13 +82,6 @@ func (x *index) remove(w *watcher) {
 	default:
 		x.ranges = x.ranges.without(g)
 	}
-}
-
-// draw returns the next number of a fixed pseudo-random series (wyrand).
-func (x *index) draw() uint64 {
-	x.drawn += 0xa0761d6478bd642f
-	hi, lo := bits.Mul64(x.drawn, x.drawn^0xe7037ed1a0b428db)
-	return hi ^ lo
 }
 
 func (x *index) find(s span) *group {

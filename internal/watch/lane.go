@@ -2,8 +2,11 @@ package watch
 
 import (
 	"container/list"
+	"hash/maphash"
 	"slices"
 	"sort"
+
+	"github.com/tidwall/btree"
 )
 
 const (
@@ -39,6 +42,7 @@ type lane struct {
 	starved   list.List // of *Stream whose encoding waits for memory
 	unread    list.List // of *Stream that is charged for a response, the oldest first
 	encodings map[encodingKey]*encoding
+	awaiting  *btree.BTreeG[*Stream] // those whose progress requests wait for a revision
 
 	eventBytes int
 }
@@ -86,8 +90,9 @@ func (h *Hub) chooseLane() *lane {
 		return slices.MinFunc(h.lanes, func(a, b *lane) int { return a.parties - b.parties })
 	}
 	l := &lane{
-		hub: h, current: index{keys: map[string]*group{}}, encodings: map[encodingKey]*encoding{},
-		position: h.store.Head(), revision: h.store.Revision(),
+		hub: h, current: index{keys: map[string]*group{}, seed: maphash.MakeSeed()}, awaiting: newAwaiting(),
+		encodings: map[encodingKey]*encoding{},
+		position:  h.store.Head(), revision: h.store.Revision(),
 	}
 	h.lanes = append(h.lanes, l)
 	return l

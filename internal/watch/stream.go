@@ -62,8 +62,10 @@ type Stream struct {
 	unread      *batch   // the response that filled the sink
 	unreadSince time.Duration
 
-	reached int64 // no watcher has begun after, or been sent, a later revision
-	askedAt int64 // the store's revision at the latest progress request
+	reached int64  // no watcher has begun after, or been sent, a later revision
+	askedAt int64  // the store's revision at the latest progress request, or 0 once that is answered
+	awaited int64  // the revision by which it is listed in lane.awaiting, or 0
+	number  uint64 // orders those that await the same
 
 	progressDue                     time.Duration
 	inStreams, inPeriodic, inAsking *list.Element // inStreams is nil once closed
@@ -108,9 +110,6 @@ func (st *Stream) Request(r *pb.WatchRequest) {
 		st.cancel(r.GetCancelRequest().GetWatchId())
 	case r.GetProgressRequest() != nil:
 		st.askedAt = h.store.Revision()
-		if st.inAsking == nil {
-			st.inAsking = h.asking.PushBack(st)
-		}
 		st.answerProgress()
 	}
 }
@@ -139,6 +138,7 @@ func (st *Stream) proceed() {
 	if st.lane != nil {
 		st.lane.enlist(st)
 	}
+	st.reviewProgress()
 }
 
 // Close frees the stream, whose sink hears nothing more. It may be called again.
@@ -150,7 +150,8 @@ func (st *Stream) Close() {
 	h := st.hub
 	unlist(&h.streams, &st.inStreams)
 	unlist(&h.periodic, &st.inPeriodic)
-	unlist(&h.asking, &st.inAsking)
+	st.askedAt = 0
+	st.unlistProgress()
 	st.waiting = nil
 	st.releaseUnread()
 	h.leave(st)
@@ -297,23 +298,6 @@ func (st *Stream) remove(w *watcher) {
 	st.watchers.Delete(w.id)
 	st.keyBytes -= len(w.key) + len(w.end)
 	st.hub.watcherBytes.Release(st.holder, w.bytes())
-}
-
-// answerProgress answers a progress request if it now can. The client resumes every watcher
-// from the revision after the one announced, so none may be lagging, or start later than that.
-// etcd waits one revision more, which leaves a watch that has just resumed unanswered until
-// the next write.
-func (st *Stream) answerProgress() {
-	switch {
-	case st.watchers.Len() == 0: // etcd does not answer
-	case st.blocked() || st.lagging.Len() > 0:
-		return
-	case st.lane.revision < max(st.askedAt, st.latestStart-1, st.reached):
-		return
-	default:
-		st.reply(head{rev: st.lane.revision, id: wholeStream})
-	}
-	unlist(&st.hub.asking, &st.inAsking)
 }
 
 func (st *Stream) notifyIdle() {

@@ -1,0 +1,68 @@
+package watch
+
+import "github.com/tidwall/btree"
+
+// A progress request that cannot be answered costs nothing until what it waits for has happened: its
+// lane has reached a revision, or its stream has room again, or has no lagging watcher left.
+
+func newAwaiting() *btree.BTreeG[*Stream] {
+	return btree.NewBTreeGOptions(func(a, b *Stream) bool {
+		return a.awaited < b.awaited || a.awaited == b.awaited && a.number < b.number
+	}, btree.Options{NoLocks: true})
+}
+
+// answerProgress looks at about budget streams, and reports whether there are more.
+func (h *Hub) answerProgress(budget int) (more bool) {
+	for n := 0; n < budget && h.asking.Len() > 0; n++ {
+		h.asking.Front().Value.(*Stream).answerProgress()
+	}
+	more = h.asking.Len() > 0
+	for _, l := range h.lanes {
+		for n := 0; ; n++ {
+			st, ok := l.awaiting.Min()
+			if !ok || st.awaited > l.revision {
+				break
+			}
+			if n > budget/len(h.lanes) {
+				more = true
+				break
+			}
+			st.answerProgress()
+		}
+	}
+	return more
+}
+
+// answerProgress answers a progress request if it now can. The client resumes every watcher
+// from the revision after the one announced, so none may be lagging, or start later than that.
+// etcd waits one revision more, which leaves a watch that has just resumed unanswered until
+// the next write.
+func (st *Stream) answerProgress() {
+	st.unlistProgress()
+	switch needed := max(st.askedAt, st.latestStart-1, st.reached); {
+	case st.watchers.Len() == 0: // etcd does not answer
+		st.askedAt = 0
+	case st.blocked() || st.lagging.Len() > 0:
+	case st.lane.revision < needed:
+		st.awaited = needed
+		st.lane.awaiting.Set(st)
+	default:
+		st.askedAt = 0
+		st.reply(head{rev: st.lane.revision, id: wholeStream})
+	}
+}
+
+// reviewProgress has the next pump look at the stream's progress request, if it has one.
+func (st *Stream) reviewProgress() {
+	if st.askedAt != 0 && st.inAsking == nil {
+		st.inAsking = st.hub.asking.PushBack(st)
+	}
+}
+
+func (st *Stream) unlistProgress() {
+	unlist(&st.hub.asking, &st.inAsking)
+	if st.awaited != 0 {
+		st.lane.awaiting.Delete(st)
+		st.awaited = 0
+	}
+}

@@ -1,0 +1,61 @@
+package watch
+
+import (
+	"fmt"
+	"math/bits"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+func TestProgressRequestsThatMustWaitCostAPumpNothing(t *testing.T) {
+	r := newRig(t, 1<<20)
+	var early, full []*client
+	for range 100 {
+		c := r.client()
+		c.watch(on("k", 4))
+		c.take()
+		c.askProgress()
+		early = append(early, c)
+
+		c = r.client()
+		c.room = 1
+		c.watch(on("k", 0))
+		c.take()
+		c.askProgress()
+		full = append(full, c)
+	}
+	r.put("other", 1)
+	if r.settle(); r.asking.Len() != 0 {
+		t.Errorf("each pump looks at %d streams that cannot be answered", r.asking.Len())
+	}
+	for _, c := range full {
+		c.resume(10)
+	}
+	r.put("other", 1)
+	r.settle()
+	for _, c := range append(early, full...) {
+		c.expect(t, &pb.WatchResponse{WatchId: wholeStream})
+	}
+}
+
+func (g *group) depth() int {
+	if g == nil {
+		return 0
+	}
+	return 1 + max(g.left.depth(), g.right.depth())
+}
+
+// The keys are in the order of a series that the priorities once followed.
+func TestChosenKeysDoNotUnbalanceTheIndex(t *testing.T) {
+	c := newRig(t, 1<<20).client()
+	for i, drawn := 0, uint64(0); i < 2000; i++ {
+		drawn += 0xa0761d6478bd642f
+		hi, lo := bits.Mul64(drawn, drawn^0xe7037ed1a0b428db)
+		key := fmt.Appendf(nil, "%016x", hi^lo)
+		c.watch(&pb.WatchCreateRequest{Key: key, RangeEnd: append(key, 0)})
+	}
+	if depth := c.lane.current.ranges.depth(); depth > 100 {
+		t.Errorf("the tree is %d deep", depth)
+	}
+}
