@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // CheckRangeStream refuses, in etcd's words, the requests that etcd refuses.
@@ -24,4 +25,13 @@ func CheckRangeStream(r *pb.RangeRequest) error {
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 	}
 	return nil
+}
+
+// OmitCountField is a field of RangeRequest that etcd does not have. See OmitCount.
+const OmitCountField = 50_000
+
+// OmitCount marks a request for a later page of a range, whose response need not have the right
+// count. At a past revision, counting means visiting every key that is left, for each page.
+func OmitCount(r *pb.RangeRequest) {
+	r.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, OmitCountField, protowire.VarintType), 1))
 }

@@ -73,6 +73,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 			req.Revision = first.GetHeader().GetRevision()
 		}
 		req.Serializable = true // This replica has the revision now.
+		api.OmitCount(req)
 		req.Key = append(page.Kvs[n-1].Key, 0)
 		chunkKeys = max(1, min(8*n, n*chunkBytes/size))
 	}

@@ -57,7 +57,7 @@ func (r *Replica) stepApply() {
 		return
 	}
 	before, commands := r.applied(), 0
-	logBytes, written, clock := 0, r.store.Written(), r.store.Clock()
+	logBytes, written, added, clock := 0, r.store.Written(), r.store.Added(), r.store.Clock()
 	r.applier.excess = 0
 	began := r.cfg.Stopwatch()
 	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
@@ -81,7 +81,7 @@ func (r *Replica) stepApply() {
 	}
 	// Watchers see each change before its record can be freed.
 	watchesLag := r.watches.Pump(r.now, watchBudget)
-	if untidy := r.store.Tidy(tidyBudget + 2*commands); untidy || watchesLag || r.applied() < r.commit {
+	if untidy := r.store.TidyAfter(r.store.Added()-added, tidyBudget+2*commands); untidy || watchesLag || r.applied() < r.commit {
 		r.again()
 	}
 }

@@ -19,7 +19,7 @@ func (s *Store) Footprint() int64 {
 	for _, d := range s.deletions {
 		keys += d.keys // none of their memory can be freed until it is settled
 	}
-	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + int64(s.Leases())*leaseOverhead
+	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.leaves.longBounds + int64(s.Leases())*leaseOverhead
 }
 
 // HistoryLimit is how much history is kept.

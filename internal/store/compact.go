@@ -92,7 +92,36 @@ func (s *Store) trim(written int) {
 	}
 }
 
-// trimLimit is where trimming must stop: at the next unsettled deletion, since replicas differ in
+// trimBytes takes up to so much more off a history that is still over its limit. Trim counts records,
+// and by itself would fall behind when large values follow small ones. This searches, and visits few.
+func (s *Store) trimBytes(bytes int64) (trimmed bool) {
+	excess := s.spent - s.historyLimit // the running cost up to which there is too much
+	goal := min(s.compactedSpent+bytes, excess)
+	end := s.nextSeq
+	for _, d := range s.deletions {
+		// A deletion stays for its watchers until it is settled, or a whole history has been written since.
+		if d.first >= s.historySeq && s.spentBy(d.first+uint64(d.keys)-1) >= excess {
+			end = d.first
+			break
+		}
+	}
+	if goal <= s.compactedSpent || end == s.historySeq {
+		return false
+	}
+	last := s.historySeq + uint64(sort.Search(int(end-1-s.historySeq), func(i int) bool { return s.spentBy(s.historySeq+uint64(i)) >= goal }))
+	s.compacted = s.revisionOf(last)
+	s.historySeq = s.seqAfter(s.compacted)
+	s.compactedSpent = s.spentBy(s.historySeq - 1)
+	return true
+}
+
+// spentBy is spentThrough, for a record that is in the history.
+func (s *Store) spentBy(seq uint64) int64 {
+	spent, _ := s.spentThrough(seq)
+	return spent
+}
+
+// trimLimit is where trim must stop: at the next unsettled deletion, since replicas differ in
 // which of its markers they have.
 func (s *Store) trimLimit() uint64 {
 	for _, d := range s.deletions {
@@ -113,7 +142,7 @@ func obsolete(rev, until, compacted int64) bool { return until <= compacted && r
 // before calling Tidy misses none. Before all that, it writes the changes that are Unwritten.
 //
 // It spares what unfinished readings need, up to MemoryLimits.HeldBytes; past that, they
-// fail. Deletion markers outlive the history, within a quarter of its limit. It may also move
+// fail or begin again. Deletion markers outlive the history, within a quarter of its limit. It may also move
 // records, to return memory to the system: see defragment.go.
 func (s *Store) Tidy(budget int) (more bool) {
 	budget = max(budget, 1)
@@ -149,6 +178,24 @@ func (s *Store) Tidy(budget int) (more bool) {
 	return s.defragment(budget) || more
 }
 
+// TidyAfter is Tidy, with enough more budget to free as much memory as some entries have just taken,
+// even from the smallest records. The bytes are the growth of Added.
+func (s *Store) TidyAfter(bytes int64, budget int) (more bool) {
+	owed := bytes / recordBytes
+	if !s.Deleting() {
+		return s.Tidy(budget + int(owed))
+	}
+	for left := int64(budget) + owed; s.Deleting() && left > 0; {
+		slice := min(left, s.writing[0].slice)
+		s.writeMarkers(int(slice))
+		left = min(left, owed) - slice
+	}
+	return true
+}
+
+// Added grows with each write by about the memory that its records take.
+func (s *Store) Added() int64 { return s.added }
+
 // heldLimit is how much compacted history may be kept for readings and watchers.
 func (s *Store) heldLimit() int64 {
 	if s.limits.HeldBytes > 0 {
@@ -175,10 +222,11 @@ func (s *Store) tidyLimit() int64 {
 			}
 			return false
 		})
-		if held <= s.heldLimit() {
+		// Deleted values count as history, but take no more memory while they are held than they did before.
+		if min(held, s.added-oldest.long.added) <= s.heldLimit() {
 			return oldest.long.oldest
 		}
-		oldest.finish(Result{Err: rpctypes.ErrGRPCCompacted})
+		oldest.overtake()
 	}
 	return s.compacted
 }

@@ -145,11 +145,12 @@ func (w *writer) deleteInSlices(o *operation) (done bool) {
 		return false
 	}
 	count := w.countLive(o.key, o.end)
-	if count <= w.sliceKeys {
+	tooManyAtOnce := w.rules >= 1 && w.maxKeys > 0 && count > w.maxKeys
+	if count <= w.sliceKeys && !tooManyAtOnce {
 		return false
 	}
 	d := &deletion{
-		first: w.nextSeq, keys: count, slice: w.sliceKeys, due: count, released: map[int64]bool{},
+		first: w.nextSeq, keys: count, slice: min(w.sliceKeys, count), due: count, released: map[int64]bool{},
 		key: bytes.Clone(o.key), end: bytes.Clone(o.end), rev: w.writeRev,
 		next: w.nextSeq, max: w.nextSeq + uint64(count), spent: w.spent,
 	}
@@ -196,24 +197,26 @@ func (t *table) writeMarkers(budget int) {
 	}
 	d := t.writing[0]
 	budget = int(min(int64(budget), d.slice))
-	var window [prefetchWindow]ref
+	var window [prefetchWindow]keyPlace
 	for budget > 0 && d.unwritten() > 0 {
-		entries := window[:0]
-		t.byKey.ascend(d.resume, func(e ref) bool {
-			t.arena.prefetchEntry(e)
-			entries = append(entries, e)
-			return len(entries) < min(budget, len(window))
-		})
-		if len(entries) == 0 {
+		places := t.byKey.appendHidden(window[:0:min(budget, len(window))], d.resume)
+		if len(places) == 0 {
 			panic("store: a range has fewer keys than its deletion counted")
 		}
-		for _, e := range entries {
-			t.prefetchRecord(t.entry(e).head)
+		t.scanned += int64(len(places))
+		for _, p := range places {
+			t.arena.prefetchEntry(t.byKey.entryAt(p))
 		}
-		for i := 0; i < len(entries) && d.unwritten() > 0; i++ {
-			budget -= t.writeMarker(d, entries[i])
+		for _, p := range places {
+			t.prefetchRecord(t.entry(t.byKey.entryAt(p)).head)
 		}
-		d.resume = slices.Concat(t.entry(entries[len(entries)-1]).key(), []byte{0})
+		for i := 0; i < len(places) && d.unwritten() > 0; i++ {
+			visited, hiddenAgain := t.writeMarker(d, t.byKey.entryAt(places[i]))
+			if budget -= visited; !hiddenAgain {
+				t.byKey.clearHidden(places[i])
+			}
+		}
+		d.resume = slices.Concat(t.entry(t.byKey.entryAt(places[len(places)-1])).key(), []byte{0})
 	}
 	if d.unwritten() == 0 {
 		t.writing = t.writing[1:]
@@ -221,15 +224,17 @@ func (t *table) writeMarkers(budget int) {
 }
 
 // writeMarker writes the deletion's next marker, if the key existed just before it. The key may have
-// been written since, and then the marker goes between its records. It returns how many it looked at.
-func (t *table) writeMarker(d *deletion, e ref) (visited int) {
+// been written since, and then the marker goes between its records. It returns how many it looked at,
+// and whether a later deletion may have a marker to write for the key.
+func (t *table) writeMarker(d *deletion, e ref) (visited int, hiddenAgain bool) {
 	link, until := &t.entry(e).head, int64(0)
 	for visited = 1; *link != 0 && t.record(*link).rev > d.rev; visited++ {
 		newer := t.record(*link)
 		link, until = &newer.prev, newer.rev
+		hiddenAgain = hiddenAgain || t.hiddenBy(newer, latest) != nil
 	}
 	if *link == 0 || t.record(*link).deleted() {
-		return visited
+		return visited, hiddenAgain
 	}
 	old := t.record(*link)
 	if until == 0 {
@@ -245,7 +250,7 @@ func (t *table) writeMarker(d *deletion, e ref) (visited int) {
 	*link = at
 	t.bySeq.insert(at)
 	d.next++
-	return visited
+	return visited, hiddenAgain
 }
 
 func (t *table) writeAllMarkers() {

@@ -287,3 +287,37 @@ func TestALongReadOutlastsTheSettlingOfAnEarlierDeletion(t *testing.T) {
 		t.Errorf("a read of the present ended with %v", err)
 	}
 }
+
+func TestAPlainDeleteOfAnySizeRunsUnderALowLimitOnKeys(t *testing.T) {
+	for _, keys := range []int{10, 11, 100, 101} {
+		s := newStore(t)
+		fill(s, keys, 1)
+		e := entryOf(command(deleteKeys(0, keys)))
+		e.MaxWriteKeys, e.DeleteSliceKeys = 10, 100
+		if got, err := decode(t, apply(s, e), new(pb.DeleteRangeResponse)); err != nil || got.(*pb.DeleteRangeResponse).Deleted != int64(keys) {
+			t.Errorf("deleting %d keys gave %v, %v", keys, got, err)
+		}
+		if settle(s); s.Bytes() != 0 {
+			t.Errorf("%d bytes remain of %d keys", s.Bytes(), keys)
+		}
+	}
+}
+
+func TestADeletionDoesNotVisitKeysThatWereDeletedBefore(t *testing.T) {
+	const dead, slice = 20_000, 100
+	s := newStore(t)
+	apply(s, &wire.Entry{DeleteSliceKeys: slice})
+	fill(s, dead, 0)
+	must[proto.Message](t, s, deleteKeys(0, dead))
+	for i := 0; i < dead; i += dead / (2 * slice) {
+		must[proto.Message](t, s, putOf(keyName(i), 0))
+	}
+	must[proto.Message](t, s, deleteKeys(0, dead)) // while the first still lacks its markers
+	for len(s.deletions) > 0 {
+		before := s.scanned
+		if instantTick(s); s.scanned-before > 2*slice {
+			t.Fatalf("one tick visited %d keys", s.scanned-before)
+		}
+	}
+	audit(t, s)
+}

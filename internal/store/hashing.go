@@ -29,11 +29,12 @@ type undoing struct {
 }
 
 func (s *Store) newUndoing(rev int64) *longRead {
-	if rev <= 0 {
+	present := rev <= 0
+	if present {
 		rev = s.rev
 	}
 	return &longRead{
-		oldest: rev, out: appendHeader(nil, s.rev),
+		oldest: rev, present: present, out: appendHeader(nil, s.rev),
 		undoing: &undoing{sum: s.presentHash(), next: s.seqAfter(rev), end: s.nextSeq, compacted: s.compacted},
 	}
 }

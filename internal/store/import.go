@@ -76,7 +76,8 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	}
 	s.nextSeq = max(s.nextSeq, h.Next.Seq)
 	s.imported = cursor{Seq: s.nextSeq, Horizon: min(held.Horizon, h.Next.Horizon), Index: max(held.Index, h.Next.Index)}
-	s.Tidy(2*added + extraTrimPerApply)
+	// A chunk of large values must free as much as it brought, though small records be first in line.
+	s.Tidy(2*added + int(int64(h.RecordBytes)/recordBytes) + extraTrimPerApply)
 	// A list that comes while another is being worked on can be dropped, since the lists go round.
 	if s.sweeping == nil && len(chunk.list) > 0 {
 		s.sweeping = newSweep(slices.Clone(chunk.list))

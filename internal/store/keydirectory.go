@@ -13,7 +13,8 @@ const branchLeaves = 256
 // has just two levels, so counting or skipping any number of keys takes a pass over the branches
 // and over two branches' leaves: a few microseconds for ten million keys.
 type directory struct {
-	branches []indexBranch // none is empty
+	branches   []indexBranch // none is empty
+	longBounds int64         // the bytes by which bounds are longer than shortBound
 }
 
 type indexBranch struct {
@@ -23,9 +24,10 @@ type indexBranch struct {
 }
 
 type leafLink struct {
-	bound string // no key of the leaf is before it; the first leaf has ""
-	at    ref
-	live  int
+	bound  string // no key of the leaf is before it; the first leaf has ""
+	at     ref
+	live   int
+	hidden slotSet // at least the entries that a range deletion has yet to write a marker for
 }
 
 // A leafPlace locates a leaf in the directory, until one is added or removed.
@@ -108,9 +110,18 @@ func (d *directory) addLive(p leafPlace, n int) {
 	d.link(p).live += n
 }
 
+func excessOf(bound string) int64 { return int64(max(0, len(bound)-shortBound)) }
+
+func (d *directory) setBound(p leafPlace, bound string) {
+	d.longBounds += excessOf(bound) - excessOf(d.link(p).bound)
+	d.link(p).bound = bound
+	d.branches[p.branch].bound = d.branches[p.branch].leaves[0].bound
+}
+
 // insertAfter adds a leaf that takes its live keys from the one at p.
 func (d *directory) insertAfter(p leafPlace, added leafLink) {
 	d.link(p).live -= added.live
+	d.longBounds += excessOf(added.bound)
 	b := &d.branches[p.branch]
 	b.leaves = slices.Insert(b.leaves, p.leaf+1, added)
 	if len(b.leaves) < branchLeaves {
@@ -130,6 +141,7 @@ func (d *directory) insertAfter(p leafPlace, added leafLink) {
 func (d *directory) remove(p leafPlace) {
 	b := &d.branches[p.branch]
 	b.live -= b.leaves[p.leaf].live
+	d.longBounds -= excessOf(b.leaves[p.leaf].bound)
 	b.leaves = slices.Delete(b.leaves, p.leaf, p.leaf+1)
 	if p.branch > 0 {
 		left := &d.branches[p.branch-1]

@@ -12,6 +12,8 @@ const (
 	leafEntries = 126 // so that a leaf fits 2 KiB
 	// A leaf with no more entries than this is merged with a neighbour that has room.
 	sparseLeaf = 32
+	// shortBound is the length up to which a bound may outlive the keys that it was cut from.
+	shortBound = 256
 )
 
 // A keyIndex lists the entries in key order. A B-tree of bare refs would fetch a key from a
@@ -63,6 +65,8 @@ func (s slotSet) down(n int) slotSet {
 	}
 	return slotSet{s.low>>n | s.high<<(64-n), s.high >> n}
 }
+
+func (s slotSet) without(t slotSet) slotSet { return slotSet{s.low &^ t.low, s.high &^ t.high} }
 
 // before keeps the first n slots.
 func (s slotSet) before(n int) slotSet { return s.up(128 - n).down(128 - n) }
@@ -166,7 +170,7 @@ func (x *keyIndex) countLive(from, end []byte) int {
 		x.leaf(stop.leafPlace).live.before(stop.slot).count()
 }
 
-// clearLive notes that every key of a range, which has a live one, has been deleted.
+// clearLive notes that every key of a range, which has a live one, has been deleted, and lacks its marker.
 func (x *keyIndex) clearLive(from, end []byte) {
 	start, stop := x.locate(from), x.locateEnd(end)
 	for p, ok := start.leafPlace, true; ok && !stop.before(p); p, ok = x.leaves.nextLive(p) {
@@ -177,8 +181,35 @@ func (x *keyIndex) clearLive(from, end []byte) {
 		if p == stop.leafPlace {
 			kept = kept.with(x.leaf(p).live.down(stop.slot).up(stop.slot))
 		}
+		link := x.leaves.link(p)
+		link.hidden = link.hidden.with(x.leaf(p).live.without(kept))
 		x.setSlots(p, kept)
 	}
+}
+
+// appendHidden fills places with those that clearLive has noted, from a key on. It passes over the
+// keys that were deleted before, of which there may be any number.
+func (x *keyIndex) appendHidden(places []keyPlace, from []byte) []keyPlace {
+	start := x.locate(from)
+	skip := start.slot
+	for p, ok := start.leafPlace, true; ok; p, ok = x.leaves.next(p) {
+		hidden := x.leaves.link(p).hidden
+		for i := hidden.next(skip); i < leafEntries; i = hidden.next(i + 1) {
+			if places = append(places, keyPlace{p, i}); len(places) == cap(places) {
+				return places
+			}
+		}
+		skip = 0
+	}
+	return places
+}
+
+func (x *keyIndex) entryAt(p keyPlace) ref { return x.leaf(p.leafPlace).entries[p.slot] }
+
+// clearHidden notes that a key lacks no marker.
+func (x *keyIndex) clearHidden(p keyPlace) {
+	link := x.leaves.link(p.leafPlace)
+	link.hidden = link.hidden.without(slotSet{low: 1}.up(p.slot))
 }
 
 // setLive notes that a key has been deleted, or created again. It ignores an entry that has yet to be added.
@@ -200,7 +231,7 @@ func (x *keyIndex) setLive(e ref, live bool) {
 	if live {
 		x.setSlots(p.leafPlace, l.live.with(bit))
 	} else {
-		x.setSlots(p.leafPlace, slotSet{l.live.low &^ bit.low, l.live.high &^ bit.high})
+		x.setSlots(p.leafPlace, l.live.without(bit))
 	}
 }
 
@@ -259,7 +290,11 @@ func (x *keyIndex) insert(p leafPlace, e ref) (split bool) {
 		rest.low |= 1
 	}
 	x.setSlots(p, l.live.before(i).with(rest.up(i)))
+	if hidden := &x.leaves.link(p).hidden; *hidden != (slotSet{}) {
+		*hidden = hidden.before(i).with(hidden.down(i).up(i + 1))
+	}
 	l.len++
+	x.shortenBound(p)
 	if l.len < leafEntries {
 		return false
 	}
@@ -273,15 +308,36 @@ func (x *keyIndex) split(p leafPlace) {
 		x.arena.prefetchEntry(e)
 	}
 	const half = leafEntries / 2
-	last, first := x.key(l.entries[half-1]), x.key(l.entries[half])
-	middle := string(first[:commonPrefix(last, first)+1])
+	middle := x.boundBetween(l.entries[half-1], l.entries[half])
 	at := x.newLeaf()
 	right := view[leaf](x.arena, at)
 	l.len, right.len = half, copy(right.entries[:], l.entries[half:])
 	l.live, right.live = l.live.before(half), l.live.down(half)
 	x.refit(l, x.leaves.link(p).bound, middle)
 	x.refit(right, middle, x.upperBound(p))
-	x.leaves.insertAfter(p, leafLink{bound: middle, at: at, live: right.live.count()})
+	hidden := x.leaves.link(p).hidden
+	x.leaves.link(p).hidden = hidden.before(half)
+	x.leaves.insertAfter(p, leafLink{bound: middle, at: at, live: right.live.count(), hidden: hidden.down(half)})
+}
+
+// boundBetween returns the shortest bound that parts two neighbours.
+func (x *keyIndex) boundBetween(last, first ref) string {
+	return string(x.key(first)[:commonPrefix(x.key(last), x.key(first))+1])
+}
+
+// shortenBound keeps a leaf's bound no longer than its first key. Bounds are copies, so long ones
+// would otherwise stay in memory after their keys had gone.
+func (x *keyIndex) shortenBound(p leafPlace) {
+	l, length := x.leaf(p), len(x.leaves.link(p).bound)
+	if length <= shortBound || l.len == 0 || length <= len(x.key(l.entries[0])) {
+		return
+	}
+	before, _ := x.leaves.previous(p)
+	left := x.leaf(before)
+	bound := x.boundBetween(left.entries[left.len-1], l.entries[0])
+	x.leaves.setBound(p, bound)
+	x.refit(left, x.leaves.link(before).bound, bound)
+	x.refit(l, bound, x.upperBound(p))
 }
 
 func (x *keyIndex) ensureLeaf() {
@@ -304,7 +360,11 @@ func (x *keyIndex) remove(e ref) {
 	copy(l.abbrevs[i:], l.abbrevs[i+1:l.len])
 	copy(l.entries[i:], l.entries[i+1:l.len])
 	x.setSlots(p, l.live.before(i).with(l.live.down(i+1).up(i)))
+	if hidden := &x.leaves.link(p).hidden; *hidden != (slotSet{}) {
+		*hidden = hidden.before(i).with(hidden.down(i + 1).up(i))
+	}
 	l.len--
+	x.shortenBound(p)
 	if l.len > sparseLeaf || l.len%8 != 0 {
 		return
 	}
@@ -319,6 +379,7 @@ func (x *keyIndex) remove(e ref) {
 func (x *keyIndex) merge(into, from leafPlace) {
 	left, right := x.leaf(into), x.leaf(from)
 	x.setSlots(into, left.live.with(right.live.up(left.len)))
+	x.leaves.link(into).hidden = x.leaves.link(into).hidden.with(x.leaves.link(from).hidden.up(left.len))
 	left.len += copy(left.entries[left.len:], right.entries[:right.len])
 	x.refit(left, x.leaves.link(into).bound, x.upperBound(from))
 	x.arena.free(x.leaves.link(from).at)

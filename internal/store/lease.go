@@ -26,6 +26,7 @@ func (l lease) hash() uint64 { return mix(uint64(l.id), uint64(l.ttl), uint64(l.
 type leases struct {
 	byID        map[int64]lease
 	byDeadline  *btree.BTreeG[lease]
+	withKeys    *btree.BTreeG[lease] // those of them that are in table.attached
 	hash        uint64
 	grantedHash uint64 // the same without deadlines
 }
@@ -36,14 +37,27 @@ func (ls *leases) reset() {
 		ls.byID = map[int64]lease{}
 	}
 	ls.hash, ls.grantedHash = 0, 0
-	ls.byDeadline = btree.NewBTreeGOptions(func(a, b lease) bool {
-		return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id
-	}, btree.Options{NoLocks: true})
+	sooner := func(a, b lease) bool { return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id }
+	ls.byDeadline = btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true})
+	ls.withKeys = btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true})
 }
 
-func (ls *leases) add(l lease) {
+// noteKeys is told that a lease has gained its first key, or lost its last. In an import it may not exist yet.
+func (ls *leases) noteKeys(id int64, has bool) {
+	if l, ok := ls.byID[id]; ok && has {
+		ls.withKeys.Set(l)
+	} else if ok {
+		ls.withKeys.Delete(l)
+	}
+}
+
+func (t *table) addLease(l lease) {
+	ls := &t.leases
 	ls.byID[l.id] = l
 	ls.byDeadline.Load(l)
+	if t.attached[l.id].keys > 0 {
+		ls.withKeys.Load(l)
+	}
 	ls.hash += l.hash()
 	ls.grantedHash += mix(uint64(l.id), uint64(l.ttl))
 }
@@ -51,6 +65,7 @@ func (ls *leases) add(l lease) {
 func (ls *leases) remove(l lease) {
 	delete(ls.byID, l.id)
 	ls.byDeadline.Delete(l)
+	ls.withKeys.Delete(l)
 	ls.hash -= l.hash()
 	ls.grantedHash -= mix(uint64(l.id), uint64(l.ttl))
 }
@@ -61,13 +76,16 @@ func (s *Store) Leases() int { return len(s.leases.byID) }
 // Overdue reports whether expired leases, or a deletion, are waiting for the next tick.
 func (s *Store) Overdue() bool { return s.leaseExpired(s.clock) || len(s.deletions) > 0 }
 
+// Behind reports whether a lease ran out so long ago that ticks should follow each other without a pause.
+func (s *Store) Behind() bool { return s.leaseExpired(s.clock - leaseSlackMillis) }
+
 func (s *Store) leaseExpired(by int64) bool {
 	first, ok := s.leases.byDeadline.Min()
 	return ok && first.deadline <= by
 }
 
 func (s *Store) startLease(id, ttl int64) {
-	s.leases.add(lease{id: id, ttl: ttl, deadline: s.clock + ttl*1000 + leaseSlackMillis})
+	s.addLease(lease{id: id, ttl: ttl, deadline: s.clock + ttl*1000 + leaseSlackMillis})
 }
 
 func (w *writer) grant(id, ttl int64) error {
@@ -123,9 +141,18 @@ func (s *Store) endLease(l lease) {
 func (s *Store) expireLeases(by int64) {
 	lastSeq := s.nextSeq + maxExpiriesPerTick
 	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.leaseExpired(by); n++ {
-		first, _ := s.leases.byDeadline.Min()
-		s.endLease(first)
+		s.endLease(s.nextToExpire(by))
 	}
+}
+
+// nextToExpire picks one of the leases that have run out. Those with keys go first, since anyone can
+// grant millions without. While a deletion is unsettled, replicas may differ on which have keys.
+func (s *Store) nextToExpire(by int64) lease {
+	if l, ok := s.leases.withKeys.Min(); ok && l.deadline <= by && s.rules >= 1 && len(s.deletions) == 0 {
+		return l
+	}
+	first, _ := s.leases.byDeadline.Min()
+	return first
 }
 
 // timeToLive returns the response without the lease's keys, and whether there is such a lease.

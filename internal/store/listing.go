@@ -43,7 +43,7 @@ func (s *Store) newKeyListing(id int64, withKeys bool) *longRead {
 		return nestedSize(int(s.entry(entryAt(i)).size())), 1, nil
 	}
 	l.encode = func(b []byte, i int) []byte { return appendBytes(b, 5, s.entry(entryAt(i)).key()) }
-	return &longRead{oldest: s.rev, out: head, listing: l}
+	return &longRead{oldest: s.rev, present: true, out: head, listing: l}
 }
 
 // newLeaseListing begins a LeaseLeases, for which a user must be allowed to read every lease's keys.
@@ -64,7 +64,7 @@ func (s *Store) newLeaseListing(user *auth.User) *longRead {
 		id := itemAt(leases, i).id
 		return appendInt(appendNested(b, 2, intSize(id)), 1, id)
 	}
-	return &longRead{oldest: s.rev, out: appendHeader(nil, s.rev), listing: l}
+	return &longRead{oldest: s.rev, present: true, out: appendHeader(nil, s.rev), listing: l}
 }
 
 func itemAt[T any](tree *btree.BTreeG[T], i int) T {

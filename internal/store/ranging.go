@@ -32,6 +32,7 @@ type ranging struct {
 	o         *operation
 	rev       int64 // to read at
 	headerRev int64
+	uncounted bool // it may stop at its limit; never so in a transaction, whose result may be logged
 
 	stage   stage
 	from    []byte // where scanning resumes
@@ -93,6 +94,9 @@ func (r *ranging) scan(budget *int) (done bool) {
 	done = true
 	visit := func(e ref) bool {
 		enough := o.countOnly || firstKeysSuffice && int64(r.found.len) > o.limit
+		if enough && r.uncounted {
+			return false
+		}
 		if present && enough {
 			r.count += r.s.countLive(r.s.entry(e).key(), o.end)
 			*budget -= visitsPerCount

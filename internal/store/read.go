@@ -40,6 +40,8 @@ type longRead struct {
 	request  request
 	ranges   []ranging
 	oldest   int64 // revision that they read
+	present  bool  // that was the newest, and the request names none
+	added    int64 // the store's, when it began
 	prepared int   // ranges
 	begun    int   // ranges whose head is in out
 	encoded  int   // ranges
@@ -71,8 +73,9 @@ func (r *Reading) Started() bool { return r.started }
 func (r *Reading) Excess() int64 { return r.meter.excess() }
 
 // Step visits about budget keys, counting a large value as several. A reading fails with
-// api.ErrNotServing if the store is reset or imported into, and with etcd's ErrCompacted if
-// it takes so long that the versions held for it pass their limit (see Tidy).
+// api.ErrNotServing if the store is reset or imported into. If it takes so long that the versions
+// held for it pass their limit (see Tidy) it begins again, or fails with etcd's ErrCompacted if it
+// named a revision.
 func (r *Reading) Step(budget int) (res Result, done bool) {
 	if !r.done && (r.epoch != r.s.epoch || r.s.partial) {
 		r.finish(Result{Err: api.ErrNotServing})
@@ -93,7 +96,7 @@ func (r *Reading) Step(budget int) (res Result, done bool) {
 		r.advance(max(budget, 1))
 	}
 	if !r.done && !r.long.pinned {
-		r.long.pinned = true
+		r.long.pinned, r.long.added = true, r.s.added
 		r.s.readings = append(r.s.readings, r)
 	}
 	return r.result, r.done
@@ -120,10 +123,25 @@ func (r *Reading) Close() {
 }
 
 func (r *Reading) finish(result Result) {
+	r.letGo()
+	r.done, r.result, r.body = true, result, nil
+}
+
+// overtake is for a reading whose versions can be held no longer.
+func (r *Reading) overtake() {
+	if !r.long.present {
+		r.finish(Result{Err: rpctypes.ErrGRPCCompacted})
+		return
+	}
+	r.letGo()
+	r.started = false
+}
+
+func (r *Reading) letGo() {
 	if r.long != nil && r.long.pinned {
 		r.s.readings = slices.DeleteFunc(r.s.readings, func(other *Reading) bool { return other == r })
 	}
-	r.done, r.result, r.long, r.body = true, result, nil, nil
+	r.long = nil
 }
 
 func (s *Store) checkRevision(rev int64) error {
@@ -197,9 +215,10 @@ func (s *Store) get(key []byte, d detail) []byte {
 }
 
 func (s *Store) newLongRead(op api.Op, req request) *longRead {
-	l := &longRead{request: req, oldest: s.rev}
+	l := &longRead{request: req, oldest: s.rev, present: true}
 	if op == api.Op_OP_RANGE {
 		l.ranges = append(l.ranges, s.newRanging(&l.request.op))
+		l.ranges[0].uncounted = req.op.omitCount && !req.op.countOnly
 	} else {
 		l.out = appendInt(appendHeader(nil, s.rev), 2, boolInt(req.txn.succeeded))
 		ops := l.request.txn.chosen()
@@ -209,6 +228,7 @@ func (s *Store) newLongRead(op api.Op, req request) *longRead {
 	}
 	for i := range l.ranges {
 		l.oldest = min(l.oldest, l.ranges[i].rev)
+		l.present = l.present && l.ranges[i].o.rev <= 0
 	}
 	return l
 }

@@ -92,6 +92,7 @@ type rangeOptions struct {
 	order                                pb.RangeRequest_SortOrder
 	target                               pb.RangeRequest_SortTarget
 	serializable, keysOnly, countOnly    bool
+	omitCount                            bool // see api.OmitCount
 }
 
 type txn struct {
@@ -226,6 +227,8 @@ func (o *operation) parseRange(body []byte) error {
 			o.minCreate = f.value
 		case 13:
 			o.maxCreate = f.value
+		case api.OmitCountField:
+			o.omitCount = f.value != 0
 		}
 	}
 	return f.err()

@@ -49,12 +49,13 @@ func (s *Store) OrderBuffers(order func(*Order)) { s.responses.order = order }
 type Order struct {
 	Bytes   int
 	reading *Reading
+	long    *longRead // which the reading drops if it ends, or begins again
 }
 
 // Deliver must be called once, by the store's owner, with a buffer that has room for o.Bytes.
 func (o *Order) Deliver(buffer []byte) {
 	r := o.reading
-	if r.s.responses.orderedBytes -= o.Bytes; !r.done {
+	if r.s.responses.orderedBytes -= o.Bytes; r.long == o.long {
 		r.long.out, r.long.buffer = append(buffer[:0], r.long.out...), held
 	}
 }
@@ -93,7 +94,7 @@ func (r *Reading) findBuffer() bool {
 		l.out, l.buffer = append(make([]byte, 0, l.size), l.out...), held
 	default:
 		l.buffer, all.orderedBytes = ordered, all.orderedBytes+l.size
-		all.order(&Order{Bytes: l.size, reading: r})
+		all.order(&Order{Bytes: l.size, reading: r, long: l})
 	}
 	return l.buffer == held
 }

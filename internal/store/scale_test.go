@@ -139,7 +139,9 @@ func TestReadingOutlivesTrimmingWithinALimit(t *testing.T) {
 	fill(s, 100, 100)
 	body := command(everything()).Body
 	want := finish(s.Read(api.Op_OP_RANGE, body), 1000)
-	patient, stuck := s.Read(api.Op_OP_RANGE, body), s.Read(api.Op_OP_RANGE, body)
+	named := everything()
+	named.Revision = s.Revision()
+	patient, stuck := s.Read(api.Op_OP_RANGE, body), s.Read(api.Op_OP_RANGE, command(named).Body)
 	patient.Step(1)
 	stuck.Step(1)
 	fill(s, 100, 100_000)
@@ -207,5 +209,20 @@ func TestRegionsAreReportedBeforeUseAndPopulatingChangesNothing(t *testing.T) {
 	}
 	if !proto.Equal(must[proto.Message](t, s, everything()), must[proto.Message](t, plain, everything())) {
 		t.Error("the keys differ")
+	}
+}
+
+func TestAPageWithoutACountStopsAtItsLimit(t *testing.T) {
+	s := newStore(t)
+	fill(s, 5000, 1)
+	page := everything()
+	page.Limit, page.Revision = 10, s.Revision()
+	must[proto.Message](t, s, putOf([]byte("other"), 1))
+	want := must[*pb.RangeResponse](t, s, page)
+	api.OmitCount(page)
+	before := s.scanned
+	got := must[*pb.RangeResponse](t, s, page)
+	if got.Count = want.Count; !proto.Equal(got, want) || s.scanned-before > 20 {
+		t.Errorf("it visited %d keys, and gave %v", s.scanned-before, got)
 	}
 }

@@ -45,7 +45,6 @@ type Result struct {
 type Store struct {
 	table
 	counters
-	leases   leases
 	sessions sessions
 	roster   *wire.Roster
 	auth     *auth.State
@@ -59,6 +58,7 @@ type Store struct {
 	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
 	markerBytes int64
 	written     int64      // about the size of an export of every record that this store has made
+	added       int64      // about the memory that commands have taken for records, ever
 	swept       int64      // keys removed by sweeps
 	forgotten   position   // the newest marker that has been dropped
 	readings    []*Reading // those under way, which hold Tidy back
@@ -173,7 +173,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	s.ration.beginEntry(e)
 	s.sliceKeys = e.GetDeleteSliceKeys()
-	firstSeq := s.nextSeq
+	firstSeq, addedBefore := s.nextSeq, s.added
 	prefetched := 0
 	for j, b := range e.GetBatches() {
 		s.ration.batch = b.GetCostAllowance()
@@ -197,6 +197,9 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		s.tick(tick)
 	}
 	s.trim(int(s.writtenSince(firstSeq)))
+	if s.rules >= 1 && s.trimBytes(2*(s.added-addedBefore)) {
+		s.trim(0) // A deletion may have been in its way.
+	}
 	s.observeRest()
 }
 

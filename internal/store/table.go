@@ -66,6 +66,7 @@ type table struct {
 	byKey    keyIndex             // entries, for ranges; overwrites leave it alone
 	bySeq    seqIndex             // records, in the order written
 	attached map[int64]attachment // by lease
+	leases   leases
 
 	largeLeases map[int64]*leaseKeys // exactly those with more than fewLeaseKeys
 
@@ -252,7 +253,9 @@ func (t *table) attach(e ref, lease int64) {
 		t.entry(a.first).leasePrev = e
 	}
 	a.first = e
-	a.keys++
+	if a.keys++; a.keys == 1 {
+		t.leases.noteKeys(lease, true)
+	}
 	t.attached[lease] = a
 	t.indexAttached(e, lease, a)
 }
@@ -275,6 +278,7 @@ func (t *table) detach(e ref, lease int64) {
 		t.attached[lease] = a
 	} else {
 		delete(t.attached, lease)
+		t.leases.noteKeys(lease, false)
 	}
 	t.indexDetached(e, lease, a.keys)
 }

@@ -126,6 +126,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 	}
 	s.nextSeq++
 	s.written += usualRecordPrefix + s.entry(e).size() + int64(len(value))
+	s.added += recordBytes + s.entry(e).size() + int64(len(value))
 	s.spent += recordBytes + s.entry(e).size() + cost
 	r.spent = s.spent
 	s.addRecord(&r, value)
@@ -139,7 +140,8 @@ func (s *Store) checkQuota(growth int64) error {
 	return nil
 }
 
-// checkPut returns how much a put would add to the live bytes. E is its key's entry, or 0.
+// checkPut returns how much a put would add to the live bytes. E is its key's entry, or 0. When it is
+// memory that has run out, a new key's overhead counts too, or one value could be traded for many keys.
 func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
 	if o.lease != 0 {
 		if _, ok := s.leases.byID[o.lease]; !ok {
@@ -152,6 +154,8 @@ func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
 	switch old := s.live(e); {
 	case old == nil && (o.ignoreValue || o.ignoreLease):
 		return 0, rpctypes.ErrGRPCKeyNotFound
+	case old == nil && s.noSpace && s.rules >= 1:
+		return keyOverhead + int64(len(o.key)+len(o.value)), nil
 	case old == nil:
 		return int64(len(o.key) + len(o.value)), nil
 	case o.ignoreValue:
