@@ -2,6 +2,9 @@
 package api
 
 import (
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -16,6 +19,10 @@ var (
 	// ErrResultDropped answers a copy of a command that did run, but whose result was too
 	// large to keep, or is not for a caller that now names no user.
 	ErrResultDropped = status.Error(codes.Aborted, "steadyhand: the command was applied, but its result is no longer kept")
+
+	// ErrNoRoom stands in for a response that its connection had no room for. The command has run, and
+	// is to be sent again under the same identity.
+	ErrNoRoom = status.Error(codes.Unavailable, "steadyhand: the command ran, but there was no room for its response")
 
 	// ErrTooManyKeys answers a delete or a transaction whose ranges cover so many keys that it
 	// would hold up every other client. It changed nothing.
@@ -43,3 +50,9 @@ var (
 	// damaged. It has not passed the command on, and another replica should be tried.
 	ErrNotServing = status.Error(codes.Unavailable, "steadyhand: this replica is not serving")
 )
+
+// Inconclusive reports whether a final error speaks only for the copy of a write that got it. Another
+// replica may still have the result, or a higher limit on size, so the call waits for its other copies.
+func Inconclusive(err error) bool {
+	return errors.Is(err, ErrResultDropped) || errors.Is(err, ErrForgotten) || errors.Is(err, rpctypes.ErrGRPCRequestTooLarge)
+}

@@ -67,6 +67,8 @@ type call struct {
 	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
+	inconclusive error // how it ends if the copies that are out do no better; see api.Inconclusive
+
 	stopped error // why it ended without an answer
 	done    bool
 	err     error
@@ -135,8 +137,14 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 			return r.abandon(c, err)
 		}
 	}
-	if !c.done {
+	if !c.done && !errors.Is(c.inconclusive, api.ErrResultDropped) {
 		return r.abandon(c, c.stopped)
+	}
+	if !c.done {
+		c.err = c.inconclusive
+	}
+	if c.err != nil && c.mayRun && errors.Is(c.err, rpctypes.ErrGRPCRequestTooLarge) {
+		return r.abandon(c, rpctypes.ErrRequestTooLarge)
 	}
 	if c.err != nil && errors.Is(c.err, api.ErrForgotten) {
 		r.retire(c.session)

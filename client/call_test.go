@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -331,4 +332,40 @@ func TestKeepAliveOutlivesItsReplicas(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
+	stub, tooLarge := service.Answer{Err: api.ErrResultDropped}, service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge}
+	for name, test := range map[string]struct {
+		hedge, first service.Answer // in the order of their arrival
+		want         error
+		unknown      bool
+	}{
+		"a stub, then the result":    {hedge: stub},
+		"forgotten, then the result": {hedge: service.Answer{Err: api.ErrForgotten}},
+		"too large, then the result": {hedge: tooLarge},
+		"too large for both":         {tooLarge, tooLarge, rpctypes.ErrRequestTooLarge, false},
+		"too large, then refused":    {tooLarge, refusal, rpctypes.ErrRequestTooLarge, false},
+		"too large, then a timeout":  {tooLarge, timedOut, rpctypes.ErrRequestTooLarge, true},
+		"too large, then a stub":     {tooLarge, stub, api.ErrResultDropped, false},
+		"a stub, then a timeout":     {stub, timedOut, api.ErrResultDropped, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *fakeCluster) {
+				cli := c.client()
+				home := c.home(cli)
+				c.follow(answer(test.hedge))
+				home.follow(func(call *service.Call) { time.AfterFunc(3*time.Second, func() { call.Done(test.first) }) })
+				// Meanwhile the client comes to prefer two other replicas.
+				time.AfterFunc(100*time.Millisecond, func() { c.update(verdict(home)) })
+				_, err := cli.Put(within(t, 5*time.Second), "k", "v")
+				if errors.As(err, new(*UnknownOutcomeError)) != test.unknown || !errors.Is(err, test.want) || len(c.calls()) != 2 {
+					t.Errorf("err = %v, after %d copies", err, len(c.calls()))
+				}
+				if time.Sleep(time.Second); slices.Contains(c.connected(cli), home) {
+					t.Error("the slow replica was kept for good")
+				}
+			})
+		})
+	}
 }

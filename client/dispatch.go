@@ -81,6 +81,13 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		// The delay between dials limits how often this can happen, so it needs no budget.
 		c.mayRun, c.paid = true, c.route.Copies() == 0
 	}
+	if c.inconclusive != nil {
+		if c.route.Copies() == 0 {
+			c.done, c.err = true, c.inconclusive
+			signal(c.wake)
+		}
+		return time.Time{}
+	}
 	if c.class != read && c.command.Session == 0 && !r.bornIsFresh(now) || c.history.Differs(r.history) {
 		r.policy.Await()
 		return time.Time{}
@@ -227,22 +234,46 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		r.shedding = shedding{}
 	}
 	r.releaseHeld(l)
-	c := r.reportAnswer(l, a, now)
-	if c == nil {
-		return
+	if l.inFlight == 0 {
+		r.policy.Keep(l.endpoint.route, false)
 	}
-	if a.Outcome == api.Outcome_OUTCOME_DECLINED {
+	c := r.reportAnswer(l, a, now)
+	switch {
+	case c == nil:
+	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
 		if r.policy.NeedsCopy(&c.route) {
 			c.paid = true
 			r.nudge(c)
 		}
-		return
-	}
-	if a.Outcome != api.Outcome_OUTCOME_FINAL {
+	case a.Outcome != api.Outcome_OUTCOME_FINAL:
 		r.turnedDown(c, l, a, now)
 		r.nudge(c)
-		return
+	case inconclusive(a):
+		r.awaitOthers(c, a.Failure.Err())
+	default:
+		r.finish(c, l, a, frames, now)
 	}
+}
+
+func inconclusive(a *api.Answer) bool { return a.Failure != nil && api.Inconclusive(a.Failure.Err()) }
+
+// awaitOthers leaves c to the copies that are out, of which one may bring the only result that there is.
+func (r *router) awaitOthers(c *call, err error) {
+	if c.inconclusive == nil || errors.Is(err, api.ErrResultDropped) {
+		c.inconclusive = err
+	}
+	c.mayRun = c.mayRun || errors.Is(err, api.ErrForgotten)
+	for _, l := range r.links {
+		if c.route.Awaits(l.endpoint.route) {
+			r.policy.Keep(l.endpoint.route, true)
+			l.release() // It may have been gathered.
+		}
+	}
+	r.nudge(c)
+}
+
+// finish ends c with a final answer.
+func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader, now time.Time) {
 	if c.turn == inWindow {
 		// A slow replica's queue is its own, like its refusals.
 		r.window.Answered(a.Congested && l.endpoint.route.State() <= r.policy.Best(), r.clock(now))
@@ -271,10 +302,10 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 // reportAnswer tells the policy of an answer, and returns the call that was waiting for it, if any.
 func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
 	outcome := routing.Retry
-	switch a.Outcome {
-	case api.Outcome_OUTCOME_FINAL:
+	switch {
+	case a.Outcome == api.Outcome_OUTCOME_FINAL && !inconclusive(a):
 		outcome = routing.Final
-	case api.Outcome_OUTCOME_DECLINED:
+	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
 		outcome = routing.Declined
 	}
 	c := r.calls[a.Id]

@@ -84,6 +84,9 @@ func (l *link) readFrames() error {
 	var answer api.Answer
 	var data api.WatchData
 	for {
+		if size, _ := frames.NextSize(); size > api.MaxBodyBytes { // Next reports any error.
+			l.router.keep(l)
+		}
 		kind, message, err := frames.Next()
 		if err != nil {
 			return err

@@ -134,6 +134,7 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 	if err := r.awaitLogin(ctx, c.logins); err != nil {
 		return err
 	}
+	c.inconclusive = nil
 	c.done, c.err, c.paid, c.notUntil, c.began = false, nil, true, time.Time{}, time.Now()
 	c.command.Credential, c.logins = r.account.token, r.account.logins
 	return nil

@@ -146,7 +146,7 @@ func (r *Router[T]) trim(plan *Plan[T], want int, now time.Duration) {
 	for i := len(r.connected) - 1; i >= 0; i-- {
 		e := r.connected[i]
 		e.surplus = i >= want
-		if !e.surplus || e.state == Healthy && e.outstanding > 0 && e.race.id == 0 {
+		if !e.surplus || e.kept || e.state == Healthy && e.outstanding > 0 && e.race.id == 0 {
 			continue
 		}
 		if e.state >= Leaderless {

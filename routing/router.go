@@ -63,6 +63,7 @@ type Endpoint[T any] struct {
 	state           State
 	suspect         bool // its penalty stands out, so it gets only hedges
 	surplus         bool // it is to be closed once it has answered what it was sent
+	kept            bool // see Keep
 	outstanding     int  // requests on this connection without an answer
 	usedAt, heardAt time.Duration
 	pingDue         bool
@@ -151,6 +152,15 @@ func (r *Router[T]) Identify(e *Endpoint[T], member uint64) {
 	}
 }
 
+// Keep says whether e owes an answer that no other replica can give. While it does and is heard from, its
+// connection is not closed in favour of a better one.
+func (r *Router[T]) Keep(e *Endpoint[T], keep bool) {
+	if e.kept && !keep {
+		r.due = 0
+	}
+	e.kept = keep
+}
+
 // Noticed records a notice. The first on a connection completes its dial.
 func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 	if e.phase == disconnected {
@@ -187,6 +197,7 @@ func (r *Router[T]) disconnect(e *Endpoint[T]) {
 		r.statesChanged = true
 	}
 	e.generation++
+	e.kept = false
 	e.phase, e.state, e.surplus, e.outstanding, e.race = disconnected, Absent, false, 0, race[T]{}
 	r.due = 0
 }

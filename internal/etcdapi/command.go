@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -66,13 +67,14 @@ func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, e
 			return nil, err
 		}
 	}
+	named := command.Session != 0
 	var abandon <-chan struct{}
 	if repeatable(command) {
 		abandon = g.retired
 	}
 	select {
 	case a := <-g.submit(ctx, command):
-		return a.Body, clientError(a)
+		return a.Body, commandError(a, named)
 	case <-abandon:
 		return nil, errTryElsewhere
 	case <-ctx.Done():
@@ -86,6 +88,17 @@ func clientError(a service.Answer) error {
 		return errTryElsewhere
 	}
 	return a.Err
+}
+
+// errResultLost is api.ErrResultDropped under a code that no client library repeats. Some do repeat Aborted.
+var errResultLost = status.Error(codes.DataLoss, status.Convert(api.ErrResultDropped).Message())
+
+// commandError is clientError for a command that may be a write. Unless its client named it, a repetition would run again.
+func commandError(a service.Answer, named bool) error {
+	if !named && errors.Is(a.Err, api.ErrResultDropped) {
+		return errResultLost
+	}
+	return clientError(a)
 }
 
 func contextError(ctx context.Context) error {

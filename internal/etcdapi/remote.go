@@ -108,6 +108,7 @@ type remoteCommand struct {
 	generation *generation
 	stream     *transport.Stream
 	write      bool
+	named      bool        // its client gave it an identity
 	counted    atomic.Bool // the usher has been told that the write began, and not yet that it ended
 }
 
@@ -145,6 +146,7 @@ func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 	var err error
 	if c.write {
 		err = identify(ctx, &c.command)
+		c.named = c.command.Session != 0
 	}
 	if err == nil {
 		err = g.admit(ctx)
@@ -204,7 +206,7 @@ func (c *remoteCommand) done(a service.Answer) {
 		return
 	}
 	if a.Err != nil {
-		c.stream.Finish(clientError(a))
+		c.stream.Finish(commandError(a, c.named))
 		return
 	}
 	st, _ := c.generation.backend.Status()

@@ -59,6 +59,7 @@ type conn struct {
 	listed           [prompt + 1]bool // in which of the flusher's queues it is
 	queue            []outgoing
 	unsentBytes      int // in queue, or with the writer
+	sparedBytes      int // of those; see spare
 	// Only the newest notice matters, so notices replace each other instead of queueing.
 	fullNotice, briefNotice []byte
 	verdictChanges          uint64 // the server's, when it last added a hint
@@ -150,6 +151,7 @@ func (c *conn) release() {
 	c.mu.Lock()
 	streams := c.streams
 	c.addUnsent(-c.unsentBytes)
+	c.addSpared(-c.sparedBytes)
 	c.streams, c.stalled, c.queue = nil, nil, nil
 	c.mu.Unlock()
 	for _, s := range streams {
@@ -348,11 +350,14 @@ func (call *call) done(a service.Answer) {
 	defer c.mu.Unlock()
 	c.calls--
 	c.callBytes -= call.bytes
-	if !c.canHold(len(a.Body)) {
-		a = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Unknown, Index: a.Index}
+	fits := c.canHold(len(a.Body))
+	// A read can be run again, but this may be the only copy of a write's result.
+	spared := !fits && call.command.Session != 0 && c.spare(len(a.Body))
+	if !fits && !spared {
+		a = service.Answer{Err: api.ErrNoRoom, Outcome: service.Unknown, Index: a.Index}
 	}
 	c.enqueue(outgoing{
-		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err,
+		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared,
 		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested,
 	})
 }
@@ -364,6 +369,21 @@ func (c *conn) canHold(bodyBytes int) bool {
 		return true
 	}
 	return c.unsentBytes < l.backlogBytes && c.server.unsentRoom.Admits(c.holder(), int64(bodyBytes))
+}
+
+// spare takes room that only writes' results may use, and reports whether there was any. It needs c.mu.
+func (c *conn) spare(bodyBytes int) bool {
+	if c.closed || c.server.sparedBytes.Load() >= c.server.unsentRoom.Capacity() {
+		return false
+	}
+	c.addSpared(bodyBytes)
+	return true
+}
+
+// addSpared needs c.mu.
+func (c *conn) addSpared(n int) {
+	c.sparedBytes += n
+	c.server.sparedBytes.Add(int64(n))
 }
 
 // administer answers a request that has no command to run: an operator's, or a ping.

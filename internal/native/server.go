@@ -32,7 +32,8 @@ type limits struct {
 	// may have. It is then not read, and its watch streams pause.
 	congestedBytes int
 	// Calls already in flight can still add answers. One over smallAnswerBytes is replaced by
-	// a request to retry if the connection has backlogBytes unsent, or more than its share.
+	// a request to retry if the connection has backlogBytes unsent, or more than its share,
+	// unless it is a write's and can be spared.
 	smallAnswerBytes, backlogBytes int
 	// A connection that accepts no bytes for this long is closed.
 	writeStall time.Duration
@@ -73,6 +74,7 @@ type Server struct {
 	unsentRoom, frameRoom, streams *share.Limit
 
 	unsentBytes    atomic.Int64           // over all connections
+	sparedBytes    atomic.Int64           // likewise
 	latest         atomic.Pointer[[]byte] // the newest notice
 	verdictChanges atomic.Uint64          // raised after latest has the change
 

@@ -2,6 +2,7 @@ package native
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -195,4 +196,29 @@ func TestARelayCanBeKnownByItsAddress(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWritesResultIsNotDroppedBehindOtherAnswers(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server.LimitUnsent(16 << 20)
+		p, result := r.connect(), make([]byte, 5<<20)
+		p.request(2)
+		for range 20 {
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Session: 1}}))
+		}
+		r.calls[0].Done(service.Answer{Body: make([]byte, 40<<20)})
+		for _, call := range r.calls[1:] {
+			call.Done(service.Answer{Body: result})
+		}
+		if held := r.server.unsentBytes.Load(); held > (40+32+5)<<20 {
+			r.Errorf("%d bytes held", held)
+		}
+		p.answer()
+		if a := p.answer(); a.Outcome != api.Outcome_OUTCOME_UNKNOWN || !errors.Is(a.Failure.Err(), api.ErrNoRoom) {
+			r.Errorf("a read that had no room got %v, %v", a.Outcome, a.Failure)
+		}
+		if a := p.answer(); len(a.Body) != len(result) {
+			r.Errorf("a write got %v", a.Failure)
+		}
+	})
 }

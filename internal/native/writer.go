@@ -33,6 +33,7 @@ type outgoing struct {
 	retryAfter time.Duration
 	index      uint64
 	congested  bool
+	spared     bool // see conn.spare
 }
 
 func (o *outgoing) cost() int { return overheadBytes + len(o.body) + len(o.tail) }
@@ -148,9 +149,11 @@ func (c *conn) drain(rest []byte, frames []outgoing) {
 
 // sent frees a batch's share of the limits, and wakes whoever waited for it.
 func (c *conn) sent(frames []outgoing) {
-	bytes := 0
+	bytes, spared := 0, 0
 	for i := range frames {
-		bytes += frames[i].cost()
+		if bytes += frames[i].cost(); frames[i].spared {
+			spared += len(frames[i].body)
+		}
 	}
 	clear(frames)
 	c.mu.Lock()
@@ -161,7 +164,9 @@ func (c *conn) sent(frames []outgoing) {
 	if c.queue == nil && cap(frames) <= keptFrames {
 		c.queue = frames[:0]
 	}
-	c.addUnsent(-bytes)
+	if c.addUnsent(-bytes); spared > 0 {
+		c.addSpared(-spared)
+	}
 	c.readable.Signal()
 	var resumed map[*stream]struct{}
 	if len(c.stalled) > 0 && !c.congested() {

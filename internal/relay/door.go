@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -18,6 +20,13 @@ import (
 const (
 	doorBytes    = 64 << 20
 	renewalBytes = doorBytes * 3 / 8
+)
+
+// A call that has run, or may have, is sent again after againRest for as long as its client waits. Without
+// a timeout, that is taken to be againFor.
+const (
+	againRest = 20 * time.Millisecond
+	againFor  = 30 * time.Second
 )
 
 // A door holds the unanswered calls. A voter answers each that has been sent within its timeout, or
@@ -48,6 +57,9 @@ type call struct {
 	isWrite, isRead bool // known only of a command without an identity
 	slots           int  // of its lane's window, once it has been sent
 	mayRun          bool // an earlier copy got no answer
+
+	restUntil    time.Duration   // no further copy before this
+	inconclusive *service.Answer // what to say if the copies that are out do no better
 }
 
 func callBytes(c *service.Call) int64 { return int64(len(c.Command.Body) + overheadBytes) }
@@ -147,6 +159,16 @@ func (r *Relay) forward(c *call) {
 	if c.route.Prune() {
 		c.mayRun = true
 	}
+	if c.inconclusive != nil {
+		if c.lookAt = routing.Never; c.route.Copies() == 0 {
+			r.answer(c, *c.inconclusive)
+		}
+		return
+	}
+	if r.clock() < c.restUntil && r.policy.Primary() != nil {
+		c.lookAt, r.lookAt = c.restUntil, min(r.lookAt, c.restUntil)
+		return
+	}
 	var to *route
 	var left time.Duration
 	if c.Timeout > 0 {
@@ -187,12 +209,13 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 
 func (r *Relay) answered(l *link, a *api.Answer) {
 	l.applied = max(l.applied, a.Index)
+	answer := answerOf(a)
 	outcome := routing.Retry
-	switch a.Outcome {
-	case api.Outcome_OUTCOME_FINAL:
-		outcome = routing.Final
-	case api.Outcome_OUTCOME_DECLINED:
+	switch {
+	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
 		outcome = routing.Declined
+	case answer.Outcome == service.Final && !api.Inconclusive(answer.Err):
+		outcome = routing.Final
 	}
 	c := r.calls[a.Id]
 	if c == nil || !c.route.Awaits(l.voter.route) {
@@ -200,12 +223,27 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		return
 	}
 	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
-	if outcome == routing.Declined {
+	switch {
+	case outcome == routing.Declined:
 		if r.policy.NeedsCopy(&c.route) {
 			r.forward(c)
 		}
-		return
+	case outcome == routing.Final:
+		c.mayRun = c.mayRun || c.route.Copies() > 0 && !c.isRead
+		r.learn(c.Call, answer)
+		r.answer(c, answer)
+	case answer.Outcome == service.Final:
+		if c.inconclusive == nil || errors.Is(answer.Err, api.ErrResultDropped) {
+			c.inconclusive = new(answer)
+		}
+		c.mayRun = c.mayRun || errors.Is(answer.Err, api.ErrForgotten)
+		r.forward(c)
+	default:
+		r.turnedDown(c, l, answer)
 	}
+}
+
+func answerOf(a *api.Answer) service.Answer {
 	answer := service.Answer{
 		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested,
 		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond,
@@ -217,30 +255,44 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	default:
 		answer.Outcome = service.Unknown
 	}
-	if answer.Outcome != service.Final && errors.Is(answer.Err, api.ErrNotServing) && l.notice != nil {
-		// The voter is stopping, and its notice has yet to say so.
-		l.notice.Serving, c.mayRun = false, c.mayRun || answer.Outcome == service.Unknown
+	return answer
+}
+
+// turnedDown handles an answer that is not final. The client of a write that may have run could retry
+// it only under a new identity, so the relay does that for it.
+func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
+	c.mayRun = c.mayRun || a.Outcome == service.Unknown && !c.isRead
+	again := errors.Is(a.Err, api.ErrNoRoom) || saysNotApplied(a) && c.mayRun && !c.isRead
+	switch {
+	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
+		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
 		r.reportNotice(l)
 		r.reroute()
-		if c.Call != nil {
-			r.forward(c)
-		}
-		return
+	case c.inconclusive != nil:
+	case c.route.Copies() > 0:
+		return // The other copy may do better.
+	case again && r.now.Sub(c.takenAt) < cmp.Or(c.Timeout, againFor):
+		c.restUntil = r.clock() + max(a.RetryAfter, againRest)
+	default:
+		r.answer(c, a)
 	}
-	if c.route.Copies() > 0 {
-		if answer.Outcome != service.Final {
-			c.mayRun = c.mayRun || answer.Outcome == service.Unknown
-			return // The other copy may do better.
-		}
-		c.mayRun = c.mayRun || !c.isRead
+	if c.Call != nil {
+		r.forward(c)
 	}
-	r.learn(c.Call, answer)
-	r.answer(c, answer)
+}
+
+// saysNotApplied reports whether clients take an answer to mean that nothing happened. etcd's see only its error.
+func saysNotApplied(a service.Answer) bool {
+	return a.Outcome == service.Refused || a.Err != nil && slices.ContainsFunc(refusals, func(err error) bool { return errors.Is(a.Err, err) })
+}
+
+var refusals = []error{
+	rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
+	rpctypes.ErrGRPCRequestTooLarge, rpctypes.ErrGRPCRequestTooManyRequests,
 }
 
 func (r *Relay) answer(c *call, a service.Answer) {
-	if c.mayRun && (a.Outcome == service.Refused || errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(a.Err, rpctypes.ErrGRPCUserEmpty)) {
-		// etcd's clients take the error of a refusal to mean that nothing happened.
+	if c.mayRun && saysNotApplied(a) {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	request := c.Call

@@ -1,0 +1,121 @@
+package relay
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// A passage is one write on its way through a relay with two voters. The test is the loop, and the clock.
+type passage struct {
+	*Relay
+	t       *testing.T
+	call    *call
+	answers []service.Answer
+}
+
+func passWrite(t *testing.T) *passage {
+	r, err := New(Config{Endpoints: []string{"a:1", "b:1"}, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.policy.Plan(0)
+	for _, v := range r.voters {
+		attach(r, v, &api.Notice{Serving: true, Leader: 1})
+	}
+	r.reroute()
+	p := &passage{Relay: r, t: t}
+	body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k")})
+	r.Submit(&service.Call{
+		Command: &api.Command{Op: api.Op_OP_PUT, Body: body}, Timeout: time.Second,
+		Done: func(a service.Answer) { p.answers = append(p.answers, a) },
+	})
+	r.handle(nil)
+	r.dispatch()
+	p.call = r.calls[r.lastID]
+	return p
+}
+
+func (p *passage) wait(d time.Duration) {
+	p.now = p.now.Add(d)
+	p.routeCalls(p.clock())
+}
+
+// holder returns a link that has a copy.
+func (p *passage) holder() *link {
+	p.t.Helper()
+	i := slices.IndexFunc(p.voters, func(v *voter) bool { return p.call.route.Awaits(v.route) })
+	if i < 0 || len(p.answers) > 0 {
+		p.t.Fatalf("no copy is awaited, and the client was told %v", p.answers)
+	}
+	return p.voters[i].link
+}
+
+func (p *passage) reply(outcome api.Outcome, err error) {
+	p.t.Helper()
+	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: outcome, Failure: api.NewFailure(err)})
+}
+
+func (p *passage) expect(outcome service.Outcome, err error) {
+	p.t.Helper()
+	if len(p.answers) != 1 || p.answers[0].Outcome != outcome || !errors.Is(p.answers[0].Err, err) {
+		p.t.Errorf("the client was told %v, want %v", p.answers, err)
+	}
+}
+
+func TestAWriteThatRanIsAskedForAgain(t *testing.T) {
+	for _, noRoom := range []error{api.ErrNoRoom, rpctypes.ErrGRPCRequestTooManyRequests} { // as it is worded, and was
+		p := passWrite(t)
+		p.reply(api.Outcome_OUTCOME_UNKNOWN, noRoom)
+		p.wait(100 * time.Millisecond)
+		p.reply(api.Outcome_OUTCOME_REFUSED, rpctypes.ErrGRPCRequestTooManyRequests)
+		p.wait(100 * time.Millisecond)
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		if p.expect(service.Final, nil); p.lentSequence != 1 {
+			t.Errorf("it had %d identities", p.lentSequence)
+		}
+
+		p = passWrite(t)
+		p.now = p.now.Add(time.Second)
+		p.reply(api.Outcome_OUTCOME_UNKNOWN, noRoom)
+		if len(p.answers) != 1 || p.answers[0].Outcome != service.Unknown || errors.Is(p.answers[0].Err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			t.Errorf("out of time, the client was told %v", p.answers)
+		}
+	}
+}
+
+func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
+	tooLarge := rpctypes.ErrGRPCRequestTooLarge
+	for name, c := range map[string]struct {
+		first, second error
+		secondOutcome api.Outcome
+		want          error
+		wantOutcome   service.Outcome
+	}{
+		"a stub, then the result":    {first: api.ErrResultDropped},
+		"forgotten, then the result": {first: api.ErrForgotten},
+		"too large, then the result": {first: tooLarge},
+		"too large for both":         {first: tooLarge, second: tooLarge, want: tooLarge},
+		"too large, then a stub":     {first: tooLarge, second: api.ErrResultDropped, want: api.ErrResultDropped},
+		"a stub, then a timeout":     {api.ErrResultDropped, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, api.ErrResultDropped, service.Final},
+		"too large, then a timeout":  {tooLarge, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeoutDueToConnectionLost, service.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := passWrite(t)
+			p.wait(100 * time.Millisecond) // so that it is hedged
+			p.reply(api.Outcome_OUTCOME_FINAL, c.first)
+			p.wait(100 * time.Millisecond)
+			p.reply(c.secondOutcome, c.second)
+			p.expect(c.wantOutcome, c.want)
+		})
+	}
+}
