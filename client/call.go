@@ -130,7 +130,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	c.command.Credential, c.logins = r.credential(now), r.account.logins
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
-		c.history = identity.history
+		c.command.LowestUnanswered, c.history = identity.lowest, identity.history
 	}
 	for r.await(c); c.err != nil && refusesToken(c.err); r.await(c) {
 		if err := r.logInAgain(ctx, c); err != nil {
@@ -162,11 +162,16 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 }
 
 // vet checks a command before anything is sent, and returns the identity that it is to reuse, if any.
-func (r *router) vet(ctx context.Context, op api.Op, class class, body []byte) (*Identity, error) {
-	var identity *Identity
+func (r *router) vet(ctx context.Context, op api.Op, class class, body []byte) (*reused, error) {
+	var identity *reused
 	if class == write {
 		if borrowed, ok := ctx.Value(identityKey{}).(Identity); ok {
-			identity = new(borrowed)
+			identity = &reused{Identity: borrowed}
+		} else if md, _ := metadata.FromOutgoingContext(ctx); len(md[api.RequestIDKey]) > 0 {
+			var err error
+			if identity, err = named(md[api.RequestIDKey], op, body); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := ctx.Err(); err != nil && identity == nil {

@@ -9,6 +9,7 @@
 //   - Writes are retried until their context ends, and applied exactly once. When the context
 //     ends first, an [UnknownOutcomeError] says so, and [WithIdentity] can settle the question.
 //     A context's error on its own means that the write did not happen and never will.
+//     A write that its program has named with [api.RequestIDKey] runs under that name.
 //   - Retries and hedges have budgets, so clients do not add to an overload, and a fleet that
 //     loses its connections all at once comes back spread over a second or two.
 //   - A client that is given most of the members, under the URLs that they advertise, finds the

@@ -18,8 +18,12 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/client/v3/namespace"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/local"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
@@ -52,6 +56,7 @@ func TestEtcdsPackagesWork(t *testing.T) {
 	c := localtest.Start(t, 3)
 	for name, test := range map[string]func(*testing.T, context.Context, *local.Cluster){
 		"mutex": testMutex, "election": testElection, "stm": testSTM, "namespace": testNamespace, "grpc": testGRPC,
+		"named writes": testNamedWrites,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, patience(t), c) })
 	}
@@ -146,6 +151,24 @@ func testNamespace(t *testing.T, ctx context.Context, c *local.Cluster) {
 	check(t, err)
 	if _, err := cli.Get(ctx, "k", clientv3.WithRev(put.Header.Revision)); err != rpctypes.ErrCompacted {
 		t.Errorf("a read before the compaction: %v", err)
+	}
+}
+
+func testNamedWrites(t *testing.T, ctx context.Context, c *local.Cluster) {
+	stock, err := clientv3.New(clientv3.Config{Endpoints: c.Endpoints(), Logger: zap.NewNop()})
+	check(t, err)
+	defer stock.Close()
+	named := metadata.AppendToOutgoingContext(ctx, api.RequestIDKey, "job:1:1")
+	for _, cli := range []*clientv3.Client{connect(t, c.Endpoints()...), connect(t, c.Endpoints()...), stock} {
+		_, err := cli.Put(named, "/named", "v")
+		check(t, err)
+		resp, err := cli.Get(named, "/named")
+		if check(t, err); resp.Kvs[0].Version != 1 {
+			t.Fatalf("it was applied %d times", resp.Kvs[0].Version)
+		}
+		if _, err := cli.Put(metadata.AppendToOutgoingContext(ctx, api.RequestIDKey, "job"), "/named", "v"); status.Code(err) != codes.InvalidArgument {
+			t.Errorf("a malformed name: %v", err)
+		}
 	}
 }
 

@@ -177,6 +177,8 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	}
 	if c.session != nil {
 		c.command.LowestUnanswered = c.session.lowest()
+	} else if c.class == write {
+		c.history = c.history.Or(r.history) // A name says nothing of it.
 	}
 	hedge, guess := c.route.Copies() > 1, c.route.Guess()
 	r.request = api.Request{

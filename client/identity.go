@@ -86,6 +86,22 @@ func WithIdentity(ctx context.Context, id Identity) context.Context {
 	return context.WithValue(ctx, identityKey{}, id)
 }
 
+// A reused identity is one that a write's caller gave it.
+type reused struct {
+	Identity
+	lowest uint64 // the lowest unanswered number in its session, if the caller said
+}
+
+// named returns the identity that a replica would give a write with these values of api.RequestIDKey.
+func named(given []string, op api.Op, body []byte) (*reused, error) {
+	c := &api.Command{Op: op, Body: body}
+	if err := c.Name(given); err != nil {
+		return nil, err
+	}
+	id := Identity{session: c.Session, sequence: c.Sequence, born: c.Born, fingerprint: fingerprint(op, body)}
+	return &reused{id, c.LowestUnanswered}, nil
+}
+
 // A session numbers a client's writes, and tells the cluster which results it may forget.
 type session struct {
 	id, latest uint64
