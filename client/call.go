@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -184,8 +183,9 @@ func (r *router) vet(ctx context.Context, op api.Op, class class, body []byte) (
 }
 
 func (r *router) noteResult(c *call) {
-	if c.err == nil { // a response about members has no revision
-		r.revision = cmp.Or(c.out.GetHeader().GetRevision(), r.revision)
+	// Results come in any order, and a large one may be decoded after the history has changed.
+	if c.err == nil && !c.origin.History().Differs(r.history) {
+		r.revision = max(r.revision, c.out.GetHeader().GetRevision())
 	}
 }
 

@@ -41,7 +41,7 @@ type router struct {
 	history  api.History // zero until a replica has been heard serving
 	born     uint64      // the newest log index heard of
 	bornAt   time.Time   // by the wall clock, which goes on while the machine sleeps
-	revision int64       // of the latest result
+	revision int64       // the highest in any result
 	session  *session
 	account  account
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // pending returns the responses that have arrived.
@@ -167,4 +168,23 @@ func TestCursor(t *testing.T) {
 			t.Errorf("%s: showed %v and resumes at %d, want %v and %d", name, shown, test.cursor.next, test.shown, test.next)
 		}
 	}
+}
+
+func TestAWatchFromNowIsLaterThanEveryResult(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		// The replica that gets the watch has yet to apply the first of these.
+		for _, revision := range []int64{2, 1} {
+			c.follow(answer(service.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: revision}})}))
+			put(t, cli, "k", "v")
+		}
+		watch := cli.Watch(t.Context(), "k")
+		c.follow(nil)
+		for range 3 {
+			put(t, cli, "k", "v")
+		}
+		if got := pending(watch); len(got) != 1 || got[0].Events[0].Kv.ModRevision != 3 {
+			t.Errorf("the watch showed %v, want only revision 3", got)
+		}
+	})
 }

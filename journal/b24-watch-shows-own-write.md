@@ -1,0 +1,14 @@
+# B24: a watch from "now" showed its caller's earlier put
+
+**Found by** an independent test of suspected bugs.
+
+**How it showed.** Goroutines shared a client, and each put a key and then watched it. About one watch in a thousand showed that put.
+
+**Cause.** The client starts such a watch after the last revision that it has seen, since its replica may lag. It kept the
+revision of the latest result, and results come in any order.
+
+**Fix.** It keeps the highest, and takes none from a history that it has left.
+
+**Cost.** None.
+
+**Test.** `TestAWatchFromNowIsLaterThanEveryResult`.
