@@ -81,14 +81,14 @@ func TestALockHasOneHolder(t *testing.T) {
 	must(t, ctx.Err())
 }
 
-// lateWithdrawals holds back conditional transactions, which a contender sends only to withdraw.
+// lateWithdrawals holds back the transactions that delete, which a contender sends only to withdraw.
 type lateWithdrawals struct {
 	grpc.ClientConnInterface
 	arrived, release chan struct{}
 }
 
 func (c lateWithdrawals) Invoke(ctx context.Context, method string, req, resp any, opts ...grpc.CallOption) error {
-	if txn, ok := req.(*pb.TxnRequest); ok && len(txn.Compare) > 0 {
+	if txn, ok := req.(*pb.TxnRequest); ok && txn.Success[0].GetRequestDeleteRange() != nil {
 		close(c.arrived)
 		<-c.release
 		ctx = context.WithoutCancel(ctx)

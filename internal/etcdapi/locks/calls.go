@@ -78,7 +78,7 @@ func (s *Service) whileLeading(ctx context.Context, leader *v3electionpb.LeaderK
 		return nil, errNoLeaderKey
 	}
 	return s.txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: leader.Key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: leader.Rev}}},
+		Compare: []*pb.Compare{createdAt(leader.Key, leader.Rev)},
 		Success: []*pb.RequestOp{op},
 	})
 }

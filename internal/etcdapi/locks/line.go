@@ -6,6 +6,7 @@
 package locks
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -64,6 +65,9 @@ type place struct {
 // A call that fails gives up its place, and must not take with it a turn that a retry has been
 // given meanwhile. So every call writes the key, even if it is there; is given the turn only while
 // its own write is the latest; and withdraws only on the same condition.
+//
+// Nor may a call that its client has given up undo what the retry has done since. Any of its writes
+// may land late, so each depends on the state of the key that the call last saw.
 func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, error) {
 	ctx = context.WithValue(ctx, stepKey{}, true)
 	if p.lease == 0 {
@@ -118,16 +122,37 @@ func (s *Service) txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse,
 
 // join writes the key, which keeps its place if it has one, and reports whether it is first.
 func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
+	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key})}})
+	if err != nil {
+		return nil, false, err
+	}
+	atFirst := found(resp, 0)
+	for ctx.Err() == nil {
+		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
+		if own.GetVersion() > 1 && (atFirst == nil || !bytes.Equal(own.Value, atFirst.Value)) {
+			write.Value, write.IgnoreValue = nil, true // It has been given a newer value than this call's.
+		}
+		if resp, first, err = s.writeIf(ctx, p, modifiedAt(p.key, own.GetModRevision()), write); err != nil || resp.Succeeded {
+			return resp.GetHeader(), first, err
+		}
+	}
+	return nil, false, status.FromContextError(ctx.Err()).Err()
+}
+
+// writeIf writes the key and reports whether it is first, or else reads it.
+func (s *Service) writeIf(ctx context.Context, p *place, condition *pb.Compare, write *pb.PutRequest) (_ *pb.TxnResponse, first bool, _ error) {
 	// A write abandoned half-way could leave a key that nobody knows to withdraw.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
 	defer cancel()
-	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
-		put(&pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}),
-		get(&pb.RangeRequest{Key: p.key, KeysOnly: true}),
-		get(oldestIn(p.name)),
-	}})
-	if err != nil {
-		return nil, false, err
+	head := oldestIn(p.name)
+	head.KeysOnly = true
+	resp, err := s.txn(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{condition},
+		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
+		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key})},
+	})
+	if err != nil || !resp.Succeeded {
+		return resp, false, err
 	}
 	if found(resp, 1) == nil {
 		return nil, false, errBadResponse
@@ -135,7 +160,7 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 	p.created, p.written = found(resp, 1).GetCreateRevision(), resp.Header.Revision
 	first = found(resp, 2).GetCreateRevision() == p.created
 	p.yields = !first || p.created == p.written
-	return resp.Header, first, nil
+	return resp, first, nil
 }
 
 // advance reports that the key is first, or else waits until that may have changed.
@@ -159,7 +184,9 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 		}
 		return nil, false, s.watch(ctx, func(*pb.ResponseHeader, *mvccpb.Event) bool { return false }, deletion(ahead.Key), deletion(p.key))
 	case own.ModRevision != p.written:
-		return s.join(ctx, p)
+		// This changes neither the value, which may have been proclaimed, nor a key that has been unlocked.
+		resp, first, err = s.writeIf(ctx, p, createdAt(p.key, p.created), &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true})
+		return resp.GetHeader(), first, err
 	}
 	return resp.Header, true, nil
 }
@@ -169,7 +196,7 @@ func (s *Service) withdraw(ctx context.Context, p *place) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
 	defer cancel()
 	_, _ = s.kv.Txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: p.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: p.written}}},
+		Compare: []*pb.Compare{modifiedAt(p.key, p.written)},
 		Success: []*pb.RequestOp{remove(p.key)},
 	})
 }
@@ -217,6 +244,14 @@ func found(resp *pb.TxnResponse, i int) *mvccpb.KeyValue {
 		return kvs[0]
 	}
 	return nil
+}
+
+func createdAt(key []byte, revision int64) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: revision}}
+}
+
+func modifiedAt(key []byte, revision int64) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
 }
 
 func get(r *pb.RangeRequest) *pb.RequestOp {

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+)
+
+// A lateWrite holds back one transaction that puts a key, as a replica does that is cut off.
+type lateWrite struct {
+	grpc.ClientConnInterface
+	before           atomic.Int32 // how many pass first
+	arrived, release chan struct{}
+}
+
+func newLateWrite(conn grpc.ClientConnInterface, before int32) *lateWrite {
+	c := &lateWrite{ClientConnInterface: conn, arrived: make(chan struct{}), release: make(chan struct{})}
+	c.before.Store(before)
+	return c
+}
+
+func (c *lateWrite) Invoke(ctx context.Context, method string, req, resp any, opts ...grpc.CallOption) error {
+	puts := func(op *pb.RequestOp) bool { return op.GetRequestPut() != nil }
+	if txn, ok := req.(*pb.TxnRequest); ok && slices.ContainsFunc(txn.Success, puts) && c.before.Add(-1) == -1 {
+		close(c.arrived)
+		<-c.release
+		ctx = context.WithoutCancel(ctx)
+	}
+	return c.ClientConnInterface.Invoke(ctx, method, req, resp, opts...)
+}
+
+// awaitWrites waits until a contender's key has been written so many times.
+func awaitWrites(t *testing.T, cli *clientv3.Client, lease, writes int64) {
+	t.Helper()
+	eventually(t, func() error {
+		resp, err := cli.Get(patient(t), "l/", clientv3.WithPrefix())
+		for i := 0; err == nil && i < len(resp.Kvs); i++ {
+			if resp.Kvs[i].Lease == lease && resp.Kvs[i].Version >= writes {
+				return nil
+			}
+		}
+		return context.DeadlineExceeded
+	})
+}
+
+func TestALateCampaignCannotUndoItsRetry(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	service := v3electionpb.NewElectionClient(conn)
+	for _, late := range []struct {
+		name           string
+		before         int32
+		known, resigns bool // that its caller has left; the retry, before the write lands
+	}{
+		{"the first write", 0, true, false},
+		{"the first write, for a caller believed to wait", 0, false, false},
+		{"the write at its turn", 1, false, false},
+		{"the write at its turn, after the end of that", 1, false, true},
+	} {
+		held, err := service.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("l"), Lease: lockRequest(t, cli).Lease})
+		must(t, err)
+		req := &v3electionpb.CampaignRequest{Name: []byte("l"), Lease: lockRequest(t, cli).Lease, Value: []byte("starting")}
+		slow, ended, won := newLateWrite(conn, late.before), make(chan struct{}), make(chan *v3electionpb.LeaderKey)
+		first, abandon := context.WithCancel(ctx)
+		go func() { _, _ = locks.New(slow).Campaign(first, req); close(ended) }()
+		if late.before == 0 {
+			<-slow.arrived
+		} else {
+			awaitWrites(t, cli, req.Lease, 1)
+		}
+		if late.known {
+			abandon()
+		}
+		go func() { resp, _ := service.Campaign(ctx, req); won <- resp.GetLeader() }()
+		awaitWrites(t, cli, req.Lease, int64(late.before)+1)
+		_, err = service.Resign(ctx, &v3electionpb.ResignRequest{Leader: held.Leader})
+		must(t, err)
+		leader := <-won
+		<-slow.arrived
+		_, err = service.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: leader, Value: []byte("ready")})
+		must(t, err)
+		want := []string{"ready"}
+		if late.resigns {
+			_, err = service.Resign(ctx, &v3electionpb.ResignRequest{Leader: leader})
+			must(t, err)
+			want = nil
+		}
+		close(slow.release)
+		<-ended
+		abandon()
+		left, err := cli.Delete(ctx, "l/", clientv3.WithPrefix(), clientv3.WithPrevKV())
+		must(t, err)
+		var values []string
+		for _, kv := range left.PrevKvs {
+			values = append(values, string(kv.Value))
+		}
+		if !slices.Equal(values, want) {
+			t.Errorf("%s left %q, want %q", late.name, values, want)
+		}
+	}
+}
+
+func TestALateLockCallDoesNotEvictItsRetry(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	service, slow := v3lockpb.NewLockClient(conn), newLateWrite(conn, 0)
+	held, err := service.Lock(ctx, lockRequest(t, cli))
+	must(t, err)
+	req, ended := lockRequest(t, cli), make(chan error, 2)
+	first, abandon := context.WithCancel(ctx)
+	go func() { _, err := locks.New(slow).Lock(first, req); ended <- err }()
+	<-slow.arrived
+	abandon()
+	retried := make(chan error)
+	go func() { _, err := service.Lock(ctx, req); retried <- err }()
+	awaitContenders(t, cli, 2)
+	close(slow.release)
+	<-ended
+	_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	must(t, err)
+	must(t, <-retried)
+}
