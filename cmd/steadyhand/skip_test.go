@@ -176,3 +176,39 @@ func TestSkipCommandRefusesWhatItCannotHonour(t *testing.T) {
 		return nil
 	})
 }
+
+// The replica ran the command, and dies of it only when it replays it.
+func TestASkipOnReplayLosesNoLaterWrite(t *testing.T) {
+	c := startPoisonable(t, 1, "panic")
+	c.Kill(0)
+	must(t, os.WriteFile(c.DataDir(0)+".immune", nil, 0o600))
+	must(t, errors.Join(c.Restart(0), c.WaitServing(patient(t))))
+	cli := connect(t, c.Endpoints()...)
+	_, err := cli.Put(patient(t), "bad", poison)
+	must(t, err)
+	lease, err := cli.Grant(patient(t), 600)
+	must(t, err)
+	put, err := cli.Put(patient(t), "lock", "old", clientv3.WithLease(lease.ID))
+	must(t, err)
+	_, err = cli.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision("lock"), "=", put.Header.Revision)).
+		Then(clientv3.OpPut("lock", "new", clientv3.WithLease(lease.ID))).Commit()
+	must(t, err)
+	c.Kill(0)
+	must(t, errors.Join(os.Remove(c.DataDir(0)+".immune"), c.Restart(0)))
+	place := findCulprit(t, c, "the previous run ended")
+
+	c.Kill(0)
+	must(t, errors.Join(os.WriteFile(c.DataDir(0)+".skip", []byte(place), 0o600), c.Restart(0)))
+	eventually(t, func() error {
+		if !strings.Contains(c.Log(0), "give every replica "+place+":revision") {
+			return errors.New("the replica has not refused the skip")
+		}
+		return nil
+	})
+	c.Kill(0)
+	must(t, errors.Join(os.WriteFile(c.DataDir(0)+".skip", []byte(place+":revision"), 0o600), c.Restart(0), c.WaitServing(patient(t))))
+	got, err := cli.Get(patient(t), "", clientv3.WithPrefix())
+	if err != nil || len(got.Kvs) != 1 || string(got.Kvs[0].Value) != "new" || got.Kvs[0].Lease != int64(lease.ID) {
+		t.Errorf("the skip left %v, %v", got, err)
+	}
+}

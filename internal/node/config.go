@@ -57,7 +57,7 @@ type Config struct {
 	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
 	WrapFolder func(disk.FS) disk.FS
 	// SkipCommands are never run. Every replica must be given the same.
-	SkipCommands []store.Place
+	SkipCommands store.Supervision
 	// BeforeCommand, if not nil, is called as each command of the log is about to run. No flag sets it.
 	BeforeCommand func(*api.Command)
 }

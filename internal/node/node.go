@@ -177,15 +177,16 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	culprit := newCulpritTracker(n.cfg, os.Stderr)
 	culprit.reportLastRun()
 	defer culprit.close()
-	st.Supervise(store.Supervision{Skip: n.cfg.SkipCommands, Observe: culprit.observe})
+	supervision := n.cfg.SkipCommands
+	supervision.Observe = culprit.observe
+	st.Supervise(supervision)
 	files, recovered, err := n.recoverState(ctx, folder, st)
 	if err != nil {
 		return err
 	}
 	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
-	if err := st.CheckSkips(); err != nil {
-		const advice = "if the others skipped it, empty this data folder; if not, start without the flag"
-		return errors.Join(fmt.Errorf("--skip-command: %w; %s", err, advice), files.Close())
+	if err := st.CheckSkips(replica.Unapplied(recovered)...); err != nil {
+		return errors.Join(fmt.Errorf("--skip-command: %w", err), files.Close())
 	}
 	n.writer = newWriter(files, n)
 	var seed [32]byte

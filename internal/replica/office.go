@@ -146,6 +146,9 @@ func (r *Replica) propose(e *wire.Entry) {
 	o := &r.office
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
 	e.DivideSessions, e.Rules = true, version.Rules
+	if !r.puller.importing() {
+		e.LeaderApplied, e.LeaderRevision = r.applied(), r.store.Revision()
+	}
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	size := e.SizeVT()

@@ -260,6 +260,14 @@ func (r *Replica) jitter(upTo time.Duration) time.Duration {
 // Machine returns the adapter through which storage.Open recovers into st.
 func Machine(st *store.Store) storage.Machine { return machine{st} }
 
+// Unapplied decodes the entries that storage.Open found and did not apply.
+func Unapplied(from storage.Recovered) (entries []*wire.Entry) {
+	for _, e := range from.Entries[from.State.Commit-from.Base.Index:] {
+		entries = append(entries, decodeEntry(e))
+	}
+	return entries
+}
+
 type machine struct{ *store.Store }
 
 func (m machine) Import(chunk []byte) error {

@@ -99,16 +99,24 @@ func (w *writer) grant(id, ttl int64) error {
 	if err := w.checkQuota(int64(w.Leases()+1) * leaseBytes); err != nil {
 		return err
 	}
-	for id == 0 || taken {
-		// Drawing on the state keeps a cluster that is rebuilt from reissuing old IDs.
+	for draw := uint64(0); id == 0 || taken; draw++ {
 		w.grants++
-		id = int64(mix(w.Hash(), w.index, w.term) >> 1)
+		id = w.drawLeaseID(draw)
 		_, taken = w.leases.byID[id]
 	}
 	ttl = max(ttl, minLeaseSeconds)
 	w.startLease(id, ttl)
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
 	return nil
+}
+
+// drawLeaseID goes by the command alone, so that the ID is the same if an earlier command is skipped.
+// Sessions are random, which keeps a cluster that is rebuilt from reissuing old IDs.
+func (s *Store) drawLeaseID(draw uint64) int64 {
+	if s.rules < 1 {
+		return int64(mix(s.Hash(), s.index, s.term) >> 1)
+	}
+	return int64(mix(s.running.GetSession(), s.running.GetSequence(), s.index, s.term, s.position, draw) >> 1)
 }
 
 func (w *writer) renew(id int64) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // This file is the way out of a command that kills every replica that applies it. The store says
@@ -44,22 +45,93 @@ type Supervision struct {
 	// Skip lists commands that get api.ErrSkipped and are not run. Unlike any other setting it changes
 	// the replicated state, so every replica that applies one of them must be told.
 	Skip []Place
+	// TakeRevision lists those of them that use up a revision, as they did when they first ran.
+	TakeRevision []Place
+	// Regardless lists those that are to be skipped even if that alters later writes.
+	Regardless []Place
 	// Observe, if not nil, is told of each command before it runs, of the entry's other work with a nil
 	// command, and of the zero Place when the entry is done. It must not keep the command.
 	Observe func(Place, *api.Command)
+
+	checked bool // CheckSkips has been called
+}
+
+// AddSkip reads a place, which ":revision" and then ":regardless" may follow.
+func (v *Supervision) AddSkip(text string) error {
+	text, regardless := strings.CutSuffix(text, ":regardless")
+	text, revision := strings.CutSuffix(text, ":revision")
+	place, err := ParsePlace(text)
+	if err != nil {
+		return err
+	}
+	if v.Skip = append(v.Skip, place); revision {
+		v.TakeRevision = append(v.TakeRevision, place)
+	}
+	if regardless {
+		v.Regardless = append(v.Regardless, place)
+	}
+	return nil
 }
 
 // Supervise must be called before the first entry is applied.
 func (s *Store) Supervise(v Supervision) { s.supervision = v }
 
-// CheckSkips returns an error if the store is past a command that it was told to skip, and did not skip it.
-func (s *Store) CheckSkips() error {
+// CheckSkips returns an error if the store is past a command that it was told to skip, and did not
+// skip it, or if a skip has altered later writes. Unapplied is the rest of the log.
+func (s *Store) CheckSkips(unapplied ...*wire.Entry) error {
+	for _, e := range unapplied {
+		s.replay.compare(e)
+	}
+	replay := s.replay
+	s.replay, s.supervision.checked = replayCheck{}, true
 	for _, p := range s.supervision.Skip {
 		if p.Index <= s.index && !slices.ContainsFunc(s.skipped, func(k skip) bool { return k.place == p }) {
-			return fmt.Errorf("this replica has already applied entry %d, and did not skip command %v", p.Index, p)
+			return fmt.Errorf("this replica has already applied entry %d, and did not skip command %v; "+
+				"if the others skipped it, empty this data folder; if not, start without the flag", p.Index, p)
 		}
 	}
-	return nil
+	return replay.altered
+}
+
+// A replayCheck finds out whether a skip has shifted the revisions of later commands. It has not if the
+// command killed every replica from the first. But if they ran it, and die only when they replay it, later
+// writes were acknowledged, and those that compare revisions would now go the other way.
+type replayCheck struct {
+	latest    Place   // the skip; zero if there has been none
+	from      uint64  // the entry of the first revision
+	revisions []int64 // after each entry since, that no leader has yet spoken of
+	followed  bool    // by other commands
+	altered   error
+}
+
+func (c *replayCheck) skipped(p Place) {
+	if c.latest == (Place{}) {
+		c.from = p.Index
+	}
+	c.latest = p
+}
+
+func (c *replayCheck) applied(e *wire.Entry, rev int64) {
+	if c.latest != (Place{}) {
+		c.compare(e)
+		c.revisions = append(c.revisions, rev)
+	}
+}
+
+// compare holds this replay to what an entry says of the first run.
+func (c *replayCheck) compare(e *wire.Entry) {
+	index, then := e.GetLeaderApplied(), e.GetLeaderRevision()
+	if index < c.from || index-c.from >= uint64(len(c.revisions)) {
+		return
+	}
+	c.from, c.revisions = index, c.revisions[index-c.from:]
+	hasCommands := func(b *wire.Batch) bool { return len(b.Commands) > 0 }
+	c.followed = c.followed || slices.ContainsFunc(e.Batches, hasCommands)
+	if now := c.revisions[0]; now != then && c.followed && c.altered == nil {
+		c.altered = fmt.Errorf("command %[1]v has run before, and to skip it alters the writes that followed: entry %d ended at revision %d, "+
+			"and now ends at %d. If the command took a revision, give every replica %[1]v:revision. If this is still refused, "+
+			"later writes depend on it: add :regardless to give them up", c.latest, index, then, now)
+	}
 }
 
 // A skip is a command that was passed over. It is replicated state, so that later copies are passed
@@ -88,8 +160,10 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 	s.position++
 	here := Place{s.index, s.term, s.position}
 	told := slices.Contains(s.supervision.Skip, here)
+	s.replay.followed = s.replay.followed || s.replay.latest != Place{} && !told
 	if told {
 		s.skipped = append(s.skipped, skip{here, c.GetSession(), c.GetSequence()})
+		s.noteSkip(here)
 	}
 	if told || s.skipped.cover(c) {
 		s.skipping = true
@@ -102,6 +176,17 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 	result := s.runCommand(c, lent)
 	s.observe(0, nil)
 	return result
+}
+
+func (s *Store) noteSkip(p Place) {
+	if slices.Contains(s.supervision.TakeRevision, p) {
+		s.rev++
+	}
+	if slices.Contains(s.supervision.Regardless, p) {
+		s.replay = replayCheck{altered: s.replay.altered}
+	} else if !s.supervision.checked {
+		s.replay.skipped(p)
+	}
 }
 
 // cover reports whether c is a copy of a command that was skipped.

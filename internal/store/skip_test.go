@@ -4,7 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 func TestExactlyOneCommandIsSkipped(t *testing.T) {
@@ -41,5 +45,72 @@ func TestExactlyOneCommandIsSkipped(t *testing.T) {
 	untold.Supervise(Supervision{Skip: []Place{place}})
 	if told.Hash() == untold.Hash() || untold.CheckSkips() == nil {
 		t.Error("a store that ran the command cannot tell")
+	}
+}
+
+// A recording is a log whose commands all ran, and were answered.
+type recording struct {
+	*Store
+	entries []*wire.Entry
+}
+
+func (r *recording) log(e *wire.Entry) Result {
+	e.LeaderApplied, e.LeaderRevision = r.index, r.rev
+	r.entries = append(r.entries, e)
+	return apply(r.Store, e)
+}
+
+func (r *recording) run(request proto.Message) Result { return r.log(entryOf(command(request))) }
+
+// replay skips a command, and leaves the last entry for after the check, as a commit index that lags does.
+func (r *recording) replay(t *testing.T, skip string) (*Store, error) {
+	var v Supervision
+	if err := v.AddSkip(skip); err != nil {
+		t.Fatal(err)
+	}
+	s, last := newStore(t), len(r.entries)-1
+	s.Supervise(v)
+	for _, e := range r.entries[:last] {
+		apply(s, e)
+	}
+	err := s.CheckSkips(r.entries[last])
+	apply(s, r.entries[last])
+	return s, err
+}
+
+func swapOf(key []byte, modRevision int64) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: modRevision}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(key, 7)}}},
+	}
+}
+
+func TestASkipKeepsLaterWritesOrIsRefused(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	first.log(&wire.Entry{})
+	if _, err := first.replay(t, "1:1:1"); err != nil {
+		t.Errorf("with no later write: %v", err)
+	}
+
+	var lease pb.LeaseGrantResponse
+	_, _ = decode(t, first.run(&pb.LeaseGrantRequest{TTL: 100}), &lease)
+	first.run(&pb.PutRequest{Key: keyName(1), Lease: lease.ID})
+	first.run(swapOf(keyName(1), first.rev))
+	if _, err := first.replay(t, "1:1:1"); err == nil {
+		t.Error("a skip that undoes a later swap was not refused")
+	}
+	s, err := first.replay(t, "1:1:1:revision")
+	got, want := must[*pb.RangeResponse](t, transferred(t, s), everything()), must[*pb.RangeResponse](t, first.Store, everything())
+	if err != nil || len(got.Kvs) != 1 || !proto.Equal(got.Kvs[0], want.Kvs[1]) || got.Kvs[0].Version != 2 {
+		t.Errorf("the skip left %v of %v: %v", got.Kvs, want.Kvs, err)
+	}
+
+	first.run(swapOf(keyName(0), 2)) // which rests on the skipped command itself
+	first.log(&wire.Entry{})
+	for skip, refused := range map[string]bool{"1:1:1:revision": true, "1:1:1:revision:regardless": false} {
+		if _, err := first.replay(t, skip); (err != nil) != refused {
+			t.Errorf("%s gave %v", skip, err)
+		}
 	}
 }

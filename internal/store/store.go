@@ -86,6 +86,7 @@ type Store struct {
 	supervision Supervision
 	position    uint64 // of the latest command, in its entry
 	skipping    bool   // that command is not to be run
+	replay      replayCheck
 
 	noSpace   bool  // as the latest entry says
 	maxKeys   int64 // likewise
@@ -200,6 +201,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if s.rules >= 1 && s.trimBytes(2*(s.added-addedBefore)) {
 		s.trim(0) // A deletion may have been in its way.
 	}
+	s.replay.applied(e, s.rev)
 	s.observeRest()
 }
 

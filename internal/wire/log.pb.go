@@ -46,9 +46,13 @@ type Entry struct {
 	// slices of so many. Zero means never.
 	DeleteSliceKeys int64 `protobuf:"varint,61,opt,name=delete_slice_keys,json=deleteSliceKeys,proto3" json:"delete_slice_keys,omitempty"`
 	// The edition of the store's rules by which the entry is applied: the leader's version.Rules.
-	Rules         uint32 `protobuf:"varint,62,opt,name=rules,proto3" json:"rules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rules uint32 `protobuf:"varint,62,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The last entry that the leader had applied, and its revision then. They change nothing in the
+	// state, and only show whether a replay that skips a command has gone as the first run did.
+	LeaderApplied  uint64 `protobuf:"varint,80,opt,name=leader_applied,json=leaderApplied,proto3" json:"leader_applied,omitempty"`
+	LeaderRevision int64  `protobuf:"varint,81,opt,name=leader_revision,json=leaderRevision,proto3" json:"leader_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -147,6 +151,20 @@ func (x *Entry) GetDeleteSliceKeys() int64 {
 func (x *Entry) GetRules() uint32 {
 	if x != nil {
 		return x.Rules
+	}
+	return 0
+}
+
+func (x *Entry) GetLeaderApplied() uint64 {
+	if x != nil {
+		return x.LeaderApplied
+	}
+	return 0
+}
+
+func (x *Entry) GetLeaderRevision() int64 {
+	if x != nil {
+		return x.LeaderRevision
 	}
 	return 0
 }
@@ -693,7 +711,7 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xf6\x02\n" +
+	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xc6\x03\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -704,7 +722,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x0fdivide_sessions\x184 \x01(\bR\x0edivideSessions\x12\x19\n" +
 	"\bmax_cost\x18/ \x01(\x03R\amaxCost\x12*\n" +
 	"\x11delete_slice_keys\x18= \x01(\x03R\x0fdeleteSliceKeys\x12\x14\n" +
-	"\x05rules\x18> \x01(\rR\x05rules\"\xa3\x01\n" +
+	"\x05rules\x18> \x01(\rR\x05rules\x12%\n" +
+	"\x0eleader_applied\x18P \x01(\x04R\rleaderApplied\x12'\n" +
+	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\"\xa3\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +

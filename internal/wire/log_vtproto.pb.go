@@ -52,6 +52,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRevision))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LeaderApplied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderApplied))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Rules != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
 		i--
@@ -673,6 +687,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Rules != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rules))
 	}
+	if m.LeaderApplied != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderApplied))
+	}
+	if m.LeaderRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1175,6 +1195,44 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rules |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderApplied", wireType)
+			}
+			m.LeaderApplied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderApplied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRevision", wireType)
+			}
+			m.LeaderRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRevision |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,22 @@
+# B16: `--skip-command` undid later writes
+
+**Found by** an independent test of the operator's procedures.
+
+**How it showed.** A put was skipped after other writes had been acknowledged, as when a command kills only on replay. A later lease was gone, so was a key under it,
+and a later compare-and-swap was undone. Nothing was logged.
+
+**Cause.** Later entries were replayed on a state that differed in two ways beyond the command's own effect. Lease IDs were drawn from the state's hash. And every later revision was one lower.
+
+**Fix.** A lease's ID now comes from its command's identity and place alone. Nothing else is drawn from the hash.
+
+Whether the command took a revision cannot be known without running it, so the operator says: `INDEX:TERM:POSITION:revision` makes it use one up. The operator need not guess.
+Each entry now names the last entry that the leader had applied, and its revision then. A replay that skips a command compares its own revisions with those, and if they differ and
+other commands followed, the replica refuses to start and says what to give it. The same check finds later writes that rested on the skipped command itself. Only `:regardless` gives them up.
+A command that killed every replica from the first leaves no such trace, and is skipped as before.
+
+**Limits.** A later write that goes another way and still takes one revision, such as a transaction with a put in both branches that compares the skipped key, is not noticed.
+Entries that the older program logged replay as they did, with IDs from the hash and no check.
+
+**Cost.** About 12 bytes an entry. With `:revision`, one revision has no event.
+
+**Test.** `store.TestASkipKeepsLaterWritesOrIsRefused`, and `TestASkipOnReplayLosesNoLaterWrite` in `cmd/steadyhand`.
