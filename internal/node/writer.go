@@ -111,7 +111,7 @@ func (w *writer) releaseLog() error {
 	if index := w.release.Swap(0); index != 0 {
 		return w.files.Log.Release(index)
 	}
-	return nil
+	return w.files.Log.Failed()
 }
 
 // writeWhenRoom makes a full disk look like a hung one, which the cluster already does without.
@@ -174,6 +174,9 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 			if began := time.Now(); err == nil && steps.due(chain.Unflushed(), chunk.Urgent, began) {
 				err = chain.Flush()
 				steps.flushed(began, time.Since(began), chunk.LoopDelay)
+			}
+			if err != nil {
+				w.records.Force(logWork{}) // in a damaged folder it may be the log that failed, with no record to show it
 			}
 			if chunk.Commit != nil {
 				w.room.Store(w.files.Log.Room()) // the next file is chosen by it

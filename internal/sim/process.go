@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -276,8 +277,8 @@ func (p *process) writeChunk() {
 	p.onDisk(p.c.around(takes), &p.filesHungUntil, func() {
 		p.files.Log.Yield(int64(len(chunk.Data)))
 		err := chunk.WriteTo(p.files.Checkpoints)
-		if p.Disk.Crashed() {
-			p.exit(disk.ErrCrashed)
+		if p.Disk.Crashed() || err != nil && p.files.Log.Failed() != nil {
+			p.exit(cmp.Or(err, disk.ErrCrashed))
 			return
 		}
 		var rest time.Duration

@@ -115,7 +115,7 @@ type Log struct {
 // means that nothing was written and the call may be repeated later. Any other
 // error is permanent. Write keeps no reference to its argument.
 func (l *Log) Write(records []Record) error {
-	if err := l.failed(); err != nil || len(records) == 0 {
+	if err := l.Failed(); err != nil || len(records) == 0 {
 		return err
 	}
 	if l.beforeWrite != nil {
@@ -256,7 +256,7 @@ func (l *Log) begin(next *tip, o opening) {
 // fails: the kernel may have dropped the data, and would call a retry a success.
 func (l *Log) Sync() error {
 	a := l.active
-	if err := l.failed(); err != nil || a == nil || a.end == a.length {
+	if err := l.Failed(); err != nil || a == nil || a.end == a.length {
 		return err
 	}
 	if err := a.file.Sync(); err != nil {
@@ -326,7 +326,8 @@ func (l *Log) Close() error {
 	return errors.Join(err, l.active.file.Close())
 }
 
-func (l *Log) failed() error {
+// Failed returns the error that has ended the log, if one has. Any goroutine may call it.
+func (l *Log) Failed() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.failure

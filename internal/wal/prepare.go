@@ -52,7 +52,7 @@ func (p *pool) bytes() (total int64) {
 func (l *Log) Prepare() error {
 	l.filing.Lock()
 	defer l.filing.Unlock()
-	if err := l.failed(); err != nil || !l.resumed {
+	if err := l.Failed(); err != nil || !l.resumed {
 		return err
 	}
 	if err := l.recycle(); err != nil {

@@ -236,7 +236,7 @@ func (r *Recovery) Resume(how Resumption) (*Log, error) {
 	l := r.log
 	l.filing.Lock()
 	defer l.filing.Unlock()
-	if err := l.failed(); err != nil || l.resumed {
+	if err := l.Failed(); err != nil || l.resumed {
 		return l, err
 	}
 	if l.active == nil {
