@@ -78,6 +78,7 @@ func (r *Replica) stepApply() {
 		r.tally.applied += commands
 		r.markProgress()
 		r.tail.trim(r.applied(), r.limits.TailBytes)
+		r.dropSkippedEntries()
 	}
 	// Watchers see each change before its record can be freed.
 	watchesLag := r.watches.Pump(r.now, watchBudget)
@@ -85,6 +86,10 @@ func (r *Replica) stepApply() {
 		r.again()
 	}
 }
+
+// dropSkippedEntries keeps a skipped command from being sent to anyone, who might not have been told
+// to skip it. Whoever lacks it copies the state instead.
+func (r *Replica) dropSkippedEntries() { r.tail.trim(r.store.LastSkipped(), 0) }
 
 func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 	decoded := decodeEntry(e)

@@ -58,6 +58,7 @@ func (r *Replica) startConsensus(from storage.Recovered) (err error) {
 	}
 	r.tail.append(from.Entries)
 	r.tail.recovered = r.tail.last().Index
+	r.dropSkippedEntries()
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
 		Storage:                   &r.tail,

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -495,5 +496,40 @@ func TestDamagedDisksAreLeftAloneWhileTheyWaitForAnOperator(t *testing.T) {
 		}
 		within(t, c, 2*time.Second, "the return", c.Whole)
 		requireValue(t, c, 1, value)
+	}
+}
+
+func TestAnEmptiedReplicaNeverReplaysASkippedCommand(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := founded(t, Config{Replicas: 3})
+		for _, m := range c.Machines {
+			m.tainted = true
+		}
+		leader, emptied := c.Leader(), followers(c)[0]
+		c.Run(10 * ms)
+		index, term := leader.store.Applied()
+		for _, m := range c.Machines {
+			m.store.Supervise(store.Supervision{Skip: []store.Place{{Index: index + 1, Term: term, Position: 1}}})
+		}
+		if err := settle(t, c, leader, putOf(0, 10)); err != api.ErrSkipped {
+			t.Fatalf("the command gave %v", err)
+		}
+		c.Run(time.Second)
+		for _, m := range c.Machines {
+			if restarts {
+				m.Kill()
+				m.Start()
+			}
+		}
+		within(t, c, 2*time.Second, "the restart", c.Whole)
+
+		emptied.Replace(disk.NewMem())
+		emptied.store.Supervise(store.Supervision{Observe: func(_ store.Place, command *api.Command) {
+			if command != nil {
+				t.Fatal("the emptied replica ran the command")
+			}
+		}})
+		emptied.Start()
+		within(t, c, 2*time.Second, "the return", c.Whole)
 	}
 }

@@ -134,6 +134,14 @@ func (c *replayCheck) compare(e *wire.Entry) {
 	}
 }
 
+// LastSkipped is the index of the latest entry in which a command was skipped, or zero.
+func (s *Store) LastSkipped() uint64 {
+	if len(s.skipped) == 0 {
+		return 0
+	}
+	return s.skipped[len(s.skipped)-1].place.Index
+}
+
 // A skip is a command that was passed over. It is replicated state, so that later copies are passed
 // over too, and so that a replica which ran the command has another Hash even if nothing came of it.
 type skip struct {
