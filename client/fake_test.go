@@ -285,7 +285,9 @@ func (r *fakeReplica) Status() (*service.Status, <-chan struct{}) {
 	return &status, r.changed
 }
 
-func (r *fakeReplica) AcceptRisk(context.Context) error { return errors.New("nothing to accept") }
+func (r *fakeReplica) AcceptRisk(context.Context, []byte) error {
+	return errors.New("nothing to accept")
+}
 
 func (*fakeReplica) Party(_ []byte, address share.Party) share.Party { return address }
 

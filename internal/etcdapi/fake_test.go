@@ -55,12 +55,12 @@ func (b *fakeBackend) Submit(c *service.Call) {
 	b.calls <- c
 }
 
-func (b *fakeBackend) AcceptRisk(context.Context) error { return nil }
+func (b *fakeBackend) AcceptRisk(context.Context, []byte) error { return nil }
 
 func (*fakeBackend) Party(_ []byte, address share.Party) share.Party { return address }
 
-func (b *fakeBackend) Snapshot(context.Context, io.Writer) error { return nil }
-func (b *fakeBackend) MoveLeader(context.Context, uint64) error  { return nil }
+func (b *fakeBackend) Snapshot(context.Context, []byte, io.Writer) error { return nil }
+func (b *fakeBackend) MoveLeader(context.Context, []byte, uint64) error  { return nil }
 
 func (b *fakeBackend) FreshStatus(context.Context) *service.Status {
 	st, _ := b.Status()

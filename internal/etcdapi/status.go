@@ -33,6 +33,9 @@ func (g *generation) servingStatus(ctx context.Context) (*service.Status, error)
 	if !st.Serving {
 		return nil, status.Errorf(codes.Unavailable, "%s: %s", status.Convert(api.ErrNotServing).Message(), st.Waiting)
 	}
+	if isReplica && st.AuthEnabled { // The call's guard may have run before the replica knew the users.
+		return st, clientError(service.Answer{Err: service.RequireUser(ctx, g.backend, credentialOf(ctx)), Outcome: service.Refused})
+	}
 	return st, nil
 }
 

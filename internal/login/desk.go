@@ -46,7 +46,7 @@ type Replica interface {
 	Pass(*service.Call)
 	Status() (*service.Status, <-chan struct{})
 	// RecentAuth does not block. CurrentAuth waits for the loop, and reflects every answer given
-	// so far; it fails if the state is known to lack the cluster's users.
+	// so far; it fails if the state may lack the cluster's users.
 	RecentAuth() *auth.State
 	CurrentAuth(context.Context) (*auth.State, error)
 }

@@ -100,9 +100,9 @@ func (n *node) Pass(call *service.Call) {
 	}
 }
 
-func (n *node) AcceptRisk(ctx context.Context) error {
+func (n *node) AcceptRisk(ctx context.Context, credential []byte) error {
 	result := make(chan error, 1)
-	if !n.inbox.Offer(event{do: func(now time.Duration) { result <- n.replica.AcceptRisk(now) }}, eventOverhead) {
+	if !n.inbox.Offer(event{do: func(now time.Duration) { result <- n.replica.AcceptRisk(credential, now) }}, eventOverhead) {
 		return api.ErrNotServing
 	}
 	select {

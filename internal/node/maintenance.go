@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,12 +37,16 @@ var (
 	errMoveTimeout    = status.Error(codes.Unavailable, "etcdserver: request timed out, leader transfer took too long")
 )
 
-func (n *node) Snapshot(ctx context.Context, w io.Writer) error {
+func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) error {
+	permit, permitted := func() error { return n.replica.RequireRoot(credential) }, make(chan error, 1)
+	if err := n.await(ctx, func(time.Duration) { permitted <- permit() }, permitted); err != nil {
+		return err
+	}
 	defer n.backups.Add(-1)
 	if n.backups.Add(1) > maxBackups {
 		return errTooManyBackups
 	}
-	return n.backUp(ctx, w, !n.isCurrent())
+	return n.backUp(ctx, w, !n.isCurrent(), permit)
 }
 
 // isCurrent reports whether this replica has applied all that was acknowledged before the call.
@@ -62,7 +67,8 @@ func (n *node) isCurrent() bool {
 	return false
 }
 
-func (n *node) backUp(ctx context.Context, w io.Writer, stale bool) error {
+// backUp calls permit on the loop with each chunk, while the state is as that chunk has it.
+func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func() error) error {
 	st, _ := n.Status()
 	if !st.Serving {
 		return api.ErrNotServing
@@ -79,7 +85,7 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool) error {
 			if chunk = c; c.Current {
 				summary = snapshot.Summarize(st)
 			}
-			done <- err
+			done <- cmp.Or(err, permit())
 		}}
 		if err := n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done); err != nil {
 			return err
@@ -105,14 +111,21 @@ func (n *node) await(ctx context.Context, do func(now time.Duration), result <-c
 	}
 }
 
-func (n *node) MoveLeader(ctx context.Context, to uint64) error {
+func (n *node) MoveLeader(ctx context.Context, credential []byte, to uint64) error {
 	if !n.moving.CompareAndSwap(false, true) {
 		return status.Error(codes.FailedPrecondition, "steadyhand: the leader is already being moved")
 	}
 	defer n.moving.Store(false)
 	result := make(chan error, 1)
+	move := func(now time.Duration) {
+		err := n.replica.RequireRoot(credential)
+		if err == nil {
+			err = n.replica.MoveLeader(to, now)
+		}
+		result <- err
+	}
 	for attempt := range moveAttempts {
-		err := n.await(ctx, func(now time.Duration) { result <- n.replica.MoveLeader(to, now) }, result)
+		err := n.await(ctx, move, result)
 		// Having lost office to the last attempt, this replica has yet to hear who won.
 		if err != nil && (attempt == 0 || !errors.Is(err, rpctypes.ErrGRPCNotLeader)) {
 			return err

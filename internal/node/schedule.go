@@ -70,7 +70,7 @@ func (n *node) backUpOnSchedule(ctx context.Context) {
 			if !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
 				return errors.New("no quorum confirms that this replica is up to date")
 			}
-			return n.backUp(ctx, w, false)
+			return n.backUp(ctx, w, false, func() error { return nil })
 		})
 		switch failed = path == ""; {
 		case failed && ctx.Err() == nil:

@@ -204,7 +204,7 @@ func (r *Relay) publish() {
 }
 
 // AcceptRisk implements service.Backend.
-func (r *Relay) AcceptRisk(context.Context) error {
+func (r *Relay) AcceptRisk(context.Context, []byte) error {
 	return status.Error(codes.FailedPrecondition, "steadyhand: this is a relay; ask the replicas themselves")
 }
 

@@ -202,14 +202,21 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 
 const riskAdvice = "; `steadyhand accept-risk` goes on with those present, and may lose writes"
 
-// AcceptRisk lets the members now present elect a leader, if that is what they wait for.
-func (r *Replica) AcceptRisk(now time.Duration) error {
+// AcceptRisk lets the members now present elect a leader, if that is what they wait for, and the
+// credential is root's by the newest users that any of them has.
+func (r *Replica) AcceptRisk(credential []byte, now time.Duration) error {
 	r.advance(now)
 	switch _, obstacle := r.unanimousVoters(); {
 	case obstacle == "" || r.role == raft.StateLeader:
 		return errors.New("the cluster is not waiting for an operator")
 	case !strings.HasSuffix(obstacle, riskAdvice):
 		return errors.New(obstacle)
+	}
+	if err := r.RequireRoot(credential); err != nil {
+		return err
+	}
+	if p := r.betterJudge(); p != nil {
+		return fmt.Errorf("this replica's users are out of date: ask %s", p.Name)
 	}
 	r.election.riskUntil, r.gossip.urgent = now+riskLasts, true
 	r.log.Warn("an operator accepted the risk of losing writes")

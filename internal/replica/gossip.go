@@ -101,7 +101,7 @@ func (r *Replica) report() *wire.Report {
 		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.standing.level, Whole: r.journal.state.Whole,
 		Importing: r.puller.importing(), Unfit: r.unfit(),
-		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil,
+		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil && r.betterJudge() == nil,
 		WantsChange:  r.replacement.wantsIn,
 		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
@@ -109,7 +109,7 @@ func (r *Replica) report() *wire.Report {
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
-		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait),
+		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait), AuthHash: r.Auth().Hash(),
 	}
 	if r.fenced(r.term) {
 		report.Fenced = r.term

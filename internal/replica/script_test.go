@@ -210,7 +210,7 @@ func (n *node) restartOn(d *disk.Mem) {
 
 // acceptRisk gives up the promise that what has been committed so far will last.
 func (n *node) acceptRisk() {
-	must(n.replica.AcceptRisk(n.now))
+	must(n.replica.AcceptRisk(nil, n.now))
 	n.c.safety.waived = true
 }
 

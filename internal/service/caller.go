@@ -64,7 +64,8 @@ func (c *Caller) Credential(presented []byte) []byte {
 }
 
 // RequireRoot returns etcd's error unless authentication is off, or the credential is that of a
-// user with the root role. It needs no quorum.
+// user with the root role. It needs no quorum. The answer may be out of date as soon as it is given, so
+// it serves to turn callers away early: whatever acts for them must check again.
 func RequireRoot(ctx context.Context, b Backend, credential []byte) error {
 	return authorize(ctx, b, credential, "root")
 }

@@ -8,16 +8,16 @@ import (
 )
 
 // A Maintainer is a Backend that has the state itself, and a part in elections. Its methods
-// block, and return gRPC status errors. They check nobody's permissions.
+// block, and return gRPC status errors. Those that take a credential require root's, each time that they act.
 type Maintainer interface {
 	// FreshStatus is like Status, but no older than any answer that this replica has given. It needs
 	// no quorum. If the replica's loop is stuck it soon gives up, and returns what Status would.
 	FreshStatus(ctx context.Context) *Status
 	// Snapshot writes a backup, at a pace that clients do not feel and no faster than w takes it.
 	// The backup has every write that was acknowledged before the call, or says that it may not.
-	Snapshot(ctx context.Context, w io.Writer) error
+	Snapshot(ctx context.Context, credential []byte, w io.Writer) error
 	// MoveLeader has this replica, which must lead, hand over to the given member.
-	MoveLeader(ctx context.Context, to uint64) error
+	MoveLeader(ctx context.Context, credential []byte, to uint64) error
 }
 
 // An Alarm is one of etcd's alarms.

@@ -52,8 +52,8 @@ type Backend interface {
 
 	// AcceptRisk is the operator's word that the members now present may elect a leader,
 	// although a missing or emptied one may have held the only copy of a write. It fails
-	// unless the cluster is waiting for just that.
-	AcceptRisk(context.Context) error
+	// unless the cluster is waiting for just that, and the credential is root's.
+	AcceptRisk(ctx context.Context, credential []byte) error
 }
 
 // A Call is one command and the way back to its client.

@@ -219,7 +219,7 @@ func (m *Machine) JumpClock(d time.Duration) {
 // taken, all checking ends.
 func (m *Machine) AcceptRisk() error {
 	p := m.process
-	err := p.replica.AcceptRisk(p.clock())
+	err := p.replica.AcceptRisk(nil, p.clock())
 	if p.wake(m.c.now); err == nil {
 		m.c.stopChecking()
 	}

@@ -913,6 +913,7 @@ type Report struct {
 	Unfit        bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                                   // it should not lead: it is stopping, diverged or short of state
 	RiskAccepted bool                   `protobuf:"varint,13,opt,name=risk_accepted,json=riskAccepted,proto3" json:"risk_accepted,omitempty"` // an operator lets those present elect a leader
 	AuthEnabled  bool                   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	AuthHash     uint64                 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"` // of its users and roles
 	// From the leader: doors should send copies of their batches. From a follower: it wants them.
 	Spreading bool `protobuf:"varint,26,opt,name=spreading,proto3" json:"spreading,omitempty"`
 	// From the leader only.
@@ -1077,6 +1078,13 @@ func (x *Report) GetAuthEnabled() bool {
 		return x.AuthEnabled
 	}
 	return false
+}
+
+func (x *Report) GetAuthHash() uint64 {
+	if x != nil {
+		return x.AuthHash
+	}
+	return 0
 }
 
 func (x *Report) GetSpreading() bool {
@@ -1715,8 +1723,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe9\n" +
-	"\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\v\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1734,7 +1741,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
 	"\x05unfit\x18\f \x01(\bR\x05unfit\x12#\n" +
 	"\rrisk_accepted\x18\r \x01(\bR\friskAccepted\x12!\n" +
-	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1c\n" +
+	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1b\n" +
+	"\tauth_hash\x18K \x01(\x06R\bauthHash\x12\x1c\n" +
 	"\tspreading\x18\x1a \x01(\bR\tspreading\x12\x1a\n" +
 	"\belectors\x18\x0e \x03(\x06R\belectors\x12$\n" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +

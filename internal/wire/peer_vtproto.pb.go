@@ -826,6 +826,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.AuthHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AuthHash))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd9
+	}
 	if m.DiskBacklogged {
 		i--
 		if m.DiskBacklogged {
@@ -1848,6 +1856,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.DiskBacklogged {
 		n += 3
+	}
+	if m.AuthHash != 0 {
+		n += 10
 	}
 	if m.RenewalWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalWait))
@@ -4691,6 +4702,16 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskBacklogged = bool(v != 0)
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuthHash", wireType)
+			}
+			m.AuthHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuthHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewalWait", wireType)

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/quarrystone/steadyhand/client"
+)
+
+// openBackup sends the headers of a user's call for a backup, and not yet its request. The replica
+// cannot send much more than has been read.
+func (s *secured) openBackup(ctx context.Context, user string, replica int) grpc.ClientStream {
+	conn, err := grpc.NewClient("passthrough:///"+s.Endpoints()[replica],
+		grpc.WithTransportCredentials(credentials.NewTLS(s.as(user))), grpc.WithStaticStreamWindowSize(64<<10))
+	must(s.t, err)
+	s.t.Cleanup(func() { conn.Close() })
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true},
+		pb.Maintenance_Snapshot_FullMethodName, grpc.WaitForReady(true))
+	must(s.t, err)
+	// A later call on the same connection gives the replica time to check this one.
+	_, _ = pb.NewMaintenanceClient(conn).Defragment(ctx, &pb.DefragmentRequest{})
+	return stream
+}
+
+func askForBackup(stream grpc.ClientStream) {
+	_ = stream.SendMsg(&pb.SnapshotRequest{}) // the stream's end says what went wrong
+	_ = stream.CloseSend()
+}
+
+func readBackup(stream grpc.ClientStream) (content []byte, end error) {
+	for {
+		var part pb.SnapshotResponse
+		if err := stream.RecvMsg(&part); err != nil {
+			return content, err
+		}
+		content = append(content, part.Blob...)
+	}
+}
+
+func TestABackupEndsWhenItsRightDoes(t *testing.T) {
+	t.Parallel()
+	s, ctx := startSecured(t, 1), patient(t)
+	for i := range 8 {
+		s.do(s.root.Put(ctx, fmt.Sprint("large", i), strings.Repeat("x", 1<<20)))
+	}
+	s.addUser("admin")
+	s.do(s.root.UserGrantRole(ctx, "admin", "root"))
+	streams := map[string]grpc.ClientStream{"waiting": s.openBackup(ctx, "admin", 0), "slow": s.openBackup(ctx, "admin", 0)}
+	askForBackup(streams["slow"])
+	must(t, streams["slow"].RecvMsg(new(pb.SnapshotResponse)))
+	s.do(s.root.AuthDisable(ctx))
+	streams["anonymous"] = s.openBackup(ctx, "guest", 0)
+	s.do(s.root.UserRevokeRole(ctx, "admin", "root"))
+	s.do(s.root.AuthEnable(ctx))
+	s.do(s.root.Put(ctx, "key", "a later secret"))
+	for _, name := range []string{"slow", "waiting", "anonymous"} {
+		if name != "slow" {
+			askForBackup(streams[name])
+		}
+		content, end := readBackup(streams[name])
+		says(t, name, end, denied)
+		if bytes.Contains(content, []byte("a later secret")) {
+			t.Errorf("the %s stream got later data", name)
+		}
+	}
+}
+
+func TestAnEmptyReplicaTakesNobodyForRoot(t *testing.T) {
+	t.Parallel()
+	s, ctx := startSecured(t, 3), patient(t)
+	s.Kill(0)
+	s.Kill(1)
+	must(t, s.Wipe(2))
+	must(t, s.Restart(2))
+	eventually(t, func() error { return failure(client.Inspect(ctx, s.Endpoints()[2], s.guest)) })
+	stream := s.openBackup(ctx, "guest", 2)
+	must(t, errors.Join(s.Restart(0), s.Restart(1)))
+	s.settle()
+	askForBackup(stream)
+	if content, end := readBackup(stream); len(content) > 0 {
+		t.Errorf("a stranger got %d bytes of a backup, and then %v", len(content), end)
+	}
+}

@@ -1,0 +1,84 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+// play runs commands that must print what is given.
+func (s *script) play(t *testing.T, commands string, want ...string) {
+	t.Helper()
+	if got := strings.TrimSpace(s.runBlock(commands)); got != strings.Join(want, "\n") {
+		t.Fatalf("%s\nprinted %q, want %q", commands, got, want)
+	}
+}
+
+// submitAs sends a user's write to r1.
+func (s *script) submitAs(user string, client uint64, op api.Op, request proto.Message, done func(service.Answer)) {
+	body, err := proto.Marshal(request)
+	must(err)
+	n := s.node("r1")
+	n.replica.Submit(&service.Call{Command: &api.Command{Op: op, Body: body, Credential: api.Vouch(user)}, Client: client, Done: done}, store.Write, n.now)
+}
+
+func (s *script) asRoot(op api.Op, request proto.Message) {
+	answered := false
+	s.submitAs("root", 0, op, request, func(a service.Answer) { must(a.Err); answered = true })
+	s.waitFor("root's request", func() bool { return answered })
+}
+
+// withUsers starts three replicas, whose disks all know that root and admin have the root role, and guest has none.
+func withUsers(t *testing.T) *script {
+	s := newScript(t)
+	s.play(t, "cluster size=3")
+	for _, name := range []string{"root", "admin", "guest"} {
+		s.asRoot(api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: name, Options: &authpb.UserAddOptions{NoPassword: true}})
+		if name != "guest" {
+			s.asRoot(api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: name, Role: "root"})
+		}
+	}
+	s.asRoot(api.Op_OP_AUTH_ENABLE, &pb.AuthEnableRequest{})
+	s.play(t, "run 2s")
+	return s
+}
+
+func (s *script) acceptsRisk(name, user string) bool {
+	n := s.node(name)
+	return n.replica.AcceptRisk(api.Vouch(user), n.now) == nil
+}
+
+func TestAnEmptyReplicaLetsNobodyAcceptRisk(t *testing.T) {
+	s := withUsers(t)
+	s.play(t, "isolate r1 \n isolate r3 \n restart r2 \n wipe r3 \n run 1s")
+	if err := s.node("r3").replica.RequireRoot(nil); err == nil {
+		t.Error("before it has heard a peer, it takes a stranger for root")
+	}
+	s.play(t, "heal \n isolate r1 \n run 1s")
+	if s.acceptsRisk("r3", "") || s.acceptsRisk("r2", "") || s.acceptsRisk("r2", "guest") {
+		t.Error("the risk was accepted without root")
+	}
+	if !s.acceptsRisk("r2", "root") {
+		t.Error("root was refused")
+	}
+}
+
+func TestAnOldDiskDoesNotLetADeletedUserAcceptRisk(t *testing.T) {
+	s := withUsers(t)
+	s.play(t, "isolate r3")
+	s.asRoot(api.Op_OP_AUTH_USER_DELETE, &pb.AuthUserDeleteRequest{Name: "admin"})
+	s.play(t, "run 2s \n heal \n isolate r1 \n restart r2 r3 \n run 1s")
+	if s.acceptsRisk("r2", "admin") || s.acceptsRisk("r3", "admin") {
+		t.Error("the risk was accepted by a deleted user")
+	}
+	if !s.acceptsRisk("r2", "root") {
+		t.Error("root was refused")
+	}
+}
