@@ -201,13 +201,19 @@ func (r *Replica) answerCopy(c *call, a service.Answer) {
 	request.Done(a)
 }
 
+// callFor returns the call that a logged command answers, if there is one. A client can put this door's
+// session on a command at another door, but that is no copy of anything that was lent here.
+func (r *Replica) callFor(b *wire.Batch, command *api.Command) *call {
+	c := r.door.calls[identity{command.Session, command.Sequence}]
+	if c == nil || !sameSender(c.Command, command) || command.Session == r.boot && b.Boot != r.boot {
+		return nil
+	}
+	return c
+}
+
 // answerWrite is called for every command applied, whichever door it came through.
 func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
-	id := identity{b.Commands[i].Session, b.Commands[i].Sequence}
-	c := r.door.calls[id]
-	if c != nil && !sameSender(c.Command, b.Commands[i]) {
-		c = nil
-	}
+	c := r.callFor(b, b.Commands[i])
 	r.applier.excess += result.Excess
 	if b.Boot == r.boot {
 		r.noteCost(c, result.Excess)
@@ -221,7 +227,7 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 			r.deferCall(c)
 		}
 	default:
-		delete(r.door.calls, id)
+		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
 		r.answer(c, c.answerFor(result))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 func TestABadTokenIsNoRefusalOnceACopyMayHaveRunUnseen(t *testing.T) {
@@ -47,5 +48,17 @@ func TestResultsHeldBackByASlowWriteAreReleasedGradually(t *testing.T) {
 	}
 	if lowest != d.lentSequence {
 		t.Errorf("results from %d on are still kept, at %d", lowest, d.lentSequence)
+	}
+}
+
+func TestALentWriteIsNotAnsweredByAClientsNamesake(t *testing.T) {
+	r := &Replica{boot: 7}
+	lent := &call{Call: &service.Call{Command: &api.Command{Session: r.boot, Sequence: 1}}}
+	r.door.calls = map[identity]*call{{r.boot, 1}: lent}
+	if r.callFor(&wire.Batch{Boot: 9}, lent.Command) != nil {
+		t.Error("a command from another door answers it")
+	}
+	if r.callFor(&wire.Batch{Boot: r.boot}, lent.Command) != lent {
+		t.Error("its own copy does not answer it")
 	}
 }

@@ -32,6 +32,9 @@ func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal er
 	case refusal != nil:
 		return Result{Err: refusal} // The client may log in again, and retry under the same identity.
 	}
+	if s.rules >= 1 && !s.sessions.reserveLent(c.Session, lent) {
+		return Result{Err: rpctypes.ErrGRPCPermissionDenied}
+	}
 	var session *session
 	var result Result
 	if c.Session != 0 {
@@ -281,6 +284,24 @@ func (o ownerID) number() uint32 {
 		return p
 	}
 	return 0
+}
+
+// reserveLent keeps clients out of the sessions that doors lend, and reports whether a command may use
+// its session. A client may have opened one before its door did, and then loses it with all its results.
+func (ss *sessions) reserveLent(id uint64, lent bool) bool {
+	s := ss.table.find(id)
+	if s == nil || lent == (s.owner.party() == doorOwner) {
+		return true
+	}
+	if lent {
+		ss.willChange(s)
+		ss.dropResults(s)
+		ss.hash -= s.hash()
+		ss.setOwner(s, doorOwner)
+		s.lowest, s.minBorn = 0, ss.minBorn // which covers whatever the door lent before this session opened
+		ss.hash += s.hash()
+	}
+	return lent
 }
 
 // vacate forgets the results in a session whose owner has been deleted, and reports whether another

@@ -179,3 +179,29 @@ func TestADoorLendsItsSessionToAll(t *testing.T) {
 		t.Errorf("the copies got %v and %v", refused, r)
 	}
 }
+
+// A door's boot is no secret, so any client can send commands under it through another door.
+func TestNoClientUsesTheSessionThatADoorLends(t *testing.T) {
+	const lender, otherDoor = 7, 9
+	for name, users := range map[string]*auth.State{"off": nil, "on": twoRoots()} {
+		s := newStore(t)
+		s.SetAuth(users)
+		planted := command(&pb.PutRequest{Key: []byte("k")})
+		planted.Session, planted.Sequence, planted.LowestUnanswered, planted.Credential = lender, 2, 2, api.Vouch("other")
+		apply(s, &wire.Entry{Batches: []*wire.Batch{{Boot: otherDoor, Commands: []*api.Command{planted}}}})
+		for sequence := range uint64(3) {
+			before := s.Revision()
+			for range 2 {
+				if r := putAs(s, "root", 1+sequence, lender); r.Err != nil || s.Revision() != before+1 {
+					t.Errorf("authentication %s: lent write %d got %v, and made %d revisions", name, 1+sequence, r.Err, s.Revision()-before)
+				}
+			}
+		}
+		for _, sequence := range []uint64{3, 4} {
+			if r := putAs(s, "other", sequence, otherDoor); r.Err != rpctypes.ErrGRPCPermissionDenied {
+				t.Errorf("authentication %s: a client got %v in the door's session", name, r)
+			}
+		}
+		transferred(t, s)
+	}
+}
