@@ -65,6 +65,7 @@ type Keys struct {
 
 type loaded struct {
 	files          map[string][]byte
+	revoked        revocations
 	server, client *tls.Config
 }
 
@@ -133,6 +134,11 @@ func (k *Keys) reload() (changed bool, err error) {
 
 func (k *Keys) parse(files map[string][]byte) (*loaded, error) {
 	s, server, client := &k.settings, k.base.Clone(), k.base.Clone()
+	for _, name := range []string{s.CertFile, s.ClientCertFile, s.TrustedCAFile} {
+		if _, _, err := decodePEM(files[name]); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
 	for _, side := range []struct {
 		config    *tls.Config
 		cert, key string
@@ -158,12 +164,15 @@ func (k *Keys) parse(files map[string][]byte) (*loaded, error) {
 		if revoked, err = parseRevocations(files[s.CRLFile]); err != nil {
 			return nil, fmt.Errorf("%s: %w", s.CRLFile, err)
 		}
+		if old := k.current.Load(); old != nil {
+			revoked.inherit(old.revoked)
+		}
 	}
 	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
 	server.NextProtos = []string{"http/1.1", "h2"}
 	server.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(revoked.check(state), s.checkAllowed(state)) }
 	client.VerifyConnection = revoked.check
-	return &loaded{files, server, client}, nil
+	return &loaded{files, revoked, server, client}, nil
 }
 
 func (s *Settings) checkAllowed(state tls.ConnectionState) error {
@@ -180,17 +189,42 @@ func (s *Settings) checkAllowed(state tls.ConnectionState) error {
 	return errors.New("the certificate has none of the allowed names")
 }
 
-// revocations holds the issuer and serial number of each revoked certificate.
-type revocations map[[2]string]bool
+var errBrokenPEM = errors.New("the file is damaged or cut short")
+
+// decodePEM returns the contents of a file's blocks, and the text after the last. Package pem would pass over a broken block.
+func decodePEM(data []byte) (blocks [][]byte, rest []byte, err error) {
+	block, rest := pem.Decode(data)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
+	}
+	if bytes.Count(data, []byte("-----BEGIN")) != len(blocks) || bytes.Count(data, []byte("-----END")) != len(blocks) {
+		return nil, nil, errBrokenPEM
+	}
+	return blocks, rest, nil
+}
+
+// revocations holds the serial numbers of the revoked certificates, for each issuer that has a list.
+type revocations map[string]map[string]bool
+
+// inherit keeps the lists that a new file lacks altogether, since one that is cut between two lists looks whole.
+func (r revocations) inherit(old revocations) {
+	for issuer, serials := range old {
+		if r[issuer] == nil {
+			r[issuer] = serials
+		}
+	}
+}
 
 // parseRevocations reads one list in DER, or any number in PEM.
 func parseRevocations(data []byte) (revocations, error) {
-	var lists [][]byte
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		lists = append(lists, block.Bytes)
-	}
-	if lists == nil {
+	lists, rest, err := decodePEM(data)
+	switch {
+	case err != nil:
+		return nil, err
+	case lists == nil:
 		lists = [][]byte{data}
+	case len(bytes.TrimSpace(rest)) > 0: // It may be the description that comes before another list.
+		return nil, errors.New("there is text after the last list, so the file may be cut short")
 	}
 	revoked := revocations{}
 	for _, der := range lists {
@@ -198,8 +232,12 @@ func parseRevocations(data []byte) (revocations, error) {
 		if err != nil {
 			return nil, err
 		}
+		issuer := list.Issuer.String()
+		if revoked[issuer] == nil {
+			revoked[issuer] = map[string]bool{}
+		}
 		for _, entry := range list.RevokedCertificateEntries {
-			revoked[[2]string{list.Issuer.String(), entry.SerialNumber.String()}] = true
+			revoked[issuer][entry.SerialNumber.String()] = true
 		}
 	}
 	return revoked, nil
@@ -207,7 +245,7 @@ func parseRevocations(data []byte) (revocations, error) {
 
 func (r revocations) check(state tls.ConnectionState) error {
 	for _, cert := range slices.Concat(state.VerifiedChains...) {
-		if len(r) > 0 && r[[2]string{cert.Issuer.String(), cert.SerialNumber.String()}] {
+		if len(r) > 0 && r[cert.Issuer.String()][cert.SerialNumber.String()] {
 			return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
 		}
 	}

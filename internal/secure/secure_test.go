@@ -1,0 +1,84 @@
+package secure
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/secure/pki"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// An authority has issued one certificate. Its files are in PEM.
+type authority struct {
+	issued                   *x509.Certificate
+	own, revoking, forgiving []byte
+}
+
+func newAuthority(t *testing.T) (a authority) {
+	ca, err := pki.New(t.TempDir())
+	must(t, err)
+	issued, err := ca.Issue("user")
+	must(t, err)
+	list := func(revoked ...pki.Certificate) []byte {
+		file, err := ca.Revoke(revoked...)
+		must(t, err)
+		der, err := os.ReadFile(file)
+		must(t, err)
+		return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der})
+	}
+	a.issued, a.revoking, a.forgiving = issued.Pair.Leaf, list(issued), list()
+	a.own, err = os.ReadFile(ca.File)
+	must(t, err)
+	return a
+}
+
+func (a authority) admittedBy(k *Keys) bool {
+	server := k.current.Load().server
+	chains, err := a.issued.Verify(x509.VerifyOptions{Roots: server.ClientCAs})
+	return err == nil && server.VerifyConnection(tls.ConnectionState{VerifiedChains: chains}) == nil
+}
+
+func TestAFileThatIsCutShortChangesNobodysAccess(t *testing.T) {
+	first, second := newAuthority(t), newAuthority(t)
+	s := Settings{TrustedCAFile: filepath.Join(t.TempDir(), "cas"), CRLFile: filepath.Join(t.TempDir(), "lists")}
+	cas, lists := slices.Concat(first.own, second.own), slices.Concat(first.revoking, []byte("a description\n"), second.revoking)
+	must(t, os.WriteFile(s.TrustedCAFile, cas, 0o600))
+	must(t, os.WriteFile(s.CRLFile, lists, 0o600))
+	k, err := Load(s, slog.New(slog.DiscardHandler))
+	must(t, err)
+	replace := func(file string, content []byte) error {
+		must(t, os.WriteFile(file, content, 0o600))
+		_, err := k.reload()
+		return err
+	}
+	for n := len(lists); n >= 0; n-- {
+		if _ = replace(s.CRLFile, lists[:n]); first.admittedBy(k) || second.admittedBy(k) {
+			t.Fatalf("with %d of %d bytes of the lists, a revoked certificate is let in", n, len(lists))
+		}
+	}
+	for _, n := range []int{len(lists) - 40, len(lists) - len(second.revoking) + 3} {
+		must(t, os.WriteFile(s.CRLFile, lists[:n], 0o600))
+		if _, err := Load(s, k.log); err == nil {
+			t.Errorf("%d of %d bytes of the lists are good enough to start with", n, len(lists))
+		}
+	}
+	must(t, replace(s.CRLFile, second.forgiving))
+	if first.admittedBy(k) || !second.admittedBy(k) {
+		t.Error("a new list did not replace just its own authority's")
+	}
+	if replace(s.TrustedCAFile, cas[:len(cas)-40]) == nil || !second.admittedBy(k) {
+		t.Error("part of the authorities replaced the whole")
+	}
+}
