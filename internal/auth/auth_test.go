@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/version"
 )
 
 var someHash = strings.Repeat("h", 60)
@@ -24,7 +25,7 @@ func withUser(user *authpb.User, roles ...*authpb.Role) (*State, *User) {
 }
 
 func change(t *testing.T, s *State, op api.Op, request proto.Message) *State {
-	next, err := s.Change(op, marshal(nil, request))
+	next, err := s.Change(op, marshal(nil, request), version.Rules)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -41,7 +41,7 @@ func (s *State) Identify(credential []byte) (*User, error) {
 }
 
 // Token returns a token for a user with a password. Its key comes from the password's salted
-// hash, so it needs no record in the log, and a new password, even the same one, voids it.
+// hash and its stamp, so it needs no record in the log, and a new password, even the same one, voids it.
 func (s *State) Token(u *User, expires int64) api.Token {
 	var message [sealedBytes]byte
 	binary.BigEndian.PutUint32(message[0:], u.id)

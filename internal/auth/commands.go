@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -69,9 +70,11 @@ func (s *State) Query(by *User, op api.Op, body []byte) ([]byte, error) {
 }
 
 // Change returns the state after a command that its sender is allowed, or s and an error. The
-// response has nothing but a header. A password counts only as HashedPassword.
-func (s *State) Change(op api.Op, body []byte) (*State, error) {
+// response has nothing but a header. A password counts only as HashedPassword. Rules is the
+// edition of the command's entry, as in version.Rules.
+func (s *State) Change(op api.Op, body []byte, rules uint32) (*State, error) {
 	next := s.draft()
+	next.rules = rules
 	before := next.bytes
 	changed, err := changes[op](next, body)
 	switch {
@@ -167,7 +170,12 @@ func (s *State) changePassword(r *pb.AuthUserChangePasswordRequest) (bool, error
 	if u == nil {
 		return false, rpctypes.ErrGRPCUserNotFound
 	}
-	return s.putWithPassword(u.id, proto.CloneOf(u.record), r.HashedPassword)
+	record := proto.CloneOf(u.record)
+	if s.rules >= 1 {
+		stamp := protowire.AppendVarint(protowire.AppendTag(nil, stampField, protowire.VarintType), s.changes)
+		record.ProtoReflect().SetUnknown(stamp)
+	}
+	return s.putWithPassword(u.id, record, r.HashedPassword)
 }
 
 func (s *State) putWithPassword(id uint32, record *authpb.User, hashed string) (_ bool, err error) {

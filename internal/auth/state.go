@@ -27,6 +27,9 @@ const (
 	MaxUserID = 1<<24 - 4
 	// maxBytes bounds the encoded users and roles, which end every checkpoint.
 	maxBytes = 16 << 20
+	// stampField is the one field that a user's record has beyond etcd's. It says how many changes
+	// had been made when the password was last set again, and so differs each time, though the hash may not.
+	stampField = 75
 )
 
 // A State is all that is known of users and roles. Nil is the state of a new cluster, in which
@@ -36,6 +39,7 @@ type State struct {
 	changes uint64 // etcd's auth revision, less one
 	epoch   uint64 // how often authentication has been turned off, which voids all tokens
 	lastID  uint64
+	rules   uint32 // of the change that made it, and of no use afterwards
 
 	users *btree.Map[string, *User]
 	byID  *btree.Map[uint32, *User]
@@ -132,7 +136,8 @@ func (s *State) count(encoded []byte, sign int) {
 func (s *State) putUser(id uint32, record *authpb.User) {
 	s.deleteUser(s.User(string(record.Name)))
 	u := &User{
-		id: id, record: record, root: slices.Contains(record.Roles, Root), key: sha256.Sum256(record.Password),
+		id: id, record: record, root: slices.Contains(record.Roles, Root),
+		key:     sha256.Sum256(slices.Concat(record.Password, []byte(record.ProtoReflect().GetUnknown()))),
 		encoded: marshal(binary.BigEndian.AppendUint32(nil, id), record),
 	}
 	s.users.Set(string(record.Name), u)

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/history"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/version"
 )
 
 // Beside root there are so many users. Each has a role of its own name, for all keys but the leased.
@@ -162,7 +163,7 @@ func (a *admin) withdraw(then func()) {
 // change asks for what makes next the policy. It is valid, so it must succeed.
 func (a *admin) change(next policy, op api.Op, body proto.Message, then func()) {
 	c, r := a.c, &request{command: command(op, body)}
-	state, err := a.state.Change(op, r.command.Body)
+	state, err := a.state.Change(op, r.command.Body, version.Rules)
 	if err != nil {
 		panic(err)
 	}

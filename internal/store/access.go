@@ -82,7 +82,7 @@ func (s *Store) runAs(user *auth.User, c *api.Command) (result Result) {
 	if err := s.meter.err(); err == ErrDeferred {
 		return Result{Err: err}
 	}
-	s.auth, result.Err = s.auth.Change(c.Op, c.Body)
+	s.auth, result.Err = s.auth.Change(c.Op, c.Body, s.rules)
 	if result.Err == nil {
 		result.Body = appendHeader(nil, s.rev)
 		s.sessions.inheritFloors(s.auth)

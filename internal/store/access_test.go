@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/base64"
 	"testing"
 	"unsafe"
 
@@ -203,5 +204,35 @@ func TestNoClientUsesTheSessionThatADoorLends(t *testing.T) {
 			}
 		}
 		transferred(t, s)
+	}
+}
+
+func TestSettingAnEarlierHashAgainRevivesNoToken(t *testing.T) {
+	first, second := bytes.Repeat([]byte("1"), 60), bytes.Repeat([]byte("2"), 60)
+	s := newStore(t)
+	s.SetAuth(auth.Import(true, 1, []*authpb.User{{Name: []byte("root"), Password: first, Roles: []string{"root"}}}, nil))
+	setTo := func(hash []byte) *wire.Entry {
+		body, _ := proto.Marshal(&pb.AuthUserChangePasswordRequest{Name: "root", HashedPassword: base64.StdEncoding.EncodeToString(hash)})
+		return entryOf(&api.Command{Op: api.Op_OP_AUTH_USER_CHANGE_PASSWORD, Body: body, Credential: api.Vouch("root")})
+	}
+	logIn := func() []byte { return []byte(s.Auth().Token(s.Auth().User("root"), 1).String()) }
+	before := s.Auth().User("root")
+	s.Apply(s.index+1, 1, setTo(first), nil)
+	tokens := [][]byte{[]byte(s.Auth().Token(before, 1).String())}
+	if _, err := s.Auth().Identify(tokens[0]); err != nil {
+		t.Errorf("an entry of edition 0 does not replay as it ran: %v", err)
+	}
+	for _, hash := range [][]byte{first, second, first, first} {
+		if r := apply(s, setTo(hash)); r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		tokens = append(tokens, logIn())
+		for _, s := range []*Store{s, transferred(t, s)} {
+			for i, token := range tokens {
+				if _, err := s.Auth().Identify(token); (err == nil) != (i == len(tokens)-1) {
+					t.Errorf("token %d of %d: %v", i+1, len(tokens), err)
+				}
+			}
+		}
 	}
 }

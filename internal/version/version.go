@@ -11,7 +11,7 @@ const (
 	Folder     = 4 // which files a data folder has, and what the log's entries may say
 	Log        = 2 // a segment of the log
 	Checkpoint = 1 // a checkpoint file
-	State      = 7 // the chunks in checkpoints, catch-ups and backups
+	State      = 8 // the chunks in checkpoints, catch-ups and backups
 	Backup     = 1 // a backup file
 	Peer       = 7 // the protocol between replicas, and what the log's entries may say
 
