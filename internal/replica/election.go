@@ -51,6 +51,10 @@ type unanimousVote struct {
 	needed   int
 	electors []uint64          // the boots that have granted
 	grants   []*raftpb.Message // kept from raft until all have
+
+	// If it rests on an operator's word: when that lapses, and who was present.
+	riskUntil time.Duration
+	present   []*peer
 }
 
 func (r *Replica) stepElection() {
@@ -156,7 +160,7 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	}
 	voters = []*peer{}
 	var missing, emptied []string
-	confirmed, founding, risk := 0, r.roster.Version == members.Founders, false
+	confirmed, founding := 0, r.roster.Version == members.Founders
 	count := func(name string, report *wire.Report) {
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
 			confirmed++
@@ -165,7 +169,6 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 			emptied = append(emptied, name)
 		}
 		founding = founding && report.LastIndex == 0 && (report.Whole || report.Term == 0)
-		risk = risk || report.RiskAccepted
 	}
 	count(r.name(r.cfg.ID), r.report())
 	census := r.takeRestoreCensus()
@@ -184,7 +187,7 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		return nil, ""
 	case len(voters)+1 < r.quorum:
 		obstacle = fmt.Sprintf("waiting for a majority: %s cannot be reached", strings.Join(missing, ", "))
-	case risk:
+	case r.riskDeadline(voters) != 0:
 	case len(missing) > 0 && founding:
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
@@ -223,10 +226,38 @@ func (r *Replica) AcceptRisk(credential []byte, now time.Duration) error {
 	return nil
 }
 
+// riskLeft is how much longer the word that an operator gave to this replica holds.
+func (r *Replica) riskLeft() time.Duration {
+	if r.now >= r.election.riskUntil || r.betterJudge() != nil {
+		return 0
+	}
+	return r.election.riskUntil - r.now
+}
+
+// riskDeadline is when the latest word that an operator gave to any of those present lapses, or 0 if all have.
+func (r *Replica) riskDeadline(voters []*peer) time.Duration {
+	until := r.now + r.riskLeft()
+	for _, p := range voters {
+		until = max(until, time.Duration(p.report.RiskUntil))
+	}
+	if until == r.now {
+		return 0
+	}
+	return until
+}
+
+// riskIsOver reports whether the campaign rests on an operator's word that has lapsed, or was begun
+// without a voter that has since returned.
+func (r *Replica) riskIsOver() bool {
+	u := &r.election.unanimous
+	returned := func(p *peer) bool { return p.attends(r.now) && !slices.Contains(u.present, p) }
+	return u.riskUntil != 0 && (r.now >= u.riskUntil || slices.ContainsFunc(r.peers, returned))
+}
+
 // campaignUnanimously stands for election if no voter has a better log.
 func (r *Replica) campaignUnanimously(voters []*peer) {
 	mine := r.report()
-	term, risk := r.term, mine.RiskAccepted
+	term, riskUntil := r.term, r.riskDeadline(voters)
 	for _, p := range voters {
 		if p.report.RosterVersion > r.roster.Version {
 			return // these are no longer the voters, and it is about to say who are
@@ -234,9 +265,9 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 		if cmp.Or(compareLogs(p.report, mine), cmp.Compare(r.cfg.ID, p.ID)) > 0 {
 			return
 		}
-		term, risk = max(term, p.report.Term), risk || p.report.RiskAccepted
+		term = max(term, p.report.Term)
 	}
-	if risk {
+	if riskUntil != 0 {
 		term = lineage.NextEra(term, r.cfg.Rand) // the missing members may have used the next few terms
 	}
 	r.election.failures++
@@ -248,6 +279,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 		r.adoptTerm(term + 1) // only a follower can be made to campaign
 	}
 	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
+	r.election.unanimous.riskUntil, r.election.unanimous.present = riskUntil, voters
 	r.campaignNow()
 }
 
@@ -337,7 +369,7 @@ func (r *Replica) receiveVote(p *peer, envelope *wire.Message) {
 			return
 		}
 	}
-	if len(u.grants) == u.needed {
+	if len(u.grants) == u.needed || r.riskIsOver() {
 		return
 	}
 	u.grants, u.electors = append(u.grants, m), append(u.electors, envelope.Boot)

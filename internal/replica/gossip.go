@@ -101,9 +101,8 @@ func (r *Replica) report() *wire.Report {
 		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.standing.level, Whole: r.journal.state.Whole,
 		Importing: r.puller.importing(), Unfit: r.unfit(),
-		RiskAccepted: r.election.riskUntil != 0 && r.now < r.election.riskUntil && r.betterJudge() == nil,
-		WantsChange:  r.replacement.wantsIn,
-		DiskDelay:    int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
+		WantsChange: r.replacement.wantsIn,
+		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
 		Interval: int64(r.gossip.interval), Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
@@ -162,6 +161,9 @@ func (r *Replica) broadcast(lane wire.Lane) {
 			r.probeDirectLink(p)
 		}
 		report.YouAreLeaving = r.asksToLeave(p.ID)
+		if left := r.riskLeft(); left > 0 {
+			report.RiskUntil = p.report.SentAt + int64(left) // its clock has passed that of its latest report
+		}
 		m := &wire.Message{Report: report}
 		if p.report.RosterVersion < r.roster.Version || !p.present(r.now) { // one that knows no roster is silent
 			m.Roster = r.roster

@@ -898,22 +898,23 @@ func (x *ReadRound) GetIndex() uint64 {
 
 // A Report is what a replica tells each other one about itself, many times a second.
 type Report struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	SentAt       int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // on the sender's clock
-	Probe        bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`                 // answer with an Echo
-	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Leading      bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
-	FirstIndex   uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"` // of the log that it holds in memory
-	LastIndex    uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm     uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Applied      uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
-	Standing     Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
-	Whole        bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`                                   // its disk is not known to have lost anything
-	Importing    bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"`                           // it is replacing its state
-	Unfit        bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`                                   // it should not lead: it is stopping, diverged or short of state
-	RiskAccepted bool                   `protobuf:"varint,13,opt,name=risk_accepted,json=riskAccepted,proto3" json:"risk_accepted,omitempty"` // an operator lets those present elect a leader
-	AuthEnabled  bool                   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
-	AuthHash     uint64                 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"` // of its users and roles
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SentAt     int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // on the sender's clock
+	Probe      bool                   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`                 // answer with an Echo
+	Term       uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Leading    bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"` // of the log that it holds in memory
+	LastIndex  uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm   uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Applied    uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
+	Standing   Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
+	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`         // its disk is not known to have lost anything
+	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"` // it is replacing its state
+	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`         // it should not lead: it is stopping, diverged or short of state
+	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
+	RiskUntil   int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
+	AuthEnabled bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	AuthHash    uint64 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"` // of its users and roles
 	// From the leader: doors should send copies of their batches. From a follower: it wants them.
 	Spreading bool `protobuf:"varint,26,opt,name=spreading,proto3" json:"spreading,omitempty"`
 	// From the leader only.
@@ -1066,11 +1067,11 @@ func (x *Report) GetUnfit() bool {
 	return false
 }
 
-func (x *Report) GetRiskAccepted() bool {
+func (x *Report) GetRiskUntil() int64 {
 	if x != nil {
-		return x.RiskAccepted
+		return x.RiskUntil
 	}
-	return false
+	return 0
 }
 
 func (x *Report) GetAuthEnabled() bool {
@@ -1739,8 +1740,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x1c\n" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
-	"\x05unfit\x18\f \x01(\bR\x05unfit\x12#\n" +
-	"\rrisk_accepted\x18\r \x01(\bR\friskAccepted\x12!\n" +
+	"\x05unfit\x18\f \x01(\bR\x05unfit\x12\x1d\n" +
+	"\n" +
+	"risk_until\x18L \x01(\x03R\triskUntil\x12!\n" +
 	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1b\n" +
 	"\tauth_hash\x18K \x01(\x06R\bauthHash\x12\x1c\n" +
 	"\tspreading\x18\x1a \x01(\bR\tspreading\x12\x1a\n" +
@@ -1776,7 +1778,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +
-	"\adrained\x183 \x01(\bR\adrainedJ\x04\b+\x10,J\x04\b,\x10-\"\x9f\x01\n" +
+	"\adrained\x183 \x01(\bR\adrainedJ\x04\b\r\x10\x0eJ\x04\b+\x10,J\x04\b,\x10-\"\x9f\x01\n" +
 	"\n" +
 	"Accusation\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x1a\n" +

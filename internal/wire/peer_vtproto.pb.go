@@ -826,6 +826,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.RiskUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RiskUntil))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AuthHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AuthHash))
@@ -1052,16 +1059,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Electors)*8))
 		i--
 		dAtA[i] = 0x72
-	}
-	if m.RiskAccepted {
-		i--
-		if m.RiskAccepted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x68
 	}
 	if m.Unfit {
 		i--
@@ -1778,9 +1775,6 @@ func (m *Report) SizeVT() (n int) {
 	if m.Unfit {
 		n += 2
 	}
-	if m.RiskAccepted {
-		n += 2
-	}
 	if len(m.Electors) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Electors)*8)) + len(m.Electors)*8
 	}
@@ -1859,6 +1853,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.AuthHash != 0 {
 		n += 10
+	}
+	if m.RiskUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RiskUntil))
 	}
 	if m.RenewalWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalWait))
@@ -4098,26 +4095,6 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unfit = bool(v != 0)
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RiskAccepted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RiskAccepted = bool(v != 0)
 		case 14:
 			if wireType == 1 {
 				var v uint64
@@ -4712,6 +4689,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AuthHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RiskUntil", wireType)
+			}
+			m.RiskUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RiskUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewalWait", wireType)

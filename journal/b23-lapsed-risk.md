@@ -1,0 +1,19 @@
+# B23: an acceptance of risk that had lapsed still decided an election
+
+**Found by** an independent test of suspected faults.
+
+**How it showed.** One member was paused, or its messages held, for 35 s from the moment of `accept-risk`, which ended without a leader.
+Later its vote or its report elected a leader that lacked an acknowledged write, though the member with that write was back.
+
+**Cause.** The campaign had no deadline, and a peer's word that the risk was accepted counted from when it arrived.
+
+**Fix.** A report gives the deadline on the *recipient's* clock: the time of the recipient's latest report, plus what is left. No delay can
+make that later than the true one. The campaign keeps the deadline, and counts no vote after it, nor once a voter that it began without is
+present.
+
+An election that is won in time stands, even if the winner is then paused and the command never sees it.
+
+**Cost.** One field of reports has been replaced. The acceptance lapses sooner, by the age of a report, at the other members.
+
+**Test.** The scripts `lapsed-risk-late-vote`, `lapsed-risk-late-report` and `risk-overtaken-by-return` of `replica.TestScripts`. Each loses
+the write without the fix, and has a planted bug.
