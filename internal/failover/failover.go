@@ -58,6 +58,8 @@ const (
 type Evidence struct {
 	// Silence is how long the leader has been overdue, and Noise the longest pause that is normal.
 	Silence, Noise time.Duration
+	// RarePause is a silence that these machines have now and then, too seldom for the noise to show it.
+	RarePause time.Duration
 	// Leeway is the further silence that the distance between the replicas allows. It is zero within a rack.
 	Leeway time.Duration
 	// Slow says that a majority accuses it now, and Gross that no load could explain the fault.
@@ -117,7 +119,7 @@ func (p *Policy) advance(now time.Duration) {
 func (p *Policy) SilenceLimit(e Evidence) time.Duration {
 	normal := time.Duration(noiseFactor * float64(min(e.Noise, grossSilence)))
 	limit := minSilence<<p.spent + normal
-	return min(max(limit, min(limit+e.Leeway<<p.spent, starvedSilence)), grossSilence)
+	return min(max(e.RarePause, limit, min(limit+e.Leeway<<p.spent, starvedSilence)), grossSilence)
 }
 
 // Decide returns why the leader should go now, if it should.

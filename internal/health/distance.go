@@ -48,7 +48,8 @@ func (g *distanceGauge) observe(delay, excused time.Duration, n distanceNorm, el
 		return *level >= queuePatience+queueWeight*drainFactor*min(n.noise, QuotaPeriod)
 	}
 	g.mild = stands(&g.mildLevel, max(n.harmful/4, n.mean))
-	if stands(&g.level, max(n.harmful, n.usual)) || g.mild && n.paired {
+	worse := delay > n.usual+n.harmful/8 // or else a quorum's paths have grown as much
+	if stands(&g.level, max(n.harmful, n.usual)) || g.mild && n.paired && worse {
 		g.until, g.delay, g.usual = now+accusationHold, delay, n.usual
 	}
 }

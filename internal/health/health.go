@@ -114,6 +114,11 @@ const (
 
 	// noiseWindow is how long, at least, a pause counts towards what is normal for these machines.
 	noiseWindow = 4 * time.Second
+	// Healthy machines that pause for up to briefPause every few seconds also pause for just under
+	// rarePause, about once in rareWindow.
+	briefPause = 10 * ms
+	rarePause  = 16 * ms
+	rareWindow = time.Minute
 
 	// A round trip within one rack takes up to nearRoundTrip. What it takes beyond that earns leewayFactor
 	// times as much leeway, up to maxLeeway.
@@ -147,6 +152,7 @@ type member struct {
 	silentFrom           time.Duration // its latest message of any kind, plus the observer's own pauses since
 	throttling           time.Duration // that its quota explains
 	worstPause           recentMax
+	pausesUntil          time.Duration // it counts as a machine that pauses briefly
 	pauses, disk, behind gauge
 	replies, cost        standingDelay
 	distance             distanceGauge
@@ -238,6 +244,23 @@ func (d *Detector) Noise(now time.Duration) time.Duration {
 	return d.usual(func(m *member) time.Duration { return m.worstPause.value(noiseWindow, now) })
 }
 
+// RarePause is the silence that id may have without being sick, going by the other machines. It is
+// zero while none of them has been known to pause briefly.
+func (d *Detector) RarePause(id uint64, now time.Duration) time.Duration {
+	for _, m := range d.members {
+		if m.id != id && now < m.pausesUntil {
+			return rarePause
+		}
+	}
+	return 0
+}
+
+func (m *member) notePause(length, now time.Duration) {
+	if blindAfter <= length && length <= briefPause {
+		m.pausesUntil = now + rareWindow
+	}
+}
+
 // Leeway is how much longer a pause may be because the replicas are far apart. Every call and every change
 // of leader takes several round trips, so a short pause then matters less and its remedy costs more.
 // Unlike the noise, it is known before any pause has been seen, and load does not move it.
@@ -250,6 +273,7 @@ func (d *Detector) Leeway() time.Duration {
 func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
 	m := d.member(id)
 	m.testimony, m.lag, m.heardAt = t, lag, now
+	m.notePause(t.LoopDelay, now)
 }
 
 // Carried records that so many more packets have been sent between this replica and id, either
@@ -300,6 +324,7 @@ func (d *Detector) Paused(length, now time.Duration) {
 	away := max(length, now-d.updated)
 	d.updated = now
 	d.self.worstPause.observe(length, noiseWindow, now)
+	d.self.notePause(length, now)
 	for _, m := range d.members {
 		m.probes.excuse(length, now)
 		m.silentFrom = min(m.silentFrom+away, now)

@@ -227,3 +227,41 @@ func TestAReplicaWithASlowDiskKeepsUpAcrossAChangeOfLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestWhereMachinesPauseBrieflyALeaderMayPauseLonger(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run("", func(t *testing.T) {
+			cfg := busy()
+			cfg.Seed = seed + 1
+			c, _ := warm(t, cfg)
+			for range 3 {
+				followers(c)[0].Pause(5 * ms)
+				c.Run(100 * ms)
+			}
+			c.Leader().Pause(15 * ms)
+			if c.Run(time.Second); c.Elections() > 1 {
+				t.Errorf("a healthy leader was replaced%s", c.describe())
+			}
+		})
+	}
+}
+
+func TestPathsThatAllGrowLongerAccuseNobody(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run("", func(t *testing.T) {
+			cfg := busy()
+			cfg.Seed, cfg.Fsync = seed+1, ms/10
+			c, _ := warm(t, cfg)
+			for _, m := range c.Machines {
+				for _, other := range c.Machines {
+					if m.index/2 != other.index/2 {
+						c.Link(m, other).Delay = 2 * ms
+					}
+				}
+			}
+			if c.Run(time.Second); verdicts(c) > 0 {
+				t.Errorf("%d verdicts", verdicts(c))
+			}
+		})
+	}
+}
