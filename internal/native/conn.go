@@ -58,8 +58,9 @@ type conn struct {
 	writing          bool             // someone is sending, and will look at the queue again
 	listed           [prompt + 1]bool // in which of the flusher's queues it is
 	queue            []outgoing
-	unsentBytes      int // in queue, or with the writer
-	sparedBytes      int // of those; see spare
+	unsentBytes      int   // in queue, or with the writer
+	sparedBytes      int   // of those; see spare
+	chargedBytes     int64 // of those, to its share
 	// Only the newest notice matters, so notices replace each other instead of queueing.
 	fullNotice, briefNotice []byte
 	verdictChanges          uint64 // the server's, when it last added a hint
@@ -233,7 +234,7 @@ func (c *conn) overLimit() bool {
 // and can wake whoever waits.
 func (c *conn) congested() bool {
 	l := &c.server.limits
-	return c.unsentBytes >= l.congestedBytes || c.unsentBytes >= unsentUnit && !c.server.unsentRoom.Admits(c.holder(), 1)
+	return c.unsentBytes >= l.congestedBytes || c.unsentBytes >= unsentUnit && !c.withinShare(1)
 }
 
 // handle returns errMustWait, or else a reason to close the connection. A panic is one: nothing that
@@ -368,7 +369,12 @@ func (c *conn) canHold(bodyBytes int) bool {
 	if bodyBytes <= l.smallAnswerBytes {
 		return true
 	}
-	return c.unsentBytes < l.backlogBytes && c.server.unsentRoom.Admits(c.holder(), int64(bodyBytes))
+	if c.unsentBytes >= l.backlogBytes || !c.withinShare(bodyBytes) {
+		return false
+	}
+	// It may overdraw only while all that is unsent, overdrafts included, is within the limit.
+	room := c.server.unsentRoom
+	return c.server.unsentBytes.Load() < room.Capacity() || int64(bodyBytes) <= room.Room(c.holder())
 }
 
 // spare takes room that only writes' results may use, and reports whether there was any. It needs c.mu.

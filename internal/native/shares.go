@@ -96,14 +96,25 @@ func (c *conn) setOwner(party share.Party) {
 // holder is whom the connection's buffers count against. Any but the reader needs c.mu.
 func (c *conn) holder() share.Holder { return share.Holder{Party: c.owner, Client: c.number} }
 
-// addUnsent needs c.mu.
+// addUnsent needs c.mu. What is beyond the connection's share is an overdraft, which stops that connection and no other.
 func (c *conn) addUnsent(n int) {
-	units := (c.unsentBytes+n)/unsentUnit - c.unsentBytes/unsentUnit
 	c.unsentBytes += n
 	c.server.unsentBytes.Add(int64(n))
-	if units != 0 {
-		c.server.unsentRoom.Force(c.holder(), int64(units)*unsentUnit)
+	switch owed := c.overdraft(); {
+	case owed > 0:
+		c.chargedBytes += c.server.unsentRoom.TakeUpTo(c.holder(), owed)
+	case owed < 0:
+		c.server.unsentRoom.Release(c.holder(), -owed)
+		c.chargedBytes += owed
 	}
+}
+
+// overdraft needs c.mu.
+func (c *conn) overdraft() int64 { return int64(c.unsentBytes/unsentUnit*unsentUnit) - c.chargedBytes }
+
+// withinShare reports whether the connection may have more unsent. It needs c.mu.
+func (c *conn) withinShare(moreBytes int) bool {
+	return c.overdraft() == 0 && c.server.unsentRoom.Admits(c.holder(), int64(moreBytes))
 }
 
 // pace holds back a stranger's frame until the strangers' allowance has paid for it.

@@ -222,3 +222,36 @@ func TestAWritesResultIsNotDroppedBehindOtherAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSlowReaderCannotOverdrawTheLimitForOthers(t *testing.T) {
+	huge := make([]byte, 50<<20)
+	for name, burden := range map[string]func(rig, peer){
+		"one answer": func(r rig, p peer) {
+			p.request(1)
+			r.calls[len(r.calls)-1].Done(service.Answer{Body: huge})
+		},
+		"one event on many watches": func(r rig, p peer) {
+			for id := range uint64(50) {
+				p.control(&api.WatchControl{Stream: id, Open: true})
+			}
+			for _, source := range r.sources[len(r.sources)-50:] {
+				source.Send(nil, huge[:1<<20])
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r rig) {
+				r.server.LimitUnsent(20 << 20)
+				burden(r, r.connect())
+				for bytes, fits := range map[int]bool{10 << 10: true, 1 << 20: true, len(huge): false} {
+					other := r.connect()
+					other.request(1)
+					r.calls[len(r.calls)-1].Done(service.Answer{Body: huge[:bytes]})
+					if a := other.answer(); (len(a.Body) == bytes) != fits {
+						r.Errorf("another client's answer of %d bytes: %v", bytes, a.Failure)
+					}
+				}
+			})
+		})
+	}
+}

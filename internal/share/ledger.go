@@ -50,6 +50,29 @@ func (l *Ledger) Admits(h Holder, n int64) bool {
 	return room > 0 && (roomFor(own, room, held+room) > 0 || n <= room && isSmall(own+n, held+room))
 }
 
+// Room returns how much more h may take without passing its share. Admits lets the last item pass it.
+func (l *Ledger) Room(h Holder) int64 {
+	held, own, free := l.parties[h.Party], l.clients[h], l.limit-l.total
+	party := roomFor(held, free, l.limit)
+	if h.Party == Strangers {
+		party = min(party, l.limit/strangersPart-held)
+	}
+	return max(0,
+		min(free, l.limit/smallPart-held),
+		min(party, roomFor(own, party, held+party)),
+		min(party, (held+party)/smallPart-own))
+}
+
+// TakeUpTo counts as much of n against h as there is Room for, and returns that. It is for items so large
+// that one could leave nothing for anybody else. The caller must bound the rest.
+func (l *Ledger) TakeUpTo(h Holder, n int64) int64 {
+	if h.Party == Strangers || l.total+n > l.limit/2 {
+		n = min(n, l.Room(h))
+	}
+	l.Force(h, n)
+	return n
+}
+
 // OverShare reports whether the total is over a lower limit than the ledger's own, and h is among
 // the causes: its party holds more than an equal part of that limit, and so does h.
 func (l *Ledger) OverShare(h Holder, limit int64) bool {
@@ -120,6 +143,20 @@ func (l *Limit) Take(h Holder, n int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.ledger.Take(h, n)
+}
+
+// Room is Ledger.Room.
+func (l *Limit) Room(h Holder) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ledger.Room(h)
+}
+
+// TakeUpTo is Ledger.TakeUpTo.
+func (l *Limit) TakeUpTo(h Holder, n int64) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ledger.TakeUpTo(h, n)
 }
 
 // Force is Ledger.Force.

@@ -1,0 +1,18 @@
+# B58: one slow reader stopped all other native answers over 4 KB
+
+**Found by** an independent test of the native server.
+
+**How it showed.** While one machine on a slow link read 50 MB, or was sent one large event on each of 300 watches, every other
+client's read of a 10 KB key timed out.
+
+**Cause.** An answer is admitted if there is any room, and events always are. Their whole size was then forced into the ledger of
+unsent bytes, which left it overdrawn for everybody until the last byte was written.
+
+**Fix.** A connection is charged no more than its share (`share.Ledger.TakeUpTo`). The rest is an overdraft, which stops only that
+connection. An answer may overdraw only while all unsent bytes together are within the limit, so memory stays bounded.
+
+While one overdraft lasts, another client's answer that is larger than its own share (over a tenth of the limit) still waits for it.
+
+**Cost.** Beside an overdraft, the others may now hold their shares: at most twice `UnsentBytes` more than before.
+
+**Test.** `TestOneSlowReaderCannotOverdrawTheLimitForOthers`.
