@@ -29,6 +29,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 )
 
 // grpcIdle is how long the gRPC connection outlives its last call.
@@ -69,10 +70,13 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	_, _ = cli.Watcher.Close(), cli.Lease.Close() // Unused, so they cannot fail.
 
 	r := newRouter(cli, cfg, opts)
-	context.AfterFunc(cli.Ctx(), r.close)
+	context.AfterFunc(cli.Ctx(), func() {
+		awaitClose(cli.ActiveConnection())
+		r.close()
+	})
 	cli.KV = &kv{clientv3.NewKVFromKVClient(kvStub{r}, cli), r}
 	cli.Lease = lessor{clientv3.NewLeaseFromLeaseClient(leaseStub{r}, cli, cfg.DialTimeout+time.Second), r}
-	cli.Watcher = newWatcher(r)
+	cli.Watcher = newWatcher(r, func() bool { return cli.Ctx().Err() != nil && (cfg.Context == nil || cfg.Context.Err() == nil) })
 	cli.Cluster = clientv3.NewClusterFromClusterClient(clusterStub{r, clientv3.RetryClusterClient(cli)}, cli)
 	if logsIn {
 		login.r = r
@@ -82,4 +86,11 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 		}
 	}
 	return cli, nil
+}
+
+// awaitClose tells Client.Close, which shuts conn down, from the end of Config.Context, which closes nothing.
+func awaitClose(conn *grpc.ClientConn) {
+	for state := conn.GetState(); state != connectivity.Shutdown; state = conn.GetState() {
+		conn.WaitForStateChange(context.Background(), state)
+	}
 }

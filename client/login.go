@@ -76,7 +76,7 @@ func (r *router) startLogin() *attempt {
 
 // logIn is a read like any other: hedged, and retried elsewhere.
 func (r *router) logIn(at *attempt, request *pb.AuthenticateRequest) {
-	ctx, cancel := context.WithTimeout(r.cli.Ctx(), loginTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, loginTimeout)
 	defer cancel()
 	resp, err := command[pb.AuthenticateResponse](ctx, r, api.Op_OP_AUTHENTICATE, read, request)
 	r.mu.Lock()

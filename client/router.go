@@ -31,6 +31,8 @@ type router struct {
 	tls                        *tls.Config
 	maxSendBytes, maxRecvBytes int
 	readers                    sync.WaitGroup
+	ctx                        context.Context // ends at close; the client's own also ends with Config.Context
+	cancel                     context.CancelFunc
 
 	mu     sync.Mutex // released with unlock by anyone who may have queued a frame
 	closed bool
@@ -69,6 +71,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router 
 		account:      account{token: []byte(cfg.Token)},
 		watches:      map[uint64]*watch{},
 	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for i := range r.lanes {
 		r.lanes[i].budget.burst = retryBurst
 	}
@@ -105,6 +108,7 @@ func (r *router) unlock() {
 func (r *router) close() {
 	r.mu.Lock()
 	r.closed = true
+	r.cancel()
 	r.rerouteDue.cancel()
 	for len(r.links) > 0 {
 		r.reset(r.links[0])

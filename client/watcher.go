@@ -17,14 +17,15 @@ type watcher struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	closing func() bool // reports whether Client.Close is known to have been called
 
 	mu      sync.Mutex
 	watches map[*watch]string // to the metadata of their contexts
 }
 
-func newWatcher(r *router) *watcher {
-	w := &watcher{r: r, watches: map[*watch]string{}}
-	w.ctx, w.cancel = context.WithCancel(r.cli.Ctx())
+func newWatcher(r *router, closing func() bool) *watcher {
+	w := &watcher{r: r, closing: closing, watches: map[*watch]string{}}
+	w.ctx, w.cancel = context.WithCancel(r.ctx)
 	return w
 }
 
@@ -83,7 +84,7 @@ func (ws *watcher) Close() error {
 	ws.cancel()
 	ws.mu.Unlock()
 	ws.running.Wait()
-	if ws.r.cli.Ctx().Err() != nil {
+	if ws.closing() {
 		ws.r.close()
 	}
 	return nil
