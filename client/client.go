@@ -28,12 +28,16 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 )
 
-// grpcIdle is how long the gRPC connection outlives its last call.
-const grpcIdle = 5 * time.Second
+const (
+	// grpcIdle is how long the gRPC connection outlives its last call.
+	grpcIdle    = 5 * time.Second
+	syncTimeout = 5 * time.Second
+)
 
 // New returns a client whose KV, Lease, Watcher and Cluster use the native protocol. Like clientv3.New it
 // does not wait for a connection, unless it has a user name and a password to log in with.
@@ -63,7 +67,10 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	if logsIn {
 		cfg.Username, cfg.Password, cfg.DialOptions = "", "", append(cfg.DialOptions, login.options()...)
 	}
-	cli, err := clientv3.New(cfg)
+	// clientv3 would start on these two while the client is only half set up.
+	bare := cfg
+	bare.RejectOldCluster, bare.AutoSyncInterval = false, 0
+	cli, err := clientv3.New(bare)
 	if err != nil {
 		return nil, err
 	}
@@ -80,12 +87,45 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	cli.Cluster = clientv3.NewClusterFromClusterClient(clusterStub{r, clientv3.RetryClusterClient(cli)}, cli)
 	if logsIn {
 		login.r = r
-		if err := r.logInFirst(user, password, cfg.DialTimeout); err != nil {
-			_ = cli.Close()
-			return nil, err
-		}
+		err = r.logInFirst(user, password, cfg.DialTimeout)
+	}
+	if err == nil && cfg.RejectOldCluster {
+		err = checkVersion(cfg)
+	}
+	if err != nil {
+		_ = cli.Close()
+		return nil, err
+	}
+	if cfg.AutoSyncInterval != 0 {
+		go autoSync(cli, cfg.AutoSyncInterval)
 	}
 	return cli, nil
+}
+
+// checkVersion has clientv3 apply its own rule, which it does only in making a client.
+func checkVersion(cfg clientv3.Config) error {
+	cfg.AutoSyncInterval = 0
+	cli, err := clientv3.New(cfg)
+	if err == nil {
+		_ = cli.Close()
+	}
+	return err
+}
+
+// autoSync does what clientv3's does.
+func autoSync(cli *clientv3.Client, every time.Duration) {
+	for {
+		select {
+		case <-cli.Ctx().Done():
+			return
+		case <-time.After(every):
+		}
+		ctx, cancel := context.WithTimeout(cli.Ctx(), syncTimeout)
+		if err := cli.Sync(ctx); err != nil && cli.Ctx().Err() == nil {
+			cli.GetLogger().Info("syncing the endpoints failed", zap.Error(err))
+		}
+		cancel()
+	}
 }
 
 // awaitClose tells Client.Close, which shuts conn down, from the end of Config.Context, which closes nothing.

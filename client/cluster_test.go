@@ -56,7 +56,7 @@ func TestEtcdsPackagesWork(t *testing.T) {
 	c := localtest.Start(t, 3)
 	for name, test := range map[string]func(*testing.T, context.Context, *local.Cluster){
 		"mutex": testMutex, "election": testElection, "stm": testSTM, "namespace": testNamespace, "grpc": testGRPC,
-		"named writes": testNamedWrites,
+		"named writes": testNamedWrites, "checks at the start": testStartingChecks,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, patience(t), c) })
 	}
@@ -169,6 +169,18 @@ func testNamedWrites(t *testing.T, ctx context.Context, c *local.Cluster) {
 		if _, err := cli.Put(metadata.AppendToOutgoingContext(ctx, api.RequestIDKey, "job"), "/named", "v"); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("a malformed name: %v", err)
 		}
+	}
+}
+
+func testStartingChecks(t *testing.T, ctx context.Context, c *local.Cluster) {
+	cli, err := client.New(clientv3.Config{
+		Endpoints: c.Endpoints()[:1], Logger: zap.NewNop(),
+		Username: "root", Password: "secret", RejectOldCluster: true, AutoSyncInterval: time.Millisecond,
+	})
+	check(t, err)
+	defer cli.Close()
+	for ; len(cli.Endpoints()) < 3; time.Sleep(time.Millisecond) {
+		check(t, ctx.Err())
 	}
 }
 
