@@ -34,7 +34,7 @@ import (
 )
 
 const (
-	// grpcIdle is how long the gRPC connection outlives its last call.
+	// grpcIdle is how long the gRPC connections outlive their last call.
 	grpcIdle    = 5 * time.Second
 	syncTimeout = 5 * time.Second
 )
@@ -42,9 +42,9 @@ const (
 // New returns a client whose KV, Lease, Watcher and Cluster use the native protocol. Like clientv3.New it
 // does not wait for a connection, unless it has a user name and a password to log in with.
 //
-// Maintenance and Auth use gRPC, on one connection that exists only while they are in
-// use. The configuration's DialOptions, keep-alive and retry settings apply to that
-// connection alone.
+// Maintenance and Auth use gRPC as etcd's client does, on connections that exist only while they are in
+// use. So do clientv3.NewKV, NewLease and NewWatcher, which therefore gain nothing from this package.
+// The configuration's DialOptions, keep-alive and retry settings apply to those connections alone.
 func New(cfg clientv3.Config) (*clientv3.Client, error) {
 	return newClient(cfg, options{dial: dialSocket})
 }
@@ -56,12 +56,7 @@ type options struct {
 }
 
 func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
-	// Left alone, the first gRPC call would open a connection to every endpoint.
-	cfg.DialOptions = slices.Concat([]grpc.DialOption{
-		grpc.WithDisableServiceConfig(),
-		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig":[{"pick_first":{"shuffleAddressList":true}}]}`),
-		grpc.WithIdleTimeout(grpcIdle),
-	}, cfg.DialOptions)
+	cfg.DialOptions = slices.Concat([]grpc.DialOption{grpc.WithIdleTimeout(grpcIdle)}, cfg.DialOptions)
 	user, password, login := cfg.Username, cfg.Password, new(grpcLogin)
 	logsIn := user != "" && password != "" && cfg.Token == ""
 	if logsIn {

@@ -56,7 +56,7 @@ func TestEtcdsPackagesWork(t *testing.T) {
 	c := localtest.Start(t, 3)
 	for name, test := range map[string]func(*testing.T, context.Context, *local.Cluster){
 		"mutex": testMutex, "election": testElection, "stm": testSTM, "namespace": testNamespace, "grpc": testGRPC,
-		"named writes": testNamedWrites, "checks at the start": testStartingChecks,
+		"named writes": testNamedWrites, "checks at the start": testStartingChecks, "grpc takes turns": testGRPCTakesTurns,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, patience(t), c) })
 	}
@@ -181,6 +181,20 @@ func testStartingChecks(t *testing.T, ctx context.Context, c *local.Cluster) {
 	defer cli.Close()
 	for ; len(cli.Endpoints()) < 3; time.Sleep(time.Millisecond) {
 		check(t, ctx.Err())
+	}
+}
+
+// A replica that cannot serve a gRPC call turns it away, and counts on the retry to go elsewhere.
+func testGRPCTakesTurns(t *testing.T, ctx context.Context, c *local.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	kv := clientv3.NewKV(connect(t, c.Endpoints()...))
+	for asked := map[uint64]bool{}; len(asked) < 3; time.Sleep(time.Millisecond) {
+		resp, err := kv.Get(ctx, "k")
+		if err != nil {
+			t.Fatalf("after asking %d replicas: %v", len(asked), err)
+		}
+		asked[resp.Header.MemberId] = true
 	}
 }
 
