@@ -198,3 +198,21 @@ func TestTidyingKeepsPaceWithLargeValues(t *testing.T) {
 		}
 	}
 }
+
+func TestTidyingKeepsPaceWithTransactionsOfManyPuts(t *testing.T) {
+	const limit = 100_000
+	s := newStore(t)
+	setLimits(s, limit, 0)
+	txn := &pb.TxnRequest{}
+	for i := range 20 {
+		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(keyName(i), 0)}})
+	}
+	for range 1000 {
+		before := s.Added()
+		must[proto.Message](t, s, txn)
+		s.TidyAfter(s.Added()-before, 2)
+	}
+	if heldBytes(s) > limit {
+		t.Errorf("%d bytes are held, and the history's limit is %d", heldBytes(s), limit)
+	}
+}
