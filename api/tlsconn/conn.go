@@ -38,7 +38,7 @@ type Conn struct {
 // An underside is what crypto/tls takes for the socket.
 type underside struct {
 	net.Conn
-	turns   chan struct{} // during a handshake that takes turns, holds one unless it is reading
+	turn    sync.Locker // during a handshake that takes turns, held unless it is waiting for its peer
 	shaking bool
 
 	feeding bool // reads come from in, and not from the socket
@@ -54,25 +54,25 @@ func Client(ctx context.Context, socket net.Conn, config *tls.Config) (*Conn, er
 	return handshake(ctx, socket, config, tls.Client, nil)
 }
 
-// Server is like Client. Turns, unless nil, limits how many handshakes compute at once to its
-// capacity. One that waits for its peer does not count.
-func Server(ctx context.Context, socket net.Conn, config *tls.Config, turns chan struct{}) (*Conn, error) {
-	return handshake(ctx, socket, config, tls.Server, turns)
+// Server is like Client. Turn, unless nil, is held while the handshake computes, and not while it
+// waits for its peer.
+func Server(ctx context.Context, socket net.Conn, config *tls.Config, turn sync.Locker) (*Conn, error) {
+	return handshake(ctx, socket, config, tls.Server, turn)
 }
 
-func handshake(ctx context.Context, socket net.Conn, config *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn, turns chan struct{}) (*Conn, error) {
-	c := &Conn{Conn: socket, Remote: socket.RemoteAddr(), below: underside{Conn: socket, turns: turns, shaking: true}}
+func handshake(ctx context.Context, socket net.Conn, config *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn, turn sync.Locker) (*Conn, error) {
+	c := &Conn{Conn: socket, Remote: socket.RemoteAddr(), below: underside{Conn: socket, turn: turn, shaking: true}}
 	c.tls = side(&c.below, config)
-	if turns != nil {
-		turns <- struct{}{}
-		defer func() { <-turns }()
+	if turn != nil {
+		turn.Lock()
+		defer turn.Unlock()
 	}
 	err := c.tls.HandshakeContext(ctx)
 	// Even after a failure, since the last words say why.
 	if sendErr := c.below.sendHandshake(); err == nil {
 		err = sendErr
 	}
-	c.below.turns, c.below.shaking = nil, false
+	c.below.turn, c.below.shaking = nil, false
 	if err != nil {
 		return nil, err
 	}
@@ -89,9 +89,9 @@ func (u *underside) sendHandshake() (err error) {
 }
 
 func (u *underside) outOfTurn(wait func()) {
-	if u.turns != nil {
-		<-u.turns
-		defer func() { u.turns <- struct{}{} }()
+	if u.turn != nil {
+		u.turn.Unlock()
+		defer u.turn.Lock()
 	}
 	wait()
 }

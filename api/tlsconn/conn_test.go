@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api/tlsconn"
@@ -26,7 +27,7 @@ func connect(t *testing.T) (client, server *tlsconn.Conn) {
 	must(t, err)
 	cert, err := ca.Issue("server", "server")
 	must(t, err)
-	serving, dialling, turns := &tls.Config{Certificates: []tls.Certificate{cert.Pair}, SessionTicketsDisabled: true}, ca.Trusting(), make(chan struct{}, 1)
+	serving, dialling, turns := &tls.Config{Certificates: []tls.Certificate{cert.Pair}, SessionTicketsDisabled: true}, ca.Trusting(), new(sync.Mutex)
 	dialling.ServerName = "server"
 
 	mute, waiting := net.Pipe()

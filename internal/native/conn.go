@@ -46,9 +46,10 @@ type conn struct {
 	relay   bool
 
 	// The reader's.
-	request api.Request // scratch space
-	proof   []byte      // the latest credential that was valid
-	owner   share.Party // see identify; changed only under the mutex
+	request   api.Request // scratch space
+	proof     []byte      // the latest credential that was valid
+	inspected bool        // it has had its free request for the status
+	owner     share.Party // see identify; changed only under the mutex
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a backend call.
 	mu               sync.Mutex
@@ -400,7 +401,10 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	}
 	credential := c.caller.Credential(request.Command.GetCredential())
 	party := c.identify(credential)
-	if err := c.pace(party, len(message), w); err != nil {
+	// An operator's tools ask once on each connection, to learn whether they must log in. That costs less than the connection did.
+	if kind == api.Kind_KIND_INSPECT && !c.inspected && len(message) <= freeInspectBytes {
+		c.inspected = true
+	} else if err := c.pace(party, len(message), w); err != nil {
 		return err
 	}
 	if kind == api.Kind_KIND_PING {

@@ -24,6 +24,8 @@ const (
 	roomPoll        = 256 * time.Millisecond
 	// unsentUnit is the unit in which a connection's unsent bytes count against its share. Most never have that many.
 	unsentUnit = 4 << 10
+	// freeInspectBytes is the largest request for the status that a stranger need not wait for.
+	freeInspectBytes = 256
 	// loginAllowances is how many allowances there are for logins. Addresses are hashed to them.
 	loginAllowances = 1024
 )

@@ -255,3 +255,17 @@ func TestOneSlowReaderCannotOverdrawTheLimitForOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestStrangersDoNotKeepAnOperatorFromAskingForTheStatus(t *testing.T) {
+	withUsers(t, func(r rig) {
+		for range 40 {
+			r.connect().write(bytes.Repeat(callFrame(api.Op_OP_TXN, nil, 1<<20), 2))
+		}
+		p, began := r.connect(), time.Now()
+		inspect := api.AppendFrame(nil, api.Kind_KIND_INSPECT, &api.Request{})
+		p.write(inspect)
+		if a := p.answer(); a.Failure != nil || time.Since(began) > 10*time.Millisecond {
+			r.Errorf("after %v it got %v", time.Since(began), a.Failure)
+		}
+	})
+}

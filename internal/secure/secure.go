@@ -16,7 +16,6 @@ import (
 	"maps"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 const (
@@ -54,12 +54,11 @@ type Settings struct {
 
 // Keys are the files of some Settings, as last read. Their methods are safe for concurrent use.
 type Keys struct {
-	settings Settings
-	log      *slog.Logger
-	base     *tls.Config
-	current  atomic.Pointer[loaded]
-	// turns keeps a crowd of arriving clients from taking every processor from the loop.
-	turns        chan struct{}
+	settings     Settings
+	log          *slog.Logger
+	base         *tls.Config
+	current      atomic.Pointer[loaded]
+	turns        *turns
 	complainedAt atomic.Int64
 }
 
@@ -85,7 +84,7 @@ func Load(s Settings, log *slog.Logger) (*Keys, error) {
 	if base.MaxVersion != 0 && base.MaxVersion < base.MinVersion {
 		return nil, errors.New("--tls-max-version is below --tls-min-version")
 	}
-	k := &Keys{settings: s, log: log, base: base, turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	k := &Keys{settings: s, log: log, base: base, turns: newTurns()}
 	if _, err := k.reload(); err != nil {
 		return nil, err
 	}
@@ -270,7 +269,9 @@ func (k *Keys) Dial(ctx context.Context, socket net.Conn, address string) (net.C
 // Accept shakes hands on an incoming TCP connection. The result's remote address tells
 // service.CallerOf whose it is.
 func (k *Keys) Accept(ctx context.Context, socket net.Conn) (net.Conn, error) {
-	conn, err := tlsconn.Server(ctx, socket, k.current.Load().server, k.turns)
+	address := share.Address(socket.RemoteAddr())
+	defer k.turns.leave(address)
+	conn, err := tlsconn.Server(ctx, socket, k.current.Load().server, k.turns.join(address))
 	if err != nil {
 		k.complain(socket, err)
 		return nil, err
