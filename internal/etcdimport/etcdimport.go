@@ -103,14 +103,18 @@ func loadChanges(ctx context.Context, keys *bbolt.Bucket, st *store.Store, progr
 	done, all := 0, keys.Stats().KeyN
 	var kv mvccpb.KeyValue
 	return keys.ForEach(func(key, value []byte) error {
+		if done++; done%1024 == 0 || done == all {
+			progress(done, all)
+		}
+		if len(key) == changeKeyBytes && len(value) == 0 {
+			// A restore with --bump-revision leaves this at the new revision. No history leads up to it.
+			return st.CompactAt(int64(binary.BigEndian.Uint64(key)))
+		}
 		deletion := len(key) == changeKeyBytes+1 && key[changeKeyBytes] == deletionMark
 		if len(key) != changeKeyBytes && !deletion || proto.Unmarshal(value, &kv) != nil || deletion != (kv.Version == 0) {
 			return fmt.Errorf("the snapshot is damaged: the change %x is malformed", key)
 		}
 		kv.ModRevision = int64(binary.BigEndian.Uint64(key)) // a deletion has it nowhere else
-		if done++; done%1024 == 0 || done == all {
-			progress(done, all)
-		}
 		return errors.Join(st.LoadChange(&kv), ctx.Err())
 	})
 }
