@@ -47,6 +47,24 @@ func TestSizesTakeUnits(t *testing.T) {
 	}
 }
 
+func TestValuesThatEtcdStartsWithAreTaken(t *testing.T) {
+	for _, arg := range []string{
+		"--log-level=fatal", "--log-level=panic", "--log-level=dpanic", "--quota-backend-bytes=-1", "--auth-token-ttl=0",
+		"--listen-client-urls=http://localhost:1, http://localhost:2",
+	} {
+		cmd := serveCommand(func(_ context.Context, cfg node.Config) error {
+			if urls := strings.Join(cfg.ListenClientURLs, ","); strings.Contains(urls, " ") {
+				return fmt.Errorf("it listens on %q", urls)
+			}
+			return nil
+		})
+		cmd.SetArgs([]string{arg})
+		if err := cmd.ExecuteContext(t.Context()); err != nil {
+			t.Errorf("%s: %v", arg, err)
+		}
+	}
+}
+
 // The program is started as a unit file for etcd would start it.
 func TestStandingInForEtcd(t *testing.T) {
 	dir := t.TempDir()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 
 	"github.com/spf13/pflag"
 
@@ -23,7 +24,9 @@ func (l *logFlags) register(f *pflag.FlagSet) {
 // open gives cfg a log on standard error. Its LogOutput must be closed.
 func (l *logFlags) open(cfg *node.Config) error {
 	var level slog.Level
-	if err := level.UnmarshalText([]byte(l.level)); err != nil {
+	if slices.Contains([]string{"dpanic", "panic", "fatal"}, l.level) {
+		level = slog.LevelError + 1 // What ends the program is printed, and not logged.
+	} else if err := level.UnmarshalText([]byte(l.level)); err != nil {
 		return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", l.level)
 	}
 	if l.format != "console" && l.format != "json" {

@@ -60,8 +60,8 @@ func settleSecurity(cfg *node.Config) error {
 	switch {
 	case cfg.Login.BcryptCost < 4 || cfg.Login.BcryptCost > 31:
 		return errors.New("--bcrypt-cost must be from 4 to 31")
-	case cfg.Login.TokenSeconds < 1 || cfg.Login.TokenSeconds > year:
-		return errors.New("--auth-token-ttl must be from one second to a year")
+	case cfg.Login.TokenSeconds < 0 || cfg.Login.TokenSeconds > year:
+		return errors.New("--auth-token-ttl must be from one second to a year, or 0 for the default")
 	case limits.Connections < 0:
 		return errors.New("--max-connections must not be negative")
 	case limits.Streams < 0 || int64(limits.Streams) > math.MaxUint32:

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -113,9 +114,19 @@ func memberFlags(f *pflag.FlagSet, cfg *node.Config) {
 	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
 }
 
+// A quotaFlag also takes a negative number, which in etcd means no quota. Only the memory budget then limits the keys.
+type quotaFlag struct{ *budget.Bytes }
+
+func (q quotaFlag) Set(text string) error {
+	if n, err := strconv.ParseInt(text, 10, 64); err == nil && n < 0 {
+		text = "1PiB"
+	}
+	return q.Bytes.Set(text)
+}
+
 func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
 	f.Var((*budget.Bytes)(&w.Total), "memory-budget", "the memory from which all limits derive, such as 8GiB (default: 3/4 of the machine's, or 9/10 of the container's)")
-	f.Var((*budget.Bytes)(&w.QuotaBytes), "quota-backend-bytes", "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
+	f.Var(quotaFlag{(*budget.Bytes)(&w.QuotaBytes)}, "quota-backend-bytes", "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
 	f.Var((*budget.Bytes)(&w.HistoryBytes), "history-bytes", "how much history to keep for watches and reads at past revisions (default: 1/20 of the budget, up to 256 MiB)")
 	f.Var((*budget.Bytes)(&w.MaxCommandCost), "max-command-cost",
 		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB)")

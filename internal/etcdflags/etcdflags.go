@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -17,6 +18,7 @@ import (
 type standIn struct {
 	*rule
 	harmless, value string
+	bare            bool // it is true or false
 }
 
 func (s *standIn) Set(value string) error { s.value = value; return nil }
@@ -24,6 +26,9 @@ func (s *standIn) String() string         { return s.value }
 func (s *standIn) Type() string           { return "string" }
 
 func (s *standIn) asksForNothing() bool {
+	if on, err := strconv.ParseBool(s.value); s.bare && err == nil {
+		return !on
+	}
 	return slices.Contains([]string{"", "false", s.harmless}, s.value)
 }
 
@@ -33,7 +38,7 @@ func each(visit func(name string, bare bool, s *standIn)) {
 		for _, field := range strings.Fields(rules[i].flags) {
 			name, harmless, _ := strings.Cut(field, "=")
 			name, bare := strings.CutSuffix(name, "?")
-			visit(name, bare, &standIn{rule: &rules[i], harmless: harmless})
+			visit(name, bare, &standIn{rule: &rules[i], harmless: harmless, bare: bare})
 		}
 	}
 }
@@ -86,6 +91,9 @@ func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error
 		notes = append(notes, more...)
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
+		if list, ok := f.Value.(pflag.SliceValue); ok && f.Changed {
+			_ = list.Replace(trimmed(list.GetSlice())) // lists of strings take anything
+		}
 		switch s, ok := f.Value.(*standIn); {
 		case !ok || !f.Changed:
 		case !s.refused:
@@ -95,6 +103,13 @@ func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error
 		}
 	})
 	return notes, err
+}
+
+func trimmed(items []string) (result []string) {
+	for _, item := range items {
+		result = append(result, strings.TrimSpace(item))
+	}
+	return result
 }
 
 // Arguments returns a command line's arguments as pflag needs them. A program that is run under

@@ -21,6 +21,10 @@ func TestLoad(t *testing.T) {
 		{name: "a refused flag", args: "--force-new-cluster", refusal: "accept-risk"},
 		{name: "a refused variable", env: "ETCD_MAX_TXN_OPS=1000", refusal: "--max-txn-ops is refused"},
 		{name: "refused flags that ask for nothing", args: "--force-new-cluster=false --max-txn-ops 128 --discovery-srv="},
+		{name: "false as Go may spell it", args: "--peer-auto-tls=F", env: "ETCD_AUTO_TLS=0 ETCD_FORCE_NEW_CLUSTER=False"},
+		{name: "false as YAML may", file: "force-new-cluster: False\npeer-transport-security: {auto-tls: no}\nenable-pprof: on", want: "enable-pprof=true"},
+		{name: "zero is not false for a number", args: "--max-txn-ops 0", refusal: "--max-txn-ops is refused"},
+		{name: "spaces in a list", env: "ETCD_NAME=no", file: "listen-client-urls: c, d\nname: no", want: "listen-client-urls=[c,d] name=no", note: "--name is"},
 		{
 			name: "a file", args: "--listen-client-urls a,b --history-bytes 7 --force-new-cluster", env: "ETCD_NAME=b",
 			file: "listen-client-urls: c,d\nwatch-progress-notify-interval: 5000000000\ndiscovery:\nlog-outputs: [stderr]\n" +
@@ -41,6 +45,7 @@ func TestLoad(t *testing.T) {
 			flags.Int("history-bytes", 0, "")
 			flags.StringSlice("listen-client-urls", []string{"x", "y"}, "")
 			flags.Duration("watch-progress-notify-interval", 0, "")
+			flags.Bool("enable-pprof", false, "")
 			Complete(flags)
 			env := strings.Fields(c.env)
 			if c.file != "" {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -76,6 +77,9 @@ func flagText(node *yaml.Node, f *pflag.Flag) (text string, err error) {
 		var items []string
 		err = node.Decode(&items)
 		return strings.Join(items, ","), err
+	}
+	if on := false; f != nil && f.NoOptDefVal == "true" && node.Tag != "!!null" && node.Decode(&on) == nil {
+		return strconv.FormatBool(on), nil // YAML also has yes, no, on and off
 	}
 	err = node.Decode(&text)
 	if f != nil && f.Value.Type() == "duration" && node.Tag == "!!int" {
