@@ -90,11 +90,11 @@ func (w *writer) writeLog(ctx context.Context) error {
 		if last == 0 {
 			continue
 		}
-		if err := w.writeWhenRoom(ctx, records); err != nil {
+		if err := w.whenRoom(ctx, func() error { return w.files.Log.Write(records) }); err != nil {
 			return err
 		}
 		began := time.Now()
-		if err := w.files.Log.Sync(); err != nil {
+		if err := w.whenRoom(ctx, w.files.Log.Sync); err != nil {
 			return err
 		}
 		took := time.Since(began)
@@ -114,9 +114,9 @@ func (w *writer) releaseLog() error {
 	return w.files.Log.Failed()
 }
 
-// writeWhenRoom makes a full disk look like a hung one, which the cluster already does without.
-func (w *writer) writeWhenRoom(ctx context.Context, records []wal.Record) error {
-	err := w.files.Log.Write(records)
+// whenRoom makes a full disk look like a hung one, which the cluster already does without.
+func (w *writer) whenRoom(ctx context.Context, write func() error) error {
+	err := write()
 	if !errors.Is(err, disk.ErrFull) {
 		return err
 	}
@@ -128,7 +128,7 @@ func (w *writer) writeWhenRoom(ctx context.Context, records []wal.Record) error 
 		case <-time.After(fullDiskRetry):
 		}
 		if err = w.releaseLog(); err == nil {
-			err = w.files.Log.Write(records)
+			err = write()
 		}
 	}
 	w.node.log.Info("the disk has room again")

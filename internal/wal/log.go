@@ -128,20 +128,24 @@ func (l *Log) Write(records []Record) error {
 	if err != nil {
 		return l.fail(err)
 	}
+	if err := l.flush(); err != nil {
+		return err
+	}
 	if err := l.makeRoom(bytes); err != nil {
 		return l.failUnlessFull(err)
 	}
-	for _, r := range records {
+	for i, r := range records {
 		l.payload = appendRecord(l.payload[:0], r)
 		l.frame()
 		l.track(r)
-		if len(l.buffer) >= flushBytes {
-			if err := l.flush(); err != nil {
-				return err
-			}
+		if err == nil && (len(l.buffer) >= flushBytes || i == len(records)-1) {
+			err = l.flush()
 		}
 	}
-	return l.flush()
+	if errors.Is(err, disk.ErrFull) {
+		return nil // Some may be in the file already, so they are all taken, and the rest wait in the buffer.
+	}
+	return err
 }
 
 // measure returns the space that records need, and refuses those that would leave a gap.
@@ -184,12 +188,14 @@ func (l *Log) frame() {
 	l.buffer = appendFrame(l.buffer, l.payload, a.salt, a.length, a.end+int64(len(l.buffer)))
 }
 
+// flush keeps the buffer if the disk is full. Where files are copied on write, as on btrfs, that
+// can be so even within space that was allocated.
 func (l *Log) flush() error {
 	if len(l.buffer) == 0 {
 		return nil
 	}
 	if _, err := l.active.file.WriteAt(l.buffer, l.active.end); err != nil {
-		return l.fail(err)
+		return l.failUnlessFull(err)
 	}
 	l.active.end += int64(len(l.buffer))
 	l.buffer = l.buffer[:0]
@@ -252,11 +258,15 @@ func (l *Log) begin(next *tip, o opening) {
 	l.frame()
 }
 
-// Sync makes all that was written durable. After one failure every later call
-// fails: the kernel may have dropped the data, and would call a retry a success.
+// Sync makes all that was written durable. disk.ErrFull means that the kernel has yet to take it all,
+// and the call may be repeated. After any other failure every later call fails: the kernel may have
+// dropped the data, and would call a retry a success.
 func (l *Log) Sync() error {
 	a := l.active
-	if err := l.Failed(); err != nil || a == nil || a.end == a.length {
+	if err := l.Failed(); err != nil || a == nil {
+		return err
+	}
+	if err := l.flush(); err != nil || a.end == a.length {
 		return err
 	}
 	if err := a.file.Sync(); err != nil {
@@ -269,7 +279,7 @@ func (l *Log) Sync() error {
 	if err == nil && a.size > a.recorded {
 		err = a.writeHeader(l.owner)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, disk.ErrFull) { // A crash could lose these two as well.
 		return l.fail(err)
 	}
 

@@ -355,3 +355,56 @@ func TestTheFirstFormatIsRead(t *testing.T) {
 		}
 	}
 }
+
+// A copyOnWrite folder, as on btrfs, needs room even to write where space was allocated.
+type copyOnWrite struct {
+	disk.FS
+	room *int // in writes; negative for any number
+}
+
+type copyOnWriteFile struct {
+	disk.File
+	room *int
+}
+
+func (c copyOnWrite) Create(name string) (disk.File, error) {
+	file, err := c.FS.Create(name)
+	return copyOnWriteFile{file, c.room}, err
+}
+
+func (c copyOnWrite) Open(name string) (disk.File, error) {
+	file, err := c.FS.Open(name)
+	return copyOnWriteFile{file, c.room}, err
+}
+
+func (f copyOnWriteFile) WriteAt(p []byte, at int64) (int, error) {
+	if *f.room == 0 {
+		n, _ := f.File.WriteAt(p[:len(p)/2/sectorBytes*sectorBytes], at)
+		return n, disk.ErrFull
+	}
+	*f.room--
+	return f.File.WriteAt(p, at)
+}
+
+func TestAnOverwriteMayFindTheDiskFull(t *testing.T) {
+	for writes := range 30 {
+		mem, room := disk.NewMem(), -1
+		w := newWriter(t, copyOnWrite{mem, &room}, 4<<10, 1500)
+		room = writes
+		for range 10 {
+			for _, call := range []func() error{w.write, w.write, w.Sync} {
+				err := call()
+				if errors.Is(err, disk.ErrFull) {
+					room = writes + 2
+					err = call()
+				}
+				must(t, err)
+			}
+			crashed := mem.Clone()
+			crashed.Crash(rand.New(rand.NewPCG(w.index, 0)))
+			if _, last, damage := recoverLog(t, crashed, 4<<10, 0); last != w.index || damage != nil {
+				t.Fatalf("full after %d writes: last %d, want %d; damage %q", writes, last, w.index, damage)
+			}
+		}
+	}
+}

@@ -244,9 +244,6 @@ func (r *Recovery) Resume(how Resumption) (*Log, error) {
 			return nil, l.failUnlessFull(err)
 		}
 	}
-	if err := l.flush(); err != nil {
-		return nil, err
-	}
 	if err := l.Sync(); err != nil {
 		return nil, err
 	}
