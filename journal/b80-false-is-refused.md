@@ -18,3 +18,4 @@
 **Cost.** None.
 
 **Test.** `etcdflags.TestLoad`, and `TestValuesThatEtcdStartsWithAreTaken` in `cmd/steadyhand`.
+`TestBadFlags` required that a quota of `-1` be refused, and now requires that of `-1x`.

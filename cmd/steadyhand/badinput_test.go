@@ -44,7 +44,7 @@ func TestBadFlags(t *testing.T) {
 		"--log-level loud":                   "--log-level must be",
 		"--initial-cluster-state old":        "must be new or existing",
 		"--history-bytes lots":               "--history-bytes",
-		"--quota-backend-bytes -1":           "is not a size",
+		"--quota-backend-bytes -1x":          "is not a size",
 		"--listen-client-urls localhost":     "--listen-client-urls: \"localhost\" is not of the form",
 		"--listen-client-urls https://a:1":   "needs --cert-file",
 		"--advertise-client-urls http://a":   "--advertise-client-urls",
