@@ -199,6 +199,37 @@ func TestABackupRestoresThoughWritesGoOnAmongItsLastChunks(t *testing.T) {
 	}
 }
 
+func TestABackupEndsThoughItsReaderIsSlowerThanTheWrites(t *testing.T) {
+	const keys, valueBytes = 20, 100 << 10
+	c, file := localtest.Start(t, 1, "--history-bytes=1MiB"), filepath.Join(t.TempDir(), "backup")
+	cli, written := connect(t, c.Endpoints()...), 0
+	writeUpTo := func(bytes int) {
+		for ; written*valueBytes < bytes; written++ {
+			_, err := cli.Put(patient(t), strconv.Itoa(written%keys), strings.Repeat("x", valueBytes))
+			must(t, err)
+		}
+	}
+	writeUpTo(keys * valueBytes)
+	conn, err := grpc.NewClient("passthrough:///"+c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10))
+	must(t, err)
+	defer conn.Close()
+	stream, err := pb.NewMaintenanceClient(conn).Snapshot(patient(t), &pb.SnapshotRequest{})
+	must(t, err)
+	var content []byte
+	for part, err := stream.Recv(); !errors.Is(err, io.EOF); part, err = stream.Recv() {
+		must(t, err)
+		if content = append(content, part.Blob...); len(content) > 30*keys*valueBytes {
+			t.Fatalf("the backup has not ended after %d bytes", len(content))
+		}
+		writeUpTo(keys*valueBytes + 2*len(content))
+	}
+	must(t, os.WriteFile(file, content, 0o600))
+	if b := snapshotJSON(t, "verify", file); b.Bytes < keys*valueBytes {
+		t.Errorf("the backup is %+v", b)
+	}
+}
+
 func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {
 	c, dir := localtest.Start(t, 1), t.TempDir()
 	check := plant(t, c)

@@ -68,28 +68,33 @@ func (n *node) isCurrent() bool {
 }
 
 // backUp calls permit on the loop with each chunk, while the state is as that chunk has it.
-func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func() error) error {
+func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func() error) (err error) {
 	st, _ := n.Status()
 	if !st.Serving {
 		return api.ErrNotServing
 	}
-	out := snapshot.NewWriter(w, snapshot.Origin{
+	spool := &spool{out: w, dir: n.cfg.DataDir, room: n.writer.DiskRoom}
+	defer func() { err = spool.finish(err) }()
+	out := snapshot.NewWriter(spool, snapshot.Origin{
 		ClusterID: st.ClusterID, Member: n.cfg.Name, Version: version.String(), Began: time.Now().UTC(),
 		Stale: stale, EstimatedBytes: st.StateBytes,
 	})
 	var chunk store.Chunk
 	var summary snapshot.Summary
+	var stateBytes int64
 	buffer, done := make([]byte, 0, n.cfg.Budget.Limits.BatchBytes), make(chan error, 1)
 	for !chunk.Final {
 		export := replica.Export{Cursor: chunk.Next, Buffer: buffer, Done: func(c store.Chunk, st *store.Store, err error) {
 			if chunk = c; c.Current {
 				summary = snapshot.Summarize(st)
 			}
+			stateBytes = st.Footprint() + st.HistoryBytes()
 			done <- cmp.Or(err, permit())
 		}}
 		if err := n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done); err != nil {
 			return err
 		}
+		spool.firstBytes, spool.mostBytes = cmp.Or(spool.firstBytes, stateBytes+spoolPieceBytes), stateBytes+store.MaxSessionBytes
 		if err := out.Append(chunk.Data); err != nil {
 			return err
 		}

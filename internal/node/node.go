@@ -62,6 +62,8 @@ type node struct {
 	backups atomic.Int32 // being sent to clients
 	moving  atomic.Bool  // a client is moving the leader
 
+	shelfPrepared <-chan error // nil unless the start went on without the folder of backups
+
 	readiness *readiness
 
 	// The loop's alone.
@@ -210,7 +212,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { n.shareFigures(running) })
 	others.Go(func() { n.transport.Run(running) })
-	others.Go(func() { n.backUpOnSchedule(running) })
+	others.Go(func() { n.runBackups(running) })
 	others.Go(func() {
 		ports.Accept(running, peerListeners, ports.PeerRoom(), nil, func(l net.Listener, socket net.Conn) {
 			if conn := ports.Handshake(running, l, socket); conn != nil {

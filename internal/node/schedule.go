@@ -13,14 +13,20 @@ import (
 	"github.com/quarrystone/steadyhand/internal/snapshot"
 )
 
-// backupRetry is the pause after a scheduled backup has failed, unless the next is sooner.
-const backupRetry = time.Minute
+const (
+	// backupRetry is the pause after a scheduled backup has failed, unless the next is sooner.
+	backupRetry = time.Minute
+	// backupFolderWait is how long a start or a stop waits for the folder, which may be a mount that hangs.
+	backupFolderWait = 2 * time.Second
+)
 
 // A BackupSchedule has a replica save backups by itself, if Dir is set.
 type BackupSchedule struct {
 	Dir   string
 	Every time.Duration
 	Keep  int
+
+	beforeUse func() // lets a test hang the folder
 }
 
 // prepareBackups fails at start, rather than at the first backup, if that could not work.
@@ -33,10 +39,45 @@ func (n *node) prepareBackups() error {
 	case b.Keep < 1:
 		return errors.New("--backup-keep must be at least 1")
 	}
-	if err := n.shelf().Prepare(); err != nil {
-		return fmt.Errorf("--backup-dir: %w", err)
+	prepared := make(chan error, 1)
+	go func() { prepared <- n.prepareShelf() }()
+	select {
+	case err := <-prepared:
+		if err != nil {
+			return fmt.Errorf("--backup-dir: %w", err)
+		}
+	case <-time.After(backupFolderWait):
+		n.log.Error("--backup-dir does not answer, and no backup will be saved until it does", "folder", n.cfg.Backups.Dir)
+		n.shelfPrepared = prepared
 	}
 	return nil
+}
+
+// runBackups returns soon after ctx ends, even if a backup is stuck in its folder.
+func (n *node) runBackups(ctx context.Context) {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if n.shelfPrepared != nil {
+			if err := <-n.shelfPrepared; err != nil {
+				n.log.Error("--backup-dir cannot be used", "error", err)
+			}
+		}
+		n.backUpOnSchedule(ctx)
+	}()
+	<-ctx.Done()
+	select {
+	case <-ended:
+	case <-time.After(backupFolderWait):
+		n.log.Error("--backup-dir does not answer; stopping without it", "folder", n.cfg.Backups.Dir)
+	}
+}
+
+func (n *node) prepareShelf() error {
+	if n.cfg.Backups.beforeUse != nil {
+		n.cfg.Backups.beforeUse()
+	}
+	return n.shelf().Prepare()
 }
 
 // shelf has the cluster in its names, so that a new cluster's backups never push out an old one's.

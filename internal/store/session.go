@@ -33,6 +33,9 @@ const (
 	maxResultsPerSession = 1 << 18
 
 	maxSpareResults = 4096
+
+	// MaxSessionBytes is about the most that sessions and kept results add to an export.
+	MaxSessionBytes = 2 * maxKeptBytes
 )
 
 // sessions remembers results, so that each command identity runs at most once.
