@@ -134,6 +134,13 @@ func Compare(a, b Lineage) Conflict {
 	return None
 }
 
+// Refounds reports whether l began empty, and separately from other. No operator need have meant that to
+// happen, as one must have a restore or an accepted risk.
+func (l Lineage) Refounds(other Lineage) bool {
+	conflict := Compare(l, other)
+	return l.origin == 0 && (conflict == Origins || conflict == Foundings)
+}
+
 func sameFork(a, b *wire.Fork) bool {
 	return a.GetTerm() == b.GetTerm() && a.GetLastIndex() == b.GetLastIndex() && a.GetLastTerm() == b.GetLastTerm()
 }

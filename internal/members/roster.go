@@ -52,6 +52,14 @@ func WellFormed(r *wire.Roster) bool {
 		!slices.ContainsFunc(r.Members, odd) && len(Voters(r)) > 0
 }
 
+// GrewFrom reports whether r has or has had every member of earlier, and has one that earlier never had.
+func GrewFrom(r, earlier *wire.Roster) bool {
+	hasStranger := func(of, to *wire.Roster) bool {
+		return slices.ContainsFunc(of.Members, func(m *wire.Member) bool { return Find(to, m.Id) == nil && !slices.Contains(to.Removed, m.Id) })
+	}
+	return len(earlier.Members) > 0 && !hasStranger(earlier, r) && hasStranger(r, earlier)
+}
+
 // Next returns a copy of r to make a change in.
 func Next(r *wire.Roster) *wire.Roster {
 	next := proto.CloneOf(r)

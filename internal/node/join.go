@@ -99,6 +99,11 @@ func (e effects) SetRoster(roster *wire.Roster) {
 			n.log.Warn("a member cannot be called", "error", err)
 		}
 	}
+	if n.foundsAlone && len(addresses) > 0 {
+		n.foundsAlone = false // once is enough
+		n.log.Warn("this replica's flags name it alone, so on an empty disk it could found a second cluster: " +
+			"add --initial-cluster-state existing to them")
+	}
 	n.cluster.roster = roster
 	n.transport.SetPeers(addresses, roster)
 	n.starvation.setQuorum(len(members.Voters(roster))/2 + 1)

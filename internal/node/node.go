@@ -70,6 +70,7 @@ type node struct {
 	replica       *replica.Replica
 	store         *store.Store
 	statusWaiters []chan struct{} // see FreshStatus
+	foundsAlone   bool            // its flags would, on an empty disk, and it has not warned of that
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early, with the
@@ -118,7 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n.initialPeerURLs = peerURLsOf(cluster.roster)
+	n.initialPeerURLs, n.foundsAlone = peerURLsOf(cluster.roster), !cfg.Existing && len(cluster.roster.Members) == 1
 	if url := outOfReach(members.Find(cluster.roster, cluster.self).PeerUrls, peerListeners); url != "" {
 		n.log.Warn("other machines cannot call this replica, since --listen-peer-urls has only loopback addresses", "they_call", url)
 	}
@@ -197,7 +198,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { processor.Run(running) })
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs,
-		Roster: n.cluster.roster, ListenFirst: listenTime, Limits: n.cfg.Budget.Limits,
+		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: n.cfg.Existing, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},

@@ -95,8 +95,12 @@ func (t *Transport) keepSending(ctx context.Context, to *route, lane wire.Lane) 
 
 // noteRoster delivers a newer roster from a greeting, even one that is refused. That is how a
 // replica with an old disk learns of members that it has never heard of, or of its own removal.
+// The roster of a caller that is no peer may be of another history, whose versions do not compare.
 func (t *Transport) noteRoster(h *wire.Hello) {
-	if h.ClusterId == t.cfg.ClusterID && h.Roster.GetVersion() > t.peers.Load().roster.GetVersion() {
+	if h.ClusterId != t.cfg.ClusterID || h.Roster == nil {
+		return
+	}
+	if h.Roster.Version > t.peers.Load().roster.GetVersion() || t.route(h.From) == nil {
 		t.cfg.Deliver(h.From, &wire.Message{Roster: h.Roster}, h.SizeVT())
 	}
 }

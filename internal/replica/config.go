@@ -27,7 +27,9 @@ type Config struct {
 	// ListenFirst is how long a sole voter waits before it elects itself. Its disk may be from
 	// before others were added, and only they can tell it so.
 	ListenFirst time.Duration
-	Limits      Limits
+	// Existing says that the cluster has been founded, so that this replica never helps to found it.
+	Existing bool
+	Limits   Limits
 
 	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
 	// plain Raft. It is safe only where a disk can never go back to an earlier state.

@@ -159,7 +159,7 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		return nil, ""
 	}
 	voters = []*peer{}
-	var missing, emptied []string
+	var missing, emptied, existing []string
 	confirmed, founding := 0, r.roster.Version == members.Founders
 	count := func(name string, report *wire.Report) {
 		if report.Standing == wire.Standing_STANDING_CONFIRMED {
@@ -167,6 +167,9 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		}
 		if !report.Whole {
 			emptied = append(emptied, name)
+		}
+		if report.Existing {
+			existing = append(existing, name)
 		}
 		founding = founding && report.LastIndex == 0 && (report.Whole || report.Term == 0)
 	}
@@ -185,6 +188,9 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	switch {
 	case confirmed >= r.quorum:
 		return nil, ""
+	case founding && len(existing) > 0:
+		obstacle = fmt.Sprintf("waiting to be called by a member that has the data: with --initial-cluster-state existing, %s cannot found a cluster",
+			strings.Join(existing, ", "))
 	case len(voters)+1 < r.quorum:
 		obstacle = fmt.Sprintf("waiting for a majority: %s cannot be reached", strings.Join(missing, ", "))
 	case r.riskDeadline(voters) != 0:

@@ -99,7 +99,7 @@ func (r *Replica) report() *wire.Report {
 	report := &wire.Report{
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
-		Standing: r.standing.level, Whole: r.journal.state.Whole,
+		Standing: r.standing.level, Whole: r.journal.state.Whole, Existing: r.cfg.Existing,
 		Importing: r.puller.importing(), Unfit: r.unfit(),
 		WantsChange: r.replacement.wantsIn,
 		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
@@ -167,6 +167,9 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		m := &wire.Message{Report: report}
 		if p.report.RosterVersion < r.roster.Version || !p.present(r.now) { // one that knows no roster is silent
 			m.Roster = r.roster
+		}
+		if r.histories.elder != nil { // its members call only those of the founders that they still have
+			m.Roster = r.histories.elder
 		}
 		r.send(p, lane, m)
 	}

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/lineage"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -20,6 +22,7 @@ import (
 type histories struct {
 	own    lineage.Lineage // as last worked out
 	copied lineage.Lineage // that of the state that a copy is adding to
+	elder  *wire.Roster    // of the cluster that this one was founded in place of, once that has been heard of
 }
 
 // A peerHistory is what a peer's messages have said of its lineage.
@@ -86,6 +89,20 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 	return true
 }
 
+// noteElder looks at a roster from anyone, peer or not. Founders that all start on empty disks found the cluster
+// again, and know nothing of members that were added to it. A roster of another founding, which accounts for
+// all of this one's members and has more, shows that this has happened. That holds for the rest of the run,
+// since the elder cluster's silence would not make this one's answers right.
+func (r *Replica) noteElder(theirs *wire.Roster) {
+	if r.histories.elder != nil || !members.WellFormed(theirs) || !members.GrewFrom(theirs, r.roster) ||
+		!r.lineage().Refounds(lineage.Decode(theirs.Lineage)) {
+		return
+	}
+	r.histories.elder, r.statusChanged, r.gossip.urgent = theirs, true, true
+	r.log.Error(r.describeConflict())
+	r.updateServing()
+}
+
 // opposesLeader reports whether a peer's history conflicts with the leader's. A replica that is empty, or
 // far behind, conflicts with neither, and must not catch up from the wrong one.
 func (r *Replica) opposesLeader(p *peer, theirs lineage.Lineage, report *wire.Report) bool {
@@ -139,11 +156,21 @@ func (r *Replica) conflictingVoters() (n int) {
 
 // mayBeAbandoned reports whether this replica knows of another history, and of no majority for its own.
 // It then answers nothing, not even from its own state.
-func (r *Replica) mayBeAbandoned() bool { return r.conflictingVoters() > 0 && !r.hearsQuorum() }
+func (r *Replica) mayBeAbandoned() bool {
+	return r.histories.elder != nil || r.conflictingVoters() > 0 && !r.hearsQuorum()
+}
 
 // describeConflict says who has another history and what to do, or returns "" if nobody has.
 func (r *Replica) describeConflict() string {
 	var names []string
+	if elder := r.histories.elder; elder != nil {
+		for _, m := range elder.Members {
+			names = append(names, cmp.Or(m.Name, strings.Join(m.PeerUrls, ",")))
+		}
+		return fmt.Sprintf("this replica has founded a second cluster, while the first goes on with the members %s: stop it, move "+
+			"its data folder aside, and start it on an empty one with --initial-cluster-state existing. If the first "+
+			"is the one that is not wanted, stop its members and restart this replica", strings.Join(names, ", "))
+	}
 	var cause lineage.Conflict
 	for _, p := range r.peers {
 		if p.history.conflict != lineage.None {

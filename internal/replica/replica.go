@@ -138,6 +138,9 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 
 // receive handles a message that from wrote, by whichever way it came.
 func (r *Replica) receive(from uint64, m *wire.Message) {
+	if m.Roster != nil {
+		r.noteElder(m.Roster)
+	}
 	if !wellFormed(m) || !r.screen(r.peer(from), m) {
 		return
 	}

@@ -915,6 +915,7 @@ type Report struct {
 	RiskUntil   int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
 	AuthEnabled bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	AuthHash    uint64 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"` // of its users and roles
+	Existing    bool   `protobuf:"varint,71,opt,name=existing,proto3" json:"existing,omitempty"`                  // it was told that the cluster exists, and so takes no part in founding it
 	// From the leader: doors should send copies of their batches. From a follower: it wants them.
 	Spreading bool `protobuf:"varint,26,opt,name=spreading,proto3" json:"spreading,omitempty"`
 	// From the leader only.
@@ -1086,6 +1087,13 @@ func (x *Report) GetAuthHash() uint64 {
 		return x.AuthHash
 	}
 	return 0
+}
+
+func (x *Report) GetExisting() bool {
+	if x != nil {
+		return x.Existing
+	}
+	return false
 }
 
 func (x *Report) GetSpreading() bool {
@@ -1724,7 +1732,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x86\v\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\v\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1744,7 +1752,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"risk_until\x18L \x01(\x03R\triskUntil\x12!\n" +
 	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1b\n" +
-	"\tauth_hash\x18K \x01(\x06R\bauthHash\x12\x1c\n" +
+	"\tauth_hash\x18K \x01(\x06R\bauthHash\x12\x1a\n" +
+	"\bexisting\x18G \x01(\bR\bexisting\x12\x1c\n" +
 	"\tspreading\x18\x1a \x01(\bR\tspreading\x12\x1a\n" +
 	"\belectors\x18\x0e \x03(\x06R\belectors\x12$\n" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +

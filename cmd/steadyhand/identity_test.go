@@ -1,0 +1,144 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/internal/local"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/storage"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+// addMember adds a member with the name and address of replica i of host, and returns the flags to start it with.
+func addMember(t *testing.T, c, host *local.Cluster, i int) []string {
+	t.Helper()
+	return strings.Fields(joiningFlags.FindString(member(t, c, 0, "add", host.Name(i), "--peer-urls", host.PeerURL(i))))
+}
+
+func putValue(t *testing.T, c *local.Cluster, via int, value string) {
+	t.Helper()
+	_, err := connect(t, c.Endpoints()[via]).Put(patient(t), "k", value)
+	must(t, err)
+}
+
+// grownFromOne returns a cluster of three voters, which the first founded alone.
+func grownFromOne(t *testing.T) *local.Cluster {
+	c := localtest.Start(t, 1)
+	for range 2 {
+		i := spare(t, c)
+		must(t, c.RestartWith(i, addMember(t, c, c, i)...))
+		must(t, c.WaitServing(patient(t), i))
+	}
+	eventually(t, func() error {
+		if list := member(t, c, 0, "list"); strings.Count(list, "voter") != 3 {
+			return errors.New(list)
+		}
+		return nil
+	})
+	putValue(t, c, 0, "v")
+	return c
+}
+
+// awaitRefusal waits until a replica does not serve, and says why. It gives up if the replica serves for long.
+func awaitRefusal(t *testing.T, c *local.Cluster, i int, why string) {
+	t.Helper()
+	served := 0
+	eventually(t, func() error {
+		status, err := client.Inspect(patient(t), c.Endpoints()[i], nil)
+		if status.GetServing() {
+			if served++; served > 400 {
+				t.Fatalf("%s goes on serving", c.Name(i))
+			}
+		}
+		if err == nil && (status.Serving || !strings.Contains(status.Waiting, why)) {
+			err = fmt.Errorf("%s says %v", c.Name(i), status)
+		}
+		return err
+	})
+}
+
+// stamp makes a replica's folder that of one which was stopped just after it learnt who it is.
+func stamp(t *testing.T, dir string, id storage.Identity) {
+	folder, err := disk.OS(dir)
+	must(t, err)
+	files, _, err := storage.Open(folder, id, storage.Options{}, replica.Machine(store.New()))
+	must(t, err)
+	must(t, errors.Join(files.Close(), folder.Close()))
+}
+
+func TestAnExistingMemberNeverFounds(t *testing.T) {
+	c := grownFromOne(t)
+	was := inspect(t, c, 0)
+	for i := range 3 {
+		c.Kill(i)
+	}
+	must(t, c.Wipe(0))
+	stamp(t, c.DataDir(0), storage.Identity{ClusterID: was.ClusterId, MemberID: was.MemberId, Name: c.Name(0)})
+	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
+	time.Sleep(time.Second) // it would have elected itself
+	awaitRefusal(t, c, 0, "cannot found a cluster")
+	must(t, c.Restart(1))
+	must(t, c.Restart(2))
+	requireValue(t, c, "v", 0, 1, 2)
+}
+
+// restartUnheard starts the emptied founder while the others are frozen, and reports whether it serves.
+func restartUnheard(t *testing.T, c *local.Cluster) (serves bool) {
+	must(t, c.Pause(1))
+	must(t, c.Pause(2))
+	must(t, c.Wipe(0))
+	must(t, c.Restart(0))
+	return c.WaitServing(patient(t), 0) == nil
+}
+
+func TestAFounderThatFoundedAgainStopsWhenItIsCalled(t *testing.T) {
+	c := grownFromOne(t)
+	must(t, logged(c.Log(0), "add --initial-cluster-state existing"))
+	restartUnheard(t, c)
+	must(t, c.Resume(1))
+	must(t, c.Resume(2))
+	awaitRefusal(t, c, 0, "has founded a second cluster")
+	requireValue(t, c, "v", 1, 2)
+
+	must(t, c.Wipe(0))
+	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
+	requireValue(t, c, "v", 0)
+}
+
+// Its flags, its disk and all that it hears are those of its first start, at which it had to serve.
+func TestAnEmptiedSoleFounderThatNobodyCallsDoesNotServe(t *testing.T) {
+	var err error
+	if restartUnheard(t, grownFromOne(t)) {
+		err = errors.New("it serves an empty store")
+	}
+	knownbug.Expect(t, "B5", err)
+}
+
+func TestFormerFoundersThatFoundedAgainAllStop(t *testing.T) {
+	c := localtest.Start(t, 3)
+	a, b := replaceMember(t, c, 1), replaceMember(t, c, 2)
+	putValue(t, c, a, "v")
+	must(t, c.Pause(a))
+	must(t, c.Pause(b))
+	for i := range 3 {
+		must(t, c.Wipe(i))
+	}
+	for i := range 3 {
+		must(t, c.Restart(i))
+	}
+	must(t, c.WaitServing(patient(t), 0, 1, 2))
+	must(t, c.Resume(a))
+	must(t, c.Resume(b))
+	for i := range 3 {
+		awaitRefusal(t, c, i, "has founded a second cluster")
+	}
+	requireValue(t, c, "v", a, b)
+}
