@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,6 +31,16 @@ func putValue(t *testing.T, c *local.Cluster, via int, value string) {
 	must(t, err)
 }
 
+func awaitVoters(t *testing.T, c *local.Cluster, via, want int) {
+	t.Helper()
+	eventually(t, func() error {
+		if list := member(t, c, via, "list"); strings.Count(list, "voter") != want {
+			return errors.New(list)
+		}
+		return nil
+	})
+}
+
 // grownFromOne returns a cluster of three voters, which the first founded alone.
 func grownFromOne(t *testing.T) *local.Cluster {
 	c := localtest.Start(t, 1)
@@ -37,12 +49,7 @@ func grownFromOne(t *testing.T) *local.Cluster {
 		must(t, c.RestartWith(i, addMember(t, c, c, i)...))
 		must(t, c.WaitServing(patient(t), i))
 	}
-	eventually(t, func() error {
-		if list := member(t, c, 0, "list"); strings.Count(list, "voter") != 3 {
-			return errors.New(list)
-		}
-		return nil
-	})
+	awaitVoters(t, c, 0, 3)
 	putValue(t, c, 0, "v")
 	return c
 }
@@ -141,4 +148,101 @@ func TestFormerFoundersThatFoundedAgainAllStop(t *testing.T) {
 		awaitRefusal(t, c, i, "has founded a second cluster")
 	}
 	requireValue(t, c, "v", a, b)
+}
+
+// twoClusters returns one whose last member is dead, and another with other names and addresses.
+func twoClusters(t *testing.T) (former, wanted *local.Cluster) {
+	former, wanted = localtest.Start(t, 3), localtest.Start(t, 1)
+	putValue(t, former, 0, "former")
+	putValue(t, wanted, 0, "wanted")
+	former.Kill(2)
+	return former, wanted
+}
+
+func TestANewcomerIgnoresAClusterThatStillListsItsAddress(t *testing.T) {
+	former, wanted := twoClusters(t)
+	flags := addMember(t, wanted, former, 2)
+	must(t, wanted.Pause(0))
+	must(t, former.Wipe(2))
+	must(t, former.RestartWith(2, flags...))
+	awaitRefusal(t, former, 2, "names none of its other members")
+	must(t, wanted.Resume(0))
+	requireValue(t, former, "wanted", 2)
+}
+
+func TestAnEmptyMemberIgnoresAClusterWithAnotherToken(t *testing.T) {
+	c := localtest.Start(t, 3, "--initial-cluster-token", "old")
+	must(t, c.Wipe(2))
+	must(t, c.RestartWith(2, "--initial-cluster-state", "existing", "--initial-cluster-token", "new"))
+	awaitRefusal(t, c, 2, "another --initial-cluster-token")
+}
+
+func TestExistingDoesNotTakeAnotherClustersFolder(t *testing.T) {
+	former, wanted := twoClusters(t)
+	mustRefuse(t, "belongs to another cluster", serveAnywhere(append(addMember(t, wanted, former, 2), "--data-dir", former.DataDir(2))...)...)
+}
+
+func TestAnAddedMembersFlagsStillWorkWhenAllThatTheyNameAreGone(t *testing.T) {
+	c := localtest.Start(t, 1)
+	first := replaceMember(t, c, 0)
+	c.Kill(0)
+	for range 2 {
+		i := spare(t, c)
+		told := member(t, c, first, "add", c.Name(i), "--peer-urls", c.PeerURL(i))
+		must(t, c.RestartWith(i, strings.Fields(joiningFlags.FindString(told))...))
+		must(t, c.WaitServing(patient(t), i))
+	}
+	awaitVoters(t, c, first, 3)
+	putValue(t, c, first, "v")
+	must(t, c.Restart(first))
+	requireValue(t, c, "v", first)
+	must(t, c.Wipe(first))
+	must(t, c.Restart(first))
+	requireValue(t, c, "v", first)
+}
+
+func TestAMovedMemberReturnsFromALostDisk(t *testing.T) {
+	c := localtest.Start(t, 3)
+	founders, moved := fmt.Sprintf("r1=%s,r2=%s,r3=%s", c.PeerURL(0), c.PeerURL(1), c.PeerURL(2)), spare(t, c)
+	_, err := connect(t, c.Endpoints()[0]).MemberUpdate(patient(t), inspect(t, c, 2).MemberId, []string{c.PeerURL(moved)})
+	must(t, err)
+	c.Kill(2)
+	putValue(t, c, 0, "v")
+	must(t, c.RestartWith(moved, "--name", c.Name(2), "--initial-cluster-state", "existing", "--initial-cluster", founders))
+	requireValue(t, c, "v", moved)
+}
+
+func TestANewcomerThatNobodyCallsIsAliveAndStops(t *testing.T) {
+	s := startSecured(t, 1)
+	i := spare(t, s.Cluster)
+	must(t, s.RestartWith(i, "--initial-cluster-state", "existing", "--initial-cluster", "r1="+s.PeerURL(0)+",r2="+s.PeerURL(i)))
+	web := http.Client{Transport: &http.Transport{TLSClientConfig: s.guest}, Timeout: time.Second}
+	eventually(t, func() error {
+		resp, err := web.Get("https://" + s.Endpoints()[i] + "/livez")
+		if err == nil && resp.Body.Close() == nil && resp.StatusCode != http.StatusOK {
+			err = errors.New(resp.Status)
+		}
+		return err
+	})
+	must(t, syscall.Kill(s.PID(i), syscall.SIGTERM))
+	eventually(t, func() error {
+		if syscall.Kill(s.PID(i), 0) == nil {
+			return errors.New("it runs on")
+		}
+		return nil
+	})
+	must(t, s.Restart(i)) // or its end would count as a crash
+}
+
+func TestANewcomerJoinsOverTLSWithTwoListenersAndIdleCallers(t *testing.T) {
+	s := startSecured(t, 1)
+	i := spare(t, s.Cluster)
+	must(t, s.RestartWith(i, "--initial-cluster-state", "existing", "--initial-cluster", "r1="+s.PeerURL(0)+",r2="+s.PeerURL(i),
+		"--listen-peer-urls", "https://127.0.0.1:0"))
+	eventually(t, func() error { return logged(s.Log(i), "waiting to be called") })
+	for range 15 { // more than the test has time for, if each is waited for in turn
+		dial(t, strings.TrimPrefix(s.PeerURL(i), "https://"), nil)
+	}
+	s.do(s.root.MemberAddAsLearner(patient(t), []string{s.PeerURL(i)}))
+	must(t, s.WaitServing(patient(t), i))
 }

@@ -35,7 +35,7 @@ func (f *foundingFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.cfg.Name, "name", "default", "this replica's name in --initial-cluster")
 	flags.StringVar(&f.cfg.DataDir, "data-dir", "", "the data folder to make (default NAME.steadyhand)")
 	flags.StringVar(&f.cfg.InitialCluster, "initial-cluster", "", "every replica of the new cluster, as name=peerURL,... (default: this one alone)")
-	flags.StringVar(&f.cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells the new cluster from the old one")
+	flags.StringVar(&f.cfg.InitialClusterToken, "initial-cluster-token", node.DefaultToken, "tells the new cluster from the old one")
 	flags.StringSliceVar(&f.cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
 	flags.Int64Var(&f.bump, "bump-revision", 0, "add this to the revision, and compact the history")
 	flags.BoolVar(&f.markCompacted, "mark-compacted", false, "compact the history; --bump-revision implies it")

@@ -111,7 +111,7 @@ func memberFlags(f *pflag.FlagSet, cfg *node.Config) {
 	f.StringSliceVar(&cfg.ListenPeerURLs, "listen-peer-urls", []string{"http://localhost:2380"}, "where to listen for other replicas")
 	f.StringSliceVar(&cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
 	f.StringVar(&cfg.InitialCluster, "initial-cluster", "", "every replica, as name=peerURL,... (default: this one alone)")
-	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "tells this cluster from others with the same members")
+	f.StringVar(&cfg.InitialClusterToken, "initial-cluster-token", node.DefaultToken, "tells this cluster from others with the same members")
 }
 
 // A quotaFlag also takes a negative number, which in etcd means no quota. Only the memory budget then limits the keys.

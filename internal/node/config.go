@@ -25,6 +25,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
+// DefaultToken is the --initial-cluster-token of a replica that is given none.
+const DefaultToken = "etcd-cluster"
+
 // Config is what `steadyhand serve` is told. The names are those of etcd's flags.
 type Config struct {
 	Name, DataDir                            string
@@ -76,6 +79,8 @@ type cluster struct {
 	roster   *wire.Roster // nil if nothing
 }
 
+func (c *cluster) member() *wire.Member { return members.Find(c.roster, c.self) }
+
 // parseCluster derives the IDs from the names, the peer URLs and the token, so that two
 // clusters never take each other's members or data folders for their own.
 func (c *Config) parseCluster() (*cluster, error) {
@@ -107,7 +112,7 @@ func (c *Config) parseCluster() (*cluster, error) {
 		}
 	}
 
-	parsed := &cluster{roster: &wire.Roster{Version: members.Founders}}
+	parsed := &cluster{roster: &wire.Roster{Version: members.Founders, Token: hashID([]string{c.InitialClusterToken})}}
 	var everything []string
 	for name, peerURLs := range urls {
 		id := hashID(append([]string{c.InitialClusterToken, name}, slices.Sorted(slices.Values(peerURLs))...))
@@ -119,6 +124,9 @@ func (c *Config) parseCluster() (*cluster, error) {
 	slices.SortFunc(parsed.roster.Members, func(a, b *wire.Member) int { return cmp.Compare(a.Name, b.Name) })
 	slices.Sort(everything)
 	parsed.id = hashID(everything)
+	for _, m := range parsed.roster.Members {
+		m.Flags = parsed.id
+	}
 	return parsed, nil
 }
 

@@ -2,8 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"net"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
@@ -14,75 +19,197 @@ import (
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
+// This file finds out who a replica is. A founder's flags say so. One of an existing cluster learns it
+// from its data folder, or else from the members, who keep calling everyone in their roster. That works
+// without a quorum. But addresses and disks are used again, so neither is believed unless the flags agree.
+
 const (
 	// listenTime lets every member that is up call this one a few times.
 	listenTime  = 200 * time.Millisecond
 	remindEvery = 10 * time.Second
+
+	uncalled = "waiting to be called by the cluster; if this lasts, check that `member list` has this replica"
 )
 
-// identify finds out who a replica of an existing cluster is: from its data folder, or else
-// from the members, who keep calling everyone in their roster. So it works whichever of those
-// in --initial-cluster are left, and without a quorum. It returns nil if ctx ends first.
-func (n *node) identify(ctx context.Context, folder disk.FS, listeners []net.Listener) (*cluster, error) {
+// serve finds out who the replica is, and runs it.
+func (s *setup) serve(ctx context.Context, folder disk.FS) error {
+	c, err := s.identify(ctx, folder)
+	if c == nil {
+		return err
+	}
+	return s.runAs(ctx, *c, folder)
+}
+
+// identify returns nil if ctx ends first.
+func (s *setup) identify(ctx context.Context, folder disk.FS) (*cluster, error) {
+	if !s.cfg.Existing {
+		return s.flags, nil
+	}
 	switch owner, err := storage.Owner(folder); {
 	case err != nil:
 		return nil, err
-	case owner.ClusterID == n.cluster.id && owner.MemberID == n.cluster.self:
-		return n.cluster, nil // a founder, with the founders' flags
+	case owner.ClusterID == s.flags.id && owner.MemberID == s.flags.self:
+		return s.flags, nil // a founder, with the founders' flags
 	case owner.MemberID != 0:
 		return &cluster{id: owner.ClusterID, self: owner.MemberID}, nil
 	}
-	mine := members.Find(n.cluster.roster, n.cluster.self).PeerUrls
-	var found *cluster
-	decideAt, remindAt := time.Time{}, time.Now()
-	for i := 0; ctx.Err() == nil; i++ {
-		if found != nil && time.Now().After(decideAt) {
-			return found, nil
-		}
-		if time.Now().After(remindAt) {
-			remindAt = time.Now().Add(remindEvery)
-			n.log.Info("waiting to be called by the cluster; if this lasts, check that `member list` has this replica", "peer_urls", mine)
-		}
-		// The first to call may have an old roster, in which another member had this address.
-		hello := n.overhear(ctx, listeners[i%len(listeners)])
-		if !invites(hello, mine) {
-			continue
-		}
-		if found == nil {
-			decideAt = time.Now().Add(listenTime)
-		}
-		if found == nil || hello.Roster.Version > found.roster.Version {
-			found = &cluster{id: hello.ClusterId, self: hello.To, roster: hello.Roster}
-		}
+	n, closeAll, err := s.open(cluster{})
+	if err != nil {
+		return nil, err
 	}
-	return nil, nil
+	defer closeAll()
+	calls := make(chan *wire.Hello)
+	stop, err := n.standBy("joining: "+uncalled, func(ctx context.Context, conn net.Conn) {
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		if !n.admitsPeer(conn, peerURLsOf(s.flags.roster)) {
+			return
+		}
+		if hello, err := peer.Overhear(conn); err == nil && members.WellFormed(hello.Roster) {
+			select {
+			case calls <- hello:
+			case <-ctx.Done():
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
+	return n.awaitCall(ctx, calls), nil
 }
 
-// overhear returns the next caller's greeting, or nil if none comes soon.
-func (n *node) overhear(ctx context.Context, listener net.Listener) *wire.Hello {
-	if l, ok := listener.(interface{ SetDeadline(time.Time) error }); ok {
-		_ = l.SetDeadline(time.Now().Add(listenTime / 4))
-		defer func() { _ = l.SetDeadline(time.Time{}) }()
-	}
-	conn, err := listener.Accept()
+// standBy answers probes and `status` for a node that has no replica, until stop is called.
+func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (stop func(), err error) {
+	n.inbox.Close()
+	n.backlog.close()
+	n.publishIdle(why)
+	stopConsole, err := n.serveConsole()
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	if conn = ports.Handshake(ctx, listener, conn); conn == nil || !n.admitsPeer(conn, peerURLsOf(n.cluster.roster)) {
-		return nil
-	}
-	hello, err := peer.Overhear(conn)
-	if err != nil {
-		return nil
-	}
-	return hello
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { n.serveClients(ctx, n.clientListeners) })
+	serving.Go(func() {
+		ports.Accept(ctx, n.peerListeners, ports.PeerRoom(), nil, func(l net.Listener, socket net.Conn) {
+			if conn := ports.Handshake(ctx, l, socket); conn != nil {
+				servePeer(ctx, conn)
+			}
+		})
+	})
+	return func() { cancel(); serving.Wait(); stopConsole() }, nil
 }
 
-// invites reports whether a greeting is for the member at one of the given peer URLs.
-func invites(h *wire.Hello, peerURLs []string) bool {
-	return members.WellFormed(h.GetRoster()) && slices.ContainsFunc(members.Find(h.Roster, h.To).GetPeerUrls(), func(listed string) bool {
-		address, err := ports.HostPort(listed)
-		return err == nil && slices.ContainsFunc(peerURLs, func(u string) bool { own, _ := ports.HostPort(u); return own == address })
+// awaitCall returns who the callers say that this replica is, or nil if ctx ends first.
+func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster {
+	var decide <-chan time.Time
+	remind, callers, why := time.After(0), map[uint64]*cluster{}, uncalled
+	explain := func(reason string) {
+		if why == uncalled {
+			remind = time.After(0)
+		}
+		why = reason
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-remind:
+			remind = time.After(remindEvery)
+			n.log.Info(why, "peer_urls", n.flags.member().PeerUrls)
+			n.publishIdle("joining: " + why)
+		case hello := <-calls:
+			c := &cluster{id: hello.ClusterId, self: hello.To, roster: hello.Roster}
+			if err := n.checkCaller(c); err != nil {
+				explain(fmt.Sprintf("waiting to be called by the cluster, and ignoring a call from cluster %x: %v", c.id, err))
+				continue
+			}
+			if decide == nil {
+				decide = time.After(listenTime)
+			}
+			// The first to call may have an old roster, in which another member had this address.
+			if first := callers[c.id]; first == nil || c.roster.Version > first.roster.Version {
+				callers[c.id] = c
+			}
+		case <-decide:
+			found := slices.Collect(maps.Values(callers))
+			if len(found) > 1 {
+				found = slices.DeleteFunc(found, func(c *cluster) bool { return !n.knowsFlags(c) })
+			}
+			if len(found) == 1 {
+				return found[0]
+			}
+			explain(fmt.Sprintf("the clusters %x all call this replica, and its flags fit each: give it the "+
+				"--initial-cluster-token of the right one, or remove its address from the others", slices.Sorted(maps.Keys(callers))))
+			decide, callers = nil, map[uint64]*cluster{}
+		}
+	}
+}
+
+// knowsFlags reports whether c was founded with this replica's very flags, or has had it as a member with them.
+func (n *node) knowsFlags(c *cluster) bool {
+	return c.id == n.flags.id || c.member().GetFlags() == n.flags.id
+}
+
+// checkCluster returns an error unless the flags mean c. The token counts only if one is given,
+// since the flags that `member add` prints have none.
+func (n *node) checkCluster(c *cluster) error {
+	inCommon := func(named *wire.Member) bool {
+		return named.Id != n.flags.self && slices.ContainsFunc(c.roster.Members, func(m *wire.Member) bool {
+			return m.Id != c.self && m.Name == named.Name && shareAddress(m.PeerUrls, named.PeerUrls)
+		})
+	}
+	switch {
+	case n.knowsFlags(c):
+	case n.cfg.InitialClusterToken != DefaultToken && c.roster.Token != 0 && c.roster.Token != n.flags.roster.Token:
+		return errors.New("it was founded with another --initial-cluster-token")
+	case !slices.ContainsFunc(n.flags.roster.Members, inCommon):
+		return errNoMemberInCommon
+	}
+	return nil
+}
+
+var errNoMemberInCommon = errors.New("--initial-cluster names none of its other members")
+
+// checkCaller returns an error unless a caller's cluster, and the member that it asks for, are those of the flags.
+func (n *node) checkCaller(c *cluster) error {
+	m := c.member()
+	switch err := n.checkCluster(c); {
+	case err != nil:
+		return err
+	case m == nil:
+		return errors.New("it asks for no member")
+	case c.self == n.flags.self || m.Name == n.cfg.Name && m.Flags == n.flags.id:
+		return nil // wherever it has moved to
+	case m.Name != "" && m.Name != n.cfg.Name || !n.isAt(m):
+		return fmt.Errorf("it asks for the member %q at %s", m.Name, strings.Join(m.PeerUrls, ","))
+	}
+	return nil
+}
+
+// checkFolder returns an error if the roster in the data folder shows it to be of another cluster than the
+// flags'. Having no member in common shows nothing if the flags name no other, or may be the member's first.
+func (n *node) checkFolder(stored *wire.Roster) error {
+	c := &cluster{id: n.cluster.id, self: n.cluster.self, roster: stored}
+	if c.member() == nil {
+		return nil
+	}
+	err := n.checkCluster(c)
+	if err == nil || errors.Is(err, errNoMemberInCommon) && (len(n.flags.roster.Members) == 1 || c.member().Flags == 0) {
+		return nil
+	}
+	return fmt.Errorf("data folder %s: %w, %x: %w; correct the flags, or start on an empty folder", n.cfg.DataDir, storage.ErrOtherCluster, c.id, err)
+}
+
+// isAt reports whether m has one of this replica's addresses.
+func (n *node) isAt(m *wire.Member) bool {
+	return shareAddress(m.PeerUrls, slices.Concat(n.flags.member().PeerUrls, n.cfg.ListenPeerURLs))
+}
+
+func shareAddress(urls, others []string) bool {
+	return slices.ContainsFunc(urls, func(u string) bool {
+		address, err := ports.HostPort(u)
+		return err == nil && slices.ContainsFunc(others, func(o string) bool { other, _ := ports.HostPort(o); return other == address })
 	})
 }
 

@@ -24,7 +24,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/hedge"
 	"github.com/quarrystone/steadyhand/internal/login"
-	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/queue"
@@ -34,16 +33,24 @@ import (
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
+// A setup is what a replica has before it knows who it is.
+type setup struct {
+	cfg   Config
+	flags *cluster // the one that --initial-cluster and the token would found
+	keys  keys
+}
+
 type node struct {
 	tasksLeftAt time.Duration // when the loop last left clients' tasks waiting, if it did; only it uses this
 
 	cfg     Config
 	log     *slog.Logger
 	cluster *cluster
-	// initialPeerURLs are those of --initial-cluster.
-	initialPeerURLs []string
-	keys            keys
-	started         time.Time
+	flags   *cluster // as in setup
+	keys    keys
+	started time.Time
+
+	clientListeners, peerListeners []net.Listener
 
 	inbox      *queue.Queue[event]
 	backlog    *backlog
@@ -76,7 +83,7 @@ type node struct {
 // Run serves until ctx ends, and then hands over and stops. It returns early, with the
 // reason, if the replica cannot start or its disk fails.
 func Run(ctx context.Context, cfg Config) error {
-	cluster, err := cfg.parseCluster()
+	flags, err := cfg.parseCluster()
 	if err != nil {
 		return err
 	}
@@ -92,43 +99,54 @@ func Run(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("--listen-peer-urls: %w", err)
 		}
 	}
-	n := &node{cfg: cfg, log: cfg.Log, cluster: cluster, started: time.Now()}
-	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
-	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
-	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
-	n.logins.LimitBytes(cfg.Budget.LoginBytes)
-	n.readiness = newReadiness(n.log)
-	defer n.logins.Close()
-	if n.keys, err = cfg.loadKeys(cluster); err != nil {
+	keys, err := cfg.loadKeys(flags)
+	if err != nil {
 		return err
 	}
-	defer n.keys.watch()()
-
+	defer keys.watch()()
 	folder, err := cfg.openFolder()
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	clientListeners, err := ports.Listen("--listen-client-urls", cfg.ListenClientURLs, n.keys.clients)
-	defer ports.CloseAll(clientListeners)
-	if err != nil {
-		return err
+	return (&setup{cfg: cfg, flags: flags, keys: keys}).serve(ctx, folder)
+}
+
+// open returns a node that is listening, and a function that ends it.
+func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
+	cfg := s.cfg
+	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, started: time.Now()}
+	n.foundsAlone = !cfg.Existing && len(s.flags.roster.Members) == 1
+	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
+	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
+	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
+	n.logins.LimitBytes(cfg.Budget.LoginBytes)
+	n.readiness = newReadiness(n.log)
+	closeAll = func() {
+		ports.CloseAll(slices.Concat(n.clientListeners, n.peerListeners))
+		n.logins.Close()
 	}
-	peerListeners, err := ports.Listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
-	defer ports.CloseAll(peerListeners)
-	if err != nil {
-		return err
+	if n.clientListeners, err = ports.Listen("--listen-client-urls", cfg.ListenClientURLs, n.keys.clients); err == nil {
+		n.peerListeners, err = ports.Listen("--listen-peer-urls", cfg.ListenPeerURLs, n.keys.peers)
 	}
-	n.initialPeerURLs, n.foundsAlone = peerURLsOf(cluster.roster), !cfg.Existing && len(cluster.roster.Members) == 1
-	if url := outOfReach(members.Find(cluster.roster, cluster.self).PeerUrls, peerListeners); url != "" {
+	if err != nil {
+		closeAll()
+		return nil, nil, err
+	}
+	if url := outOfReach(s.flags.member().PeerUrls, n.peerListeners); url != "" {
 		n.log.Warn("other machines cannot call this replica, since --listen-peer-urls has only loopback addresses", "they_call", url)
 	}
-	if cfg.Existing {
-		if n.cluster, err = n.identify(ctx, folder, peerListeners); n.cluster == nil {
-			return err
-		}
-	}
 	n.connect()
+	return n, closeAll, nil
+}
+
+// runAs runs the replica as one member of one cluster.
+func (s *setup) runAs(ctx context.Context, c cluster, folder disk.FS) error {
+	n, closeAll, err := s.open(c)
+	if err != nil {
+		return err
+	}
+	defer closeAll()
 	n.publishIdle("starting: reading the data folder")
 	if err := n.prepareBackups(); err != nil {
 		return err
@@ -138,7 +156,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer stopConsole()
-	return n.run(ctx, folder, clientListeners, peerListeners)
+	return n.run(ctx, folder, n.clientListeners, n.peerListeners)
 }
 
 // connect prepares the transport, which learns of its peers from the replica.
@@ -197,7 +215,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	processor := new(cpuquota.Watcher)
 	others.Go(func() { processor.Run(running) })
 	n.replica, err = replica.New(replica.Config{
-		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs,
+		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flags.id,
 		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: n.cfg.Existing, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
@@ -237,6 +255,11 @@ func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store
 		machine.close()
 		for _, damage := range recovered.Damage {
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)
+		}
+		if err == nil {
+			if err = n.checkFolder(st.Roster()); err != nil {
+				return nil, recovered, errors.Join(err, files.Close())
+			}
 		}
 		if !errors.Is(err, disk.ErrFull) {
 			if errors.Is(err, storage.ErrOtherCluster) {

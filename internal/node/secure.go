@@ -110,7 +110,7 @@ func (n *node) servePeer(ctx context.Context, conn net.Conn) {
 		peerURLs = append(peerURLs, m.PeerURLs...)
 	}
 	if len(status.Members) == 0 { // an added member, restarted before it had any state
-		peerURLs = n.initialPeerURLs
+		peerURLs = peerURLsOf(n.flags.roster)
 	}
 	if n.admitsPeer(conn, peerURLs) {
 		n.transport.ServeConn(ctx, conn)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -100,6 +101,7 @@ func (r *Replica) proposeChange(c *wire.Change) {
 	if c.From = r.roster.Version; c.Roster != nil {
 		c.Roster.Version = max(c.Roster.Version, r.era())
 		c.Roster.Lineage = r.lineage().Encode()
+		c.Roster.Token = cmp.Or(c.Roster.Token, r.cfg.Roster.GetToken()) // earlier versions recorded none
 	}
 	r.propose(&wire.Entry{Change: c})
 	r.drainRaft()
@@ -163,7 +165,7 @@ func (r *Replica) tendRoster() {
 	next, view := members.Next(r.roster), r.view()
 	for _, m := range next.Members {
 		if said := r.introductionOf(m); said != nil {
-			m.Name, m.ClientUrls, due = said.Name, said.ClientUrls, true
+			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
 		}
 	}
 	if i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return m.WantsVote && view.InStep(m.Id) }); i >= 0 && !due {
@@ -180,7 +182,7 @@ func (r *Replica) introductionOf(m *wire.Member) *wire.Member {
 	if p := r.peer(m.Id); p != nil {
 		said = p.report.Introduction
 	}
-	if said == nil || said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) || said.SizeVT() > members.MaxMemberBytes {
+	if said == nil || introduced(m, said) || said.SizeVT() > members.MaxMemberBytes {
 		return nil
 	}
 	return said

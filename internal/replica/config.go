@@ -21,6 +21,7 @@ type Config struct {
 	ClusterID, ID uint64
 	Name          string
 	ClientURLs    []string
+	Flags         uint64 // as in wire.Member
 	// Roster is the founders, or what a peer has told a newcomer, or nil. The one in the store,
 	// or any that a peer sends, replaces it if newer.
 	Roster *wire.Roster

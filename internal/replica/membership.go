@@ -96,8 +96,9 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 	r.roster, r.self, r.voters = next, members.Find(next, r.cfg.ID), members.Voters(next)
 	r.removed, r.quorum = slices.Contains(next.Removed, r.cfg.ID), len(r.voters)/2+1
 	r.statusChanged, r.gossip.urgent = true, true
-	if r.introduction = nil; r.self != nil && (r.self.Name != r.cfg.Name || !slices.Equal(r.self.ClientUrls, r.cfg.ClientURLs)) {
-		r.introduction = &wire.Member{Name: r.cfg.Name, ClientUrls: r.cfg.ClientURLs}
+	r.introduction = &wire.Member{Name: r.cfg.Name, ClientUrls: r.cfg.ClientURLs, Flags: r.cfg.Flags}
+	if r.self == nil || introduced(r.self, r.introduction) {
+		r.introduction = nil
 	}
 	r.meetPeers()
 	r.cfg.Effects.SetRoster(next)
@@ -116,6 +117,11 @@ func (r *Replica) adoptRoster(next *wire.Roster) {
 		r.log.Info("the members have changed", "voters", len(r.voters), "learners", len(next.Members)-len(r.voters))
 	}
 	r.again()
+}
+
+// introduced reports whether a roster's entry has what the member says of itself.
+func introduced(m, said *wire.Member) bool {
+	return said.Name == m.Name && slices.Equal(said.ClientUrls, m.ClientUrls) && said.Flags == m.Flags
 }
 
 // meetPeers makes the peers those of the roster, and keeps what is known of those who stay.

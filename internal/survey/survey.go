@@ -100,7 +100,7 @@ func servesAt(m *api.Member, endpoint string) bool {
 func Mixed(answers []Answer) bool {
 	clusters := map[uint64]bool{}
 	for _, a := range answers {
-		if a.Err == nil {
+		if a.Err == nil && a.Status.ClusterId != 0 { // a newcomer may not know yet
 			clusters[a.Status.ClusterId] = true
 		}
 	}

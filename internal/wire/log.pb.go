@@ -177,6 +177,7 @@ type Roster struct {
 	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`          // the founders by name, then the others as they were added
 	Removed       []uint64  `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"` // the latest to leave. An ID is never used again.
 	Lineage       *Lineage  `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`         // of the log in which it was made; absent for the founders
+	Token         uint64    `protobuf:"fixed64,70,opt,name=token,proto3" json:"token,omitempty"`           // a digest of the founders' --initial-cluster-token, or zero if it is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +238,13 @@ func (x *Roster) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Roster) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // A Lineage identifies a history up to one entry. Package lineage explains it.
@@ -378,13 +386,16 @@ func (x *Fork) GetLastTerm() uint64 {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty, like client_urls, until an added member has started
-	PeerUrls      []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
-	ClientUrls    []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
-	Learner       bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
-	WantsVote     bool                   `protobuf:"varint,6,opt,name=wants_vote,json=wantsVote,proto3" json:"wants_vote,omitempty"` // a learner that the leader promotes as soon as it has caught up
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // empty, like client_urls, until an added member has started
+	PeerUrls   []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
+	ClientUrls []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
+	Learner    bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	WantsVote  bool                   `protobuf:"varint,6,opt,name=wants_vote,json=wantsVote,proto3" json:"wants_vote,omitempty"` // a learner that the leader promotes as soon as it has caught up
+	// A digest of the --initial-cluster and token that it last ran with. By this it knows its cluster
+	// when none of those that they name is left.
+	Flags         uint64 `protobuf:"fixed64,70,opt,name=flags,proto3" json:"flags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +470,13 @@ func (x *Member) GetWantsVote() bool {
 		return x.WantsVote
 	}
 	return false
+}
+
+func (x *Member) GetFlags() uint64 {
+	if x != nil {
+		return x.Flags
+	}
+	return 0
 }
 
 // A Change is the leader's decision on a membership command, or one that it makes unasked.
@@ -724,12 +742,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x11delete_slice_keys\x18= \x01(\x03R\x0fdeleteSliceKeys\x12\x14\n" +
 	"\x05rules\x18> \x01(\rR\x05rules\x12%\n" +
 	"\x0eleader_applied\x18P \x01(\x04R\rleaderApplied\x12'\n" +
-	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\"\xa3\x01\n" +
+	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\"\xb9\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
-	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\"\x8c\x01\n" +
+	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
+	"\x05token\x18F \x01(\x06R\x05token\"\x8c\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
@@ -740,7 +759,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xa3\x01\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\xb9\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -749,7 +768,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"clientUrls\x12\x18\n" +
 	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1d\n" +
 	"\n" +
-	"wants_vote\x18\x06 \x01(\bR\twantsVote\"\xd4\x01\n" +
+	"wants_vote\x18\x06 \x01(\bR\twantsVote\x12\x14\n" +
+	"\x05flags\x18F \x01(\x06R\x05flags\"\xd4\x01\n" +
 	"\x06Change\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.steadyhand.wire.BatchR\x05batch\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12/\n" +

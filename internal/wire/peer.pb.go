@@ -947,7 +947,7 @@ type Report struct {
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name and client URLs, while the roster has others
+	Introduction  *Member `protobuf:"bytes,23,opt,name=introduction,proto3" json:"introduction,omitempty"`                           // its name, client URLs and flags, while the roster has others
 	YouAreLeaving bool    `protobuf:"varint,24,opt,name=you_are_leaving,json=youAreLeaving,proto3" json:"you_are_leaving,omitempty"` // from the leader: the recipient is about to be removed
 	Drained       bool    `protobuf:"varint,51,opt,name=drained,proto3" json:"drained,omitempty"`                                    // it is leaving, and has answered its clients
 	unknownFields protoimpl.UnknownFields
