@@ -431,6 +431,8 @@ type Notice struct {
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
 	// Changes when writes may have been undone, as by a restore. A replica gives it only while serving.
 	HistoryId uint64 `protobuf:"fixed64,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// With history_id: an Ancestry, by which a client tells its cluster's successor from a stranger.
+	Ancestry []uint64 `protobuf:"fixed64,70,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Callers without a valid credential are strangers, and share a small allowance.
 	AuthEnabled   bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -535,6 +537,13 @@ func (x *Notice) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *Notice) GetAncestry() []uint64 {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
 }
 
 func (x *Notice) GetAuthEnabled() bool {
@@ -650,6 +659,7 @@ type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Authentication is on and the caller is not a user, so no members are listed.
 	MembersWithheld bool      `protobuf:"varint,60,opt,name=members_withheld,json=membersWithheld,proto3" json:"members_withheld,omitempty"`
+	Ancestry        []uint64  `protobuf:"fixed64,70,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"` // as in a Notice
 	ClusterId       uint64    `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MemberId        uint64    `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	Leader          uint64    `protobuf:"fixed64,3,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -703,6 +713,13 @@ func (x *Status) GetMembersWithheld() bool {
 		return x.MembersWithheld
 	}
 	return false
+}
+
+func (x *Status) GetAncestry() []uint64 {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
 }
 
 func (x *Status) GetClusterId() uint64 {
@@ -973,7 +990,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\tcongested\x18\a \x01(\bR\tcongested\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xc6\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\x02\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -986,7 +1003,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\b \x03(\x06R\x04slow\x120\n" +
 	"\amembers\x18\t \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x0f \x01(\x06R\thistoryId\x12!\n" +
+	"history_id\x18\x0f \x01(\x06R\thistoryId\x12\x1a\n" +
+	"\bancestry\x18F \x03(\x06R\bancestry\x12!\n" +
 	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -997,9 +1015,10 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\xad\x03\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\xc9\x03\n" +
 	"\x06Status\x12)\n" +
-	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1d\n" +
+	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
+	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x16\n" +

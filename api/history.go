@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -30,7 +32,35 @@ func (h History) Or(other History) History {
 
 func (h History) String() string { return fmt.Sprintf("cluster %x, history %x", h.Cluster, h.ID) }
 
-// A Rival is another history, which has a leader, as seen by a client or a relay whose own has none.
+// An Ancestry is the random name that a cluster took when it was founded or restored, and then the names of those
+// that it was restored from, the latest first. It is empty if it is not known: earlier versions send none.
+type Ancestry []uint64
+
+// Name returns the cluster's own name, or zero.
+func (a Ancestry) Name() uint64 {
+	if len(a) == 0 {
+		return 0
+	}
+	return a[0]
+}
+
+// MaySucceed reports whether a cluster can have taken the place of another: it is the same one, or was restored from
+// that one's backup, or from an earlier cluster's that the other also came from, as when a restore is done again.
+func (a Ancestry) MaySucceed(other Ancestry) bool {
+	switch {
+	case len(other) == 0 || a.Name() == other.Name():
+		return true
+	case len(a) == 0 || slices.Contains(other, a.Name()):
+		return false
+	}
+	return slices.ContainsFunc(a[1:], func(name uint64) bool { return slices.Contains(other, name) })
+}
+
+// ErrUnrelated is why a client or a relay leaves a replica of a cluster that cannot have succeeded its own.
+var ErrUnrelated = errors.New("it is in another cluster, which was not restored from this one; " +
+	"to use that, restart the relay or make a new client")
+
+// A Rival is another history, which has a leader and may be a successor, as seen by a client or a relay whose own has none.
 type Rival struct {
 	History History
 	// Of the Configured endpoints, so many were last heard Serving it.

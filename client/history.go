@@ -30,12 +30,16 @@ func (r *router) checkHistory(l *link, n *api.Notice, now time.Time) error {
 	}
 	if !r.history.Differs(theirs) {
 		if n.Serving {
-			r.history = r.history.Or(theirs)
+			r.history, r.ancestry = r.history.Or(theirs), n.Ancestry
 		}
 		return nil
 	}
+	if n.Serving && !api.Ancestry(n.Ancestry).MaySucceed(r.ancestry) {
+		return api.ErrUnrelated
+	}
 	led := slices.ContainsFunc(r.links, func(other *link) bool { return other != l && other.knowsLeader() })
 	if !led && n.Serving && n.Leader != 0 && r.rival(theirs, now).Replaces(r.history) {
+		r.ancestry = n.Ancestry
 		r.changeHistory(theirs, now)
 		return nil
 	}

@@ -36,6 +36,7 @@ type endpoint struct {
 type routes struct {
 	names     []string // as configured
 	directory api.Directory
+	ancestry  api.Ancestry // of the history in use
 	endpoints []*endpoint
 	links     []*link
 	policy    *routing.Router[*endpoint]
@@ -135,6 +136,9 @@ func (r *router) primary() *link {
 func (r *router) adoptEndpoints(names []string) {
 	if slices.Equal(names, r.names) {
 		return
+	}
+	if !slices.ContainsFunc(r.endpoints, func(e *endpoint) bool { return slices.Contains(names, e.name) }) {
+		r.ancestry = nil // the application may mean another cluster
 	}
 	r.names, r.directory = names, api.Directory{}
 	r.useEndpoints(names)

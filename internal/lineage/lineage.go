@@ -23,6 +23,8 @@ const (
 	maxTerm = 1 << 62
 	// A new era uses up at most this fraction of those that are left.
 	eraShare = 1024
+	// maxAncestors is how many restores back a client may have last heard of its cluster, and still follow it.
+	maxAncestors = 8
 )
 
 // Era returns the lowest term of the era that a term is in.
@@ -41,6 +43,7 @@ func NextEra(term uint64, random *rand.Rand) uint64 {
 type Lineage struct {
 	origin      uint64       // a digest of the state that was restored, or zero if the cluster began empty
 	name        uint64       // a random number that the first leader logged, or zero before that
+	ancestors   []uint64     // the Ancestry of the history that was restored
 	forks       []*wire.Fork // where each era after the first began, oldest first
 	index, term uint64       // of the last entry
 }
@@ -48,6 +51,22 @@ type Lineage struct {
 // Restored returns the lineage of a cluster that begins, at an index and a term, with the state that has a digest.
 func Restored(digest, index, term uint64) Lineage {
 	return Lineage{origin: max(digest, 1), index: index, term: term}
+}
+
+// From returns the lineage with the history whose state was restored, which plays no part in conflicts.
+func (l Lineage) From(parent Lineage) Lineage {
+	all := parent.Ancestry()
+	l.ancestors = all[:min(len(all), maxAncestors)]
+	return l
+}
+
+// Ancestry returns the history's name, and then those of the histories that it was restored from, the
+// latest first. It is empty until the history is named.
+func (l Lineage) Ancestry() []uint64 {
+	if !l.Named() {
+		return nil
+	}
+	return append([]uint64{l.name}, l.ancestors...)
 }
 
 // Extend returns the lineage with one more entry. Entries may be skipped, except for the first of
@@ -158,10 +177,10 @@ func SameEra(a, b Lineage) bool { return Compare(a, b) == None && len(a.forks) =
 
 // Encode returns the form for messages and checkpoints, which must not be modified.
 func (l Lineage) Encode() *wire.Lineage {
-	return &wire.Lineage{Origin: l.origin, Name: l.name, Forks: l.forks, Index: l.index, Term: l.term}
+	return &wire.Lineage{Origin: l.origin, Name: l.name, Ancestors: l.ancestors, Forks: l.forks, Index: l.index, Term: l.term}
 }
 
 // Decode is the inverse of Encode. Nil stands for the empty history.
 func Decode(w *wire.Lineage) Lineage {
-	return Lineage{origin: w.GetOrigin(), name: w.GetName(), forks: w.GetForks(), index: w.GetIndex(), term: w.GetTerm()}
+	return Lineage{origin: w.GetOrigin(), name: w.GetName(), ancestors: w.GetAncestors(), forks: w.GetForks(), index: w.GetIndex(), term: w.GetTerm()}
 }

@@ -114,7 +114,7 @@ func noticeFrame(s *service.Status, withMembers bool) []byte {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
 		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
-		Slow: slowMembers(s),
+		Slow: slowMembers(s), Ancestry: s.Ancestry,
 	}
 	for _, m := range s.Members {
 		if withMembers {
@@ -134,7 +134,7 @@ func Describe(s *service.Status) *api.Status {
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Leader: s.Leader, Term: s.Term,
 		Commit: s.Commit, Applied: s.Applied, Revision: s.Revision,
 		StateBytes: s.StateBytes, QuotaBytes: s.QuotaBytes, Serving: s.Serving, Waiting: s.Waiting,
-		Received: s.Received,
+		Received: s.Received, Ancestry: s.Ancestry,
 	}
 	for _, m := range s.Members {
 		member := wireMember(m)

@@ -8,6 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -270,8 +273,23 @@ func watchesAt(t *testing.T, endpoint string) (n int) {
 	return n
 }
 
+// run runs the program, and requires success.
+func run(t *testing.T, args ...string) {
+	t.Helper()
+	if out, err := exec.CommandContext(patient(t), localtest.Binary(t), args...).CombinedOutput(); err != nil {
+		t.Fatalf("%q: %v\n%s", args, err, out)
+	}
+}
+
+func backUp(t *testing.T, c *local.Cluster) (file string) {
+	file = filepath.Join(t.TempDir(), "backup")
+	run(t, "snapshot", "save", file, "--endpoints", strings.Join(c.Endpoints(), ","), "--timeout", "2m")
+	return file
+}
+
 func TestARelayFollowsItsEndpointsToANewCluster(t *testing.T) {
 	c := localtest.Start(t, 3)
+	empty, founders := backUp(t, c), fmt.Sprintf("r1=%s,r2=%s,r3=%s", c.PeerURL(0), c.PeerURL(1), c.PeerURL(2))
 	url, _ := startRelay(t, c)
 	ctx, cli := patient(t), connect(t, client.New, url, "")
 	before, err := cli.Put(ctx, "k", "old")
@@ -282,6 +300,8 @@ func TestARelayFollowsItsEndpointsToANewCluster(t *testing.T) {
 	}
 	for i := range 3 {
 		must(t, c.Wipe(i))
+		run(t, "snapshot", "restore", empty, "--name", c.Name(i), "--data-dir", c.DataDir(i),
+			"--initial-cluster", founders, "--initial-cluster-token", "another")
 	}
 	for i := range 3 {
 		must(t, c.RestartWith(i, "--initial-cluster-token", "another"))
@@ -293,6 +313,41 @@ func TestARelayFollowsItsEndpointsToANewCluster(t *testing.T) {
 	}
 	_, err = cli.Put(ctx, "k", "new")
 	must(t, err)
+}
+
+func TestNeitherARelayNorAClientMovesToAStranger(t *testing.T) {
+	for name, flags := range map[string][]string{"other flags": {"--initial-cluster-token", "another"}, "the same flags": nil} {
+		t.Run(name, func(t *testing.T) {
+			c := localtest.Start(t, 1)
+			url, _ := startRelay(t, c)
+			clients := []*clientv3.Client{connect(t, clientv3.New, url, ""), connect(t, client.New, c.Endpoints()[0], "")}
+			for _, cli := range clients {
+				_, err := cli.Put(patient(t), "k", "ours")
+				must(t, err)
+			}
+			c.Kill(0)
+			aside := filepath.Join(t.TempDir(), "aside")
+			must(t, os.Rename(c.DataDir(0), aside))
+			must(t, c.RestartWith(0, flags...))
+			must(t, c.WaitServing(patient(t)))
+			for i, cli := range clients {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				if resp, err := cli.Get(ctx, "k"); err == nil {
+					t.Errorf("client %d read %v from the stranger", i, resp)
+				}
+				cancel()
+			}
+
+			must(t, c.Wipe(0))
+			must(t, os.Rename(aside, c.DataDir(0)))
+			must(t, c.RestartWith(0, "--initial-cluster-token", node.DefaultToken))
+			for i, cli := range clients {
+				if resp, err := cli.Get(patient(t), "k"); err != nil || len(resp.Kvs) != 1 {
+					t.Errorf("with its cluster back, client %d read %v, %v", i, resp, err)
+				}
+			}
+		})
+	}
 }
 
 // A stingy connection passes on its first megabyte, and no more until it is released.
@@ -355,7 +410,8 @@ func TestAHugeResponseOnItsWayHoldsUpNoWrite(t *testing.T) {
 // One of its two endpoints is a forgotten member of the old cluster, so the new one never has most of them.
 func TestARelayLeavesAForgottenMemberAndTellsItsClients(t *testing.T) {
 	c := localtest.Start(t, 3)
-	restored := localtest.Start(t, 1)
+	empty := backUp(t, c)
+	restored := localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", empty} })
 	restored.Kill(0)
 	url, _ := startRelayTo(t, []string{c.Endpoints()[0], restored.Endpoints()[0]})
 	ctx, cli := patient(t), connect(t, client.New, url, "")

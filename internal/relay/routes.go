@@ -29,8 +29,9 @@ type route = routing.Endpoint[*voter]
 type routes struct {
 	voters    []*voter // those configured, and then those found
 	directory api.Directory
-	history   api.History // zero until a voter has been heard serving
-	ledAt     time.Time   // when a voter of that history last knew a leader
+	history   api.History  // zero until a voter has been heard serving
+	ancestry  api.Ancestry // of that history
+	ledAt     time.Time    // when a voter of that history last knew a leader
 	policy    *routing.Router[*voter]
 	epoch     time.Time // of the policy's clock
 }
@@ -97,12 +98,21 @@ func (r *Relay) drop(v *voter, why error) {
 func (r *Relay) noticed(l *link, n *api.Notice) error {
 	// A command sent again in another history would be applied in both.
 	switch theirs := n.History(); {
+	case r.history.Differs(theirs) && n.Serving && !api.Ancestry(n.Ancestry).MaySucceed(r.ancestry):
+		if l.voter.history != theirs {
+			l.voter.history, l.voter.failing = theirs, false // so that this reason is logged too
+		}
+		return api.ErrUnrelated
 	case r.history.Differs(theirs) && n.Serving && n.Leader != 0:
-		return r.meetStranger(l.voter, theirs)
+		err := r.meetStranger(l.voter, theirs)
+		if err == nil {
+			r.ancestry = n.Ancestry
+		}
+		return err
 	case r.history.Differs(theirs):
 		return fmt.Errorf("it is in %v, and this relay serves %v", theirs, r.history)
 	case n.Serving:
-		r.history, l.voter.history = r.history.Or(theirs), theirs
+		r.history, r.ancestry, l.voter.history = r.history.Or(theirs), n.Ancestry, theirs
 	}
 	if n.Leader != 0 {
 		r.ledAt = r.now

@@ -77,7 +77,7 @@ func (r *Replica) Status() *service.Status {
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff,
 	}
 	if r.serving {
-		s.HistoryID = r.store.Lineage().ID()
+		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
 	}
 	s.Members = make([]service.Member, 0, len(r.roster.Members))
 	if r.cutOff {

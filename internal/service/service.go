@@ -150,6 +150,7 @@ type WatchStream interface {
 type Status struct {
 	ClusterID, MemberID uint64
 	HistoryID           uint64 // as in api.Notice
+	Ancestry            api.Ancestry
 	Leader, Term        uint64 // Leader is 0 when none is known
 	Commit, Applied     uint64
 	Revision            int64

@@ -73,6 +73,6 @@ func (s *Store) CompactAt(rev int64) error {
 func (s *Store) Refound() (index, term uint64) {
 	s.index, s.term, s.alarms = s.index-s.index%foundingIndex+foundingIndex, 1, alarms{}
 	s.ForgetRoster()
-	s.lineage = lineage.Restored(s.digest(), s.index, s.term)
+	s.lineage = lineage.Restored(s.digest(), s.index, s.term).From(s.lineage)
 	return s.index, s.term
 }

@@ -255,6 +255,7 @@ type Lineage struct {
 	Forks         []*Fork                `protobuf:"bytes,3,rep,name=forks,proto3" json:"forks,omitempty"`
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Ancestors     []uint64               `protobuf:"fixed64,70,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *Lineage) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Lineage) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 // A Fork is the start of an era: the term of its first entry, and the entry before that.
@@ -748,13 +756,14 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
-	"\x05token\x18F \x01(\x06R\x05token\"\x8c\x01\n" +
+	"\x05token\x18F \x01(\x06R\x05token\"\xaa\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
 	"\x05forks\x18\x03 \x03(\v2\x15.steadyhand.wire.ForkR\x05forks\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"V\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1c\n" +
+	"\tancestors\x18F \x03(\x06R\tancestors\"V\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
