@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -245,4 +247,26 @@ func TestANewcomerJoinsOverTLSWithTwoListenersAndIdleCallers(t *testing.T) {
 	}
 	s.do(s.root.MemberAddAsLearner(patient(t), []string{s.PeerURL(i)}))
 	must(t, s.WaitServing(patient(t), i))
+}
+
+func TestAClusterFoundedAgainLeavesTheOldBackupsAlone(t *testing.T) {
+	dir := t.TempDir()
+	c := localtest.Start(t, 1, "--backup-dir", dir, "--backup-interval=1s", "--backup-keep=1")
+	awaitBackups := func(n int) {
+		eventually(t, func() error {
+			if strings.Count(c.Log(0), "backup saved") < n {
+				return errors.New("too few backups were saved")
+			}
+			return nil
+		})
+	}
+	awaitBackups(1)
+	must(t, c.Wipe(0))
+	old, _ := filepath.Glob(filepath.Join(dir, "*.snapshot"))
+	must(t, c.Restart(0))
+	awaitBackups(strings.Count(c.Log(0), "backup saved") + 2)
+	for _, file := range old {
+		_, err := os.Stat(file)
+		must(t, err)
+	}
 }

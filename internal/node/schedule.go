@@ -80,10 +80,14 @@ func (n *node) prepareShelf() error {
 	return n.shelf().Prepare()
 }
 
-// shelf has the cluster in its names, so that a new cluster's backups never push out an old one's.
+// shelf has the history in its names, so that a new cluster's backups never push out an old one's. The
+// cluster's ID would not do, since the same flags found an empty cluster with the same one.
 func (n *node) shelf() snapshot.Shelf {
 	st, _ := n.Status()
-	return snapshot.Shelf{Dir: n.cfg.Backups.Dir, Keep: n.cfg.Backups.Keep, Prefix: fmt.Sprintf("%s-%x-", url.PathEscape(n.cfg.Name), st.ClusterID)}
+	return snapshot.Shelf{
+		Dir: n.cfg.Backups.Dir, Keep: n.cfg.Backups.Keep,
+		Prefix: fmt.Sprintf("%s-%x-", url.PathEscape(n.cfg.Name), st.ClusterID), History: st.HistoryID,
+	}
 }
 
 // nextBackup spreads the members over the interval. It goes by the time of day, so restarts do
@@ -106,9 +110,9 @@ func (n *node) backUpOnSchedule(ctx context.Context) {
 			return
 		case <-time.After(wait):
 		}
-		began := time.Now()
-		path, err := n.shelf().Add(began, func(w io.Writer) error {
-			if !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
+		began, shelf := time.Now(), n.shelf()
+		path, err := shelf.Add(began, func(w io.Writer) error {
+			if shelf.History == 0 || !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
 				return errors.New("no quorum confirms that this replica is up to date")
 			}
 			return n.backUp(ctx, w, false, func() error { return nil })

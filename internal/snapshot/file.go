@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -57,11 +58,13 @@ func (w *syncingWriter) Write(b []byte) (int, error) {
 	return n, err
 }
 
-// A Shelf is one replica's scheduled backups. It touches only files whose names are its prefix
-// and a time, so a folder can hold several, and anything else.
+// A Shelf is one replica's scheduled backups. It touches only files whose names are its prefix,
+// a time and a history, so a folder can hold several, and anything else.
 type Shelf struct {
 	Dir, Prefix string
 	Keep        int
+	// History is the one that is being saved. Its backups never push out another's.
+	History uint64
 }
 
 // Prepare makes the folder, checks that it can be written, and removes what a crash has left.
@@ -74,7 +77,9 @@ func (s Shelf) Prepare() error {
 		return err
 	}
 	probe.Close()
-	return s.remove(0, func(rest string) bool { return strings.HasPrefix(rest, ".") && strings.HasSuffix(rest, partSuffix) })
+	return s.remove(0, func(rest string) bool {
+		return strings.Contains(rest, nameSuffix+".") && strings.HasSuffix(rest, partSuffix)
+	})
 }
 
 // Add writes a backup. Only once that is safe does it remove the oldest beyond Keep.
@@ -83,12 +88,14 @@ func (s Shelf) Add(at time.Time, write func(io.Writer) error) (path string, err 
 	if err := WriteFile(path, write); err != nil {
 		return "", err
 	}
-	return path, s.remove(s.Keep-1, func(rest string) bool { return rest == "" }, filepath.Base(path))
+	return path, s.remove(s.Keep-1, func(rest string) bool { return rest == s.ending() }, filepath.Base(path))
 }
 
 func (s Shelf) path(at time.Time) string {
-	return filepath.Join(s.Dir, s.Prefix+at.UTC().Format(timeLayout)+nameSuffix)
+	return filepath.Join(s.Dir, s.Prefix+at.UTC().Format(timeLayout)+s.ending())
 }
+
+func (s Shelf) ending() string { return fmt.Sprintf("-%x%s", s.History, nameSuffix) }
 
 // remove deletes the shelf's files with a certain ending, except for the newest few. One may be
 // spared by name, since a clock that has gone back would make it seem old.
@@ -97,8 +104,8 @@ func (s Shelf) remove(keep int, ending func(string) bool, spare ...string) error
 	var names []string
 	for _, entry := range entries {
 		rest, ours := strings.CutPrefix(entry.Name(), s.Prefix)
-		stamp, rest, found := strings.Cut(rest, nameSuffix)
-		if _, err := time.Parse(timeLayout, stamp); ours && found && err == nil && ending(rest) && !slices.Contains(spare, entry.Name()) {
+		stamp := rest[:min(len(rest), len(timeLayout))]
+		if _, err := time.Parse(timeLayout, stamp); ours && err == nil && ending(rest[len(stamp):]) && !slices.Contains(spare, entry.Name()) {
 			names = append(names, entry.Name())
 		}
 	}
