@@ -58,7 +58,7 @@ leader. It does nothing unless the cluster is waiting for just that.
 func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
 	answers := target.ask(ctx)
 	if survey.Mixed(answers) {
-		return errors.New("the endpoints belong to different clusters")
+		return errMixed
 	}
 	// A replica that is cut off may wait while the others work. Its view must not decide.
 	if leader := survey.Summarize(answers).Leader; leader != "" {

@@ -18,6 +18,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/survey"
 )
 
+var errMixed = errors.New("the endpoints belong to different clusters")
+
 // clusterFlags say how an operator's command reaches the replicas. They are etcdctl's, and as
 // there each can be set in the environment: --cacert by ETCDCTL_CACERT.
 type clusterFlags struct {

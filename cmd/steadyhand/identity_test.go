@@ -270,3 +270,19 @@ func TestAClusterFoundedAgainLeavesTheOldBackupsAlone(t *testing.T) {
 		must(t, err)
 	}
 }
+
+func TestCommandsRefuseTheEndpointsOfTwoClusters(t *testing.T) {
+	a, b := localtest.Start(t, 1), localtest.Start(t, 1)
+	refuse := func(endpoints ...string) {
+		t.Helper()
+		both := "--endpoints=" + strings.Join(endpoints, ",")
+		mustRefuse(t, "different clusters", "snapshot", "save", "backup", both, "--timeout", patience.String())
+		mustRefuse(t, "different clusters", "member", "add", "new", "--peer-urls", "http://127.0.0.1:1", both, "--timeout", patience.String())
+	}
+	refuse(a.Endpoints()[0], b.Endpoints()[0])
+
+	twin := spare(t, a) // it has the same ID
+	must(t, a.RestartWith(twin, "--name", a.Name(0), "--initial-cluster", a.Name(0)+"="+a.PeerURL(0)))
+	must(t, a.WaitServing(patient(t), twin))
+	refuse(a.Endpoints()...)
+}

@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/survey"
 )
 
 func init() {
@@ -49,6 +50,10 @@ func memberCommand(use, short string, args int, run func(*roster, context.Contex
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := target.check(); err != nil {
 				return err
+			}
+			// The client would use whichever cluster answered first.
+			if len(target.endpoints) > 1 && survey.Mixed(survey.Glance(cmd.Context(), target.endpoints, target.access(), target.timeout/5)) {
+				return errMixed
 			}
 			cli, err := client.New(target.config())
 			if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/snapshot"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/survey"
 )
 
 // saveStall is how long a replica may send nothing of a backup before the next is asked.
@@ -117,7 +118,11 @@ func (s *saver) sources(ctx context.Context) (endpoints []string, err error) {
 		applied  uint64
 	}
 	var sources []source
-	for _, a := range s.target.ask(ctx) {
+	answers := s.target.ask(ctx)
+	if survey.Mixed(answers) {
+		return nil, errMixed
+	}
+	for _, a := range answers {
 		st, rank := a.Status, 0
 		switch {
 		case a.Err != nil:

@@ -96,15 +96,16 @@ func servesAt(m *api.Member, endpoint string) bool {
 	return slices.ContainsFunc(m.ClientUrls, func(u string) bool { return bare(u) == bare(endpoint) })
 }
 
-// Mixed reports whether the answers come from more than one cluster.
+// Mixed reports whether the answers come from more than one cluster. Two that were founded with the same
+// flags differ only in their names.
 func Mixed(answers []Answer) bool {
-	clusters := map[uint64]bool{}
+	ids, names := map[uint64]bool{0: true}, map[uint64]bool{0: true} // zero is not known
 	for _, a := range answers {
-		if a.Err == nil && a.Status.ClusterId != 0 { // a newcomer may not know yet
-			clusters[a.Status.ClusterId] = true
+		if a.Err == nil {
+			ids[a.Status.ClusterId], names[api.Ancestry(a.Status.Ancestry).Name()] = true, true
 		}
 	}
-	return len(clusters) > 1
+	return len(ids) > 2 || len(names) > 2
 }
 
 // A Report is the state of a cluster. It is healthy if it has no findings.
