@@ -16,6 +16,13 @@ import (
 // encoded is a message that is already encoded, in parts which are shared.
 type encoded [][]byte
 
+func (e encoded) size() (bytes int) {
+	for _, part := range e {
+		bytes += len(part)
+	}
+	return bytes
+}
+
 func marshal(v any) (encoded, error) {
 	switch v := v.(type) {
 	case encoded:

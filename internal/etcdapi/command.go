@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -59,8 +60,30 @@ func isRead(op api.Op) bool {
 // may be applied yet, unless its client has an identity under which to repeat it.
 func repeatable(c *api.Command) bool { return isRead(c.Op) || c.Session != 0 }
 
-// run submits a command and waits for its response.
+// run submits a command and waits for its response, for which its caller is charged.
 func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
+	room, shape := roomOf(ctx), shapeOf(op, body)
+	meter, metered := room.(*Meter)
+	switch {
+	case locks.IsStep(ctx) || !shape.returnsKeys:
+		return g.runOnce(ctx, op, body)
+	case shape.writes && metered:
+		return meter.write(ctx, func() ([]byte, error) { return g.runOnce(ctx, op, body) })
+	case shape.writes: // No handler makes such a write for a gRPC call.
+		return g.runOnce(ctx, op, body)
+	}
+	for {
+		response, err := g.runOnce(ctx, op, body)
+		if err != nil || room.tryHold(len(response)) {
+			return response, err
+		}
+		if err := room.awaitHold(ctx, len(response)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (g *generation) runOnce(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
 	command := &api.Command{Op: op, Body: body}
 	if !isRead(op) {
 		if err := identify(ctx, command); err != nil {

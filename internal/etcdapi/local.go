@@ -87,6 +87,7 @@ func (c localConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, name st
 		return nil, err
 	}
 	s := &localStream{requests: make(chan []byte), responses: make(chan []byte), halfClosed: make(chan struct{})}
+	s.taken = make(chan struct{}, 1)
 	var end context.CancelFunc
 	s.ctx, end = context.WithCancel(ctx)
 	go func() {
@@ -110,10 +111,13 @@ func transcode(from, into any) error {
 	return unmarshal(api.Join(0, parts...), into)
 }
 
-// A localStream queues nothing: each side waits for the other to take its message.
+// A localStream queues nothing: each side waits for the other to take its message. A response is charged to the
+// caller's room from before it is copied until the caller asks for the next, and the handler waits for so long.
 type localStream struct {
 	ctx                 context.Context // also ends when the handler returns
 	requests, responses chan []byte
+	taken               chan struct{} // the caller has done with a response
+	received            bool          // by the caller, since it last said so
 	halfClosed          chan struct{}
 	halfClose           sync.Once
 	err                 error // the handler's, valid once responses is closed
@@ -150,8 +154,14 @@ func (s callerSide) CloseSend() error {
 }
 
 func (s callerSide) RecvMsg(m any) error {
+	if s.received {
+		s.received = false
+		roomOf(s.ctx).tryHold(0)
+		signal(s.taken)
+	}
 	switch data, ok := <-s.responses; {
 	case ok:
+		s.received = true
 		return unmarshal(data, m)
 	case s.err != nil:
 		return s.err
@@ -166,7 +176,27 @@ var errCallerLeft = status.Error(codes.Canceled, context.Canceled.Error())
 func (handlerSide) SetHeader(metadata.MD) error  { return nil }
 func (handlerSide) SendHeader(metadata.MD) error { return nil }
 func (handlerSide) SetTrailer(metadata.MD)       {}
-func (s handlerSide) SendMsg(m any) error        { return s.send(s.responses, m, errCallerLeft) }
+
+func (s handlerSide) SendMsg(m any) error {
+	parts, err := marshal(m)
+	if err != nil {
+		return err
+	}
+	if room := roomOf(s.ctx); !room.tryHold(parts.size()) {
+		if err := room.awaitHold(s.ctx, parts.size()); err != nil {
+			return err
+		}
+	}
+	if err := s.send(s.responses, parts, errCallerLeft); err != nil {
+		return err
+	}
+	select {
+	case <-s.taken:
+		return nil
+	case <-s.ctx.Done():
+		return errCallerLeft
+	}
+}
 
 func (s handlerSide) RecvMsg(m any) error {
 	select {

@@ -56,7 +56,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 			return err
 		}
 		if first == nil {
-			first = page
+			first = &pb.RangeResponse{Header: page.Header, Count: page.Count}
 		}
 		n := int64(len(page.Kvs))
 		sent += n

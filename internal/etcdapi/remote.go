@@ -33,7 +33,7 @@ var everydayCommands = map[string]api.Op{
 // offer makes a handler available to the transport.
 func (g *generation) offer(name string, m method) transport.Method {
 	if op, ok := everydayCommands[name]; ok {
-		return transport.Method{Start: func(s *transport.Stream) { g.startCommand(op, s) }}
+		return transport.Method{ResponseBytes: promisedBytes, Start: func(s *transport.Stream) { g.startCommand(op, s) }}
 	}
 	// Not the streams that a lock's contender opens, since it would give up its place with them.
 	resumed := name == pb.Watch_Watch_FullMethodName || name == pb.Lease_LeaseKeepAlive_FullMethodName || name == pb.KV_RangeStream_FullMethodName
@@ -54,7 +54,7 @@ func (g *generation) offer(name string, m method) transport.Method {
 	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Start: func(s *transport.Stream) {
 		go func() {
 			defer g.contain(s.Finish)
-			ctx := s.NewContext()
+			ctx := withRoom(s.NewContext(), streamRoom{s})
 			if resumed && s.EtcdClient() {
 				ctx = context.WithValue(ctx, movableKey{}, true)
 			}
@@ -108,6 +108,7 @@ type remoteCommand struct {
 	generation *generation
 	stream     *transport.Stream
 	write      bool
+	shape      shape
 	named      bool        // its client gave it an identity
 	counted    atomic.Bool // the usher has been told that the write began, and not yet that it ended
 }
@@ -135,7 +136,7 @@ func (g *generation) startCommand(op api.Op, s *transport.Stream) {
 func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 	defer g.contain(s.Finish)
 	ctx, op, body := s.Values(), request.op, request.body
-	c := &remoteCommand{request: request, generation: g, stream: s}
+	c := &remoteCommand{request: request, generation: g, stream: s, shape: shapeOf(op, body)}
 	c.command = api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}
 	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
 	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, Done: c.done}
@@ -176,7 +177,20 @@ func (c *remoteCommand) uncount(answered bool) {
 }
 
 func (c *remoteCommand) enter() {
+	if c.shape.writes && c.shape.returnsKeys {
+		c.stream.Promise(len(c.request.body), c.submit)
+	} else {
+		c.submit(nil)
+	}
+}
+
+// submit follows any wait for room, which may have failed.
+func (c *remoteCommand) submit(err error) {
 	defer c.generation.contain(c.abort)
+	if err != nil {
+		c.stream.Finish(err)
+		return
+	}
 	if repeatable(&c.command) {
 		c.stream.MarkRepeatable()
 	}
@@ -207,6 +221,18 @@ func (c *remoteCommand) done(a service.Answer) {
 	}
 	if a.Err != nil {
 		c.stream.Finish(commandError(a, c.named))
+		return
+	}
+	if size := len(a.Body) + framingBytes; !c.shape.writes && !c.stream.Hold(size) {
+		request, g, stream := c.request, c.generation, c.stream
+		request.resubmitted = true
+		stream.Await(size, len(request.body), func(err error) {
+			if err != nil {
+				stream.Finish(err)
+			} else {
+				g.submitRequest(request, stream)
+			}
+		})
 		return
 	}
 	st, _ := c.generation.backend.Status()

@@ -57,13 +57,25 @@ func TestWritesThatWaitForRoomShareALimit(t *testing.T) {
 	f.server.LimitMemory(limit, defaultCallBytes)
 	kv := pb.NewKVClient(f.dial(t))
 	f.server.resubmitAt.Store(int64(f.server.usher.now() + time.Hour))
-	for range 2 * limit / largeWriteBytes {
-		done := putOfSize(t.Context(), kv, largeWriteBytes)
+	const writes = 2 * limit / largeWriteBytes
+	for range writes {
+		putOfSize(t.Context(), kv, largeWriteBytes)
+	}
+	waiting := 0
+	for ; waiting == 0 || f.server.limits.Bytes.Total() < limit/2; waiting++ {
+		(<-f.calls).Done(noRoom)
+	}
+	for quiet := time.After(200 * time.Millisecond); quiet != nil; {
 		select {
 		case call := <-f.calls:
 			call.Done(noRoom)
-		case <-done:
+			waiting++
+		case <-quiet:
+			quiet = nil
 		}
+	}
+	if waiting*largeWriteBytes > limit {
+		t.Errorf("%d writes wait, with a limit of %d bytes", waiting, limit)
 	}
 	if held := f.server.limits.Bytes.Total(); held < limit/2 || held > limit {
 		t.Errorf("%d bytes are held, with a limit of %d", held, limit)

@@ -50,6 +50,8 @@ type Server struct {
 	running  sync.WaitGroup
 	sinks    sync.Map     // the keys are the open streams' *watchSink
 	backlogs *share.Limit // of those sinks
+	// overdraft is held by the one JSON write whose response is being encoded although there is no room for that.
+	overdraft atomic.Bool
 
 	resubmitAt atomic.Int64 // by the usher's clock, the last turn that a write waiting for room has reserved
 

@@ -2,11 +2,10 @@ package etcdapi
 
 import (
 	"context"
-	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/peer"
 
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -25,6 +24,7 @@ func (s *Server) LimitMemory(messageBytes, callBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.limits.Bytes, s.limits.Calls = share.NewLimit(int64(messageBytes)), share.NewLimit(int64(callBytes))
+	s.limits.Room = transport.NewRoom(s.limits.Bytes)
 	// The events that wait in watch streams are the backend's, and mostly shared, so they are counted apart.
 	s.backlogs = share.NewLimit(int64(messageBytes) / 4)
 }
@@ -40,67 +40,4 @@ func AddressOf(ctx context.Context) share.Party {
 // holderOf returns whom a call counts against.
 func (s *Server) holderOf(ctx context.Context) share.Holder {
 	return share.Holder{Party: s.backend.Party(credentialOf(ctx), AddressOf(ctx)), Client: clientOf(ctx)}
-}
-
-// freeMeterBytes is room for an ordinary call, or a login. It is part of the cost of a connection, which
-// in HTTP/1 has one call at a time.
-const freeMeterBytes = 32 << 10
-
-// A Meter charges one call that comes through Local to its caller's shares, as the transport does for gRPC.
-// It is not safe for concurrent use.
-type Meter struct {
-	holder    share.Holder
-	limit     *share.Limit
-	strangers *share.Allowance
-	refusal   error
-	charged   int64
-}
-
-// NewMeter takes the caller from a context like those that Local's calls have. The meter must be released.
-func (s *Server) NewMeter(ctx context.Context) *Meter {
-	m := &Meter{holder: s.holderOf(ctx), limit: s.limits.Bytes, strangers: s.limits.Strangers}
-	m.refusal = rpctypes.ErrGRPCRequestTooManyRequests
-	if m.IsStranger() && len(credentialOf(ctx)) > 0 {
-		// Its token has most likely expired. Told only to wait, it might never log in again.
-		m.refusal = rpctypes.ErrGRPCInvalidAuthToken
-	}
-	return m
-}
-
-// Hold raises the call's charge to so many bytes, unless it is that high already. It returns an error
-// for the client if the caller has no room. No call counts for more than a quarter of the limit.
-func (m *Meter) Hold(bytes int64) error {
-	more := min(bytes-freeMeterBytes, m.limit.Capacity()/4) - m.charged
-	// A limit admits one item of any size, so a large one goes in steps, and stops at the caller's share.
-	for step := m.limit.Capacity() / 64; more > 0; more -= step {
-		if !m.limit.Take(m.holder, min(more, step)) {
-			return m.refusal
-		}
-		m.charged += min(more, step)
-	}
-	return nil
-}
-
-// Release gives back all that is held.
-func (m *Meter) Release() {
-	if m.charged > 0 {
-		m.limit.Release(m.holder, m.charged)
-		m.charged = 0
-	}
-}
-
-// IsStranger reports whether authentication is on, and the caller has no valid credential.
-func (m *Meter) IsStranger() bool { return m.holder.Party == share.Strangers }
-
-// Pace waits, if the caller is a stranger, until the strangers' allowance covers work on so many bytes.
-func (m *Meter) Pace(ctx context.Context, bytes int) error {
-	if !m.IsStranger() {
-		return nil
-	}
-	select {
-	case <-time.After(m.strangers.Spend(time.Now(), bytes)):
-		return nil
-	case <-ctx.Done():
-		return contextError(ctx)
-	}
 }

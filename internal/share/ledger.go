@@ -159,6 +159,18 @@ func (l *Limit) TakeUpTo(h Holder, n int64) int64 {
 	return l.ledger.TakeUpTo(h, n)
 }
 
+// TakeLeaving is Take, but only if h would then still be admitted with spare more.
+func (l *Limit) TakeLeaving(h Holder, n, spare int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ledger.Force(h, n+spare)
+	admitted := l.ledger.Admits(h, 1)
+	if l.ledger.Release(h, spare); !admitted {
+		l.ledger.Release(h, n)
+	}
+	return admitted
+}
+
 // Force is Ledger.Force.
 func (l *Limit) Force(h Holder, n int64) {
 	l.mu.Lock()

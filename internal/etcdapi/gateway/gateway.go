@@ -71,13 +71,14 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		if !cfg.admit(w, r) {
 			return
 		}
-		r = r.Clone(callerOf(r))
+		meter, ctx := server.NewMeter(callerOf(r))
+		defer meter.Release()
+		r = r.Clone(ctx)
 		if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old {
 			r.URL.Path = "/v3/" + rest
 		}
-		body := &meteredBody{ReadCloser: r.Body, ctx: r.Context(), meter: &meter{Meter: server.NewMeter(r.Context())}}
-		defer body.meter.release()
-		if paceRequest(r.Context(), body.meter.Meter) != nil {
+		body := &meteredBody{ReadCloser: r.Body, ctx: r.Context(), meter: meter}
+		if paceRequest(r.Context(), meter) != nil {
 			return // The client has gone.
 		}
 		if r.URL.Path == "/v3/watch" || strings.HasSuffix(r.URL.Path, "/lease/keepalive") {
@@ -87,7 +88,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 			body.stream = control
 		}
 		r.Body = body
-		calls.ServeHTTP(&meteredWriter{ResponseWriter: w, meter: server.NewMeter(r.Context())}, r)
+		calls.ServeHTTP(w, r)
 	}
 	mux.HandleFunc("/v3/", serve)
 	mux.HandleFunc("/v3beta/", serve)

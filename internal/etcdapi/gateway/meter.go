@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -17,8 +16,6 @@ const (
 	// A message costs so much memory for each of its bytes, in buffers and copies, and for each of its
 	// values, which may become a struct however short it is.
 	costOfByte, costOfValue = 8, 256
-	// costOfResponseByte is for the response in JSON, and the messages that it was made from.
-	costOfResponseByte = 3
 	// maxValues is enough for a transaction of some ten thousand operations.
 	maxValues = 1 << 16
 	// unpacedCost is what a stranger's request may cost without waiting: enough to log in.
@@ -91,7 +88,7 @@ func (g *gauge) cost() int { return g.bytes*costOfByte + g.values*costOfValue }
 type meteredBody struct {
 	io.ReadCloser
 	ctx    context.Context
-	meter  *meter
+	meter  *etcdapi.Meter
 	stream *http.ResponseController // nil unless the body is a stream of messages
 
 	gauge   gauge
@@ -129,7 +126,7 @@ func (b *meteredBody) admit(cost, values int) error {
 		}
 		b.unpaced = 0
 	}
-	return b.meter.hold(cost)
+	return b.meter.Hold(cost)
 }
 
 // setDeadline lets a stream rest for ever between messages, but not within one.
@@ -142,53 +139,4 @@ func (b *meteredBody) setDeadline() {
 	default:
 		_ = b.stream.SetReadDeadline(time.Time{})
 	}
-}
-
-// A meteredWriter charges a response to its caller for as long as the client takes to read it.
-type meteredWriter struct {
-	http.ResponseWriter
-	meter *etcdapi.Meter
-	begun bool
-}
-
-func (w *meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (w *meteredWriter) Write(p []byte) (int, error) {
-	defer w.meter.Release()
-	first := !w.begun
-	w.begun = true
-	if err := w.meter.Hold(int64(len(p)) * costOfResponseByte); err != nil {
-		if !first {
-			panic(http.ErrAbortHandler) // A stream must not go on with a message missing.
-		}
-		// As over gRPC, the outcome of a write is unknown.
-		http.Error(w.ResponseWriter, "steadyhand: no room for the response while so much is unsent",
-			http.StatusServiceUnavailable)
-		return 0, err
-	}
-	return w.ResponseWriter.Write(p)
-}
-
-// A meter may be released while the goroutine that reads a stream's body is still at work.
-type meter struct {
-	*etcdapi.Meter
-
-	mu       sync.Mutex
-	released bool
-}
-
-func (m *meter) hold(bytes int) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.released {
-		return http.ErrBodyReadAfterClose
-	}
-	return m.Hold(int64(bytes))
-}
-
-func (m *meter) release() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.released = true
-	m.Release()
 }

@@ -1,15 +1,22 @@
 package gateway
 
 import (
+	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -81,3 +88,50 @@ func TestOnlyAConnectionsFirstRequestsAreFreeForStrangers(t *testing.T) {
 		}
 	})
 }
+
+// A slowReader is a client that takes its response only once it is told to.
+type slowReader struct {
+	*httptest.ResponseRecorder
+	begun, proceed chan struct{}
+}
+
+func (w slowReader) Write(p []byte) (int, error) {
+	w.begun <- struct{}{}
+	<-w.proceed
+	return w.ResponseRecorder.Write(p[:min(len(p), 100)])
+}
+
+func TestLargeResponsesWaitForRoomBeforeTheyAreEncoded(t *testing.T) {
+	const limit, calls, length = 16 << 20, 24, 1 << 20
+	large := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, length)}}}
+	answer, _ := proto.Marshal(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: large}}}})
+	for _, body := range []string{`{"success":[{"request_range":{}}]}`, `{"success":[{"request_put":{}},{"request_range":{}}]}`} {
+		f := start(t, Config{Enabled: true})
+		f.etcd.LimitMemory(limit, limit)
+		f.answer.Store(&service.Answer{Body: answer})
+		ctx := ConnContext(t.Context(), certifiedConn{fromLoopback{}})
+		begun, proceed := make(chan struct{}, calls), make(chan struct{})
+		var clients sync.WaitGroup
+		for range calls {
+			clients.Go(func() {
+				w := slowReader{httptest.NewRecorder(), begun, proceed}
+				r := httptest.NewRequestWithContext(context.WithValue(ctx, strangersRequestsKey{}, nil), "POST", "/v3/kv/txn", strings.NewReader(body))
+				if f.http.Config.Handler.ServeHTTP(w, r); w.Code != http.StatusOK {
+					text, _ := io.ReadAll(w.Body)
+					t.Errorf("%s: %d %s", body, w.Code, text)
+				}
+			})
+		}
+		<-begun
+		time.Sleep(300 * time.Millisecond)
+		if encoded := 1 + len(begun); encoded*4*length > limit {
+			t.Errorf("%s: %d responses have been encoded", body, encoded)
+		}
+		close(proceed)
+		clients.Wait()
+	}
+}
+
+type fromLoopback struct{ net.Conn }
+
+func (fromLoopback) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }

@@ -24,8 +24,6 @@ const (
 	keptCopies = 4
 	// controlStepBytes is the unit in which a connection's unsent acknowledgements and refusals are charged.
 	controlStepBytes = 8 << 10
-	// A response is huge beyond one part in hugePart of Limits.Bytes.
-	hugePart = 32
 )
 
 // An account is what one call holds of the shared limits. The connection's mutex guards it.
@@ -36,6 +34,12 @@ type account struct {
 	kept    int  // for the latest request that the handler has read
 	charged int  // to Limits.Bytes
 	stalls  int  // see expireStalled
+
+	borrowed  int  // from Limits.Calls; see settleRequests
+	expecting bool // the next request is large, and has its credit or waits for it
+	expected  int  // for that request
+	reserved  int  // for a response that is not yet queued
+	promised  int  // the size that that may have
 }
 
 // admit charges a new call to its caller, and reports whether there was room. It needs c.mu.
@@ -71,26 +75,40 @@ func (s *Stream) discharge() {
 	}
 }
 
-// settle brings the call's charge to what it holds, plus more bytes that it is about to. It reports
+// settle brings the call's charge to what it holds, plus more bytes of responses that it is about to. It reports
 // whether there was room, which there always is for less. It needs the connection's mutex.
-func (s *Stream) settle(more int) bool {
-	limit, held := s.conn.server.limits.Bytes, len(s.unread)+s.kept+s.unsentBytes+more
+func (s *Stream) settle(more int) bool { return s.settleAt(len(s.unread)+s.kept, more) }
+
+// settleRequests is settle for more bytes of requests. What a client may send without credit cannot be
+// made to wait, so if there is no room for it, it counts as a cost of the call.
+func (s *Stream) settleRequests(more int) bool {
+	requests := len(s.unread) + s.kept + more
+	if s.settleAt(requests, 0) || requests <= smallMessageBytes {
+		return true
+	}
+	if requests > defaultWindow || !s.conn.server.limits.Calls.Take(s.holder, int64(requests-s.borrowed)) {
+		return false
+	}
+	s.borrowed = requests
+	s.settleAt(requests, 0)
+	return true
+}
+
+func (s *Stream) settleAt(requests, more int) bool {
+	limits := &s.conn.server.limits
+	if owed := min(s.borrowed, max(requests-s.expected, 0)); owed < s.borrowed {
+		limits.Calls.Release(s.holder, int64(s.borrowed-owed))
+		s.borrowed = owed
+	}
+	held := max(requests-s.borrowed, s.expected) + s.reserved + s.unsentBytes + more
 	if held <= smallMessageBytes {
 		held = 0
 	}
-	if held == s.charged {
-		return true
-	}
-	// A limit admits one item of any size, and a huge one could take what is reserved for others. So
-	// it must leave a quarter free. None counts for more than half, so that any can be sent at some time.
-	capacity := limit.Capacity()
-	held = int(min(int64(held), capacity/2))
-	switch change := int64(held - s.charged); {
-	case change <= 0:
-		limit.Release(s.holder, -change)
-	case change > capacity/hugePart && limit.Total()+change > capacity/4*3:
-		return false
-	case !limit.Take(s.holder, change):
+	switch held = limits.Room.Cost(held); {
+	case held == s.charged:
+	case held < s.charged:
+		limits.Bytes.Release(s.holder, int64(s.charged-held))
+	case !limits.Room.Take(s.holder, held-s.charged):
 		return false
 	}
 	s.charged = held
@@ -142,7 +160,7 @@ func (s *Stream) refuse(why string) {
 }
 
 // expireStalled ends the calls whose clients have, for Limits.CallStall, neither completed a request that
-// they began nor taken any of a final response. Looking now and then spares every call a timer.
+// they began nor taken any of a final or huge response. Looking now and then spares every call a timer.
 func (s *Server) expireStalled(ctx context.Context) {
 	const looks = 4
 	ticker := time.NewTicker(s.limits.CallStall / looks)
@@ -167,7 +185,9 @@ func (s *Server) expireStalled(ctx context.Context) {
 func (s *Stream) countStall(most int) {
 	_, whole := s.nextMessage()
 	unfinished := !s.over() && (!s.started || len(s.unread) > 0 && !whole)
-	untaken := s.trailers != nil && s.unsentBytes > 0
+	limits := &s.conn.server.limits
+	huge := s.charged > max(limits.Room.hugeBytes(), 4*limits.MessageBytes)
+	untaken := s.unsentBytes > 0 && (s.trailers != nil || huge)
 	switch {
 	case !unfinished && !untaken:
 		s.stalls = 0

@@ -70,14 +70,14 @@ func newConn(s *Server, socket Socket) *conn {
 	c.unacknowledged = 1
 	c.control = appendSettings(nil,
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.Streams)},
-		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(s.limits.streamWindow())},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: requestWindow},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
 	c.control = appendWords(c.control, http2.FrameWindowUpdate, 0, connWindow-defaultWindow)
 	return c
 }
 
-// streamWindow has room for a whole message, so only reading one need ever extend it.
-func (l Limits) streamWindow() int { return messageHeadBytes + l.MessageBytes + creditBytes }
+// mostUnread is more than a stream is ever given credit for.
+func (l Limits) mostUnread() int { return messageHeadBytes + l.MessageBytes + defaultWindow }
 
 // reset tells the client that a stream is closed. Frames that it has sent meanwhile must be ignored, while
 // on a stream that it closed itself they are an error. Rather than remember each closed stream, the

@@ -30,6 +30,8 @@ type Method struct {
 	// HandlerBytes is what the method's goroutines cost. If it is not 0, the latest request that they have
 	// read is charged to the call too. Otherwise the method must pass it to something that has its own limit.
 	HandlerBytes int
+	// ResponseBytes is the room that Stream.Promise sets aside.
+	ResponseBytes int
 }
 
 // Limits bound what clients can cost.
@@ -43,8 +45,10 @@ type Limits struct {
 	// Further ones are refused.
 	Calls *share.Limit
 	// Bytes bounds the requests that are unread or that handlers keep, and the unsent responses. A call
-	// that would pass its caller's share fails, unless it holds next to nothing.
+	// that would pass its caller's share waits, unless it holds next to nothing.
 	Bytes *share.Limit
+	// Room is where it waits. It need be given only if Bytes has other users.
+	Room *Room
 	// Strangers paces the reading of connections on which no user has made a call.
 	Strangers *share.Allowance
 	// Identify says whom a call counts against, given its Values. It must be quick.
@@ -93,6 +97,9 @@ type Server struct {
 
 // NewServer returns a server for methods, which are keyed by path. It must be closed.
 func NewServer(methods map[string]Method, limits Limits) *Server {
+	if limits.Room == nil {
+		limits.Room = NewRoom(limits.Bytes)
+	}
 	s := &Server{
 		methods: methods, limits: limits, poller: poll.New((*conn).polled), unflushed: queue.New[*conn](0),
 		conns: map[*conn]struct{}{}, flushed: make(chan struct{}), drained: make(chan struct{}),

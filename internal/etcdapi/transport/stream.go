@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -19,7 +18,10 @@ import (
 
 const (
 	// creditBytes is how much of a stream is read before its window is extended.
-	creditBytes = 64 << 10
+	creditBytes = 4 << 10
+	// A request of uncreditedBytes always fits a stream's window. For a larger one see expectNext.
+	uncreditedBytes = 16 << 10
+	requestWindow   = uncreditedBytes + creditBytes
 	// sendAheadBytes is how much of a stream may be unsent before Send waits.
 	sendAheadBytes = 64 << 10
 )
@@ -45,6 +47,7 @@ type Stream struct {
 
 	unread     []byte
 	consumed   int // bytes that have been read from the front of unread's array
+	requests   int // that have been read
 	ungranted  int // of its window
 	halfClosed bool
 	hasLength  bool  // the client gave a content-length,
@@ -115,7 +118,8 @@ func (s *Stream) Recv() ([]byte, error) {
 			return nil, errEnded
 		case whole:
 			message := s.consume(n)
-			if s.settle(0) {
+			if s.settleRequests(0) {
+				s.expectNext()
 				return message, nil
 			}
 			s.kept = 0
@@ -136,7 +140,7 @@ func (s *Stream) Keep(bytes int) bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.kept = bytes
-	if !s.over() && s.settle(0) {
+	if !s.over() && s.settleRequests(0) {
 		return true
 	}
 	s.kept = 0
@@ -144,24 +148,31 @@ func (s *Stream) Keep(bytes int) bool {
 	return false
 }
 
-// Send queues a response made of parts, which must never change. It waits while the client is behind.
+// Send queues a response made of parts, which must never change. It waits while the client is behind,
+// and for room. A method whose responses are large and its own must Hold each before it makes it.
 func (s *Stream) Send(parts ...[]byte) error {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	for s.unsentBytes >= sendAheadBytes && !s.over() {
 		s.changed.Wait()
 	}
-	if !s.queue(parts) {
+	if s.awaitRoomFor(sizeOf(parts)); s.over() {
 		return errEnded
 	}
+	s.queue(parts)
 	return nil
 }
 
-// Reply is Send and then Finish(nil), but never waits.
+// Reply is Send and then Finish(nil), but never waits. If there is no room, the call ends with ErrResponseLost.
 func (s *Stream) Reply(parts ...[]byte) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	s.queue(parts)
+	if !s.hold(sizeOf(parts)) {
+		s.end(trailersOf(ErrResponseLost))
+	}
+	if s.reserved = 0; !s.over() {
+		s.queue(parts)
+	}
 	s.finish(successTrailers)
 }
 
@@ -210,7 +221,7 @@ func (s *Stream) shut() {
 }
 
 func (s *Stream) interrupt() {
-	s.unread = nil
+	s.unread, s.expected, s.reserved, s.promised = nil, 0, 0, 0
 	s.settle(0)
 	if s.cancel != nil {
 		s.cancel()
@@ -260,7 +271,10 @@ func (s *Stream) consume(n int) (message []byte) {
 	if s.method.HandlerBytes > 0 {
 		s.kept = keptCopies * n
 	}
-	s.stalls = 0
+	if s.method.HandlerBytes > 0 || s.method.Streaming {
+		s.expected = 0
+	}
+	s.stalls, s.expecting, s.requests = 0, false, s.requests+1
 	s.grant(n)
 	return message
 }
@@ -281,13 +295,14 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 	case s.notGRPC:
 		s.grant(len(data) + padding)
 		return nil
-	case len(s.unread)+len(data) > c.server.limits.streamWindow():
+	case len(s.unread)+len(data) > c.server.limits.mostUnread():
 		s.reset(http2.ErrCodeFlowControl)
-	case !s.settle(len(data)):
+	case !s.settleRequests(len(data)):
 		s.refuse("too many requests are waiting to be read")
 	default:
 		s.unread = append(s.unread, data...)
 		s.grant(padding)
+		s.expectNext()
 		s.changed.Broadcast()
 	}
 	if n, whole := s.nextMessage(); !s.method.Streaming && last && (!whole || n < len(s.unread)) && !s.over() {
@@ -307,18 +322,18 @@ func (s *Stream) grant(n int) {
 	}
 }
 
-func (s *Stream) queue(parts [][]byte) (ok bool) {
-	length := 0
+// sizeOf includes the message's head.
+func sizeOf(parts [][]byte) int {
+	size := messageHeadBytes
 	for _, p := range parts {
-		length += len(p)
+		size += len(p)
 	}
-	if !s.over() && !s.settle(messageHeadBytes+length) {
-		// Reads and watches are repeated after this code. The outcome of a write is unknown.
-		s.fail(codes.Unavailable, fmt.Sprintf("no room for a response of %d bytes while so much is unsent", length))
-	}
-	if s.over() {
-		return false
-	}
+	return size
+}
+
+// queue adds a response for which room has been made.
+func (s *Stream) queue(parts [][]byte) {
+	length := sizeOf(parts) - messageHeadBytes
 	var head []byte
 	if !s.headersSent && s.unsent == nil {
 		head, s.unsent = s.firstHead[:0], s.firstParts[:0]
@@ -326,8 +341,8 @@ func (s *Stream) queue(parts [][]byte) (ok bool) {
 	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))
 	s.unsent = append(s.unsent, parts...)
 	s.unsentBytes += messageHeadBytes + length
+	s.settle(0)
 	s.schedule()
-	return true
 }
 
 // schedule gives the stream a turn with the writer, if it can use one.

@@ -1,0 +1,162 @@
+package etcdapi
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+var (
+	getConfig = &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("config")}}}
+	putOwnKey = &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("own")}}}
+)
+
+func rangeOfSize(bytes int) *pb.RangeResponse {
+	return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 5}, Kvs: []*mvccpb.KeyValue{{Key: []byte("k"), Value: make([]byte, bytes)}}}
+}
+
+func txnOfSize(bytes int) []byte {
+	return encode(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: rangeOfSize(bytes)}}}})
+}
+
+// answerInBatches lets calls gather, as a replica does, and counts them.
+func (b *fakeBackend) answerInBatches(t *testing.T, body []byte) *atomic.Int32 {
+	count := new(atomic.Int32)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			for range len(b.calls) {
+				count.Add(1)
+				(<-b.calls).Done(service.Answer{Body: body})
+			}
+		}
+	}()
+	return count
+}
+
+func TestABurstOfLargeMessagesIsWaitedOut(t *testing.T) {
+	const limit, calls, length = 8 << 20, 60, 512 << 10
+	for name, c := range map[string]struct {
+		method  string
+		request any
+		answer  []byte
+		write   bool
+	}{
+		"writes that read": {pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{putOwnKey, getConfig}}, txnOfSize(length), true},
+		"reads":            {pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{getConfig}}, txnOfSize(length), false},
+		"large requests":   {pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, length)}, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			f.server.LimitMemory(limit, defaultCallBytes)
+			conn, submitted := f.dial(t), f.answerInBatches(t, c.answer)
+			var burst sync.WaitGroup
+			for range calls {
+				burst.Go(func() {
+					if err := conn.Invoke(t.Context(), c.method, c.request, new(pb.TxnResponse)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			if burst.Wait(); c.write && submitted.Load() != calls {
+				t.Errorf("%d writes were submitted %d times", calls, submitted.Load())
+			}
+		})
+	}
+}
+
+// hog leaves a response unread that takes half of the limit.
+func (f *fixture) hog(t *testing.T, limit int) {
+	stream, _ := f.dial(t).NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, pb.KV_Range_FullMethodName)
+	_ = stream.SendMsg(new(pb.RangeRequest))
+	(<-f.calls).Done(service.Answer{Body: encode(rangeOfSize(limit))})
+}
+
+func TestAWriteWhoseResponseCannotBeHeldIsNotRepeated(t *testing.T) {
+	const limit = 8 << 20
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	f.hog(t, limit)
+	kv := pb.NewKVClient(f.dial(t))
+	done := async(func() (any, error) {
+		return kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{putOwnKey, getConfig}})
+	})
+	(<-f.calls).Done(service.Answer{Body: txnOfSize(3 << 20)})
+	if err := <-done; status.Code(err) != codes.DataLoss {
+		t.Errorf("a write that ran ended with %v", err)
+	}
+}
+
+func TestOneLargeEventEndsNoWatch(t *testing.T) {
+	const limit, watches, length = 8 << 20, 40, 512 << 10
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	client, event := pb.NewWatchClient(f.dial(t)), encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: rangeOfSize(length).Kvs[0]}}})
+	var streams []pb.Watch_WatchClient
+	for range watches {
+		stream, _ := client.Watch(t.Context())
+		streams = append(streams, stream)
+		(<-f.watches).sink.Send(nil, event)
+	}
+	var readers sync.WaitGroup
+	for _, stream := range streams {
+		readers.Go(func() {
+			if resp, err := stream.Recv(); len(resp.GetEvents()) != 1 {
+				t.Error(err)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestUnreadStreamsHoldNoMoreThanTheirShare(t *testing.T) {
+	const limit, streams, length = 32 << 20, 100, 1 << 20
+	page := rangeOfSize(length)
+	page.More = true
+	event := encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: page.Kvs[0]}}})
+	for name, request := range map[string]any{
+		pb.KV_RangeStream_FullMethodName:             &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("z")},
+		v3electionpb.Election_Observe_FullMethodName: &v3electionpb.LeaderRequest{Name: []byte("e")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			f.server.LimitMemory(limit, defaultCallBytes)
+			conn, before := f.dial(t), heapBytes()
+			for range streams {
+				stream, _ := conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, name)
+				_ = stream.SendMsg(request)
+			}
+			for answered, quiet := 0, false; !quiet; answered++ {
+				select {
+				case call := <-f.calls:
+					page.Kvs[0].ModRevision++
+					call.Done(service.Answer{Body: encode(page)})
+				case w := <-f.watches:
+					w.sink.Send(nil, event)
+				case <-time.After(300 * time.Millisecond):
+					quiet = answered >= streams
+				}
+			}
+			if held := heapBytes() - before; held > limit+streams*128<<10 {
+				t.Errorf("%d MiB are held, with a limit of %d", held>>20, limit>>20)
+			}
+		})
+	}
+}
+
+func heapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}

@@ -1,0 +1,138 @@
+package etcdapi
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// Nobody knows the size of a response until its command has run. A read whose response finds no room drops it,
+// waits for so much, and runs again. A write cannot, so if it returns keys or values it waits first, for promisedBytes.
+
+const (
+	// promisedBytes holds any one value.
+	promisedBytes = service.MaxRequestBytes + 16<<10
+	// A transaction with more than plainOps operations may have a response that is not small, whatever they are.
+	plainOps = 32
+	// framingBytes is what a response gains on its way out.
+	framingBytes = maxHeaderBytes + 5
+	// handlersCopies is how many times its size a response costs a handler that decodes it and encodes another.
+	handlersCopies = 3
+)
+
+// A shape is what a command may do, as far as a glance can tell. A malformed one has any shape.
+type shape struct{ writes, returnsKeys bool }
+
+// shapeOf runs on the poller, so it looks at maxFields at most.
+func shapeOf(op api.Op, body []byte) shape {
+	const putPrevKV, deletePrevKV = 4, 3
+	switch op {
+	case api.Op_OP_PUT:
+		return shape{writes: true, returnsKeys: mayHave(body, putPrevKV)}
+	case api.Op_OP_DELETE_RANGE:
+		return shape{writes: true, returnsKeys: mayHave(body, deletePrevKV)}
+	case api.Op_OP_TXN:
+		return shapeOfTxn(body)
+	}
+	return shape{writes: !isRead(op), returnsKeys: isRead(op)}
+}
+
+func shapeOfTxn(body []byte) (s shape) {
+	const success, failure = 2, 3
+	const rangeOp, putOp, deleteOp = 1, 2, 3
+	unknown := shape{writes: true, returnsKeys: true}
+	for fields, ops := 0, 0; len(body) > 0; fields++ {
+		number, op, rest := cutField(body)
+		if body = rest; number == 0 || fields > 2*maxFields {
+			return unknown
+		}
+		if number != success && number != failure {
+			continue
+		}
+		ops++
+		switch kind, request, more := cutField(op); {
+		case len(more) > 0:
+			return unknown
+		case kind == rangeOp:
+			s.returnsKeys = true
+		case kind == putOp:
+			s = shape{true, s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_PUT, request).returnsKeys}
+		case kind == deleteOp:
+			s = shape{true, s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_DELETE_RANGE, request).returnsKeys}
+		default:
+			return unknown
+		}
+	}
+	return s
+}
+
+func mayHave(message []byte, wanted protowire.Number) bool {
+	const mostFields = 8 // of a put or a delete
+	for range mostFields {
+		if len(message) == 0 {
+			return false
+		}
+		var number protowire.Number
+		if number, _, message = cutField(message); number == 0 || number == wanted {
+			break
+		}
+	}
+	return true
+}
+
+// cutField returns a message's first field, whose number is 0 if it is malformed, or neither a number nor bytes.
+func cutField(message []byte) (_ protowire.Number, contents, rest []byte) {
+	number, kind, n := protowire.ConsumeTag(message)
+	size := -1
+	switch {
+	case n < 0:
+	case kind == protowire.BytesType:
+		contents, size = protowire.ConsumeBytes(message[n:])
+	case kind == protowire.VarintType:
+		_, size = protowire.ConsumeVarint(message[n:])
+	}
+	if size < 0 {
+		return 0, nil, nil
+	}
+	return number, contents, message[n+size:]
+}
+
+// A responseRoom charges a handler's caller for one response at a time, with the copies that will be made of it.
+type responseRoom interface {
+	// tryHold replaces the charge, if there is room now.
+	tryHold(bytes int) bool
+	// awaitHold drops the charge, and waits for room for another.
+	awaitHold(ctx context.Context, bytes int) error
+}
+
+type responseRoomKey struct{}
+
+func withRoom(ctx context.Context, room responseRoom) context.Context {
+	return context.WithValue(ctx, responseRoomKey{}, room)
+}
+
+func roomOf(ctx context.Context) responseRoom {
+	if room, ok := ctx.Value(responseRoomKey{}).(responseRoom); ok {
+		return room
+	}
+	return uncharged{}
+}
+
+type uncharged struct{}
+
+func (uncharged) tryHold(int) bool                     { return true }
+func (uncharged) awaitHold(context.Context, int) error { return nil }
+
+type streamRoom struct{ *transport.Stream }
+
+func (s streamRoom) tryHold(bytes int) bool { return s.Hold(handlersCopies * (bytes + framingBytes)) }
+
+func (s streamRoom) awaitHold(_ context.Context, bytes int) error {
+	done := make(chan error, 1)
+	s.Await(handlersCopies*(bytes+framingBytes), 0, func(err error) { done <- err })
+	return <-done
+}

@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+const (
+	// A message is huge beyond one part in hugePart of the limit.
+	hugePart = 32
+	// Claims leave one part in sparePart of the limit.
+	sparePart = 128
+	// The line is looked at every lookEvery, or less often if it is so long that that would take more than
+	// one part in lookingPart of the time. Only one look in thoroughEvery finds all the claims that have gone.
+	lookEvery     = time.Millisecond
+	lookingPart   = 5
+	thoroughEvery = 32
+	// A party's line is stuck if none of its claims has been granted for so long.
+	stuckAfter = 3 * time.Second
+)
+
+// A Room is a limit on messages, and the line of those who wait for some of it. Its methods are safe
+// for concurrent use, and do not block.
+//
+// Whoever waits must hold next to nothing meanwhile, or the line might never move.
+type Room struct {
+	limit  *share.Limit
+	length atomic.Int64
+
+	mu      sync.Mutex
+	joined  []Claim // since the last look
+	parties map[share.Party]*waitingParty
+}
+
+type waitingParty struct {
+	claims            int
+	grantedAt, leftAt time.Time
+}
+
+// forgotten keeps a party whose line is stuck for a while after that has emptied, so that its next claim need not find that out again.
+func (p *waitingParty) forgotten(now time.Time) bool {
+	return p.claims == 0 && (p.leftAt.Sub(p.grantedAt) < stuckAfter || now.Sub(p.leftAt) >= stuckAfter)
+}
+
+// A Claim is a place in a Room's line. Its functions run on the line's goroutine, and must not block.
+type Claim struct {
+	Holder share.Holder
+	Bytes  int
+	// Optional says that the claimant would go on without the room rather than stand in a line that is stuck.
+	Optional bool
+	// Gone reports whether the claimant has stopped waiting.
+	Gone func() bool
+	// Done is called once. If the bytes were taken, the claimant must release them from the limit.
+	Done func(taken bool)
+}
+
+// NewRoom returns a room in which nobody waits.
+func NewRoom(limit *share.Limit) *Room {
+	return &Room{limit: limit, parties: map[share.Party]*waitingParty{}}
+}
+
+// Cost is what a message counts for: no more than half of the limit, so that any can be sent at some time.
+func (r *Room) Cost(bytes int) int { return int(min(int64(bytes), r.limit.Capacity()/2)) }
+
+// PromiseCost is what the promise of room for a response counts for. Most are never called on, so none is huge.
+func (r *Room) PromiseCost(bytes int) int { return min(bytes, r.hugeBytes()) }
+
+func (r *Room) hugeBytes() int { return int(r.limit.Capacity() / hugePart) }
+
+// Take takes bytes from the limit if there is room now.
+func (r *Room) Take(h share.Holder, bytes int) bool {
+	return r.fits(bytes) && r.limit.Take(h, int64(bytes))
+}
+
+// A limit admits one item of any size, and a huge one could take what is reserved for others. So it must leave a quarter free.
+func (r *Room) fits(bytes int) bool {
+	return bytes <= r.hugeBytes() || r.limit.Total()+int64(bytes) <= r.limit.Capacity()/4*3
+}
+
+// grant is Take for one who can wait, and so leaves a little of the share to those who cannot.
+func (r *Room) grant(h share.Holder, bytes int) bool {
+	if h.Party == share.Strangers { // whose share is less than a large message
+		return r.Take(h, bytes)
+	}
+	return r.fits(bytes) && r.limit.TakeLeaving(h, int64(bytes), r.limit.Capacity()/sparePart)
+}
+
+// TakeInTurn grants a claim at once, if there is room and none of its party's is in the line.
+func (r *Room) TakeInTurn(h share.Holder, bytes int) bool {
+	if r.length.Load() > 0 {
+		r.mu.Lock()
+		waits := r.parties[h.Party] != nil && r.parties[h.Party].claims > 0
+		r.mu.Unlock()
+		if waits {
+			return false
+		}
+	}
+	return r.grant(h, bytes)
+}
+
+// Wait puts a claim in the line.
+func (r *Room) Wait(c Claim) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now := time.Now(); r.parties[c.Holder.Party] == nil || r.parties[c.Holder.Party].forgotten(now) {
+		r.parties[c.Holder.Party] = &waitingParty{grantedAt: now}
+	}
+	r.parties[c.Holder.Party].claims++
+	r.joined = append(r.joined, c)
+	if r.length.Add(1) == 1 {
+		go r.serve()
+	}
+}
+
+// serve runs while anybody waits. Looking now and then spares every release a look at the line.
+func (r *Room) serve() {
+	var line []Claim
+	for looks := 1; ; looks++ {
+		began := time.Now()
+		r.mu.Lock()
+		line, r.joined = append(line, r.joined...), nil
+		maps.DeleteFunc(r.parties, func(_ share.Party, p *waitingParty) bool { return p.forgotten(began) })
+		r.mu.Unlock()
+		before := len(line)
+		line = r.look(line, began, looks%thoroughEvery == 0)
+		if r.length.Add(int64(len(line)-before)) == 0 {
+			return
+		}
+		time.Sleep(max(lookEvery, (lookingPart-1)*time.Since(began)))
+	}
+}
+
+// look grants what it can, oldest first, and returns the other claims.
+func (r *Room) look(line []Claim, now time.Time, thorough bool) (left []Claim) {
+	left = line[:0]
+	leastRefused := map[share.Holder]int{}
+	for _, c := range line {
+		if least, refused := leastRefused[c.Holder]; refused && c.Bytes >= least && !thorough {
+			left = append(left, c)
+		} else if taken := r.grant(c.Holder, c.Bytes); taken || c.Gone() || c.Optional && r.isStuck(c.Holder.Party, now) {
+			r.leave(c.Holder.Party, taken, now)
+			c.Done(taken)
+		} else {
+			left, leastRefused[c.Holder] = append(left, c), c.Bytes
+		}
+	}
+	clear(line[len(left):])
+	return left
+}
+
+func (r *Room) isStuck(party share.Party, now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return now.Sub(r.parties[party].grantedAt) >= stuckAfter
+}
+
+func (r *Room) leave(party share.Party, granted bool, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.parties[party]
+	if granted {
+		p.grantedAt = now
+	}
+	p.claims, p.leftAt = p.claims-1, now
+}
