@@ -12,7 +12,7 @@ A large request gets no credit until there is room for all of it. A read drops i
 largest value. If its response is larger still and there is no room, it ends with `DataLoss`, which no library repeats. JSON had the same flaw, with 503, and follows the same rules.
 The same line mends [B70](b70-fan-out.md), [B30](b30-unread-range-streams.md) and half of [B31](b31-json-memory.md).
 
-**Cost.** A request of over 16 KiB takes one more round trip. One party has about 150 such requests, or writes that return keys (as all of Kubernetes' do), under way on a replica at 5 GiB, and about
+**Cost.** A request of over 16 KiB takes one more round trip. One party has about 120 such requests, or writes that return keys (as all of Kubernetes' do), under way on a replica at 5 GiB, and about
 25 at 1 GiB or less; the rest wait. Under pressure a read may run twice. Up to 1 GiB a promise counts for less than it covers, and at 512 MiB for half.
 
 **Test.** `etcdapi.TestABurstOfLargeMessagesIsWaitedOut`, `TestAWriteWhoseResponseCannotBeHeldIsNotRepeated` and `gateway.TestLargeResponsesWaitForRoomBeforeTheyAreEncoded` fail without the fix.

@@ -19,8 +19,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/internal/local"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
@@ -228,18 +228,60 @@ func stutter(ctx context.Context, t *testing.T, c *local.Cluster, i int) {
 	}
 }
 
-func TestAPausedReplicaShedsStockClientsAndAdmitsThemAgain(t *testing.T) {
+func TestAPausedReplicaMovesStockClientsAndAdmitsThemAgain(t *testing.T) {
 	c := localtest.Start(t, 3)
-	stream := watchOverGRPC(t, c.Endpoints()[0])
-	pauseUntilJudged(t, c, 0)
-	watching, end := context.WithCancelCause(t.Context())
-	go func() { _, err := stream.Recv(); end(err) }()
-	stutter(watching, t, c, 0)
-	if err := context.Cause(watching); status.Code(err) != codes.Unavailable {
-		t.Fatalf("the watch on the slow replica ended with %v", err)
+	ctx := patient(t)
+	var slow atomic.Pointer[net.Conn] // the client's first to the replica that will be
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil && strings.HasSuffix(c.Endpoints()[0], address) {
+			slow.CompareAndSwap(nil, &conn)
+		}
+		return conn, err
 	}
+	moving, err := clientv3.New(clientv3.Config{Endpoints: c.Endpoints(), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}})
+	must(t, err)
+	defer moving.Close()
+	for slow.Load() == nil {
+		_, err = moving.Get(ctx, "k")
+		must(t, err)
+	}
+	pauseUntilJudged(t, c, 0)
+	lasting, end := context.WithCancel(ctx)
+	go func() {
+		defer end()
+		for n := 0; ctx.Err() == nil && (*slow.Load()).SetWriteDeadline(time.Time{}) == nil; n++ { // until the client has hung up
+			_, _ = moving.Get(ctx, fmt.Sprint(n))
+		}
+	}()
+	stutter(lasting, t, c, 0)
+	must(t, ctx.Err())
 	must(t, c.WaitServing(patient(t), 0)) // It asks over gRPC.
 	awaitStatus(t, c, 0, "The cluster is healthy")
+}
+
+func TestASlowReplicaServesThoseWhoKnowNoOther(t *testing.T) {
+	c := localtest.Start(t, 3)
+	ctx, stream := patient(t), watchOverGRPC(t, c.Endpoints()[0])
+	stock, err := clientv3.New(clientv3.Config{Endpoints: c.Endpoints()[:1], Logger: zap.NewNop()})
+	must(t, err)
+	defer stock.Close()
+	plain := pb.NewKVClient(connectGRPC(t, c.Endpoints()[0]))
+	pauseUntilJudged(t, c, 0)
+	lasting, end := context.WithCancel(ctx)
+	go func() {
+		defer end()
+		for began := time.Now(); time.Since(began) < 4*time.Second && ctx.Err() == nil; {
+			_, stockErr := stock.Put(ctx, "k", time.Now().String())
+			_, plainErr := plain.Range(ctx, &pb.RangeRequest{Key: []byte("k")}, grpc.WaitForReady(false))
+			_, watchErr := stream.Recv()
+			if err := errors.Join(stockErr, plainErr, watchErr); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	}()
+	stutter(lasting, t, c, 0)
 }
 
 func TestSheddingCanBeTurnedOff(t *testing.T) {

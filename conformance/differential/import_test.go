@@ -35,7 +35,7 @@ func saveEtcd(t *testing.T, cli *clientv3.Client) (path string) {
 }
 
 func importEtcd(t *testing.T, path string) []string {
-	return localtest.Found(t, 3, func(int) []string { return []string{"snapshot", "import", path} }, "--keep-stock-clients").Endpoints()
+	return localtest.Found(t, 3, func(int) []string { return []string{"snapshot", "import", path} }).Endpoints()
 }
 
 // An etcd is given a random history. The cluster imported from it must then pass for it: at

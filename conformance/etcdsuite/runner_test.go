@@ -95,8 +95,7 @@ func (s *suite) run(t *testing.T, test string) map[string]result {
 	)
 	cmd := exec.CommandContext(t.Context(), "go", args...)
 	cmd.Stderr = t.Output()
-	// On a busy test machine replicas really are slow now and then, and would send etcdctl away.
-	cmd.Env = append(os.Environ(), "ETCD_KEEP_STOCK_CLIENTS=true", "E2E_TEST_MINIMAL=false")
+	cmd.Env = append(os.Environ(), "E2E_TEST_MINIMAL=false")
 	events, exit := cmd.Output()
 	cases, err := parseEvents(events)
 	if err != nil {

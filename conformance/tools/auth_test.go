@@ -67,7 +67,7 @@ func TestEtcdctlAndCurlOverTLS(t *testing.T) {
 	for _, side := range []string{"--", "--peer-"} {
 		flags = append(flags, side+"cert-file", cert.CertFile, side+"key-file", cert.KeyFile, side+"trusted-ca-file", ca.File, side+"client-cert-auth")
 	}
-	endpoints := localtest.StartWith(t, local.Config{Replicas: 3, TLS: ca.Trusting(cert), Flags: append(flags, "--keep-stock-clients")}).Endpoints()
+	endpoints := localtest.StartWith(t, local.Config{Replicas: 3, TLS: ca.Trusting(cert), Flags: flags}).Endpoints()
 	identity := []string{"--cacert", ca.File, "--cert", cert.CertFile, "--key", cert.KeyFile}
 
 	ctl := tool{t: t, command: []string{path, "--endpoints", strings.Join(endpoints, ","), "--command-timeout", patience.String()}}.with(identity...)

@@ -31,7 +31,7 @@ func TestEtcdctlReplacesAMember(t *testing.T) {
 	if target.IsControl() || err != nil {
 		t.Skip("this needs Steadyhand, and etcdctl: ", err)
 	}
-	c := localtest.Start(t, 3, "--keep-stock-clients")
+	c := localtest.Start(t, 3)
 	ctl := tool{t: t, command: []string{path, "--endpoints", c.Endpoints()[0], "--command-timeout", patience.String()}}
 	ctl.says(`OK`, "put", "k", "v")
 	ctl.says(`removed`, "member", "remove", ctl.says(`(\w+), started, r1,`, "member", "list"))

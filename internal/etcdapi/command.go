@@ -32,18 +32,23 @@ func clientOf(ctx context.Context) uint64 {
 // submit starts a command. If that has no identity, the replica lends it one.
 func (s *Server) submit(ctx context.Context, command *api.Command) <-chan service.Answer {
 	answer := make(chan service.Answer, 1)
+	s.start(ctx, command, func(a service.Answer) { answer <- a })
+	return answer
+}
+
+// start is submit for one who cannot wait. Done must not block.
+func (s *Server) start(ctx context.Context, command *api.Command, done func(service.Answer)) {
 	command.Credential = credentialOf(ctx)
 	call := &service.Call{
 		Command: command,
 		Party:   service.PartyOf(s.backend, command, AddressOf(ctx)),
 		Client:  clientOf(ctx),
-		Done:    func(a service.Answer) { answer <- a },
+		Done:    done,
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		call.Timeout = max(time.Until(deadline), time.Millisecond) // Zero would mean no deadline.
 	}
 	s.backend.Submit(call)
-	return answer
 }
 
 func isRead(op api.Op) bool {

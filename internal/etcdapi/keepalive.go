@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"errors"
 	"io"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,12 +18,10 @@ import (
 const maxPipelinedRenewals = 64
 
 // keepAlive answers renewals in order. Each one takes a round of consensus, so a client with
-// many leases could not keep them if its renewals went one at a time.
+// many leases could not keep them if its renewals went one at a time. This handler is for local callers: see renewals.
 func (g *generation) keepAlive(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	leaderLost := g.leader.lostFor(ctx)
-	var settled <-chan time.Time
-	var cutOff <-chan struct{}
 	pipeline := make(chan (<-chan service.Answer), maxPipelinedRenewals)
 	var readErr error // valid once pipeline is closed
 	go func() {
@@ -42,15 +39,7 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 			if oldest == nil {
 				return readErr
 			}
-			if next = nil; movable(ctx) && settled == nil && cutOff == nil {
-				if g.usher.stance() == CutOff {
-					settled = time.After(shortestStream)
-				} else {
-					cutOff = g.usher.isCutOff()
-				}
-			}
-		case <-settled:
-			cutOff = g.usher.isCutOff()
+			next = nil
 		case a := <-oldest:
 			if err := clientError(a); err != nil {
 				return err
@@ -60,8 +49,6 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 			}
 			next, oldest = pipeline, nil
 		case <-g.retired:
-			return errTryElsewhere
-		case <-cutOff:
 			return errTryElsewhere
 		case <-leaderLost:
 			return rpctypes.ErrGRPCNoLeader
@@ -75,24 +62,22 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 func (g *generation) readRenewals(stream grpc.ServerStream, pipeline chan<- (<-chan service.Answer)) error {
 	ctx := stream.Context()
 	var req pb.LeaseKeepAliveRequest
-	for first := true; ; first = false {
+	for {
 		if err := stream.RecvMsg(&req); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		// Encoding it afresh drops unknown fields, which could be of any size.
-		body := protowire.AppendTag(make([]byte, 0, 11), 1, protowire.VarintType)
-		body = protowire.AppendVarint(body, uint64(req.ID))
-		if first && movable(ctx) {
-			if err := g.usher.await(ctx, body); err != nil {
-				return err
-			}
-		}
 		select {
-		case pipeline <- g.submit(ctx, &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: body}):
+		case pipeline <- g.submit(ctx, renewalOf(req.ID)):
 		case <-ctx.Done():
 			return contextError(ctx)
 		}
 	}
+}
+
+// renewalOf encodes a request afresh, which drops unknown fields. They could be of any size.
+func renewalOf(lease int64) *api.Command {
+	body := protowire.AppendTag(make([]byte, 0, 11), 1, protowire.VarintType)
+	return &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: protowire.AppendVarint(body, uint64(lease))}
 }

@@ -8,11 +8,15 @@ import (
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 )
 
-// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
-// free when it dials again.
-const lobbyPatience = 19 * time.Second
+const (
+	// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
+	// free when it dials again.
+	lobbyPatience = 19 * time.Second
+	// placeKept is how long a Slow server expects a client that it has sent away. That dials again at once.
+	placeKept = 2 * time.Second
+)
 
-// A lobby holds the connections that come while a server sheds, without a handshake. Their clients
+// A lobby holds the connections of clients that were sent away, without a handshake. Their clients
 // make no calls on them, and do not dial again; and when the replica is well they are let in at a
 // pace of its choosing, and not of their back-off's.
 //
@@ -22,6 +26,8 @@ type lobby struct {
 	places     map[netip.Addr]int
 	waiting    []guest // oldest first
 	admittedAt time.Time
+	openAt     time.Time // when all were last due to be admitted
+	expectedAt map[netip.Addr]time.Time
 }
 
 type guest struct {
@@ -38,9 +44,10 @@ func hostOf(remote net.Addr) netip.Addr {
 
 func (l *lobby) expect(remote net.Addr) {
 	if l.places == nil {
-		l.places = map[netip.Addr]int{}
+		l.places, l.expectedAt = map[netip.Addr]int{}, map[netip.Addr]time.Time{}
 	}
 	l.places[hostOf(remote)]++
+	l.expectedAt[hostOf(remote)] = time.Now()
 }
 
 // enter reports whether there was a place.
@@ -54,15 +61,36 @@ func (l *lobby) enter(socket transport.Socket) bool {
 	return true
 }
 
-// admit returns those whose turn has come, now that the shedding is over.
-func (l *lobby) admit() (admitted []transport.Socket) {
+// admit returns those whose turn has come, now that the server is well.
+func (l *lobby) admit() []transport.Socket {
+	l.places, l.expectedAt, l.openAt = nil, nil, time.Now()
+	return l.admitUpTo(l.openAt)
+}
+
+// admitOverdue is admit for a server that is Slow, and so can serve. It keeps nobody for longer than lobbyPatience, since a
+// client may have lost its other endpoints, or have taken a place that was kept for another on its host.
+func (l *lobby) admitOverdue() []transport.Socket {
+	now := time.Now()
+	for host, at := range l.expectedAt {
+		if now.Sub(at) >= placeKept {
+			delete(l.places, host)
+			delete(l.expectedAt, host)
+		}
+	}
+	if overdue := now.Add(-lobbyPatience); overdue.After(l.openAt) {
+		return l.admitUpTo(overdue)
+	}
+	return l.admitUpTo(l.openAt)
+}
+
+func (l *lobby) admitUpTo(latest time.Time) (admitted []transport.Socket) {
 	const mostTurns = 5 // that a late caller makes up for
 	now := time.Now()
 	turns := int(min(now.Sub(l.admittedAt)/moveEvery, mostTurns))
-	if l.places = nil; turns > 0 {
+	if turns > 0 {
 		l.admittedAt = now
 	}
-	for len(l.waiting) > 0 && len(admitted) < turns*movesAtOnce {
+	for len(l.waiting) > 0 && len(admitted) < turns*movesAtOnce && !l.waiting[0].since.After(latest) {
 		admitted = append(admitted, l.next())
 	}
 	return admitted

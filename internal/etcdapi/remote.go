@@ -35,8 +35,11 @@ func (g *generation) offer(name string, m method) transport.Method {
 	if op, ok := everydayCommands[name]; ok {
 		return transport.Method{ResponseBytes: promisedBytes, Start: func(s *transport.Stream) { g.startCommand(op, s) }}
 	}
+	if name == pb.Lease_LeaseKeepAlive_FullMethodName {
+		return transport.Method{Streaming: true, Renews: true, Start: g.startRenewals}
+	}
 	// Not the streams that a lock's contender opens, since it would give up its place with them.
-	resumed := name == pb.Watch_Watch_FullMethodName || name == pb.Lease_LeaseKeepAlive_FullMethodName || name == pb.KV_RangeStream_FullMethodName
+	resumed := name == pb.Watch_Watch_FullMethodName || name == pb.KV_RangeStream_FullMethodName
 	serve := func(s remoteStream) error {
 		if m.stream != nil {
 			return m.stream(m.service, s)
@@ -56,7 +59,7 @@ func (g *generation) offer(name string, m method) transport.Method {
 			defer g.contain(s.Finish)
 			ctx := withRoom(s.NewContext(), streamRoom{s})
 			if resumed && s.EtcdClient() {
-				ctx = context.WithValue(ctx, movableKey{}, true)
+				ctx = context.WithValue(ctx, movableKey{}, s)
 			}
 			s.Finish(serve(remoteStream{s, ctx}))
 		}()
@@ -66,7 +69,12 @@ func (g *generation) offer(name string, m method) transport.Method {
 type movableKey struct{}
 
 // movable reports whether a call's client is known to go on elsewhere after errTryElsewhere.
-func movable(ctx context.Context) bool { return ctx.Value(movableKey{}) != nil }
+func movable(ctx context.Context) bool { return movableStream(ctx) != nil }
+
+func movableStream(ctx context.Context) *transport.Stream {
+	s, _ := ctx.Value(movableKey{}).(*transport.Stream)
+	return s
+}
 
 // A remoteStream is a call as gRPC's handlers expect it.
 type remoteStream struct {
@@ -158,7 +166,7 @@ func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 	case !s.EtcdClient() || g.usher.stance() == CutOff && needsNoQuorum(op, body):
 		c.enter()
 	default:
-		g.usher.receive(ticket{applicant: c, client: c.Client, body: body, write: c.write})
+		g.usher.receive(ticket{applicant: c, stream: s, unary: true, client: c.Client, body: body, write: c.write})
 	}
 }
 

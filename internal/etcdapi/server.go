@@ -58,7 +58,6 @@ type Server struct {
 	mu      sync.Mutex
 	limits  transport.Limits
 	current *generation // nil until a client needs one
-	leaving *generation // the one before
 	lobby   lobby
 }
 
@@ -86,13 +85,13 @@ func (s *Server) LimitStreams(n int) {
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
 // Received is what has been read from it already. Closed, unless nil, is called at its end.
 func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
-	s.serve(transport.Socket{Conn: conn, Received: received, Closed: closed})
+	s.serve(transport.Socket{Conn: conn, Received: received, Closed: closed}, true)
 }
 
-func (s *Server) serve(socket transport.Socket) {
+func (s *Server) serve(socket transport.Socket, isNew bool) {
 	s.mu.Lock()
 	g := s.open()
-	waits := g == nil && s.ctx.Err() == nil && s.lobby.enter(socket)
+	waits := (g == nil || isNew && s.usher.stance() == Slow) && s.ctx.Err() == nil && s.lobby.enter(socket)
 	s.mu.Unlock()
 	if !waits && (g == nil || !g.transport.Serve(socket)) {
 		socket.Discard()
@@ -101,7 +100,7 @@ func (s *Server) serve(socket transport.Socket) {
 
 // open returns the generation that takes new clients, or nil if none does. It requires s.mu.
 func (s *Server) open() *generation {
-	if s.current == nil && !s.usher.stance().sheds() && s.ctx.Err() == nil {
+	if s.current == nil && s.usher.stance() != Shedding && s.ctx.Err() == nil {
 		s.current = s.newGeneration()
 		s.current.transport = transport.NewServer(s.current.remote, s.limits)
 	}
@@ -123,7 +122,7 @@ func (s *Server) Close() {
 	s.Adopt(Shedding)
 	s.mu.Lock()
 	s.cancel()
-	s.retireCurrent(Shedding)
+	s.retireCurrent()
 	s.lobby.dismiss(0)
 	s.mu.Unlock()
 	s.running.Wait()

@@ -15,15 +15,16 @@ const (
 
 	// A handler costs its goroutines' stacks. One of the Lock and Election services runs a watch as well.
 	handlerBytes     = 16 << 10
-	lockHandlerBytes = 3 * handlerBytes
+	lockHandlerBytes = 2 * handlerBytes
 )
 
 // LimitMemory sets what all calls may hold in requests and responses, over gRPC and JSON, and what they may
-// cost in themselves. Each is divided among the callers. It must come before any call.
+// cost in themselves; streams of renewals may cost as much again. Each is divided among the callers. It must come before any call.
 func (s *Server) LimitMemory(messageBytes, callBytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.limits.Bytes, s.limits.Calls = share.NewLimit(int64(messageBytes)), share.NewLimit(int64(callBytes))
+	s.limits.Renewals = share.NewLimit(int64(callBytes))
 	s.limits.Room = transport.NewRoom(s.limits.Bytes)
 	// The events that wait in watch streams are the backend's, and mostly shared, so they are counted apart.
 	s.backlogs = share.NewLimit(int64(messageBytes) / 4)

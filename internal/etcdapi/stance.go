@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"context"
 	"net"
 	"time"
 
@@ -21,21 +20,18 @@ const (
 	// The connections stay, because the others may have no quorum either.
 	CutOff
 
-	// Easing sends the clients away a few at a time, and serves them meanwhile.
-	Easing
-	// Shedding sends them all away. Writes already submitted get a grace period in which to finish;
-	// all other calls and streams end at once, with an error on which clients retry.
+	// Slow is Deflecting, but also sends away each client that turns out to have somewhere else.
+	Slow
+	// Shedding is for a replica that can answer nothing, and sends them all away. Writes already submitted get
+	// a grace period in which to finish; all other calls and streams end, with an error on which clients retry.
 	Shedding
-	// Starved is like Shedding, but reads nothing more from them.
-	Starved
 )
 
 func (s Stance) String() string {
-	return [...]string{"welcoming", "deflecting", "cut off", "easing", "shedding", "starved"}[s]
+	return [...]string{"welcoming", "deflecting", "cut off", "slow", "shedding"}[s]
 }
 
-// sheds reports whether new connections are kept out.
-func (s Stance) sheds() bool { return s >= Easing }
+func (s Stance) deflects() bool { return s == Deflecting || s == Slow }
 
 const (
 	// shedGrace is how long writes in flight may take to finish once their clients have been
@@ -45,7 +41,7 @@ const (
 	// closeGrace is the same when the replica is stopping.
 	closeGrace = time.Second
 
-	// Clients are eased out, and let back in, movesAtOnce at every moveEvery.
+	// Clients are let back in movesAtOnce at every moveEvery.
 	movesAtOnce = 10
 	moveEvery   = 10 * time.Millisecond
 )
@@ -55,40 +51,30 @@ const (
 func (s *Server) Adopt(stance Stance) {
 	s.mu.Lock()
 	previous := s.usher.adopt(stance)
-	if g := s.current; g != nil && stance == CutOff && previous != CutOff {
-		s.running.Go(func() { g.transport.Recall(errTryElsewhere) })
+	g := s.current
+	if g != nil && stance == CutOff && previous != CutOff {
+		s.running.Go(func() { g.transport.Recall(errTryElsewhere, false) })
+	}
+	if g != nil && previous.deflects() && !stance.deflects() {
+		g.transport.VoidTrials()
 	}
 	var admitted []transport.Socket
-	if stance.sheds() {
-		s.retireCurrent(stance)
-	} else {
-		admitted = s.lobby.admit()
-	}
-	if stance != Starved {
+	switch {
+	case stance == Shedding:
+		s.retireCurrent()
 		s.lobby.dismiss(lobbyPatience)
+	case stance == Slow && previous == Slow:
+		admitted = s.lobby.admitOverdue()
+	default:
+		admitted = s.lobby.admit()
 	}
 	s.mu.Unlock()
 	for _, socket := range admitted {
-		s.serve(socket)
+		s.serve(socket, false)
 	}
-}
-
-// Goodbyes returns nil unless a Starved server has yet to tell its clients to go. Otherwise it
-// returns a channel that is closed once it has, which waits for no client.
-func (s *Server) Goodbyes() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if g := s.leaving; g != nil && isClosed(g.starved) && g.seenOff.Err() == nil {
-		return g.seenOff.Done()
+	if g != nil && stance == Slow {
+		g.transport.DismissMobile(s.expectBack, errTryElsewhere)
 	}
-	return nil
-}
-
-// Preoccupied reports whether the server is Starved and still owes goodbyes, or answers to writes,
-// which cannot be repeated. The little CPU there is should then go to those, and not to the clients
-// that were sent away and are dialling again.
-func (s *Server) Preoccupied() bool {
-	return s.usher.stance() == Starved && (s.usher.writes.Load() > 0 || s.Goodbyes() != nil)
 }
 
 // A generation is the connections taken between two sheddings, and their calls.
@@ -98,18 +84,11 @@ type generation struct {
 	methods   map[string]method           // by full name, for local callers
 	remote    map[string]transport.Method // likewise, for the transport
 
-	retired chan struct{}   // closed once its clients have been told to go
-	starved chan struct{}   // closed, under Server.mu, if the stance then becomes Starved
-	seenOff context.Context // ends when that has been acted on, or there is nobody left
-	seeOff  context.CancelFunc
+	retired chan struct{} // closed once its clients have been told to go
 }
 
 func (s *Server) newGeneration() *generation {
-	g := &generation{
-		Server: s, methods: map[string]method{}, remote: map[string]transport.Method{},
-		retired: make(chan struct{}), starved: make(chan struct{}),
-	}
-	g.seenOff, g.seeOff = context.WithCancel(context.Background())
+	g := &generation{Server: s, methods: map[string]method{}, remote: map[string]transport.Method{}, retired: make(chan struct{})}
 	g.register()
 	return g
 }
@@ -125,39 +104,24 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
-// retireCurrent sends the clients away, or hurries those that are leaving. It requires s.mu.
-func (s *Server) retireCurrent(stance Stance) {
+// retireCurrent sends the clients away. It requires s.mu.
+func (s *Server) retireCurrent() {
 	if s.current != nil {
-		s.leaving, s.current = s.current, nil
-		defer s.running.Go(s.leaving.sendAway)
-	}
-	if g := s.leaving; g != nil && stance == Starved && !isClosed(g.starved) {
-		close(g.starved)
+		s.running.Go(s.current.sendAway)
+		s.current = nil
 	}
 }
 
 // sendAway runs until the generation's clients have gone.
 func (g *generation) sendAway() {
 	g.log.Debug("sending etcd clients away")
-	defer g.seeOff()
 	defer g.transport.Close()
-	if !isClosed(g.starved) {
-		g.sayGoodbye()
-	}
-	deadline, starved, stopping := time.After(shedGrace), g.starved, g.ctx.Done()
-	for {
-		if isClosed(starved) {
-			starved = nil
-			g.transport.Abandon(g.expectBack)
-			g.seeOff()
-		}
-		if !g.isRetired() {
-			// Only now, so that a client whose stream ends has been told to open the next elsewhere.
-			close(g.retired)
-			g.transport.Recall(errTryElsewhere)
-		}
+	g.transport.GoAway(g.expectBack)
+	// Only now, so that a client whose stream ends has been told to open the next elsewhere.
+	close(g.retired)
+	g.transport.Recall(errTryElsewhere, true)
+	for deadline, stopping := time.After(shedGrace), g.ctx.Done(); ; {
 		select {
-		case <-starved:
 		case <-stopping:
 			deadline, stopping = time.After(closeGrace), nil
 		case <-g.transport.Drained():
@@ -167,17 +131,6 @@ func (g *generation) sendAway() {
 			return
 		}
 	}
-}
-
-func (g *generation) sayGoodbye() {
-	told := 0
-	g.transport.GoAway(func(remote net.Addr, etcdClient bool) {
-		g.expectBack(remote, etcdClient)
-		// Once the replica is well again the rest must go too, and are as little in a hurry.
-		if told++; told%movesAtOnce == 0 && g.usher.stance() <= Easing {
-			time.Sleep(moveEvery)
-		}
-	})
 }
 
 // expectBack is shown each client that is sent away.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 )
 
 const (
@@ -59,9 +61,11 @@ type applicant interface {
 
 type ticket struct {
 	applicant
+	stream *transport.Stream // may be nil
 	client uint64
 	body   []byte
 	write  bool
+	unary  bool // and so repeated at once, if at all
 	since  time.Duration
 }
 
@@ -143,7 +147,7 @@ func (u *usher) receive(t ticket) {
 // await is receive for a stream, which has a goroutine to wait on.
 func (u *usher) await(ctx context.Context, body []byte) error {
 	ruled := make(waiter, 1)
-	u.receive(ticket{applicant: ruled, client: clientOf(ctx), body: body})
+	u.receive(ticket{applicant: ruled, stream: movableStream(ctx), client: clientOf(ctx), body: body})
 	select {
 	case err := <-ruled:
 		return err
@@ -172,22 +176,36 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 	stance, waited := u.stance(), now-t.since
 	wary = t.write && (wary || u.stuck(now))
 	switch {
-	case stance >= Shedding || stance == Easing && wary:
+	case stance == Shedding:
 		return bounce
 	case stance == Welcoming && wary && waited < stuckHold:
 		return hold
-	case stance == Welcoming || stance == Easing:
+	case stance == Welcoming:
 		return letIn
 	}
 	b := u.bouncesOf(t, now)
 	switch {
-	case stance == Deflecting && b.count >= deflections:
+	case stance.deflects() && !t.mayBounce(b):
 		return letIn
 	case stance == CutOff && b.count > 0 && waited < min(firstHold<<min(b.count-1, 8), longestHold):
 		return hold
 	}
 	b.count, b.last = b.count+1, now
 	return bounce
+}
+
+// mayBounce reports whether the call's client may yet have somewhere else to take it.
+func (t *ticket) mayBounce(b *bounces) bool {
+	switch {
+	case t.stream == nil:
+		return b.count < deflections
+	case !t.unary:
+		return b.count < deflections && !t.stream.Stranded()
+	case b.count < deflections:
+		return t.stream.MayBounce(b.hash)
+	}
+	t.stream.CameBack(b.hash)
+	return false
 }
 
 // bouncesOf takes the same request from the same connection for the same call. It needs u.mu.

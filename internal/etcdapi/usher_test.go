@@ -50,7 +50,7 @@ func TestWritesAreHeldWhileTheReplicaIsStuck(t *testing.T) {
 		"nothing changes": {func(*usher) {}, nil},
 		"it is convicted": {func(u *usher) { u.adopt(Deflecting) }, errTryElsewhere},
 		"it is cut off":   {func(u *usher) { u.adopt(CutOff) }, errTryElsewhere},
-		"it sheds":        {func(u *usher) { u.adopt(Easing) }, errTryElsewhere},
+		"it sheds":        {func(u *usher) { u.adopt(Shedding) }, errTryElsewhere},
 	} {
 		withUsher(t, func(t *testing.T, u *usher) {
 			u.writeBegan()

@@ -9,7 +9,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -24,6 +26,8 @@ const (
 	backlogStepBytes = 16 << 10
 	// responseOverheadBytes is charged for each response's place in the queue.
 	responseOverheadBytes = 64
+	// noticeWait is how long a server that sheds waits to tell a stream how far it has got.
+	noticeWait = closeGrace / 2
 )
 
 func (g *generation) watch(stream grpc.ServerStream) error {
@@ -40,21 +44,27 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		requests.read(stream, sink)
 	}()
 
-	var settled <-chan time.Time
-	var cutOff <-chan struct{}
-	if movable(ctx) {
-		settled = time.After(shortestStream)
+	leaving := departure{usher: g.usher, retired: g.retired}
+	if s := movableStream(ctx); s != nil {
+		leaving.dismissed, leaving.again = s.Dismissed(), time.After(shortestStream)
 	}
-
 	for {
 		select {
 		case <-sink.wake:
-		case <-g.retired:
+		case <-leaving.retired:
+			if !movable(ctx) {
+				return errTryElsewhere
+			}
+			leaving.retired, leaving.overdue = nil, time.After(noticeWait)
+			leaving.begin(requests)
+		case <-leaving.overdue:
 			return errTryElsewhere
-		case <-settled:
-			cutOff = g.usher.isCutOff()
-		case <-cutOff:
-			return errTryElsewhere
+		case <-leaving.again:
+			leaving.reconsider(movableStream(ctx))
+		case <-leaving.cutOff:
+			leaving.begin(requests)
+		case <-leaving.dismissed:
+			leaving.begin(requests)
 		case <-leaderLost:
 			return rpctypes.ErrGRPCNoLeader
 		case <-ctx.Done():
@@ -65,6 +75,9 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 			if err := stream.SendMsg(g.withHeader(r.head, r.events)); err != nil {
 				return err
 			}
+			if leaving.asked && r.isProgress() {
+				return errTryElsewhere
+			}
 		}
 		if end != nil {
 			return end
@@ -73,6 +86,26 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 			requests.stream.Resume()
 		}
 	}
+}
+
+// A departure moves a watch stream of etcd's Go client to another replica. That client resumes each watch after the last revision
+// that it has heard of, which for a quiet one may have been compacted long ago. So the stream ends only behind a progress notice.
+type departure struct {
+	usher                      *usher
+	retired, cutOff, dismissed <-chan struct{}
+	again, overdue             <-chan time.Time
+	asked                      bool
+}
+
+// begin asks for the notice. There is none while the stream has no watch, or one that lags.
+func (d *departure) begin(requests *watchRequests) {
+	d.asked, d.cutOff, d.dismissed, d.again = true, nil, nil, time.After(shortestStream)
+	requests.pass(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}})
+}
+
+// reconsider lets the stream stay, unless there is still a reason to leave, or until there is one.
+func (d *departure) reconsider(s *transport.Stream) {
+	d.asked, d.cutOff, d.dismissed = d.overdue != nil, d.usher.isCutOff(), s.Dismissed()
 }
 
 // watchRequests passes requests to the backend. Its reader can outlive the handler, and must
@@ -123,6 +156,13 @@ func (w *watchRequests) close() {
 type watchResponse struct{ head, events []byte }
 
 func (r watchResponse) size() int { return len(r.head) + len(r.events) + responseOverheadBytes }
+
+// isProgress reports whether r says how far all of its stream's watches have got.
+func (r watchResponse) isProgress() bool {
+	const wholeStream = -1
+	var resp pb.WatchResponse
+	return len(r.events) == 0 && proto.Unmarshal(r.head, &resp) == nil && resp.WatchId == wholeStream && !resp.Created && !resp.Canceled
+}
 
 // A watchSink is the queue between the replica's loop and one stream's sender.
 type watchSink struct {

@@ -55,7 +55,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	var running sync.WaitGroup
 	running.Go(func() { board.Follow(ctx, func() console.Look { return console.Look{Report: n.report()} }) })
 	running.Go(func() {
-		ports.Accept(ctx, listeners, ports.ConsoleRoom(), nil, func(l net.Listener, socket net.Conn) {
+		ports.Accept(ctx, listeners, ports.ConsoleRoom(), func(l net.Listener, socket net.Conn) {
 			if conn := ports.Handshake(ctx, l, socket); conn != nil {
 				ports.ServeHTTP(server, conn)
 			}

@@ -61,10 +61,10 @@ type node struct {
 	transport  *peer.Transport
 	starvation *starvation
 	hedges     hedge.Gate
-	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
-	loading    atomic.Bool                     // the data folder is being read
-	writer     *writer
-	monitor    *monitor
+
+	loading atomic.Bool // the data folder is being read
+	writer  *writer
+	monitor *monitor
 
 	backups atomic.Int32 // being sent to clients
 	moving  atomic.Bool  // a client is moving the leader
@@ -233,7 +233,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.transport.Run(running) })
 	others.Go(func() { n.runBackups(running) })
 	others.Go(func() {
-		ports.Accept(running, peerListeners, ports.PeerRoom(), nil, func(l net.Listener, socket net.Conn) {
+		ports.Accept(running, peerListeners, ports.PeerRoom(), func(l net.Listener, socket net.Conn) {
 			if conn := ports.Handshake(running, l, socket); conn != nil {
 				n.servePeer(running, conn)
 			}

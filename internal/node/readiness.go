@@ -27,7 +27,7 @@ func (r *readiness) observe(status *service.Status, stance etcdapi.Stance) {
 	switch {
 	case !status.Serving:
 		r.announced = false
-	case !r.announced && stance < etcdapi.Easing:
+	case !r.announced && stance != etcdapi.Shedding:
 		r.announced = true
 		// The second half is etcd's wording, which scripts wait for.
 		r.log.Info("caught up and confirmed: ready to serve client requests", "index", status.Applied)

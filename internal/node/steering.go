@@ -16,8 +16,6 @@ const (
 	// deflectFor is how long calls are bounced after the latest accusation. The rest of a probation
 	// is not worth the second attempts.
 	deflectFor = 100 * time.Millisecond
-	// goodbyeTime is the longest that the loop makes way.
-	goodbyeTime = 2 * time.Second
 )
 
 // steerStockClients keeps etcd's own clients, which go on using any replica that accepts their
@@ -43,27 +41,13 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		if server.Adopt(next); next != stance && max(next, stance) > etcdapi.Deflecting {
 			n.log.Info("changed how etcd's own clients are treated", "stance", next)
 		}
-		if goodbyes := server.Goodbyes(); goodbyes != nil && next != stance {
-			n.goodbyes.Store(&goodbyes)
-		}
 		stance = next
 		n.readiness.observe(status, stance)
 	}
 }
 
-// makeWay keeps the loop of a starved replica from taking the CPU that its goodbyes need. Its peers
-// have convicted it, so nobody else is waiting for it.
-func (n *node) makeWay() {
-	if n.goodbyes.Load() != nil {
-		select {
-		case <-*n.goodbyes.Swap(nil):
-		case <-time.After(goodbyeTime):
-		}
-	}
-}
-
 // stanceFor chooses the cheapest remedy that will do. Bringing thousands of connections back is
-// dear, so a hiccup is no reason to shed them.
+// dear, so a hiccup is no reason to move them. Only a replica that can answer nothing turns everyone away.
 func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance {
 	var self service.Member
 	for _, m := range s.Members {
@@ -75,12 +59,10 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 	// is a leader just replaced, which is sent no entries until it has synced its successor's first.
 	harmless := self.Slow == health.Disk.String() && s.Serving && !s.CutOff
 	switch {
-	case hunger == starved:
-		return etcdapi.Starved
-	case latelyLed && self.Lasting && harmless:
-		return etcdapi.Easing
-	case latelyLed && (self.Lasting || !s.Serving):
+	case latelyLed && !s.Serving:
 		return etcdapi.Shedding
+	case hunger == starved || latelyLed && self.Lasting:
+		return etcdapi.Slow
 	case s.CutOff && s.Serving:
 		return etcdapi.CutOff
 	case hunger == paused || self.Slow != "" && (!harmless || self.Deposed) && self.QuietFor < deflectFor:

@@ -83,19 +83,13 @@ func CloseAll(listeners []net.Listener) {
 
 // Accept serves each connection on its own goroutine, until ctx and all of them have ended.
 // It closes at once those for which there is no room. Serve must begin with Handshake.
-// While busy, unless that is nil, connections are left waiting in the kernel.
-func Accept(ctx context.Context, listeners []net.Listener, room Room, busy func() bool,
-	serve func(net.Listener, net.Conn),
-) {
+func Accept(ctx context.Context, listeners []net.Listener, room Room, serve func(net.Listener, net.Conn)) {
 	defer context.AfterFunc(ctx, func() { CloseAll(listeners) })()
 	var wg sync.WaitGroup
 	addresses := newQuota(min(room.connections, room.descriptors))
 	for _, l := range listeners {
 		wg.Go(func() {
 			for {
-				for busy != nil && busy() && ctx.Err() == nil {
-					time.Sleep(50 * time.Millisecond)
-				}
 				switch conn, err := l.Accept(); {
 				case err == nil && (beyond(conn, room.descriptors) || !addresses.admit(conn)):
 					conn.Close()

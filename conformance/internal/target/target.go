@@ -43,9 +43,7 @@ func Steadyhand(t *testing.T, opts Options) []string {
 	if *control {
 		return Etcd(t, opts)
 	}
-	// On a busy test machine replicas really are slow now and then. Sending clients away would
-	// end gRPC streams, and make etcd's client replay a revision when it resumes a watch.
-	flags := []string{"--keep-stock-clients"}
+	var flags []string
 	if opts.CheapPasswords {
 		flags = append(flags, "--bcrypt-cost", "4")
 	}

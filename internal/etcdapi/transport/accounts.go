@@ -29,11 +29,11 @@ const (
 // An account is what one call holds of the shared limits. The connection's mutex guards it.
 type account struct {
 	holder  share.Holder
-	cost    int  // of the call itself
-	free    bool // the cost is within the connection's free allowance, and not taken from Limits.Calls
-	kept    int  // for the latest request that the handler has read
-	charged int  // to Limits.Bytes
-	stalls  int  // see expireStalled
+	cost    int          // of the call itself
+	source  *share.Limit // of that, or nil if it is within the connection's free allowance
+	kept    int          // for the latest request that the handler has read
+	charged int          // to Limits.Bytes
+	stalls  int          // see expireStalled
 
 	borrowed  int  // from Limits.Calls; see settleRequests
 	expecting bool // the next request is large, and has its credit or waits for it
@@ -58,20 +58,25 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 	if c.holder.Party == share.Strangers {
 		free = strangersFreeCallBytes
 	}
-	s.free = c.freeBytesUsed+s.cost <= free
-	if s.free {
+	switch {
+	case c.freeBytesUsed+s.cost <= free:
 		c.freeBytesUsed += s.cost
-		return true
+	case s.method.Renews && limits.Renewals != nil && limits.Renewals.Take(s.holder, int64(s.cost)):
+		s.source = limits.Renewals
+	case limits.Calls.Take(s.holder, int64(s.cost)):
+		s.source = limits.Calls
+	default:
+		return false
 	}
-	return limits.Calls.Take(s.holder, int64(s.cost))
+	return true
 }
 
 // discharge undoes admit. It needs the connection's mutex.
 func (s *Stream) discharge() {
-	if s.free {
+	if s.source == nil {
 		s.conn.freeBytesUsed -= s.cost
 	} else {
-		s.conn.server.limits.Calls.Release(s.holder, int64(s.cost))
+		s.source.Release(s.holder, int64(s.cost))
 	}
 }
 

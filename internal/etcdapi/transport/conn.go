@@ -31,7 +31,8 @@ type conn struct {
 	raw    *poll.Socket  // nil if only blocking calls will do
 	ctx    context.Context
 
-	etcdClient, seenOff atomic.Bool // see Farewell
+	etcdClient, seenOff atomic.Bool   // see Farewell
+	dismissed           chan struct{} // closed, under mu, with the first GOAWAY
 
 	reader
 
@@ -45,6 +46,7 @@ type conn struct {
 	closed         bool
 	wasted         int // bytes that a stranger has sent for calls that were refused
 	controlAccount controlAccount
+	trial          trial
 	freeBytesUsed  int // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'
@@ -61,7 +63,7 @@ func newConn(s *Server, socket Socket) *conn {
 	if c.secure, _ = socket.Conn.(*tlsconn.Conn); c.secure != nil {
 		c.plain = c.secure.Socket()
 	}
-	c.raw = poll.NewSocket(c.plain)
+	c.raw, c.dismissed = poll.NewSocket(c.plain), make(chan struct{})
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
 	c.holder = s.limits.Identify(c.ctx)
 	c.preface = http2.ClientPreface
@@ -100,20 +102,15 @@ func (c *conn) farewell(f Farewell) {
 func (c *conn) goAway() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	select {
+	case <-c.dismissed:
+		return
+	default:
+		close(c.dismissed)
+	}
 	if !c.final {
 		c.control = appendWords(c.control, http2.FrameGoAway, 0, maxStreamID, uint32(http2.ErrCodeNo))
 		c.wakeLocked()
-	}
-}
-
-func (c *conn) abandon() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.sayLastStream(http2.ErrCodeNo)
-	for _, s := range c.streams {
-		if !s.started && s.trailers == nil {
-			s.reset(http2.ErrCodeRefusedStream)
-		}
 	}
 }
 
@@ -133,11 +130,11 @@ func (c *conn) fail(why http2.ErrCode) {
 	}
 }
 
-func (c *conn) recall(err error) {
+func (c *conn) recall(err error, others bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range c.streams {
-		if s.repeatable {
+		if s.repeatable && (s.etcdClient || others) {
 			s.end(trailersOf(err))
 		}
 	}

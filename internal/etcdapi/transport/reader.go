@@ -171,6 +171,9 @@ func (c *conn) apply(f frame) (started *Stream, violation http2.ErrCode) {
 }
 
 func (c *conn) applyReset(f frame) http2.ErrCode {
+	if f.stream == c.trial.stream {
+		c.trial.stream = 0 // A call that was given up does not come back, wherever else its client could go.
+	}
 	switch s := c.streams[f.stream]; {
 	case len(f.payload) != 4:
 		return http2.ErrCodeFrameSize
@@ -297,6 +300,8 @@ func (c *conn) applyPing(f frame) http2.ErrCode {
 	case !f.flags.Has(http2.FlagPingAck):
 		c.control = appendFrame(c.control, http2.FramePing, http2.FlagPingAck, 0, f.payload)
 		c.wakeLocked()
+	default:
+		c.pingAnswered(binary.BigEndian.Uint64(f.payload))
 	}
 	return http2.ErrCodeNo
 }

@@ -30,6 +30,8 @@ type Method struct {
 	// HandlerBytes is what the method's goroutines cost. If it is not 0, the latest request that they have
 	// read is charged to the call too. Otherwise the method must pass it to something that has its own limit.
 	HandlerBytes int
+	// Renews says that its calls keep leases alive.
+	Renews bool
 	// ResponseBytes is the room that Stream.Promise sets aside.
 	ResponseBytes int
 }
@@ -44,6 +46,8 @@ type Limits struct {
 	// Calls bounds, in bytes, what open calls cost in themselves, beyond a few on each connection.
 	// Further ones are refused.
 	Calls *share.Limit
+	// Renewals, unless nil, is more of the same that only calls which keep leases alive may have.
+	Renewals *share.Limit
 	// Bytes bounds the requests that are unread or that handlers keep, and the unsent responses. A call
 	// that would pass its caller's share waits, unless it holds next to nothing.
 	Bytes *share.Limit
@@ -80,17 +84,17 @@ type Server struct {
 	methods map[string]Method
 	limits  Limits
 
-	stop      context.CancelFunc
-	running   sync.WaitGroup // the goroutines that read and write
-	poller    *poll.Poller[*conn]
-	unflushed *queue.Queue[*conn] // each connection at most once
-	flushed   chan struct{}       // closed when the flusher comes to a nil
-	extraTurn chan struct{}       // a lock whose waiters are served in order; see catchUp
-	closed    <-chan struct{}
-	abandoned atomic.Bool
+	stop       context.CancelFunc
+	running    sync.WaitGroup // the goroutines that read and write
+	poller     *poll.Poller[*conn]
+	unflushed  *queue.Queue[*conn] // each connection at most once
+	extraTurn  chan struct{}       // a lock whose waiters are served in order; see catchUp
+	closed     <-chan struct{}
+	trialRound atomic.Int64
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
+	mobile  map[*conn]time.Time // when each last passed a trial
 	leaving bool
 	drained chan struct{}
 }
@@ -102,7 +106,7 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 	}
 	s := &Server{
 		methods: methods, limits: limits, poller: poll.New((*conn).polled), unflushed: queue.New[*conn](0),
-		conns: map[*conn]struct{}{}, flushed: make(chan struct{}), drained: make(chan struct{}),
+		conns: map[*conn]struct{}{}, mobile: map[*conn]time.Time{}, drained: make(chan struct{}),
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)
@@ -142,6 +146,7 @@ func (s *Server) Conns() int {
 func (s *Server) remove(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	delete(s.mobile, c)
 	if delete(s.conns, c); s.leaving && len(s.conns) == 0 {
 		close(s.drained)
 	}
@@ -172,25 +177,11 @@ func (s *Server) GoAway(before Farewell) {
 	}
 }
 
-// Abandon is GoAway for a process that has no CPU to spare. It reads nothing more, and tells each
-// client exactly which calls it has read, with one cheap system call. gRPC repeats the others by itself.
-// The calls that have started can still be answered. It may be called once, and returns when every
-// socket has been offered its goodbye.
-func (s *Server) Abandon(before Farewell) {
-	s.abandoned.Store(true)
-	s.poller.Close()
-	for _, c := range s.list(true) {
-		c.farewell(before)
-		c.abandon()
-	}
-	s.unflushed.Force(nil)
-	<-s.flushed
-}
-
-// Recall ends with err every unfinished call that was marked as repeatable.
-func (s *Server) Recall(err error) {
+// Recall ends with err the unfinished calls that were marked as repeatable: those of etcd's Go client, which
+// does repeat them, and if others is set, the rest.
+func (s *Server) Recall(err error, others bool) {
 	for _, c := range s.list(false) {
-		c.recall(err)
+		c.recall(err, others)
 	}
 }
 

@@ -253,24 +253,6 @@ func next[F http2.Frame](t *testing.T, c rawClient) F {
 	}
 }
 
-func TestAbandonNamesTheCallsThatWereRead(t *testing.T) {
-	f := start(t, testLimits, true)
-	c := f.play(t, opening().call(1, "/t/Hold", nil).open(3, "/t/Hold").ping("are you?"))
-	next[*http2.PingFrame](t, c)
-	f.Abandon(func(net.Addr, bool) {})
-	_, _ = c.Write(script{}.call(5, "/t/Hold", nil))
-	if last := next[*http2.GoAwayFrame](t, c).LastStreamID; last != 3 {
-		t.Errorf("the last stream is %d", last)
-	}
-	if reset := next[*http2.RSTStreamFrame](t, c); reset.StreamID != 3 || reset.ErrCode != http2.ErrCodeRefusedStream {
-		t.Errorf("for the call whose request never came: %v", reset)
-	}
-	(<-f.held).Reply([]byte("late"))
-	if data := next[*http2.DataFrame](t, c); data.StreamID != 1 || len(f.held) > 0 {
-		t.Errorf("got %v, and %d more calls began", data, len(f.held))
-	}
-}
-
 func TestCancelledCallsCountUntilTheyFinish(t *testing.T) {
 	f, s := start(t, testLimits, true), opening()
 	for i := range uint32(testLimits.Streams + 1) {

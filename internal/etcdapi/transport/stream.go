@@ -43,6 +43,7 @@ type Stream struct {
 	started, finished bool // by the method
 	repeatable        bool
 	cancel            context.CancelFunc
+	wake              func() // see Poll
 	account
 
 	unread     []byte
@@ -112,25 +113,33 @@ func (s *Stream) Recv() ([]byte, error) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	for {
-		n, whole := s.nextMessage()
-		switch {
-		case s.over():
-			return nil, errEnded
-		case whole:
-			message := s.consume(n)
-			if s.settleRequests(0) {
-				s.expectNext()
-				return message, nil
-			}
-			s.kept = 0
-			s.refuse("too many requests are being served")
-		case s.halfClosed && len(s.unread) > 0:
-			s.fail(codes.Internal, "the last request is cut short")
-		case s.halfClosed:
-			return nil, io.EOF
-		default:
-			s.changed.Wait()
+		if message, found, err := s.next(); found || err != nil {
+			return message, err
 		}
+		s.changed.Wait()
+	}
+}
+
+// Poll is Recv for a method without a goroutine. It finds nothing while the client has much to read, either. Wake then
+// gets a goroutine when that may have changed.
+func (s *Stream) Poll(wake func()) (message []byte, found bool, err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.unsentBytes < smallMessageBytes/2 || s.over() {
+		message, found, err = s.next()
+	}
+	if !found && err == nil {
+		s.wake = wake
+	}
+	return message, found, err
+}
+
+// Push is Send for a small response to a request that Poll has found. It never waits.
+func (s *Stream) Push(parts ...[]byte) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if !s.over() {
+		s.queue(parts)
 	}
 }
 
@@ -189,6 +198,35 @@ func (s *Stream) Finish(err error) {
 // over reports whether nothing that the method does can matter any more.
 func (s *Stream) over() bool { return s.closed || s.trailers != nil }
 
+// announce wakes whoever waits for a change.
+func (s *Stream) announce() {
+	if s.changed.Broadcast(); s.wake != nil {
+		go s.wake()
+		s.wake = nil
+	}
+}
+
+// next takes the next request, if it is here.
+func (s *Stream) next() (message []byte, found bool, _ error) {
+	switch n, whole := s.nextMessage(); {
+	case s.over():
+	case whole:
+		if message = s.consume(n); s.settleRequests(0) {
+			s.expectNext()
+			return message, true, nil
+		}
+		s.kept = 0
+		s.refuse("too many requests are being served")
+	case s.halfClosed && len(s.unread) > 0:
+		s.fail(codes.Internal, "the last request is cut short")
+	case s.halfClosed:
+		return nil, false, io.EOF
+	default:
+		return nil, false, nil
+	}
+	return nil, false, errEnded
+}
+
 func (s *Stream) finish(trailers []byte) {
 	s.finished, s.kept = true, 0
 	s.end(trailers)
@@ -226,7 +264,7 @@ func (s *Stream) interrupt() {
 	if s.cancel != nil {
 		s.cancel()
 	}
-	s.changed.Broadcast()
+	s.announce()
 }
 
 // forgetIfDone keeps a call in the count while anything refers to it, so that a client gains
@@ -303,7 +341,7 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 		s.unread = append(s.unread, data...)
 		s.grant(padding)
 		s.expectNext()
-		s.changed.Broadcast()
+		s.announce()
 	}
 	if n, whole := s.nextMessage(); !s.method.Streaming && last && (!whole || n < len(s.unread)) && !s.over() {
 		s.fail(codes.Internal, "this call takes exactly one request")

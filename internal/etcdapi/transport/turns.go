@@ -69,7 +69,7 @@ func (c *conn) awaitAllowance() bool {
 
 // resume reads a connection that the poller does not have, until the poller can take it.
 func (c *conn) resume() {
-	if c.catchUp() && !c.park() && !c.server.abandoned.Load() {
+	if c.catchUp() && !c.park() {
 		c.readBlocking()
 	}
 }

@@ -87,7 +87,10 @@ func (s *Stream) await(bytes, cost, kept int, optional bool, then func(error)) {
 // claim waits in the line. Gone and done are called with the connection's mutex. Done must give
 // a use to what has been taken, and may return something to do without the mutex.
 func (s *Stream) claim(cost int, optional bool, gone func() bool, done func(taken bool) (next func())) {
-	c := s.conn
+	c, awaited := s.conn, !s.conn.closed
+	if awaited {
+		c.server.running.Add(1)
+	}
 	c.server.limits.Room.Wait(Claim{Holder: s.holder, Bytes: cost, Optional: optional,
 		Gone: func() bool {
 			c.mu.Lock()
@@ -95,6 +98,9 @@ func (s *Stream) claim(cost int, optional bool, gone func() bool, done func(take
 			return gone()
 		},
 		Done: func(taken bool) {
+			if awaited {
+				defer c.server.running.Done()
+			}
 			c.mu.Lock()
 			if taken {
 				s.charged += cost

@@ -41,10 +41,7 @@ func (s *Server) flush(ctx context.Context) {
 		}
 		conns = s.unflushed.Take(conns)
 		for i, c := range conns {
-			if poll.GiveWay(i); c == nil {
-				close(s.flushed)
-				continue
-			}
+			poll.GiveWay(i)
 			data := c.fill(b)
 			if rest := data[c.raw.TryWrite(data):]; len(rest) > 0 || len(data) >= writeBytes {
 				rest = append([]byte(nil), rest...)
@@ -146,6 +143,9 @@ func (s *Stream) takeTurn(b []byte) []byte {
 		b = appendWords(b, http2.FrameRSTStream, s.id, uint32(http2.ErrCodeNo))
 		c.lastReset = max(c.lastReset, s.id)
 	}
+	if s.id == c.trial.stream {
+		b = c.appendPing(b, 1)
+	}
 	s.shut()
 	return b
 }
@@ -163,7 +163,9 @@ func (s *Stream) appendData(b []byte, n int) []byte {
 			s.unsent[0], s.unsent = nil, s.unsent[1:]
 		}
 	}
-	s.changed.Broadcast()
+	if s.changed.Broadcast(); len(s.unread) > 0 || s.halfClosed {
+		s.announce() // Poll may have held something back.
+	}
 	return b
 }
 

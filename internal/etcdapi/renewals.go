@@ -1,0 +1,137 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// renewals serves a LeaseKeepAlive stream from the network. It has no goroutine while it waits, since
+// some clients open a stream for each lease.
+type renewals struct {
+	*generation
+	stream *transport.Stream
+	ctx    context.Context
+	began  time.Time
+
+	mu       sync.Mutex
+	pipeline []*renewal // oldest first
+	ushered  bool       // its first renewal has been shown to the usher, or need not be
+	held     bool       // by the usher
+	end      error      // follows the pipeline; io.EOF after a half-close
+}
+
+type renewal struct {
+	command *api.Command
+	answer  *service.Answer // guarded by renewals.mu
+}
+
+// startRenewals does not block.
+func (g *generation) startRenewals(s *transport.Stream) {
+	defer g.contain(s.Finish)
+	r := &renewals{generation: g, stream: s, ctx: pinCredential(s.NewContext()), began: time.Now(), ushered: !s.EtcdClient()}
+	s.MarkRepeatable()
+	if err := g.admit(r.ctx); err != nil {
+		s.Finish(err)
+		return
+	}
+	context.AfterFunc(r.ctx, func() { s.Finish(contextError(r.ctx)) })
+	if lost := g.leader.lostFor(r.ctx); lost != nil {
+		go func() {
+			select {
+			case <-lost:
+				s.Finish(rpctypes.ErrGRPCNoLeader)
+			case <-r.ctx.Done():
+			}
+		}()
+	}
+	go r.step()
+}
+
+// step sends the answers that are due, and submits the requests that have come. It runs whenever there may be either.
+func (r *renewals) step() {
+	defer r.contain(r.stream.Finish)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.pipeline) > 0 && r.pipeline[0].answer != nil {
+		a := r.pipeline[0].answer
+		if a.Err != nil {
+			r.stream.Finish(clientError(*a))
+			return
+		}
+		r.pipeline[0], r.pipeline = nil, r.pipeline[1:]
+		r.stream.Push(r.withHeader(a.Body, nil)...)
+	}
+	for more := true; more && r.end == nil && !r.held && len(r.pipeline) < maxPipelinedRenewals; {
+		more, r.end = r.read()
+	}
+	switch {
+	case len(r.pipeline) > 0 || r.end == nil:
+	case errors.Is(r.end, io.EOF):
+		r.stream.Finish(nil)
+	default:
+		r.stream.Finish(r.end)
+	}
+}
+
+// read takes the next request, if there is one. It needs r.mu.
+func (r *renewals) read() (found bool, _ error) {
+	data, found, err := r.stream.Poll(r.step)
+	if !found {
+		return false, err
+	}
+	if !hasFewFields(data) {
+		return false, errTooManyFields
+	}
+	var req pb.LeaseKeepAliveRequest
+	if err := unmarshal(data, &req); err != nil {
+		return false, err
+	}
+	if r.stream.EtcdClient() && r.usher.stance() == CutOff && time.Since(r.began) >= shortestStream && r.ushered {
+		r.stream.Finish(errTryElsewhere)
+		return false, errTryElsewhere
+	}
+	next := &renewal{command: renewalOf(req.ID)}
+	if r.pipeline = append(r.pipeline, next); r.ushered {
+		r.submitRenewal(next)
+	} else {
+		r.ushered, r.held = true, true
+		r.usher.receive(ticket{applicant: r, stream: r.stream, client: r.stream.Caller().Client, body: next.command.Body})
+	}
+	return true, nil
+}
+
+func (r *renewals) submitRenewal(next *renewal) {
+	r.start(r.ctx, next.command, func(a service.Answer) {
+		go r.after(func() { next.answer = &a })
+	})
+}
+
+func (r *renewals) bounce() { r.stream.Finish(errTryElsewhere) }
+
+func (r *renewals) enter() {
+	go r.after(func() {
+		r.held = false
+		r.submitRenewal(r.pipeline[0])
+	})
+}
+
+// after makes a change, and then a step. It is for those who may hold r.mu, or must not wait for it.
+func (r *renewals) after(change func()) {
+	defer r.contain(r.stream.Finish)
+	func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		change()
+	}()
+	r.step()
+}

@@ -1,0 +1,146 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// keepAdopting does as a replica does, until the function that it returns is called.
+func (f *fixture) keepAdopting(t *testing.T, stance Stance) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var adopting sync.WaitGroup
+	f.server.Adopt(stance)
+	adopting.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			f.server.Adopt(stance)
+		}
+	})
+	stop = func() { cancel(); adopting.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func (f *fixture) inLobby() int {
+	f.server.mu.Lock()
+	defer f.server.mu.Unlock()
+	return len(f.server.lobby.waiting)
+}
+
+func TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse(t *testing.T) {
+	healthy, slow := start(t), start(t)
+	healthy.answerAll(t, service.Answer{})
+	slow.answerAll(t, service.Answer{})
+	both, alone, plain := stockClient(t, healthy, slow), stockClient(t, slow), pb.NewKVClient(slow.dial(t))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	n := 0
+	putEverywhere := func() {
+		t.Helper()
+		n++
+		_, bothErr := both.Put(ctx, "k", fmt.Sprint(n))
+		_, aloneErr := alone.Put(ctx, "k", fmt.Sprint(n))
+		_, plainErr := plain.Put(ctx, new(pb.PutRequest))
+		_, localErr := pb.NewKVClient(slow.server.Local()).Put(ctx, new(pb.PutRequest))
+		if err := errors.Join(bothErr, aloneErr, plainErr, localErr); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for slow.server.Clients() < 3 {
+		putEverywhere()
+	}
+	stop := slow.keepAdopting(t, Slow)
+	for slow.inLobby() == 0 || slow.server.Clients() > 2 {
+		putEverywhere()
+	}
+	if _, err := stockClient(t, slow).Put(ctx, "k", "from a newcomer"); err != nil || slow.inLobby() != 1 {
+		t.Errorf("%v, with %d in the lobby", err, slow.inLobby())
+	}
+	stop()
+	slow.keepAdopting(t, Welcoming)
+	for slow.server.Clients() < 4 {
+		putEverywhere()
+	}
+}
+
+func TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt(t *testing.T) {
+	f := start(t)
+	kv, stock := pb.NewKVClient(f.dial(t)), stockClient(t, f)
+	read := async(func() (any, error) { return kv.Range(t.Context(), new(pb.RangeRequest)) })
+	call := <-f.calls
+	repeated := async(func() (any, error) { return stock.Get(t.Context(), "k") })
+	<-f.calls
+	f.server.Adopt(CutOff)
+	f.server.Adopt(Welcoming)
+	(<-f.calls).Done(service.Answer{})
+	time.Sleep(50 * time.Millisecond)
+	call.Done(service.Answer{})
+	if err := errors.Join(<-read, <-repeated); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWatchThatIsMovedResumesFromWhereItHadGot(t *testing.T) {
+	t.Parallel()
+	for _, stance := range []Stance{CutOff, Shedding} {
+		f := start(t)
+		cli := stockClient(t, f)
+		go cli.Watch(t.Context(), "quiet")
+		w := <-f.watches
+		<-w.requests
+		w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 5}, Created: true}), nil)
+		f.server.Adopt(stance)
+		select {
+		case <-w.requests:
+			w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 100}, WatchId: -1}), nil)
+			<-w.closed
+		case <-w.closed:
+		}
+		stop := f.keepAdopting(t, Welcoming)
+		if from := (<-(<-f.watches).requests).GetCreateRequest().StartRevision; from != 101 {
+			t.Errorf("after %v the watch resumes from %d", stance, from)
+		}
+		stop()
+	}
+}
+
+func TestStreamsOfRenewalsCostLittleAndHaveRoomOfTheirOwn(t *testing.T) {
+	const limit, leases = 4 << 20, 500
+	f := start(t)
+	f.server.LimitMemory(defaultMessageBytes, limit)
+	f.answerAll(t, service.Answer{})
+	conn := f.dial(t)
+	for range 2 * limit / handlerBytes { // These never send their requests, and take all the room that there is for calls.
+		_, _ = conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, pb.KV_RangeStream_FullMethodName)
+	}
+	for id := range int64(leases) {
+		stream, _ := pb.NewLeaseClient(conn).LeaseKeepAlive(t.Context())
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: id})
+		if _, err := stream.Recv(); err != nil {
+			t.Fatalf("lease %d: %v", id, err)
+		}
+	}
+
+	// A connection's own room is enough to wait for a lock.
+	f = start(t)
+	f.server.LimitMemory(defaultMessageBytes, 0)
+	refused := async(func() (any, error) {
+		return v3lockpb.NewLockClient(f.dial(t)).Lock(t.Context(), &v3lockpb.LockRequest{Lease: 1})
+	})
+	select {
+	case call := <-f.calls:
+		call.Done(service.Answer{Err: context.Canceled})
+		<-refused
+	case err := <-refused:
+		t.Error(err)
+	}
+}

@@ -1,0 +1,16 @@
+# B67: a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads
+
+**Found by** an independent test of the etcd API.
+
+**How it showed.** A follower lost its peers for 600 ms. Quiet watches and `Mutex.Lock` calls of etcd's Go client failed with "required revision has been compacted". All of 50 plain gRPC readers had a read fail.
+
+**Cause.** The replica ended watch streams so that they would move, and the client resumed each from its last event, however old. It also recalled the reads of every kind of client, though only the Go client repeats them.
+
+**Fix.** A stream that is to move asks for a progress notice, and ends right behind it. If none comes, because a watch lags, the stream stays. The same holds when a client is sent away, and when the replica sheds, though that
+waits only 0.5 s. A cut-off recalls only the Go client's calls.
+
+What remains: a watch is still compacted if the others compact past the cut-off replica's revision before it has resumed. A replica that has begun to copy state can give no notice.
+
+**Cost.** A program may see a progress notice that it did not ask for.
+
+**Test.** `etcdapi.TestAWatchThatIsMovedResumesFromWhereItHadGot` and `TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt` fail without the fix.
