@@ -1,9 +1,11 @@
 package ports
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
@@ -12,6 +14,8 @@ import (
 const (
 	// maxHTTPHeaderBytes bounds the headers of an HTTP/1 request.
 	maxHTTPHeaderBytes = 16 << 10
+	// maxHTTPHeaderLines bounds their number, since each becomes an entry of a map however short it is.
+	maxHTTPHeaderLines = 100
 	// httpStall is how long a client may take to send a request, to take each writeBytes of a response,
 	// and to begin its next request.
 	httpStall  = time.Minute
@@ -23,12 +27,17 @@ func NewHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: handler, ConnContext: gateway.ConnContext, MaxHeaderBytes: maxHTTPHeaderBytes,
 		ReadHeaderTimeout: GreetingTimeout, ReadTimeout: httpStall, IdleTimeout: httpStall,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if c, ok := conn.(*lineCounter); ok && state != http.StateClosed {
+				c.restart(state != http.StateActive)
+			}
+		},
 	}
 }
 
 // ServeHTTP gives server a connection that has been accepted already. It does not wait for it to end.
 func ServeHTTP(server *http.Server, conn net.Conn) {
-	_ = server.Serve(&oneConn{conn: impatientConn{conn}, address: conn.LocalAddr()})
+	_ = server.Serve(&oneConn{conn: &lineCounter{impatientConn: impatientConn{conn}}, address: conn.LocalAddr()})
 }
 
 // oneConn is a listener that yields one connection, already accepted.
@@ -64,6 +73,49 @@ func (c impatientConn) Write(p []byte) (written int, err error) {
 
 func (c impatientConn) CloseWrite() error {
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
+// A lineCounter fails a request with too many headers before net/http has made anything of them, which has no such limit.
+// Of a request that was sent before the last was answered, it misses what the server had read ahead, which is 4 KiB at most.
+type lineCounter struct {
+	impatientConn
+	exceeded bool
+
+	mu       sync.Mutex // A stream's body may be read after its handler has returned.
+	counting bool
+	lines    int
+	inLine   bool
+}
+
+var errTooManyHeaders = errors.New("too many headers")
+
+func (c *lineCounter) restart(counting bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.counting, c.lines, c.inLine = counting, 0, false
+}
+
+func (c *lineCounter) Read(p []byte) (int, error) {
+	if c.exceeded {
+		return 0, errTooManyHeaders
+	}
+	n, err := c.Conn.Read(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := 0; i < n && c.counting; i++ {
+		switch {
+		case p[i] != '\n':
+			c.inLine = c.inLine || p[i] != '\r'
+		case !c.inLine:
+			c.counting = c.lines == 0 // Otherwise the body follows.
+		case c.lines == maxHTTPHeaderLines:
+			c.exceeded = true
+			return i + 1, nil
+		default:
+			c.lines, c.inLine = c.lines+1, false
+		}
+	}
+	return n, err
 }
 
 // A rewoundConn gives back the bytes that were read to tell its protocol.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,6 +34,9 @@ import (
 // maxMessageBytes bounds one JSON message. It fits the largest request in base64, with room to
 // spare, so that one a little too large gets the error that clients know.
 const maxMessageBytes = 2 * service.MaxRequestBytes
+
+// A stream of no more than shortStreamBytes, such as one renewal, is read before its call begins, and so leaves its connection usable.
+const shortStreamBytes = 4 << 10
 
 var errTooLarge = errors.New(rpctypes.ErrRequestTooLarge.Error())
 
@@ -73,19 +77,28 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		}
 		meter, ctx := server.NewMeter(callerOf(r))
 		defer meter.Release()
+		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfHeaders(r)}
+		if err := meter.Hold(body.headers); err != nil {
+			w.Header().Set("Connection", "close") // or the server would wait for the body, and keep the headers meanwhile
+			runtime.DefaultHTTPErrorHandler(runtime.NewServerMetadataContext(ctx, runtime.ServerMetadata{}), calls, codec, w, r, err)
+			return
+		}
+		if paceRequest(ctx, meter) != nil {
+			return // The client has gone.
+		}
 		r = r.Clone(ctx)
 		if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old {
 			r.URL.Path = "/v3/" + rest
 		}
-		body := &meteredBody{ReadCloser: r.Body, ctx: r.Context(), meter: meter}
-		if paceRequest(r.Context(), meter) != nil {
-			return // The client has gone.
-		}
 		if r.URL.Path == "/v3/watch" || strings.HasSuffix(r.URL.Path, "/lease/keepalive") {
-			// Otherwise the first response would discard the requests not yet read.
-			control := http.NewResponseController(w)
-			_ = control.EnableFullDuplex()
-			body.stream = control
+			if r.ContentLength < 0 || r.ContentLength > shortStreamBytes {
+				body.stream = runBothWays(w)
+				defer stopReading(body.stream)
+			} else if whole, err := io.ReadAll(r.Body); err == nil {
+				body.ReadCloser = io.NopCloser(bytes.NewReader(whole))
+			} else {
+				panic(http.ErrAbortHandler)
+			}
 		}
 		r.Body = body
 		calls.ServeHTTP(w, r)
@@ -93,6 +106,18 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 	mux.HandleFunc("/v3/", serve)
 	mux.HandleFunc("/v3beta/", serve)
 }
+
+// runBothWays keeps a stream's first response from discarding the requests not yet read. The call may end while its body
+// is being read, or before, and net/http cannot then find the start of another request. So the connection ends with it.
+func runBothWays(w http.ResponseWriter) *http.ResponseController {
+	w.Header().Set("Connection", "close")
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
+	return control
+}
+
+// stopReading keeps the server from waiting for the rest of a stream that has ended.
+func stopReading(stream *http.ResponseController) { _ = stream.SetReadDeadline(time.Now()) }
 
 // reportError restores the code of a body's refusal, which the generated handlers report as bad JSON.
 func reportError(ctx context.Context, mux *runtime.ServeMux, m runtime.Marshaler, w http.ResponseWriter,

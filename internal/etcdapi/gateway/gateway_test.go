@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -158,6 +159,33 @@ func TestAStreamRunsBothWaysUntilTheReplicaSheds(t *testing.T) {
 	f.expect(http.StatusServiceUnavailable, "no connection available", "/v3/kv/put", "{}")
 	f.etcd.Adopt(etcdapi.Welcoming)
 	f.expect(http.StatusOK, "header", "/v3/kv/put", "{}")
+}
+
+func TestAStreamThatIsRefusedDoesNotCutTheNextRequest(t *testing.T) {
+	f := start(t, Config{Enabled: true})
+	f.etcd.Adopt(etcdapi.Shedding)
+	const head = "POST /v3/lease/keepalive HTTP/1.1\r\nHost: h\r\n"
+	for _, request := range []string{head + "Content-Length: 2\r\n\r\n{}", head + "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"} {
+		conn, err := net.Dial("tcp", f.http.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		answers := bufio.NewReader(conn)
+		for i, open := 0, true; i < 20 && open; i++ {
+			_, _ = io.WriteString(conn, request)
+			resp, err := http.ReadResponse(answers, nil)
+			if err != nil {
+				t.Fatalf("request %d: %v", i, err)
+			}
+			_, _ = io.Copy(io.Discard, resp.Body)
+			resp.Body.Close()
+			if open = !resp.Close; !open && strings.Contains(request, "Content-Length") {
+				t.Error("one renewal cost its connection")
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 func TestProbes(t *testing.T) {

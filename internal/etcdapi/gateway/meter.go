@@ -48,6 +48,18 @@ func paceRequest(ctx context.Context, m *etcdapi.Meter) error {
 	return nil
 }
 
+// costOfHeaders counts the server's copy of a request's headers, and those that are made for its call.
+func costOfHeaders(r *http.Request) int {
+	const copies = 4
+	cost := copies * len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			cost += copies*(len(name)+len(value)) + costOfValue
+		}
+	}
+	return cost
+}
+
 // A gauge follows a sequence of JSON messages closely enough to say what the current one will cost to
 // decode. It does not validate them.
 type gauge struct {
@@ -87,9 +99,10 @@ func (g *gauge) cost() int { return g.bytes*costOfByte + g.values*costOfValue }
 // charge is that of its dearest message, and lasts as long as the call.
 type meteredBody struct {
 	io.ReadCloser
-	ctx    context.Context
-	meter  *etcdapi.Meter
-	stream *http.ResponseController // nil unless the body is a stream of messages
+	ctx     context.Context
+	meter   *etcdapi.Meter
+	headers int                      // their cost
+	stream  *http.ResponseController // nil unless the body is a stream of messages
 
 	gauge   gauge
 	unpaced int // cost
@@ -126,7 +139,7 @@ func (b *meteredBody) admit(cost, values int) error {
 		}
 		b.unpaced = 0
 	}
-	return b.meter.Hold(cost)
+	return b.meter.Hold(b.headers + cost)
 }
 
 // setDeadline lets a stream rest for ever between messages, but not within one.

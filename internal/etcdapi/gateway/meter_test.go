@@ -135,3 +135,10 @@ func TestLargeResponsesWaitForRoomBeforeTheyAreEncoded(t *testing.T) {
 type fromLoopback struct{ net.Conn }
 
 func (fromLoopback) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }
+
+func TestHeadersAreChargedToo(t *testing.T) {
+	f := start(t, Config{Enabled: true})
+	f.etcd.LimitMemory(128<<10, 16<<20)
+	f.expect(http.StatusOK, "header", "/v3/auth/authenticate", "{}", "Authorization: expired")
+	f.expect(http.StatusUnauthorized, "invalid auth token", "/v3/auth/authenticate", "{}", "Authorization: expired", "A: "+strings.Repeat("a", 15<<10))
+}
