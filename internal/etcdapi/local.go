@@ -17,15 +17,17 @@ import (
 // Local returns a way to call the services from within the process. A call runs the very
 // handler that gRPC would, so it is admitted, checked and sent away like any other. Its
 // credentials are those of its context: the peer, and the incoming metadata.
-func (s *Server) Local() grpc.ClientConnInterface {
-	return localConn(func(name string) *generation {
+func (s *Server) Local() grpc.ClientConnInterface { return s.local() }
+
+func (s *Server) local() localConn {
+	return func(name string) *generation {
 		if name == pb.Maintenance_Status_FullMethodName {
 			return s.inquiries
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return s.open()
-	})
+	}
 }
 
 // A localConn finds the generation that takes a call, which is nil while the server is shedding.

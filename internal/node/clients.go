@@ -23,7 +23,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	nativeServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitMemory(n.cfg.Budget.EtcdBytes/5*3, n.cfg.Budget.EtcdBytes/5)
-	httpServer := ports.NewHTTPServer(n.httpHandler(etcdServer))
+	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, n.httpHandler(etcdServer)))
 	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})
 	var wg sync.WaitGroup
 	defer wg.Wait()

@@ -42,7 +42,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	if cfg.EnablePprof {
 		addProfiles(mux)
 	}
-	httpServer := ports.NewHTTPServer(mux)
+	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, mux))
 
 	// The relay outlives its servers, so that the calls which they hold are answered.
 	relaying, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
@@ -109,12 +108,18 @@ func appendLiteral(b []byte, s string) []byte {
 
 // trailersOf encodes the outcome of a call.
 func trailersOf(err error) []byte {
+	code, message := Outcome(err)
+	if code == "0" {
+		return successTrailers
+	}
+	return appendField(appendField(nil, "grpc-status", code), "grpc-message", message)
+}
+
+// Outcome returns the values of the trailers grpc-status and grpc-message.
+func Outcome(err error) (code, message string) {
 	st, ok := status.FromError(err)
 	if !ok {
 		st = status.FromContextError(err)
-	}
-	if st.Code() == codes.OK {
-		return successTrailers
 	}
 	var text strings.Builder
 	for _, b := range []byte(st.Message()[:min(len(st.Message()), maxStatusBytes)]) {
@@ -125,5 +130,5 @@ func trailersOf(err error) []byte {
 		}
 	}
 	// Strict clients refuse a value that ends in a space.
-	return appendField(appendField(nil, "grpc-status", strconv.Itoa(int(st.Code()))), "grpc-message", strings.TrimSpace(text.String()))
+	return strconv.Itoa(int(st.Code())), strings.TrimSpace(text.String())
 }

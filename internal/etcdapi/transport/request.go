@@ -75,7 +75,7 @@ func (c *conn) open(r *request) (started *Stream) {
 	}
 	c.etcdClient.Store(r.etcdClient)
 	method, known := c.server.methods[r.path]
-	timeout, valid := parseTimeout(r.timeout)
+	timeout, valid := ParseTimeout(r.timeout)
 	s := &Stream{conn: c, id: r.stream, method: method, metadata: r.metadata, etcdClient: r.etcdClient, window: c.streamWindow}
 	if s.changed.L = &c.mu; timeout > 0 {
 		s.deadline = time.Now().Add(timeout)
@@ -121,8 +121,8 @@ func (s *Stream) fail(code codes.Code, why string) {
 	s.end(trailersOf(status.Error(code, "steadyhand: "+why)))
 }
 
-// parseTimeout returns 0 for none.
-func parseTimeout(s string) (_ time.Duration, valid bool) {
+// ParseTimeout reads a grpc-timeout, and returns 0 for none.
+func ParseTimeout(s string) (_ time.Duration, valid bool) {
 	if s == "" {
 		return 0, true
 	}
