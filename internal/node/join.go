@@ -91,7 +91,7 @@ func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (s
 	var serving sync.WaitGroup
 	serving.Go(func() { n.serveClients(ctx, n.clientListeners) })
 	serving.Go(func() {
-		ports.Accept(ctx, n.peerListeners, ports.PeerRoom(), nil, func(l net.Listener, socket net.Conn) {
+		ports.Accept(ctx, n.peerListeners, ports.PeerRoom(), func(l net.Listener, socket net.Conn) {
 			if conn := ports.Handshake(ctx, l, socket); conn != nil {
 				servePeer(ctx, conn)
 			}
