@@ -14,9 +14,12 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 )
 
-// renewalTimeout limits one renewal made for KeepAlive, which then asks for another. clientv3
-// counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
-const renewalTimeout = 2 * time.Second
+const (
+	// A renewal made for KeepAlive gets another beside it after renewalPatience, up to maxRenewals for a lease.
+	// They are given up once clientv3, which asks twice a second until it has an answer, has not asked for as long.
+	renewalPatience = 2 * time.Second
+	maxRenewals     = 4
+)
 
 // lessor is clientv3's Lease, except that a single renewal does not open a stream.
 type lessor struct {
@@ -59,16 +62,27 @@ func (s leaseStub) LeaseLeases(ctx context.Context, in *pb.LeaseLeasesRequest, _
 }
 
 func (s leaseStub) LeaseKeepAlive(ctx context.Context, _ ...grpc.CallOption) (pb.Lease_LeaseKeepAliveClient, error) {
-	return &keepAliveStream{streamBase: streamBase{ctx}, r: s.r, results: make(chan renewalResult)}, nil
+	return &keepAliveStream{streamBase: streamBase{ctx}, r: s.r, results: make(chan renewalResult), renewing: map[int64]*renewing{}}, nil
 }
 
 // A keepAliveStream runs each renewal as a command of its own, so renewals are hedged and moved
 // like any other, and the stream never breaks with a connection.
 type keepAliveStream struct {
 	streamBase
-	r        *router
-	results  chan renewalResult
-	renewing sync.Map // lease IDs; clientv3 asks again twice a second until it has an answer
+	r       *router
+	results chan renewalResult
+
+	mu       sync.Mutex
+	renewing map[int64]*renewing // by lease
+}
+
+// renewing is one lease's unanswered renewals.
+type renewing struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	unasked *time.Timer // calls cancel
+	running int
+	began   time.Time // the latest, unless one has ended since
 }
 
 type renewalResult struct {
@@ -77,23 +91,52 @@ type renewalResult struct {
 }
 
 func (s *keepAliveStream) Send(in *pb.LeaseKeepAliveRequest) error {
-	if _, busy := s.renewing.LoadOrStore(in.ID, nil); busy {
-		return nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lease := s.renewing[in.ID]
+	if lease == nil {
+		lease = new(renewing)
+		lease.ctx, lease.cancel = context.WithCancel(s.ctx)
+		lease.unasked = time.AfterFunc(renewalPatience, lease.cancel)
+		s.renewing[in.ID] = lease
 	}
-	go func() {
-		defer s.renewing.Delete(in.ID)
-		ctx, cancel := context.WithTimeout(s.ctx, renewalTimeout)
-		defer cancel()
-		resp, err := renew(ctx, s.r, in)
-		// clientv3 acts on the lack of a leader. After any other error it simply asks again.
-		if err == nil || errors.Is(err, rpctypes.ErrNoLeader) {
-			select {
-			case s.results <- renewalResult{resp, err}:
-			case <-s.ctx.Done():
-			}
-		}
-	}()
+	lease.unasked.Reset(renewalPatience)
+	if lease.running < maxRenewals && time.Since(lease.began) >= renewalPatience {
+		lease.running, lease.began = lease.running+1, time.Now()
+		go s.renew(lease, in)
+	}
 	return nil
+}
+
+func (s *keepAliveStream) renew(lease *renewing, in *pb.LeaseKeepAliveRequest) {
+	defer s.ended(lease, in.ID)
+	began := time.Now()
+	resp, err := renew(lease.ctx, s.r, in)
+	// clientv3 acts on the lack of a leader. After any other error it simply asks again.
+	if err != nil && !errors.Is(err, rpctypes.ErrNoLeader) {
+		return
+	}
+	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
+	if delay := time.Since(began) - renewalPatience; delay > 0 && resp.GetTTL() > 0 {
+		if resp.TTL -= int64(delay/time.Second) + 1; resp.TTL <= 0 {
+			return
+		}
+	}
+	select {
+	case s.results <- renewalResult{resp, err}:
+	case <-s.ctx.Done():
+	}
+}
+
+func (s *keepAliveStream) ended(lease *renewing, id int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lease.began = time.Time{} // Whatever clientv3 asks for next is due.
+	if lease.running--; lease.running == 0 {
+		lease.unasked.Stop()
+		lease.cancel()
+		delete(s.renewing, id)
+	}
 }
 
 func (s *keepAliveStream) Recv() (*pb.LeaseKeepAliveResponse, error) {
