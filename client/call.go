@@ -125,6 +125,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	defer r.recycle(c)
 	c.ctx, c.out, c.requireLeader = ctx, out, needsLeader
 	c.command.Op, c.command.Body = op, body
+	r.callBytes += len(body)
 	r.beginRouting(c)
 	c.command.Credential, c.logins = r.credential(now), r.account.logins
 	if identity != nil {
@@ -227,6 +228,7 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 
 func (r *router) recycle(c *call) {
 	r.minder.agenda.book(c, time.Time{})
+	r.callBytes -= len(c.command.Body)
 	if delete(r.calls, c.id); len(r.calls) == 0 {
 		r.minder.rest()
 	}

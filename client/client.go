@@ -5,7 +5,8 @@
 //
 //   - A slow replica goes unnoticed. A client keeps two connections, or more when it is busy. It sends a
 //     late command to a second replica, and avoids one that loses that race or that the cluster judges
-//     slow; see package routing. Watches and keep-alives move too.
+//     slow; see package routing. Watches and keep-alives move too. A renewal that is held up behind the
+//     client's other traffic goes round it, on connections of its own.
 //   - Writes are retried until their context ends, and applied exactly once. When the context
 //     ends first, an [UnknownOutcomeError] says so, and [WithIdentity] can settle the question.
 //     A context's error on its own means that the write did not happen and never will.
@@ -71,7 +72,7 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	}
 	_, _ = cli.Watcher.Close(), cli.Lease.Close() // Unused, so they cannot fail.
 
-	r := newRouter(cli, cfg, opts)
+	r := newRouter(cli, cfg, opts, nil)
 	context.AfterFunc(cli.Ctx(), func() {
 		awaitClose(cli.ActiveConnection())
 		r.close()

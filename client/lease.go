@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -38,8 +39,22 @@ func (l lessor) KeepAliveOnce(ctx context.Context, id clientv3.LeaseID) (*client
 	return &clientv3.LeaseKeepAliveResponse{ResponseHeader: resp.Header, ID: clientv3.LeaseID(resp.ID), TTL: resp.TTL}, err
 }
 
+// renew also sends the renewal by the bypass, if it is held up on its connection.
 func renew(ctx context.Context, r *router, in *pb.LeaseKeepAliveRequest) (*pb.LeaseKeepAliveResponse, error) {
-	return command[pb.LeaseKeepAliveResponse](ctx, r, api.Op_OP_LEASE_RENEW, renewal, in)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var bypassed atomic.Pointer[pb.LeaseKeepAliveResponse]
+	defer time.AfterFunc(cloggedAfter, func() {
+		if resp := r.renewByBypass(ctx, in); resp != nil {
+			bypassed.Store(resp)
+			cancel()
+		}
+	}).Stop()
+	resp, err := command[pb.LeaseKeepAliveResponse](ctx, r, api.Op_OP_LEASE_RENEW, renewal, in)
+	if other := bypassed.Load(); other != nil {
+		return other, nil
+	}
+	return resp, err
 }
 
 // leaseStub stands in for the gRPC stub beneath clientv3's Lease.
@@ -118,10 +133,11 @@ func (s *keepAliveStream) renew(lease *renewing, in *pb.LeaseKeepAliveRequest) {
 	}
 	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
 	if delay := time.Since(began) - renewalPatience; delay > 0 && resp.GetTTL() > 0 {
-		if resp.TTL -= int64(delay/time.Second) + 1; resp.TTL <= 0 {
+		if resp.TTL -= int64(delay / time.Second); resp.TTL <= 0 {
 			return
 		}
 	}
+	lease.unasked.Reset(renewalPatience) // clientv3 is about to stop asking, but may need those that follow.
 	select {
 	case s.results <- renewalResult{resp, err}:
 	case <-s.ctx.Done():

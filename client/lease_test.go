@@ -2,11 +2,17 @@ package client
 
 import (
 	"context"
+	"net"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -30,7 +36,7 @@ func TestKeepAliveOutlastsSlowCommits(t *testing.T) {
 				if !open {
 					t.Fatalf("a lease of %d s was given up", ttl)
 				}
-				if claimed := time.Duration(resp.TTL) * time.Second; claimed > time.Duration(ttl)*time.Second-commit+2*time.Second {
+				if claimed := time.Duration(resp.TTL) * time.Second; claimed > time.Duration(ttl)*time.Second-commit+3*time.Second {
 					t.Fatalf("a lease of %d s was said to have %v left", ttl, claimed)
 				}
 			}
@@ -51,5 +57,84 @@ func TestRenewalsEndWithTheirKeepAlive(t *testing.T) {
 		if time.Sleep(time.Minute); len(c.calls()) > before {
 			t.Error("an abandoned lease was still being renewed")
 		}
+	})
+}
+
+// A narrowConn carries a megabyte a second each way.
+type narrowConn struct{ net.Conn }
+
+func (c narrowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), 16<<10)])
+	time.Sleep(time.Duration(n) * time.Microsecond)
+	return n, err
+}
+
+func (c narrowConn) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(len(p)) * time.Microsecond)
+	return c.Conn.Write(p)
+}
+
+func narrow(_ *clientv3.Config, o *options) {
+	dial := o.dial
+	o.dial = func(ctx context.Context, network, target string) (net.Conn, error) {
+		conn, err := dial(ctx, network, target)
+		return narrowConn{conn}, err
+	}
+}
+
+func TestRenewalsGoRoundOtherTraffic(t *testing.T) {
+	large := encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 10<<20)}}})
+	for name, traffic := range map[string]func(*testing.T, *clientv3.Client){
+		"a large read": func(t *testing.T, cli *clientv3.Client) {
+			if _, err := cli.Get(t.Context(), "k"); err != nil {
+				t.Error(err)
+			}
+		},
+		"large writes": func(t *testing.T, cli *clientv3.Client) {
+			var writers sync.WaitGroup
+			for range 20 {
+				writers.Go(func() { put(t, cli, "k", strings.Repeat("v", 1<<20)) })
+			}
+			writers.Wait()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *fakeCluster) {
+				cli := c.client(narrow, withOneEndpoint)
+				c.follow(func(call *service.Call) {
+					if call.Command.Op == api.Op_OP_RANGE {
+						call.Done(service.Answer{Body: large})
+					} else {
+						c.serveAfter(fakeLatency)(call)
+					}
+				})
+				ctx, cancel := context.WithCancel(t.Context())
+				renewals, _ := cli.KeepAlive(ctx, 1)
+				go func() { defer cancel(); traffic(t, cli) }()
+				last := time.Now()
+				for range renewals {
+					last = time.Now()
+				}
+				if ctx.Err() == nil || time.Since(last) > 3*time.Second {
+					t.Errorf("the lease was not renewed for %v", time.Since(last))
+				}
+				<-ctx.Done()
+				if time.Sleep(time.Minute); c.replicas[0].server.Clients() != 1 {
+					t.Errorf("%d connections are left", c.replicas[0].server.Clients())
+				}
+			})
+		})
+	}
+}
+
+func TestASlowClusterGetsNoFurtherConnectionsForRenewals(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withOneEndpoint)
+		c.follow(renewAfter(4*time.Second, 60))
+		go offer(cli, 300, 10*time.Millisecond, time.Minute)
+		if _, err := cli.KeepAliveOnce(t.Context(), 1); err != nil || c.dials() != 1 {
+			t.Errorf("%v, after %d dials", err, c.dials())
+		}
+		time.Sleep(time.Minute)
 	})
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -28,7 +27,7 @@ const bornLifetime = 5 * time.Second
 type router struct {
 	options
 	cli                        *clientv3.Client
-	tls                        *tls.Config
+	config                     clientv3.Config
 	maxSendBytes, maxRecvBytes int
 	readers                    sync.WaitGroup
 	ctx                        context.Context // ends at close; the client's own also ends with Config.Context
@@ -47,11 +46,13 @@ type router struct {
 	session  *session
 	account  account
 
-	lastID  uint64
-	calls   map[uint64]*call
-	idle    []*call // for reuse
-	minder  minder
-	watches map[uint64]*watch
+	lastID    uint64
+	calls     map[uint64]*call
+	idle      []*call // for reuse
+	callBytes int     // of the calls' bodies
+	minder    minder
+	bypass    *bypass
+	watches   map[uint64]*watch
 
 	floors   [2]latencyFloor // of reads, and of the rest
 	throttle throttle
@@ -62,14 +63,19 @@ type router struct {
 	lanes    [laneCount]lane
 }
 
-func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options) *router {
+// newRouter starts a router. A bypass takes the login and the history of its main router, whose mutex is held.
+func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *router) *router {
 	r := &router{
-		options: opts, cli: cli, tls: cfg.TLS,
+		options: opts, cli: cli, config: cfg,
 		maxSendBytes: min(cmp.Or(max(cfg.MaxCallSendMsgSize, 0), api.MaxBodyBytes), api.MaxBodyBytes),
 		maxRecvBytes: cmp.Or(max(cfg.MaxCallRecvMsgSize, 0), math.MaxInt32),
 		calls:        map[uint64]*call{},
 		account:      account{token: []byte(cfg.Token)},
 		watches:      map[uint64]*watch{},
+	}
+	if main != nil {
+		r.account, r.history, r.ledAt = main.account, main.history, main.ledAt
+		r.account.pending = nil
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for i := range r.lanes {
@@ -114,7 +120,11 @@ func (r *router) close() {
 		r.reset(r.links[0])
 	}
 	r.nudgeAll()
+	b := r.bypass
 	r.mu.Unlock()
+	if b != nil {
+		b.close()
+	}
 	r.readers.Wait()
 }
 
@@ -209,7 +219,7 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	}
 	r.identify(n.Members)
 	n.Members = nil
-	l.notice = n
+	l.notice, l.probedAt = n, time.Time{}
 	r.policy.Noticed(l.endpoint.route, routing.Notice{
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
 	}, r.clock(now))

@@ -80,7 +80,7 @@ func (r *router) reroute(now time.Time) {
 		r.connect(e.Value)
 	}
 	for _, e := range plan.Ping {
-		e.Value.link.enqueue(api.Kind_KIND_PING, &api.Request{Command: &api.Command{Credential: r.account.token}})
+		r.ping(e.Value.link)
 	}
 	r.trackLeader(now)
 	r.releaseRetries(now)
@@ -158,7 +158,7 @@ func (r *router) useEndpoints(names []string) {
 	})
 	for _, name := range names {
 		if !slices.ContainsFunc(r.endpoints, func(e *endpoint) bool { return e.name == name }) {
-			e := &endpoint{name: name, address: parseAddress(name, r.tls)}
+			e := &endpoint{name: name, address: parseAddress(name, r.config.TLS)}
 			e.route = r.policy.Add(e)
 			r.endpoints = append(r.endpoints, e)
 		}

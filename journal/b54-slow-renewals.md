@@ -6,9 +6,9 @@
 
 **Cause.** Each renewal was abandoned after 2 s. Every one was applied, and none was heard.
 
-**Fix.** A renewal goes on for as long as KeepAlive still wants one. After 2 s another is sent beside it, up to four. Delay beyond
-2 s is taken off the TTL that is reported, so it is overstated no more than before.
+**Fix.** A renewal goes on for as long as KeepAlive still wants one. After 2 s another is sent beside it, up to four. Whole seconds of delay beyond
+2 s are taken off the TTL that is reported.
 
-**Cost.** None.
+**Cost.** That TTL may be overstated by up to 3 s, where it was 2 s. etcd's client overstates it by the whole delay.
 
 **Test.** `TestKeepAliveOutlastsSlowCommits`. `TestRenewalsEndWithTheirKeepAlive` guards what the timeout was for.
