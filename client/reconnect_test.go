@@ -3,6 +3,10 @@ package client
 import (
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 func TestIdleClientsComeBackSpreadOut(t *testing.T) {
@@ -26,5 +30,19 @@ func TestIdleClientsComeBackSpreadOut(t *testing.T) {
 		if waiting := clients - connections(); waiting > 0 {
 			t.Errorf("%d clients did not come back", waiting)
 		}
+	})
+}
+
+func TestAClientThatStartsDuringAnElectionFindsTheMembers(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		c.update(func(s *service.Status) { s.Leader = 0 })
+		time.Sleep(time.Second)
+		c.replicas[2].kill()
+		cli := c.client(func(cfg *clientv3.Config, _ *options) { cfg.Endpoints = cfg.Endpoints[:3] })
+		c.update(func(s *service.Status) { s.Leader = 1 })
+		time.Sleep(time.Second)
+		c.replicas[0].kill()
+		c.replicas[1].kill()
+		put(t, cli, "k", "v")
 	})
 }

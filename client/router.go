@@ -212,13 +212,16 @@ func (r *router) noticed(l *link, n *api.Notice) {
 		r.fail(l, now, fmt.Errorf("it is now in another cluster, %x", n.ClusterId))
 		return
 	}
+	r.identify(n.Members)
+	if len(n.Members) == 0 {
+		n.Members = l.notice.GetMembers() // They may have come while the replica was not to be believed.
+	}
 	if r.directory.Hear(r.names, n) {
 		if r.useEndpoints(slices.Concat(r.names, r.directory.Found)); l.closed {
 			return
 		}
+		r.identify(n.Members)
 	}
-	r.identify(n.Members)
-	n.Members = nil
 	l.notice, l.probedAt = n, time.Time{}
 	r.policy.Noticed(l.endpoint.route, routing.Notice{
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
