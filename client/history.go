@@ -1,12 +1,13 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/routing"
@@ -15,8 +16,9 @@ import (
 // ErrHistoryChanged ends a watch, or a write whose outcome is unknown, that began before the cluster was
 // restored from a backup or made to go on at the risk of losing writes. What the client saw before may have
 // been undone, and revisions may be used again, so the application should read afresh whatever it keeps.
-var ErrHistoryChanged = errors.New("steadyhand: the cluster was restored, or went on after accept-risk; " +
-	"earlier revisions and results may no longer hold")
+var ErrHistoryChanged = status.Error(codes.FailedPrecondition, // the code that clientv3 gives any watch's error
+	"steadyhand: the cluster was restored, or went on after accept-risk; "+
+		"earlier revisions and results may no longer hold")
 
 // A client uses one history at a time, since a write sent to two would be applied in both, and a watch
 // that moved between them would skip or invent events.

@@ -87,7 +87,7 @@ func TestNothingIsCarriedIntoARestoredCluster(t *testing.T) {
 		c.restoreAllBut()
 
 		requireTold := func(what string, err error) {
-			if err == nil || !strings.Contains(err.Error(), "was restored") {
+			if !errors.Is(err, ErrHistoryChanged) || !strings.Contains(err.Error(), "was restored") {
 				t.Errorf("%s got: %v", what, err)
 			}
 		}
