@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -56,7 +57,7 @@ func TestEtcdsPackagesWork(t *testing.T) {
 	c := localtest.Start(t, 3)
 	for name, test := range map[string]func(*testing.T, context.Context, *local.Cluster){
 		"mutex": testMutex, "election": testElection, "stm": testSTM, "namespace": testNamespace, "grpc": testGRPC,
-		"named writes": testNamedWrites, "checks at the start": testStartingChecks, "grpc takes turns": testGRPCTakesTurns,
+		"named writes": testNamedWrites, "checks at the start": testStartingChecks, "grpc takes turns": testGRPCTakesTurns, "large stream": testLargeStream,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, patience(t), c) })
 	}
@@ -195,6 +196,27 @@ func testGRPCTakesTurns(t *testing.T, ctx context.Context, c *local.Cluster) {
 			t.Fatalf("after asking %d replicas: %v", len(asked), err)
 		}
 		asked[resp.Header.MemberId] = true
+	}
+}
+
+func testLargeStream(t *testing.T, ctx context.Context, c *local.Cluster) {
+	// No one response can hold the range, nor as many of its large values as of its small ones.
+	cli, err := client.New(clientv3.Config{Endpoints: c.Endpoints(), Logger: zap.NewNop(), MaxCallRecvMsgSize: 1 << 20})
+	check(t, err)
+	defer cli.Close()
+	const keys = 50
+	for i := range keys {
+		_, err := cli.Put(ctx, fmt.Sprintf("/stream/%02d", i), strings.Repeat("v", min(i/20, 1)*100<<10))
+		check(t, err)
+	}
+	for limit, want := range map[int64]int{0: keys, 33: 33} {
+		stream, err := cli.GetStream(ctx, "/stream/", clientv3.WithPrefix(), clientv3.WithLimit(limit))
+		check(t, err)
+		got, err := clientv3.GetStreamToGetResponse(stream)
+		check(t, err)
+		if len(got.Kvs) != want || got.Count != keys || got.More != (want < keys) || got.Header.Revision < got.Kvs[want-1].ModRevision {
+			t.Errorf("with a limit of %d: %d keys of %d, more = %v, header %v", limit, len(got.Kvs), got.Count, got.More, got.Header)
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -115,32 +114,6 @@ func mayWrite(txn *pb.TxnRequest) bool {
 		return op.GetRequestRange() == nil
 	}
 	return slices.ContainsFunc(txn.Success, writes) || slices.ContainsFunc(txn.Failure, writes)
-}
-
-// RangeStream is one Range, delivered as a single chunk.
-func (s kvStub) RangeStream(ctx context.Context, in *pb.RangeRequest, _ ...grpc.CallOption) (pb.KV_RangeStreamClient, error) {
-	return &rangeStream{streamBase: streamBase{ctx: ctx}, kv: s, request: in}, nil
-}
-
-type rangeStream struct {
-	streamBase
-	kv      kvStub
-	request *pb.RangeRequest // nil once run
-}
-
-func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
-	request := s.request
-	if s.request = nil; request == nil {
-		return nil, io.EOF
-	}
-	if err := api.CheckRangeStream(request); err != nil {
-		return nil, err
-	}
-	resp, err := s.kv.Range(s.ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.RangeStreamResponse{RangeResponse: resp}, nil
 }
 
 // streamBase is the part of grpc.ClientStream for which clientv3 has little or no use.
