@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,5 +47,28 @@ func TestAClientThatStartsDuringAnElectionFindsTheMembers(t *testing.T) {
 		c.replicas[0].kill()
 		c.replicas[1].kill()
 		put(t, cli, "k", "v")
+	})
+}
+
+func TestAClientBehindABalancerLeavesAReplicaThatDoesNotServe(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		var chosen atomic.Int32
+		cli := c.client(withOneEndpoint, func(_ *clientv3.Config, o *options) {
+			o.dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+				return c.dial(ctx, network, c.replicas[chosen.Load()].name)
+			}
+		})
+		chosen.Store(1)
+		c.replicas[0].update(func(s *service.Status) { s.Serving = false })
+		time.Sleep(time.Millisecond)
+		if member, took := put(t, cli, "k", "v"); member != 2 || took > 4*time.Second {
+			t.Errorf("answered by %d after %v", member, took)
+		}
+
+		before := c.dials()
+		c.update(func(s *service.Status) { s.Serving = false })
+		if time.Sleep(time.Minute); c.dials()-before > 6 {
+			t.Errorf("%d dials in a minute's outage", c.dials()-before)
+		}
 	})
 }

@@ -27,6 +27,10 @@ const (
 	// was connected and was no better is left alone for about the least of them.
 	minRebalanceDelay = 5 * time.Second
 	maxRebalanceDelay = 30 * time.Second
+	// An endpoint may be a load balancer, which would give a new connection to another replica. So while no replica
+	// can take a call, one that is not serving is dialled afresh after firstRetryDelay, doubling up to maxRetryDelay.
+	firstRetryDelay = 2 * time.Second
+	maxRetryDelay   = 16 * time.Second
 )
 
 // pool is the part of a router that decides which connections to hold.
@@ -64,6 +68,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	var plan Plan[T]
 	r.expire(&plan, now)
 	r.judge(now)
+	r.retry(&plan, now)
 	want := r.wanted(now)
 	r.trim(&plan, want, now)
 
@@ -75,6 +80,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	r.pending(r.extraUntil, now)
 	for _, e := range r.endpoints {
 		r.pending(r.expiry(e), now)
+		r.pending(r.retryAt(e), now)
 		if e.pingDue && e.phase == connected {
 			plan.Ping = append(plan.Ping, e)
 		}
@@ -101,6 +107,24 @@ func (r *Router[T]) expire(plan *Plan[T], now time.Duration) {
 		if now >= r.expiry(e) {
 			r.Lost(e, now)
 			plan.Expired = append(plan.Expired, e)
+		}
+	}
+}
+
+// retryAt returns when to close e's connection in the hope of a better one to the same address.
+func (r *Router[T]) retryAt(e *Endpoint[T]) time.Duration {
+	if e.state != NotServing || r.Best() <= Slow {
+		return Never
+	}
+	return e.servedAt + scale(min(firstRetryDelay<<min(e.retries, 16), maxRetryDelay), r.tolerance)
+}
+
+func (r *Router[T]) retry(plan *Plan[T], now time.Duration) {
+	for _, e := range r.endpoints {
+		if now >= r.retryAt(e) {
+			e.retries++
+			r.disconnect(e)
+			plan.Close, r.urgent = append(plan.Close, e), true
 		}
 	}
 }

@@ -78,6 +78,8 @@ type Endpoint[T any] struct {
 
 	dialedAt, redialAt time.Duration
 	failures           int
+	servedAt           time.Duration // when it last said that it was serving, or else connected
+	retries            int           // connections closed since then because it was not
 }
 
 type phase uint8
@@ -168,6 +170,12 @@ func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 	}
 	if e.phase == connected && e.notice.HasLeader != n.HasLeader {
 		r.electionEnds = now + electionGrace
+	}
+	if n.Serving {
+		e.retries = 0
+	}
+	if n.Serving || e.phase == dialing {
+		e.servedAt = now
 	}
 	e.phase, e.member, e.notice, e.noticedAt = connected, n.Member, n, now
 	r.Heard(e, now)
