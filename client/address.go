@@ -7,8 +7,10 @@ import (
 	"net"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
 )
 
@@ -47,17 +49,24 @@ func parseAddress(endpoint string, config *tls.Config) address {
 	return a
 }
 
+// connectTimeout ends an attempt on one address before the kernel's own retries grow far apart.
+const connectTimeout = 2500 * time.Millisecond
+
 type dialFunc func(ctx context.Context, network, target string) (net.Conn, error)
 
 // dialSocket leaves TCP keep-alives off, since notices show that a connection is alive.
 func dialSocket(ctx context.Context, network, target string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, target)
+	d := &net.Dialer{KeepAlive: -1, Timeout: connectTimeout}
+	if network == "tcp" {
+		return dial.TCP(ctx, d, target)
+	}
+	return d.DialContext(ctx, network, target)
 }
 
 // connect opens a connection and sends the preface. The connection is closed when ctx ends, which
 // the caller must see to even after an error.
-func (a address) connect(ctx context.Context, dial dialFunc) (net.Conn, error) {
-	socket, err := dial(ctx, a.network, a.target)
+func (a address) connect(ctx context.Context, open dialFunc) (net.Conn, error) {
+	socket, err := open(ctx, a.network, a.target)
 	if err != nil {
 		return nil, err
 	}

@@ -72,3 +72,18 @@ func TestAClientBehindABalancerLeavesAReplicaThatDoesNotServe(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowDialSucceedsInTheEnd(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		put(t, c.newClient(func(_ *clientv3.Config, o *options) {
+			o.dial = func(ctx context.Context, network, target string) (net.Conn, error) {
+				select {
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				case <-time.After(5 * time.Second):
+					return c.dial(ctx, network, target)
+				}
+			}
+		}), "k", "v")
+	})
+}

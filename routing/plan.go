@@ -17,6 +17,8 @@ const (
 	urgentDialWait = 40 * time.Millisecond
 	dialWait       = 400 * time.Millisecond
 	maxExtraDials  = 2
+	// Each dial in a row that runs out of time doubles the time that the next has, up to maxDialTimeout.
+	maxDialTimeout = 20 * time.Second
 
 	firstRedialDelay = 50 * time.Millisecond
 	maxRedialDelay   = time.Second
@@ -95,7 +97,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 func (r *Router[T]) expiry(e *Endpoint[T]) time.Duration {
 	switch e.phase {
 	case dialing:
-		return e.dialedAt + r.config.DialTimeout
+		return e.dialedAt + max(r.config.DialTimeout, min(r.config.DialTimeout<<min(e.lateDials, 16), maxDialTimeout))
 	case connected:
 		return e.heardAt + deadAfter
 	}
@@ -105,7 +107,12 @@ func (r *Router[T]) expiry(e *Endpoint[T]) time.Duration {
 func (r *Router[T]) expire(plan *Plan[T], now time.Duration) {
 	for _, e := range r.endpoints {
 		if now >= r.expiry(e) {
+			late := e.lateDials
+			if e.phase == dialing {
+				late++
+			}
 			r.Lost(e, now)
+			e.lateDials = late
 			plan.Expired = append(plan.Expired, e)
 		}
 	}

@@ -34,7 +34,7 @@ const All = 1 << 16
 type Config struct {
 	// Connections is the least number to hold, if there are that many endpoints.
 	Connections int
-	// DialTimeout is how long a dial has to bring its first notice.
+	// DialTimeout is how long a dial has to bring its first notice, unless the last did not.
 	DialTimeout time.Duration
 }
 
@@ -78,6 +78,7 @@ type Endpoint[T any] struct {
 
 	dialedAt, redialAt time.Duration
 	failures           int
+	lateDials          int           // in a row, that ran out of time
 	servedAt           time.Duration // when it last said that it was serving, or else connected
 	retries            int           // connections closed since then because it was not
 }
@@ -171,7 +172,7 @@ func (r *Router[T]) Noticed(e *Endpoint[T], n Notice, now time.Duration) {
 	if e.phase == connected && e.notice.HasLeader != n.HasLeader {
 		r.electionEnds = now + electionGrace
 	}
-	if n.Serving {
+	if e.lateDials = 0; n.Serving {
 		e.retries = 0
 	}
 	if n.Serving || e.phase == dialing {
@@ -194,6 +195,7 @@ func (r *Router[T]) Lost(e *Endpoint[T], now time.Duration) {
 		e.failures = 0
 	}
 	e.failures++
+	e.lateDials = 0
 	e.redialAt = now + r.jitter(min(firstRedialDelay<<min(e.failures-1, 16), maxRedialDelay))
 	e.penalty += e.race.lag(now)
 	r.disconnect(e)

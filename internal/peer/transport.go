@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -110,7 +111,7 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 	outbox := to.lanes[lane]
 	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
 	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: TuneSocket}
-	socket, err := dialer.DialContext(ctx, "tcp", to.address)
+	socket, err := dial.TCP(ctx, &dialer, to.address)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/queue"
 )
@@ -57,8 +58,9 @@ type link struct {
 	ctx    context.Context // ends with the link
 	cancel context.CancelFunc
 	outbox *queue.Queue[[]byte]
-	heard  atomic.Int64 // when bytes last arrived, on the policy's clock
-	main   *link        // nil unless this is its side link
+	heard  atomic.Int64           // when bytes last arrived, on the policy's clock
+	remote atomic.Pointer[string] // the address that it reached, so that its side link needs no look-up
+	main   *link                  // nil unless this is its side link
 
 	// The loop's.
 	side    *link // see sideOf
@@ -79,30 +81,31 @@ func (l *link) enqueue(kind api.Kind, m api.Message) {
 // that follows one on its connection waits for it. The two links end together.
 func (r *Relay) sideOf(l *link) *link {
 	if l.side == nil {
-		l.side = r.connect(l.ctx, l.voter)
+		l.side = r.connect(l.ctx, l.voter, *l.remote.Load())
 		l.side.main = l
 	}
 	return l.side
 }
 
-func (r *Relay) connect(ctx context.Context, v *voter) *link {
+func (r *Relay) connect(ctx context.Context, v *voter, address string) *link {
 	ctx, cancel := context.WithCancel(ctx)
 	l := &link{voter: v, ctx: ctx, cancel: cancel, outbox: queue.New[[]byte](unsentBytes)}
 	l.heard.Store(int64(r.clock()))
 	r.running.Go(func() {
-		err := r.converse(ctx, l)
+		err := r.converse(ctx, l, address)
 		r.inbox.Force(event{do: func() { r.fail(l, err) }})
 	})
 	return l
 }
 
 // converse connects, and reads until the connection ends.
-func (r *Relay) converse(ctx context.Context, l *link) error {
-	socket, err := (&net.Dialer{Control: peer.TuneSocket}).DialContext(ctx, "tcp", l.voter.address)
+func (r *Relay) converse(ctx context.Context, l *link, address string) error {
+	socket, err := dial.TCP(ctx, &net.Dialer{Control: peer.TuneSocket, Timeout: dialTimeout}, address)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	l.remote.Store(new(socket.RemoteAddr().String()))
 	conn := socket
 	if l.voter.tls != nil {
 		conn = tls.Client(socket, l.voter.tls)

@@ -201,7 +201,7 @@ func (r *Relay) reroute() {
 		r.drop(e.Value, nil)
 	}
 	for _, e := range plan.Dial {
-		e.Value.link = r.connect(r.ctx, e.Value)
+		e.Value.link = r.connect(r.ctx, e.Value, e.Value.address)
 	}
 	for _, e := range plan.Ping {
 		e.Value.link.enqueue(api.Kind_KIND_PING, &api.Request{})
