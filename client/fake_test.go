@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -130,7 +129,7 @@ func withoutHedging(_ *clientv3.Config, o *options) { o.noHedging = true }
 func withOneEndpoint(cfg *clientv3.Config, _ *options) { cfg.Endpoints = cfg.Endpoints[:1] }
 
 func (c *fakeCluster) named(name string) *fakeReplica {
-	return c.replicas[slices.IndexFunc(c.replicas, func(r *fakeReplica) bool { return r.name == strings.TrimPrefix(name, "http://") })]
+	return c.replicas[slices.IndexFunc(c.replicas, func(r *fakeReplica) bool { return r.name == name })]
 }
 
 // connected returns the replicas that cli has connections to, home first.

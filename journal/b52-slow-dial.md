@@ -11,5 +11,6 @@ joins it, and tries a name's addresses side by side, 250 ms apart. Of the same k
 use that package too; and a relay's side link goes to the address that its main link reached, with no look-up.
 
 **Cost.** An endpoint that keeps accepting connections and saying nothing is given up after as much as 20 s. Others are dialled beside it, as before.
+A lost query now costs a dial the resolver's own timeout, usually 5 s.
 
 **Test.** `TestASlowDialSucceedsInTheEnd`, and the tests of `api/dial`.
