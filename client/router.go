@@ -74,7 +74,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		watches:      map[uint64]*watch{},
 	}
 	if main != nil {
-		r.account, r.history, r.ledAt = main.account, main.history, main.ledAt
+		r.account, r.history, r.ancestry, r.ledAt = main.account, main.history, main.ancestry, main.ledAt
 		r.account.pending = nil
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())

@@ -7,7 +7,7 @@
 **Cause.** A dial had a fixed 2 s, look-up included, and each began from nothing.
 
 **Fix.** The limit doubles, up to 20 s, while dials run out of it. Package `api/dial` lets a look-up outlive its dial, so that the next
-joins it, and tries a name's addresses side by side, 250 ms apart. Of the same kind: replicas gave a dial of a peer 0.5 s, look-up included, and now
+joins it or takes its result, and tries a name's addresses side by side, 250 ms apart. Of the same kind: replicas gave a dial of a peer 0.5 s, look-up included, and now
 use that package too; and a relay's side link goes to the address that its main link reached, with no look-up.
 
 **Cost.** An endpoint that keeps accepting connections and saying nothing is given up after as much as 20 s. Others are dialled beside it, as before.

@@ -5,11 +5,16 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"sync"
 	"time"
 )
 
-// stagger is how long one address is tried alone, as in RFC 8305.
-const stagger = 250 * time.Millisecond
+const (
+	// stagger is how long one address is tried alone, as in RFC 8305.
+	stagger = 250 * time.Millisecond
+	// unclaimedFor is longer than the pause between two dials.
+	unclaimedFor = 3 * time.Second
+)
 
 // TCP is like d.DialContext, but d.Timeout is for each address, and does not cover the look-up. An address
 // that is slow to answer gets the next beside it.
@@ -27,23 +32,34 @@ func TCP(ctx context.Context, d *net.Dialer, target string) (net.Conn, error) {
 	})
 }
 
-// lookUp leaves the query running if ctx ends, so that the next dial joins it and does not start from nothing.
+// unclaimed holds, by host name, the addresses that came after their dial had ended, for at most unclaimedFor.
+var unclaimed sync.Map
+
+// lookUp leaves the query running if ctx ends. The next dial joins it or takes its result, and so does not start from nothing.
 func lookUp(ctx context.Context, r *net.Resolver, host string) ([]string, error) {
-	var found []net.IPAddr
-	done := make(chan error, 1)
+	if hosts, ok := unclaimed.LoadAndDelete(host); ok {
+		return *hosts.(*[]string), nil
+	}
+	var hosts []string
+	done := make(chan error)
 	go func() {
-		var err error
-		found, err = r.LookupIPAddr(context.WithoutCancel(ctx), host)
-		done <- err
+		found, err := r.LookupIPAddr(context.WithoutCancel(ctx), host)
+		for _, address := range found {
+			hosts = append(hosts, address.String())
+		}
+		select {
+		case done <- err:
+		case <-ctx.Done():
+			if err == nil {
+				unclaimed.Store(host, &hosts)
+				time.AfterFunc(unclaimedFor, func() { unclaimed.CompareAndDelete(host, &hosts) })
+			}
+		}
 	}()
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case err := <-done:
-		var hosts []string
-		for _, address := range found {
-			hosts = append(hosts, address.String())
-		}
 		return hosts, err
 	}
 }
