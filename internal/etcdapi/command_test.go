@@ -27,3 +27,22 @@ func TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated(t *testing.T) {
 		t.Errorf("with a name: %v", err)
 	}
 }
+
+func TestOnlyAWriteCanShowAReplicaToBeStuck(t *testing.T) {
+	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("k")}}}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k")}}}
+	nested := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: []*pb.RequestOp{read}}}}
+	f := start(t)
+	kv := pb.NewKVClient(f.dial(t))
+	for op, want := range map[*pb.RequestOp]bool{read: false, nested: false, put: true} {
+		done := async(func() (*pb.TxnResponse, error) {
+			return kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{read, op}})
+		})
+		call := <-f.calls
+		if u := f.server.usher; u.stuck(u.now()+stuckAfter) != want {
+			t.Errorf("an unanswered transaction with %v: stuck = %v", op, !want)
+		}
+		call.Done(service.Answer{Err: api.ErrTooCostly})
+		<-done
+	}
+}

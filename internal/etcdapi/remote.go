@@ -213,7 +213,8 @@ func (c *remoteCommand) submit(err error) {
 			return
 		}
 	}
-	if c.write {
+	// A read may take long on a healthy replica, so only what is surely a write can show it to be stuck.
+	if c.write && c.shape.writes && !c.shape.unknown {
 		c.generation.usher.writeBegan()
 		c.counted.Store(true)
 	}

@@ -25,7 +25,10 @@ const (
 )
 
 // A shape is what a command may do, as far as a glance can tell. A malformed one has any shape.
-type shape struct{ writes, returnsKeys bool }
+type shape struct {
+	writes, returnsKeys bool
+	unknown             bool // and so taken to do both
+}
 
 // shapeOf runs on the poller, so it looks at maxFields at most.
 func shapeOf(op api.Op, body []byte) shape {
@@ -44,7 +47,7 @@ func shapeOf(op api.Op, body []byte) shape {
 func shapeOfTxn(body []byte) (s shape) {
 	const success, failure = 2, 3
 	const rangeOp, putOp, deleteOp = 1, 2, 3
-	unknown := shape{writes: true, returnsKeys: true}
+	unknown := shape{writes: true, returnsKeys: true, unknown: true}
 	for fields, ops := 0, 0; len(body) > 0; fields++ {
 		number, op, rest := cutField(body)
 		if body = rest; number == 0 || fields > 2*maxFields {
@@ -60,9 +63,9 @@ func shapeOfTxn(body []byte) (s shape) {
 		case kind == rangeOp:
 			s.returnsKeys = true
 		case kind == putOp:
-			s = shape{true, s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_PUT, request).returnsKeys}
+			s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_PUT, request).returnsKeys}
 		case kind == deleteOp:
-			s = shape{true, s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_DELETE_RANGE, request).returnsKeys}
+			s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_DELETE_RANGE, request).returnsKeys}
 		default:
 			return unknown
 		}
