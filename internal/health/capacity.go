@@ -103,11 +103,16 @@ const (
 	// The cost is the median of costSamples, each of at least commandsASample.
 	commandsASample = 16
 	costSamples     = 31
+	// costLasts is how long a cost may take to measure, and how long it holds. Replicas compare only
+	// while they time much the same commands.
+	costLasts = 3 * time.Second
 )
 
 // A Meter measures a replica's own loop. The zero value is ready for use.
 type Meter struct {
 	cost       time.Duration
+	costUntil  time.Duration
+	costsFrom  time.Duration // when the samples in hand were begun
 	worst      recentMax
 	costs      [costSamples]time.Duration
 	costsTaken int
@@ -121,9 +126,12 @@ func (m *Meter) Late(by, now time.Duration) {
 }
 
 // Applied records the time that some commands took to apply.
-func (m *Meter) Applied(commands int, took time.Duration) {
+func (m *Meter) Applied(commands int, took, now time.Duration) {
 	if commands == 0 {
 		return
+	}
+	if now-m.costsFrom > costLasts {
+		m.costsFrom, m.costsTaken, m.commands, m.took = now, 0, 0, 0
 	}
 	m.commands += commands
 	m.took += took
@@ -133,7 +141,7 @@ func (m *Meter) Applied(commands int, took time.Duration) {
 		m.commands, m.took = 0, 0
 		if m.costsTaken%costSamples == 0 {
 			slices.Sort(m.costs[:])
-			m.cost = m.costs[costSamples/2]
+			m.cost, m.costUntil, m.costsFrom = m.costs[costSamples/2], now+costLasts, now
 		}
 	}
 }
@@ -142,5 +150,10 @@ func (m *Meter) Applied(commands int, took time.Duration) {
 func (m *Meter) Worst(now time.Duration) time.Duration { return m.worst.value(lateWindow, now) }
 
 // Cost is the time that it has lately taken to apply a command. It is a median, so that being stopped
-// in the middle of a batch does not pass for a slow processor.
-func (m *Meter) Cost() time.Duration { return m.cost }
+// in the middle of a batch does not pass for a slow processor. It is zero if too few have come lately to tell.
+func (m *Meter) Cost(now time.Duration) time.Duration {
+	if now >= m.costUntil {
+		return 0
+	}
+	return m.cost
+}

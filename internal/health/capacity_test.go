@@ -114,3 +114,23 @@ func TestAWaitForAProcessorIsNotTheDisksFault(t *testing.T) {
 		}
 	}
 }
+
+func TestACostIsForgottenWhenWritesStop(t *testing.T) {
+	var m Meter
+	var now time.Duration
+	apply := func(commands int, each, every time.Duration) {
+		for range commands {
+			now += every
+			m.Applied(1, each, now)
+		}
+	}
+	if apply(900, ms, ms); m.Cost(now) != ms {
+		t.Errorf("under load the cost is %v", m.Cost(now))
+	}
+	if apply(10, time.Microsecond, time.Second); m.Cost(now) != 0 {
+		t.Errorf("ten seconds later it is still %v", m.Cost(now))
+	}
+	if apply(commandsASample*costSamples+10, time.Microsecond, ms); m.Cost(now) != time.Microsecond {
+		t.Errorf("with old samples among the new, it is %v", m.Cost(now))
+	}
+}

@@ -73,7 +73,7 @@ func (r *Replica) stepApply() {
 	if r.applied() > before {
 		r.background.Wrote(max(logBytes, int(r.store.Written()-written)))
 		r.noteClockMoved(clock)
-		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began)
+		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began, r.now)
 		r.replacement.policy.Applied(commands, r.now)
 		r.tally.applied += commands
 		r.markProgress()

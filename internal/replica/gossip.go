@@ -259,7 +259,7 @@ func (r *Replica) assessHealth() {
 	link := g.uplink.Figures()
 	// Probes wait behind the data that fills the link.
 	g.urgent = g.urgent || link.Full > 0 && link != g.capacity.Link
-	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(), Link: link}
+	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(r.now), Link: link}
 	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
 	own.DiskBacklogged = r.diskBacklogged()
 	accusations, changed := r.health.Update(own, r.now)
