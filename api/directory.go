@@ -77,10 +77,11 @@ func authority(endpoint string) string {
 // scheme, so TLS is never given up, and means another machine unless the model means this one.
 func alike(url, model string) bool {
 	scheme, _, _ := strings.Cut(model, "://")
-	return strings.HasPrefix(url, scheme+"://") && isLocal(url) == isLocal(model)
+	return strings.HasPrefix(url, scheme+"://") && IsLocal(url) == IsLocal(model)
 }
 
-func isLocal(url string) bool {
+// IsLocal reports whether a URL or an endpoint means the machine on which it is used.
+func IsLocal(url string) bool {
 	host, _, _ := net.SplitHostPort(authority(url))
 	ip, err := netip.ParseAddr(host)
 	return host == "" || host == "localhost" || err == nil && (ip.IsLoopback() || ip.IsUnspecified())

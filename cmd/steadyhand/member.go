@@ -15,6 +15,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/survey"
 )
@@ -38,6 +39,7 @@ func init() {
 // A roster is an operator's session with a cluster's membership.
 type roster struct {
 	cli     *clientv3.Client
+	withTLS bool // a flag asks for it
 	timeout time.Duration
 	out     io.Writer
 	members []*pb.Member // as last read
@@ -60,7 +62,7 @@ func memberCommand(use, short string, args int, run func(*roster, context.Contex
 				return err
 			}
 			defer cli.Close()
-			r := &roster{cli: cli, timeout: target.timeout, out: cmd.OutOrStdout()}
+			r := &roster{cli: cli, withTLS: target.tls != nil, timeout: target.timeout, out: cmd.OutOrStdout()}
 			if err := r.read(cmd.Context()); err != nil {
 				return err
 			}
@@ -178,15 +180,30 @@ func (r *roster) removeNamed(ctx context.Context, args []string) error {
 	return r.remove(ctx, m)
 }
 
-func (r *roster) remove(ctx context.Context, m *pb.Member) error {
-	// The endpoints given may be only that member's.
-	endpoints := r.cli.Endpoints()
-	for _, other := range r.members {
-		endpoints = append(endpoints, slices.DeleteFunc(slices.Clone(other.ClientURLs), func(u string) bool {
-			return slices.ContainsFunc(endpoints, func(known string) bool { return strings.HasSuffix(u, known) })
-		})...)
+// withMembers adds the members' URLs to the endpoints given, but none that would give up TLS, or that
+// means this machine when those given do not.
+func withMembers(given []string, withTLS bool, members []*pb.Member) []string {
+	secure := func(u string) bool {
+		return strings.HasPrefix(u, "https://") || strings.HasPrefix(u, "unixs:") || withTLS && !strings.HasPrefix(u, "http://")
 	}
-	r.cli.SetEndpoints(endpoints...)
+	scheme, local := "http://", slices.ContainsFunc(given, api.IsLocal)
+	if slices.ContainsFunc(given, secure) {
+		scheme = "https://"
+	}
+	all := slices.Clone(given)
+	for _, m := range members {
+		for _, u := range m.ClientURLs {
+			known := slices.ContainsFunc(all, func(endpoint string) bool { return strings.HasSuffix(u, endpoint) })
+			if !known && strings.HasPrefix(u, scheme) && (local || !api.IsLocal(u)) {
+				all = append(all, u)
+			}
+		}
+	}
+	return all
+}
+
+func (r *roster) remove(ctx context.Context, m *pb.Member) error {
+	r.cli.SetEndpoints(withMembers(r.cli.Endpoints(), r.withTLS, r.members)...) // Those given may be only that member's.
 
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
