@@ -114,6 +114,17 @@ func (r *FrameReader) NextSize() (int, error) {
 	return int(size), err
 }
 
+// NextAnswerID returns the ID of the next frame, which must be a large one, without reading it. It is zero unless that is an answer.
+func (r *FrameReader) NextAnswerID() uint64 {
+	const idField = 1
+	start, err := r.in.Peek(headerBytes + 1 + binary.MaxVarintLen64)
+	if err != nil || Kind(start[4]) != Kind_KIND_ANSWER || uint64(start[headerBytes]) != protowire.EncodeTag(idField, protowire.VarintType) {
+		return 0
+	}
+	id, _ := protowire.ConsumeVarint(start[headerBytes+1:])
+	return id
+}
+
 func (r *FrameReader) peek() (Kind, uint32, error) {
 	header, err := r.in.Peek(headerBytes)
 	if err != nil {

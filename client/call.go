@@ -66,6 +66,7 @@ type call struct {
 	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
+	arrivesOn    *link // which is bringing its large answer, so that no further copy is wanted
 	inconclusive error // how it ends if the copies that are out do no better; see api.Inconclusive
 
 	stopped error // why it ended without an answer

@@ -88,6 +88,9 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		}
 		return time.Time{}
 	}
+	if l := c.arrivesOn; l != nil && !l.closed && l.endpoint.route.State() < routing.Silent {
+		return time.Time{}
+	}
 	if c.class != read && c.command.Session == 0 && !r.bornIsFresh(now) || c.history.Differs(r.history) {
 		r.policy.Await()
 		return time.Time{}
@@ -225,7 +228,7 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		l.owedSince = now
 		l.release()
 	}
-	l.inFlight--
+	l.inFlight, l.arrival = l.inFlight-1, nil
 	switch {
 	case !refusedForLoad(a):
 		r.throttle.answered(len(r.held) > 0, now)

@@ -24,6 +24,7 @@ type link struct {
 	endpoint *endpoint
 	cancel   context.CancelFunc // closes the connection
 	heard    atomic.Int64       // when bytes last arrived, on the policy's clock
+	received atomic.Int64       // bytes
 
 	// Set before the link is ready. Only whoever set flushing may write.
 	conn   net.Conn // for reading
@@ -39,6 +40,7 @@ type link struct {
 	owedSince   time.Time            // when the first request since the last answer was sent
 	unreadAt    time.Duration        // when input was found waiting; it still is while this is later than heard
 	probedAt    time.Time            // when it was pinged to see if it is clogged, unless a notice has come since
+	arrival     *arrival
 	out         *buffer
 	unsentBytes int
 	flushing    bool
@@ -76,6 +78,7 @@ func (l *link) run(ctx context.Context) {
 // Read notes signs of life by bytes, so that one long frame does not pass for silence.
 func (l *link) Read(p []byte) (int, error) {
 	n, err := l.conn.Read(p)
+	l.received.Add(int64(n))
 	l.heard.Store(int64(time.Since(l.router.epoch)))
 	return n, err
 }
@@ -85,8 +88,8 @@ func (l *link) readFrames() error {
 	var answer api.Answer
 	var data api.WatchData
 	for {
-		if size, _ := frames.NextSize(); size > api.MaxBodyBytes { // Next reports any error.
-			l.router.keep(l)
+		if size, _ := frames.NextSize(); size > largeFrameBytes { // Next reports any error.
+			l.router.arrives(l, frames.NextAnswerID(), size)
 		}
 		kind, message, err := frames.Next()
 		if err != nil {

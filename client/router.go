@@ -177,22 +177,6 @@ func (r *router) broken(l *link, err error) {
 	}
 }
 
-// keep is told that a frame has begun which may be a write's result, too large for the cluster to keep. All
-// that waits behind it makes the replica look slow.
-func (r *router) keep(l *link) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if l.closed {
-		return
-	}
-	for _, c := range r.calls {
-		if c.class == write && c.route.Awaits(l.endpoint.route) {
-			r.policy.Keep(l.endpoint.route, true)
-			return
-		}
-	}
-}
-
 // noticed handles a notice.
 func (r *router) noticed(l *link, n *api.Notice) {
 	r.mu.Lock()
