@@ -286,3 +286,16 @@ func TestCommandsRefuseTheEndpointsOfTwoClusters(t *testing.T) {
 	must(t, a.WaitServing(patient(t), twin))
 	refuse(a.Endpoints()...)
 }
+
+func TestANewcomerGivesUpTheIDOfARemovedMember(t *testing.T) {
+	c := localtest.Start(t, 3)
+	removed := inspect(t, c, 2)
+	member(t, c, 0, "remove", c.Name(2))
+	must(t, c.Wipe(2))
+	putValue(t, c, 0, "v")
+	flags := addMember(t, c, c, 2)
+	// As if it had first been called by a member that had missed all that.
+	stamp(t, c.DataDir(2), storage.Identity{ClusterID: removed.ClusterId, MemberID: removed.MemberId, Name: c.Name(2)})
+	must(t, c.RestartWith(2, flags...))
+	requireValue(t, c, "v", 2)
+}

@@ -33,11 +33,26 @@ const (
 
 // serve finds out who the replica is, and runs it.
 func (s *setup) serve(ctx context.Context, folder disk.FS) error {
-	c, err := s.identify(ctx, folder)
-	if c == nil {
-		return err
+	for {
+		c, err := s.identify(ctx, folder)
+		if c == nil {
+			return err
+		}
+		if err = s.runAs(ctx, *c, folder); !errors.Is(err, errMistakenIdentity) {
+			return err
+		}
+		s.cfg.Log.Warn(err.Error())
+		if err := storage.Disown(folder); err != nil {
+			return fmt.Errorf("data folder %s: %w", s.cfg.DataDir, err)
+		}
 	}
-	return s.runAs(ctx, *c, folder)
+}
+
+var errMistakenIdentity = errors.New("this replica took the ID of a removed member that had its address, and is joining again")
+
+// mistookIdentity reports whether a newcomer was first called by a member with an old roster.
+func (n *node) mistookIdentity() bool {
+	return n.cfg.Existing && !n.foundDamage && n.replica.RemovedAndEmpty() && slices.ContainsFunc(n.cluster.roster.Members, n.isAt)
 }
 
 // identify returns nil if ctx ends first.

@@ -61,6 +61,9 @@ func (n *node) loop(ctx context.Context) error {
 			close(published)
 		}
 		n.statusWaiters = nil
+		if n.mistookIdentity() {
+			return errMistakenIdentity
+		}
 		if stop == nil && (n.replica.Idle() || now >= stopBy) {
 			return nil
 		}

@@ -77,6 +77,7 @@ type node struct {
 	replica       *replica.Replica
 	store         *store.Store
 	statusWaiters []chan struct{} // see FreshStatus
+	foundDamage   bool            // in the data folder, which may then hold more than was recovered
 	foundsAlone   bool            // its flags would, on an empty disk, and it has not warned of that
 }
 
@@ -205,6 +206,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	if err != nil {
 		return err
 	}
+	n.foundDamage = len(recovered.Damage) > 0
 	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
 	if err := st.CheckSkips(replica.Unapplied(recovered)...); err != nil {
 		return errors.Join(fmt.Errorf("--skip-command: %w", err), files.Close())

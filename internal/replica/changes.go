@@ -131,6 +131,10 @@ func (r *Replica) view() members.View {
 // hasLeft asks a member to leave, and reports whether to remove it now. A leader that is asked
 // is replaced like any unfit one, and its successor does the removing.
 func (r *Replica) hasLeft(id uint64) bool {
+	if id == r.cfg.ID && len(r.voters) == 2 {
+		r.handOverToLastVoter()
+		return false
+	}
 	c := &r.office.changes
 	c.leavers = slices.DeleteFunc(c.leavers, func(l leaver) bool { return r.now-l.askedAt > leaverKept })
 	i := slices.IndexFunc(c.leavers, func(l leaver) bool { return l.id == id })
@@ -143,7 +147,18 @@ func (r *Replica) hasLeft(id uint64) bool {
 		return overdue || !p.present(r.now) || p.report.Drained
 	}
 	r.leave()
-	return overdue || len(r.voters) == 2 && r.drained() // one follower is too few to replace it
+	return overdue
+}
+
+// handOverToLastVoter is for a leader of two that is to be removed. One follower is too few to replace it. Nor may it
+// remove itself: if it then went off as the only one to know of the commit, the other would wait for it for good.
+func (r *Replica) handOverToLastVoter() {
+	if m := &r.maintenance; m.handOverIn == r.term && r.now < m.handOverUntil+leavingLasts {
+		return // each attempt holds writes up
+	}
+	for _, id := range r.voters {
+		_ = r.MoveLeader(id, r.now) // the request comes again
+	}
 }
 
 func (r *Replica) asksToLeave(id uint64) bool {

@@ -52,6 +52,11 @@ func (r *Replica) startMembership() {
 // votes reports whether this replica is a voter.
 func (r *Replica) votes() bool { return r.self != nil && !r.self.Learner }
 
+// RemovedAndEmpty reports whether this replica has been removed, and has neither state nor log.
+func (r *Replica) RemovedAndEmpty() bool {
+	return r.removed && r.applied() == 0 && r.tail.last().Index == 0
+}
+
 // rank is a member's place in the roster, and 0 for anyone else.
 func (r *Replica) rank(id uint64) int {
 	return max(slices.IndexFunc(r.roster.Members, func(m *wire.Member) bool { return m.Id == id }), 0)

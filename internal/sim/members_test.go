@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/internal/history"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 var rareChanges = []string{
@@ -152,5 +153,32 @@ func TestEveryMemberIsReplacedUnderLoadUnnoticed(t *testing.T) {
 		if op.Outcome == history.Unknown || op.Done-op.Sent > 500*ms {
 			t.Fatalf("%v", &op)
 		}
+	}
+}
+
+func TestTheLastVoterServesThoughTheLeaderGoesOffAtItsRemoval(t *testing.T) {
+	c := founded(t, Config{Replicas: 1, Spares: 1})
+	leader, last := c.Machines[0], c.Machines[1]
+	add(t, c, last, false)
+	last.Start()
+	within(t, c, 5*time.Second, "the promotion", func() bool { return !last.Member().Learner })
+	want := mustPut(t, c, leader, 1)
+
+	// It goes off as soon as it knows, and what it had sent is lost.
+	removed := func() bool {
+		return leader.process == nil || strings.Contains(leader.Status().Waiting, "has been removed")
+	}
+	c.overhear = func(from, _ *Machine, m *wire.Message) {
+		if from == leader && removed() {
+			m.Reset()
+		}
+	}
+	c.Link(leader, last).Delay = 20 * ms
+	c.Remove(leader, func(error) {})
+	within(t, c, 10*time.Second, "the removal", removed)
+	leader.PowerOff()
+	c.Run(3 * time.Second)
+	if got, _ := c.Get(last, 1); got != want {
+		t.Errorf("read %d, want %d%s", got, want, c.describe())
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/version"
+	"github.com/quarrystone/steadyhand/internal/wal"
 )
 
 const (
@@ -74,6 +75,18 @@ func Owner(folder disk.FS) (Identity, error) {
 		err = nil
 	}
 	return l.Identity, err
+}
+
+// Disown makes a closed folder that holds no entries and no state as good as new. The identity
+// goes last, so that the log is never left without one.
+func Disown(folder disk.FS) error {
+	if err := wal.Erase(folder); err != nil {
+		return err
+	}
+	if err := folder.Remove(identityName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return folder.SyncDir()
 }
 
 func readLabel(folder disk.FS) (l label, copies int, err error) {

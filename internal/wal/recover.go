@@ -70,6 +70,17 @@ func sizeOf(fs disk.FS, name string) (int64, error) {
 	return file.Size()
 }
 
+// Erase removes all the files of a closed log, durably.
+func Erase(fs disk.FS) error {
+	names, err := fs.List()
+	for _, prefix := range []string{sparePrefix, segmentPrefix} {
+		for _, number := range disk.Numbers(names, prefix) {
+			err = errors.Join(err, fs.Remove(disk.NumberedName(prefix, number)))
+		}
+	}
+	return errors.Join(err, fs.SyncDir())
+}
+
 // Exists reports whether any segment has a readable beginning.
 func (r *Recovery) Exists() bool { return r.head >= 0 }
 
