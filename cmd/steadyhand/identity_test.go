@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -297,5 +298,31 @@ func TestANewcomerGivesUpTheIDOfARemovedMember(t *testing.T) {
 	// As if it had first been called by a member that had missed all that.
 	stamp(t, c.DataDir(2), storage.Identity{ClusterID: removed.ClusterId, MemberID: removed.MemberId, Name: c.Name(2)})
 	must(t, c.RestartWith(2, flags...))
+	requireValue(t, c, "v", 2)
+}
+
+func TestARestoredMajorityGoesOnBesideAKeptFolder(t *testing.T) {
+	c, file := localtest.Start(t, 3), filepath.Join(t.TempDir(), "backup")
+	putValue(t, c, 0, "v")
+	snapshotJSON(t, "save", file, endpointsFlag(c))
+	c.Kill(2)
+	kept := contents(t, c.DataDir(2))
+	founders := fmt.Sprintf("r1=%s,r2=%s,r3=%s", c.PeerURL(0), c.PeerURL(1), c.PeerURL(2))
+	for i := range 2 {
+		must(t, c.Wipe(i))
+		snapshotJSON(t, "restore", file, "--name", c.Name(i), "--data-dir", c.DataDir(i), "--initial-cluster", founders, "--initial-cluster-token", "new")
+	}
+	for i := range 2 {
+		must(t, c.RestartWith(i, "--initial-cluster-token", "new"))
+		awaitRefusal(t, c, i, "r3")
+	}
+	must(t, c.RestartWith(2, "--initial-cluster-token", "new"))
+	requireValue(t, c, "v", 0, 1)
+	awaitRefusal(t, c, 2, "belongs to another cluster")
+	if !bytes.Equal(kept, contents(t, c.DataDir(2))) {
+		t.Error("the kept folder was changed")
+	}
+	must(t, c.Wipe(2))
+	must(t, c.Restart(2))
 	requireValue(t, c, "v", 2)
 }

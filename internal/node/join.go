@@ -38,7 +38,10 @@ func (s *setup) serve(ctx context.Context, folder disk.FS) error {
 		if c == nil {
 			return err
 		}
-		if err = s.runAs(ctx, *c, folder); !errors.Is(err, errMistakenIdentity) {
+		if err = s.runAs(ctx, *c, folder); errors.Is(err, storage.ErrOtherCluster) && len(s.flags.roster.Members) > 1 {
+			s.standAside(ctx, err)
+		}
+		if !errors.Is(err, errMistakenIdentity) {
 			return err
 		}
 		s.cfg.Log.Warn(err.Error())

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -68,4 +70,39 @@ func TestALateMessageFromAWrongRestoreExcusesNoVoter(t *testing.T) {
 	}
 	within(t, c, 5*time.Second, "the return", c.Whole)
 	requireValue(t, c, 1, want)
+}
+
+// One disk has gone back to the restore, and another member voted in the first election but got no entry.
+func TestAVoterWithoutEntriesDoesNotPassForNewlyRestored(t *testing.T) {
+	c := founded(t, Config{Replicas: 3})
+	c.stopChecking()
+	rolledBack, laggard, holder := c.Machines[0], c.Machines[1], c.Machines[2]
+	for _, m := range c.Machines {
+		m.PowerOff()
+		restore(t, m, 0, 1000)
+	}
+	justRestored := rolledBack.Disk.Clone()
+	c.overhear = func(_, to *Machine, m *wire.Message) {
+		if to == laggard && len(m.Raft.GetEntries())+len(m.Piece.GetEntries()) > 0 {
+			m.Raft, m.Piece = nil, nil
+		}
+	}
+	for _, m := range c.Machines {
+		m.Start()
+	}
+	within(t, c, 5*time.Second, "the founding", serve(rolledBack, holder))
+	mustPut(t, c, rolledBack, 1)
+
+	holder.PowerOff()
+	rolledBack.PowerOff()
+	rolledBack.Replace(justRestored)
+	c.Run(time.Second)
+	c.overhear = nil
+	rolledBack.Start()
+	holder.Start()
+	var err error
+	if !c.RunUntil(5*time.Second, c.Whole) {
+		err = errors.New(holder.Status().Waiting)
+	}
+	knownbug.Expect(t, "B39", err)
 }
