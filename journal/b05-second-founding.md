@@ -11,6 +11,7 @@ caller outside the roster, with another history, was dropped without a trace.
 **Fix.** Reports carry `existing`, and no founding takes place while any voter has it, even at an operator's risk. A cluster that began
 empty stops serving when it is shown a roster of another founding that accounts for all its members and has more. It passes that roster on,
 so that former founders whom nobody calls stop too, and stays stopped for the rest of the run. A restored cluster never yields in this way.
+With peer TLS the founder would not hear the others' hosts at all, which [B43](b43-missed-replacement.md) mends.
 
 **Still open: the time before the first call.** Without `existing`, the emptied founder has the same flags, the same disk and the same silence as at its
 first start, when it had to serve. No rule can tell the two apart, and a longer wait only moves the limit, since a cut can last

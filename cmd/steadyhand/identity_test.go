@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/knownbug"
@@ -325,4 +327,57 @@ func TestARestoredMajorityGoesOnBesideAKeptFolder(t *testing.T) {
 	must(t, c.Wipe(2))
 	must(t, c.Restart(2))
 	requireValue(t, c, "v", 2)
+}
+
+// addElsewhere adds a voter to a secured cluster. Its host, and its certificate, are not the founders'.
+func addElsewhere(t *testing.T, s *secured) int {
+	t.Helper()
+	i, cert := spare(t, s.Cluster), issue(t, s.ca, "elsewhere", "localhost")
+	peerURL := strings.Replace(s.PeerURL(i), "127.0.0.1", "localhost", 1)
+	s.do(s.root.MemberAdd(patient(t), []string{peerURL}))
+	must(t, s.RestartWith(i, "--peer-cert-file", cert.CertFile, "--peer-key-file", cert.KeyFile,
+		"--initial-cluster-state", "existing", "--initial-cluster", "r1="+s.PeerURL(0)+","+s.Name(i)+"="+peerURL))
+	must(t, s.WaitServing(patient(t), i))
+	return i
+}
+
+// knowsElsewhere waits until replica i has such a member in its roster.
+func (s *secured) knowsElsewhere(i int) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		status, err := client.InspectAs(patient(s.t), s.Endpoints()[i], s.as("root"), "", "")
+		if err == nil && !slices.ContainsFunc(status.Members, func(m *api.Member) bool { return strings.Contains(m.PeerUrls[0], "localhost") }) {
+			err = fmt.Errorf("%s knows of %v", s.Name(i), status.Members)
+		}
+		return err
+	})
+}
+
+func TestAMemberThatMissedAnAdditionLearnsOfItOverTLS(t *testing.T) {
+	s := startSecured(t, 3)
+	s.Kill(1)
+	addElsewhere(t, s)
+	s.Kill(0)
+	s.Kill(2)
+	must(t, s.Restart(1))
+	s.knowsElsewhere(1)
+}
+
+func TestAFounderThatFoundedAgainStopsOverTLS(t *testing.T) {
+	s := startSecured(t, 1)
+	added := addElsewhere(t, s)
+	eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(s.DataDir(added), "endorsements"))
+		return err
+	})
+	s.Kill(added)
+	must(t, s.Wipe(0))
+	must(t, s.Restart(0))
+	must(t, s.WaitServing(patient(t), 0))
+	must(t, s.Restart(added))
+	eventually(t, func() error { return logged(s.Log(0), "has founded a second cluster") })
+
+	must(t, s.Wipe(0))
+	must(t, s.RestartWith(0, "--initial-cluster-state", "existing"))
+	s.knowsElsewhere(0)
 }

@@ -79,10 +79,7 @@ func (s *setup) identify(ctx context.Context, folder disk.FS) (*cluster, error) 
 	calls := make(chan *wire.Hello)
 	stop, err := n.standBy("joining: "+uncalled, func(ctx context.Context, conn net.Conn) {
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		if !n.admitsPeer(conn, peerURLsOf(s.flags.roster)) {
-			return
-		}
-		if hello, err := peer.Overhear(conn); err == nil && members.WellFormed(hello.Roster) {
+		if hello, err := peer.Overhear(conn); err == nil && members.WellFormed(hello.Roster) && n.admitsInviter(conn, hello) {
 			select {
 			case calls <- hello:
 			case <-ctx.Done():

@@ -71,7 +71,8 @@ type node struct {
 
 	shelfPrepared <-chan error // nil unless the start went on without the folder of backups
 
-	readiness *readiness
+	readiness    *readiness
+	endorsements endorsements
 
 	// The loop's alone.
 	replica       *replica.Replica
@@ -123,6 +124,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
 	n.readiness = newReadiness(n.log)
+	n.endorsements.bySigner, n.endorsements.changed = map[uint64]endorsed{}, make(chan struct{}, 1)
 	closeAll = func() {
 		ports.CloseAll(slices.Concat(n.clientListeners, n.peerListeners))
 		n.logins.Close()
@@ -164,7 +166,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder disk.FS) error {
 func (n *node) connect() {
 	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
-		Secure:    n.keys.dialPeer,
+		Secure: n.keys.dialPeer, Greet: n.endorse, Greeted: n.endorsements.note,
 		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
 			n.hedges.Heard(from, n.now())
@@ -233,6 +235,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { n.shareFigures(running) })
 	others.Go(func() { n.transport.Run(running) })
+	others.Go(func() { n.keepEndorsements(running) })
 	others.Go(func() { n.runBackups(running) })
 	others.Go(func() {
 		ports.Accept(running, peerListeners, ports.PeerRoom(), func(l net.Listener, socket net.Conn) {

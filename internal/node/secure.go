@@ -89,18 +89,18 @@ func (k keys) dialPeer(ctx context.Context, socket net.Conn, address string) (ne
 }
 
 // admitsPeer reports whether a connection to a peer URL is from one of the members that this
-// replica knows of, and closes it if not. That keeps out a client whose certificate has the same CA.
-// A member added meanwhile gets in once this replica, which calls the others itself, has heard of it.
+// replica knows of. That keeps out a client whose certificate has the same CA.
+// A member added meanwhile gets in once this replica has heard of it, if need be by an endorsement.
 func (n *node) admitsPeer(conn net.Conn, peerURLs []string) bool {
-	if n.keys.peers == nil || n.cfg.Security.AnyPeerName {
-		return true
-	}
-	var addresses []string
+	return n.keys.peers == nil || n.cfg.Security.AnyPeerName || n.keys.peers.Admits(conn, addressesOf(peerURLs))
+}
+
+func addressesOf(peerURLs []string) (addresses []string) {
 	for _, u := range peerURLs {
 		address, _ := ports.HostPort(u)
 		addresses = append(addresses, address)
 	}
-	return n.keys.peers.Admits(conn, addresses)
+	return addresses
 }
 
 func (n *node) servePeer(ctx context.Context, conn net.Conn) {
@@ -114,6 +114,8 @@ func (n *node) servePeer(ctx context.Context, conn net.Conn) {
 	}
 	if n.admitsPeer(conn, peerURLs) {
 		n.transport.ServeConn(ctx, conn)
+	} else {
+		n.hearOut(conn, peerURLs)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 const preface = "steadyp" + string(rune(version.Peer))
 
 const (
-	maxHelloBytes = 128 << 10 // it holds a roster
+	maxHelloBytes = 256 << 10 // it holds rosters
 	// maxFrameBytes is far more than the largest entry or piece of a catch-up.
 	maxFrameBytes = 256 << 20
 	// trustedFrameBytes is the most that is allocated on a header's word alone.

@@ -46,6 +46,9 @@ type Config struct {
 	// Secure, if not nil, makes a new outgoing connection ready for use. Incoming ones must be so.
 	Secure func(ctx context.Context, socket net.Conn, address string) (net.Conn, error)
 
+	// Greet, if not nil, adds to each outgoing greeting. Greeted is shown each incoming one that is accepted.
+	Greet, Greeted func(*wire.Hello)
+
 	// Deliver takes a message of the given size. It may block, which slows that one connection.
 	Deliver func(from uint64, m *wire.Message, bytes int)
 }
@@ -126,6 +129,9 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 		}
 	}
 	hello := &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster}
+	if t.cfg.Greet != nil {
+		t.cfg.Greet(hello)
+	}
 	if err := writeHello(conn, hello); err != nil {
 		return err
 	}
@@ -213,6 +219,9 @@ func (t *Transport) receive(conn net.Conn) error {
 	t.mu.Lock()
 	t.clientURLs[hello.From] = hello.ClientUrls
 	t.mu.Unlock()
+	if t.cfg.Greeted != nil {
+		t.cfg.Greeted(hello)
+	}
 
 	for {
 		m := new(wire.Message)

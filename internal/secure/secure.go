@@ -288,17 +288,13 @@ func (k *Keys) Accept(ctx context.Context, socket net.Conn) (net.Conn, error) {
 }
 
 // Admits reports whether an accepted connection's certificate is good for the host of one of some
-// addresses, and closes it if not. A list of allowed names takes the place of this check.
+// addresses. A list of allowed names takes the place of this check.
 func (k *Keys) Admits(conn net.Conn, addresses []string) bool {
 	cert := conn.(*tlsconn.Conn).State().PeerCertificates[0]
-	if len(k.settings.AllowedCNs)+len(k.settings.AllowedHostnames) > 0 || slices.ContainsFunc(addresses, func(address string) bool {
-		host, _, _ := net.SplitHostPort(address)
-		return cert.VerifyHostname(host) == nil
-	}) {
+	if len(k.settings.AllowedCNs)+len(k.settings.AllowedHostnames) > 0 || namesOneOf(cert, addresses) {
 		return true
 	}
 	k.complain(conn, fmt.Errorf("the certificate %q names no member's host", cert.Subject.CommonName))
-	conn.Close()
 	return false
 }
 

@@ -82,3 +82,41 @@ func TestAFileThatIsCutShortChangesNobodysAccess(t *testing.T) {
 		t.Error("part of the authorities replaced the whole")
 	}
 }
+
+func TestOnlyAKnownHostsSignatureCounts(t *testing.T) {
+	ca, err := pki.New(t.TempDir())
+	must(t, err)
+	foreign, err := pki.New(t.TempDir())
+	must(t, err)
+	issue := func(by *pki.Authority, name string, hosts ...string) pki.Certificate {
+		cert, err := by.Issue(name, hosts...)
+		must(t, err)
+		return cert
+	}
+	member, revoked := issue(ca, "member", "10.0.0.1"), issue(ca, "revoked", "10.0.0.1")
+	list, err := ca.Revoke(revoked)
+	must(t, err)
+	load := func(cert pki.Certificate) *Keys {
+		k, err := Load(Settings{CertFile: cert.CertFile, KeyFile: cert.KeyFile, TrustedCAFile: ca.File, CRLFile: list}, slog.New(slog.DiscardHandler))
+		must(t, err)
+		return k
+	}
+	verify := func(signer pki.Certificate, shown string) error {
+		chain, signature, err := load(signer).Sign([]byte("a roster"))
+		must(t, err)
+		return load(member).Verify([]byte(shown), chain, signature, []string{"10.0.0.1:2380"})
+	}
+	must(t, verify(member, "a roster"))
+	for name, err := range map[string]error{
+		"an altered statement":  verify(member, "another"),
+		"a client":              verify(issue(ca, "client"), "a roster"),
+		"another host":          verify(issue(ca, "other", "10.0.0.2"), "a roster"),
+		"another authority":     verify(issue(foreign, "member", "10.0.0.1"), "a roster"),
+		"a revoked certificate": verify(revoked, "a roster"),
+		"no certificate":        load(member).Verify(nil, nil, nil, []string{"10.0.0.1:2380"}),
+	} {
+		if err == nil {
+			t.Errorf("%s was believed", name)
+		}
+	}
+}

@@ -126,7 +126,7 @@ func (x Piece_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_End.Descriptor instead.
 func (Piece_End) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Hello opens a peer connection, and is answered with a Hello.
@@ -136,8 +136,9 @@ type Hello struct {
 	From          uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
 	ClientUrls    []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
-	Refusal       string                 `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"` // in the answer: why the connection is not wanted
-	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`  // the sender's, so that news also passes between those who are not yet, or no longer, peers
+	Refusal       string                 `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`            // in the answer: why the connection is not wanted
+	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`             // the sender's, so that news also passes between those who are not yet, or no longer, peers
+	Endorsements  []*Endorsement         `protobuf:"bytes,70,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // from a caller with TLS: its own, and the latest that it has of others'
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +215,74 @@ func (x *Hello) GetRoster() *Roster {
 	return nil
 }
 
+func (x *Hello) GetEndorsements() []*Endorsement {
+	if x != nil {
+		return x.Endorsements
+	}
+	return nil
+}
+
+// An Endorsement is a member's signed word for a roster, which anyone may pass on.
+type Endorsement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Statement     []byte                 `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`       // an encoded Hello, with cluster_id, from and roster
+	Certificates  [][]byte               `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"` // the signer's, and then its issuers'
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Endorsement) Reset() {
+	*x = Endorsement{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Endorsement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Endorsement) ProtoMessage() {}
+
+func (x *Endorsement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
+func (*Endorsement) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Endorsement) GetStatement() []byte {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *Endorsement) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *Endorsement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // A Message goes from one replica to another, with one of its bodies set. Any message may
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
@@ -243,7 +312,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +324,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +337,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Message) GetBoot() uint64 {
@@ -417,7 +486,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +498,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +511,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Detour) GetFrom() uint64 {
@@ -495,7 +564,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +576,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +589,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Raft) GetType() int32 {
@@ -612,7 +681,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +693,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +706,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -680,7 +749,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +761,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +774,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetAt() uint32 {
@@ -741,7 +810,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +822,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +835,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Copy) GetBoot() uint64 {
@@ -801,7 +870,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +882,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +895,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Want) GetIndex() uint64 {
@@ -854,7 +923,7 @@ type ReadRound struct {
 
 func (x *ReadRound) Reset() {
 	*x = ReadRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +935,7 @@ func (x *ReadRound) String() string {
 func (*ReadRound) ProtoMessage() {}
 
 func (x *ReadRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +948,7 @@ func (x *ReadRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
 func (*ReadRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRound) GetNumber() uint64 {
@@ -956,7 +1025,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1037,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1050,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetSentAt() int64 {
@@ -1313,7 +1382,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1394,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1407,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Accusation) GetMember() uint64 {
@@ -1394,7 +1463,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1475,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1488,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Invitation) GetTerm() uint64 {
@@ -1445,7 +1514,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1526,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1539,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -1494,7 +1563,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1575,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1588,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1573,7 +1642,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1654,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1667,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Piece) GetFetch() uint64 {
@@ -1661,7 +1730,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\xb6\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\xf8\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1670,7 +1739,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
-	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\"\xd2\x06\n" +
+	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12@\n" +
+	"\fendorsements\x18F \x03(\v2\x1c.steadyhand.wire.EndorsementR\fendorsements\"m\n" +
+	"\vEndorsement\x12\x1c\n" +
+	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
+	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd2\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1846,62 +1920,64 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(Standing)(0),      // 0: steadyhand.wire.Standing
-	(Piece_End)(0),     // 1: steadyhand.wire.Piece.End
-	(*Hello)(nil),      // 2: steadyhand.wire.Hello
-	(*Message)(nil),    // 3: steadyhand.wire.Message
-	(*Detour)(nil),     // 4: steadyhand.wire.Detour
-	(*Raft)(nil),       // 5: steadyhand.wire.Raft
-	(*LogEntry)(nil),   // 6: steadyhand.wire.LogEntry
-	(*Gap)(nil),        // 7: steadyhand.wire.Gap
-	(*Copy)(nil),       // 8: steadyhand.wire.Copy
-	(*Want)(nil),       // 9: steadyhand.wire.Want
-	(*ReadRound)(nil),  // 10: steadyhand.wire.ReadRound
-	(*Report)(nil),     // 11: steadyhand.wire.Report
-	(*Accusation)(nil), // 12: steadyhand.wire.Accusation
-	(*Invitation)(nil), // 13: steadyhand.wire.Invitation
-	(*Echo)(nil),       // 14: steadyhand.wire.Echo
-	(*Fetch)(nil),      // 15: steadyhand.wire.Fetch
-	(*Piece)(nil),      // 16: steadyhand.wire.Piece
-	(*Roster)(nil),     // 17: steadyhand.wire.Roster
-	(*Batch)(nil),      // 18: steadyhand.wire.Batch
-	(*api.Vitals)(nil), // 19: steadyhand.api.Vitals
-	(*Lineage)(nil),    // 20: steadyhand.wire.Lineage
-	(*Member)(nil),     // 21: steadyhand.wire.Member
+	(Standing)(0),       // 0: steadyhand.wire.Standing
+	(Piece_End)(0),      // 1: steadyhand.wire.Piece.End
+	(*Hello)(nil),       // 2: steadyhand.wire.Hello
+	(*Endorsement)(nil), // 3: steadyhand.wire.Endorsement
+	(*Message)(nil),     // 4: steadyhand.wire.Message
+	(*Detour)(nil),      // 5: steadyhand.wire.Detour
+	(*Raft)(nil),        // 6: steadyhand.wire.Raft
+	(*LogEntry)(nil),    // 7: steadyhand.wire.LogEntry
+	(*Gap)(nil),         // 8: steadyhand.wire.Gap
+	(*Copy)(nil),        // 9: steadyhand.wire.Copy
+	(*Want)(nil),        // 10: steadyhand.wire.Want
+	(*ReadRound)(nil),   // 11: steadyhand.wire.ReadRound
+	(*Report)(nil),      // 12: steadyhand.wire.Report
+	(*Accusation)(nil),  // 13: steadyhand.wire.Accusation
+	(*Invitation)(nil),  // 14: steadyhand.wire.Invitation
+	(*Echo)(nil),        // 15: steadyhand.wire.Echo
+	(*Fetch)(nil),       // 16: steadyhand.wire.Fetch
+	(*Piece)(nil),       // 17: steadyhand.wire.Piece
+	(*Roster)(nil),      // 18: steadyhand.wire.Roster
+	(*Batch)(nil),       // 19: steadyhand.wire.Batch
+	(*api.Vitals)(nil),  // 20: steadyhand.api.Vitals
+	(*Lineage)(nil),     // 21: steadyhand.wire.Lineage
+	(*Member)(nil),      // 22: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	17, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
-	5,  // 1: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	18, // 2: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	10, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	10, // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	11, // 5: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	14, // 6: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	15, // 7: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	16, // 8: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	19, // 9: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	13, // 10: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	8,  // 11: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	9,  // 12: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	4,  // 13: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	17, // 14: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	20, // 15: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	3,  // 16: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	6,  // 17: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	7,  // 18: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	7,  // 19: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 20: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	12, // 21: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	21, // 22: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 23: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	6,  // 24: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	3,  // 1: steadyhand.wire.Hello.endorsements:type_name -> steadyhand.wire.Endorsement
+	6,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
+	19, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	11, // 4: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	11, // 5: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	12, // 6: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	15, // 7: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	16, // 8: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	17, // 9: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	20, // 10: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	14, // 11: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	9,  // 12: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	10, // 13: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	5,  // 14: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	18, // 15: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	21, // 16: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	4,  // 17: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	7,  // 18: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	8,  // 19: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	8,  // 20: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 21: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	13, // 22: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	22, // 23: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 24: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	7,  // 25: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -1916,7 +1992,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
