@@ -28,7 +28,7 @@ func Changes(op api.Op) bool {
 
 // A View is what the leader knows of the members just now.
 type View struct {
-	// Active reports whether a member is in touch, and has caught up since it last started.
+	// Active reports whether a member may be counted on for a quorum.
 	Active func(id uint64) bool
 	// InStep reports whether a learner is active, and keeps up with the log.
 	InStep func(id uint64) bool

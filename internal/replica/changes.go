@@ -25,6 +25,9 @@ const (
 	// quorumPatience is how long a change that would cost the quorum waits for absent members before
 	// it is refused. A pause of 300 ms, the leader's or a member's, is enough to make one look absent.
 	quorumPatience = 2 * time.Second
+	// A roll call outlasts a door's attempts at one request. Beyond maxRollCalls, the oldest begins again.
+	rollCallKept = 10 * time.Second
+	maxRollCalls = 64
 	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion.
 	inStepWithin = 100 * time.Millisecond
 	tendEvery    = 20 * time.Millisecond
@@ -34,21 +37,43 @@ const (
 // has applied an entry of its own term, so that each is decided on the roster before it.
 // It queues nothing: a command that cannot be decided now is dropped, and its door sends it again.
 type changes struct {
-	index   uint64 // of the latest proposed
-	tendAt  time.Duration
-	leavers []leaver
-	// shortSince and shortUntil bound the latest spell in which changes were asked for that would cost
-	// the quorum. It goes on for as long as they keep coming.
-	shortSince, shortUntil time.Duration
+	index     uint64 // of the latest proposed
+	tendAt    time.Duration
+	leavers   []leaver
+	rollCalls []rollCall // the oldest first
 }
 
-// awaitsQuorum is told of a change that would cost the quorum, and reports whether it is too soon to refuse it.
-func (c *changes) awaitsQuorum(now time.Duration) bool {
-	if now >= c.shortUntil {
-		c.shortSince = now
+// A rollCall finds out who is working, for one request. Reports cannot tell: they also come from a member
+// whose disk is full, and from one that hears nothing, as after a move. So a member counts only once it has
+// acknowledged an entry that was logged after the request came, and after the change before it took effect.
+type rollCall struct {
+	request identity
+	roster  uint64 // the version
+	index   uint64 // of the first such entry
+	since   time.Duration
+}
+
+// rollCallFor begins one for a request, unless it has one.
+func (r *Replica) rollCallFor(command *api.Command) rollCall {
+	c, request := &r.office.changes, identity{command.Session, command.Sequence}
+	c.rollCalls = slices.DeleteFunc(c.rollCalls, func(call rollCall) bool {
+		return call.roster != r.roster.Version || r.now-call.since > rollCallKept
+	})
+	if i := slices.IndexFunc(c.rollCalls, func(call rollCall) bool { return call.request == request }); i >= 0 {
+		return c.rollCalls[i]
 	}
-	c.shortUntil = now + quorumPatience
-	return now-c.shortSince < quorumPatience
+	r.drainRaft()
+	call := rollCall{request: request, roster: r.roster.Version, index: r.tail.last().Index + 1, since: r.now}
+	c.rollCalls = append(c.rollCalls[max(0, len(c.rollCalls)+1-maxRollCalls):], call)
+	return call
+}
+
+// acknowledged reports whether a member's disk, which may be this leader's, holds an entry.
+func (r *Replica) acknowledged(id, index uint64) (ok bool) {
+	r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		ok = ok || other == id && progress.Match >= index
+	})
+	return ok
 }
 
 // A leaver is a member whose removal waits for it to drain.
@@ -78,12 +103,12 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 }
 
 func (r *Replica) decide(c *api.Command, door uint64) {
-	d, err := members.Decide(r.roster, c.Op, c.Body, r.view())
-	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
-		tooSoon := r.office.changes.awaitsQuorum(r.now)
-		if tooSoon {
-			return
-		}
+	view := r.view()
+	inTouch := view.Active
+	view.Active = func(id uint64) bool { return r.acknowledged(id, r.rollCallFor(c).index) && inTouch(id) }
+	d, err := members.Decide(r.roster, c.Op, c.Body, view)
+	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) && r.now-r.rollCallFor(c).since < quorumPatience {
+		return
 	}
 	// The store will refuse anyone but root, who alone may make a member leave meanwhile.
 	user, unknown := r.store.Auth().Identify(c.Credential)
