@@ -87,9 +87,10 @@ func (r *Replica) mayChange() bool {
 	return r.role == raft.StateLeader && !r.puller.importing() && !r.diskOverwhelmed() && term == r.term && index >= r.office.changes.index
 }
 
-// takeChanges deals with the membership commands in a batch, and returns the rest of it.
+// takeChanges deals with the membership commands in a batch, and returns the rest of it. Those that
+// are not root's stay in it, for the store to deny, and so take no turn from those that are.
 func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
-	isChange := func(c *api.Command) bool { return members.Changes(c.GetOp()) }
+	isChange := func(c *api.Command) bool { return members.Changes(c.GetOp()) && r.RequireRoot(c.Credential) == nil }
 	if !slices.ContainsFunc(b.Commands, isChange) {
 		return b
 	}
@@ -110,9 +111,7 @@ func (r *Replica) decide(c *api.Command, door uint64) {
 	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) && r.now-r.rollCallFor(c).since < quorumPatience {
 		return
 	}
-	// The store will refuse anyone but root, who alone may make a member leave meanwhile.
-	user, unknown := r.store.Auth().Identify(c.Credential)
-	if d.Removes != 0 && unknown == nil && user.Unlimited() && !r.hasLeft(d.Removes) {
+	if d.Removes != 0 && !r.hasLeft(d.Removes) {
 		return
 	}
 	change := &wire.Change{Batch: &wire.Batch{Boot: door, Commands: []*api.Command{c}}, Roster: d.Roster, Response: d.Response}

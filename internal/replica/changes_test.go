@@ -35,3 +35,31 @@ func TestASecondMoveWaitsForTheFirstMember(t *testing.T) {
 	must(s.move("r3"))
 	s.play(t, "put r1 a \n await answers", "r1: put a: acknowledged")
 }
+
+func TestChangesWithoutPermissionAreDeniedLikeOtherWrites(t *testing.T) {
+	const flood = 200
+	s := withUsers(t)
+	before, denied := s.node("r1").status.Applied, 0
+	for range flood {
+		s.submitAs("guest", 1, api.Op_OP_MEMBER_REMOVE, &pb.MemberRemoveRequest{ID: 2}, func(a service.Answer) {
+			if errors.Is(a.Err, rpctypes.ErrGRPCPermissionDenied) {
+				denied++
+			}
+		})
+	}
+	s.asRoot(api.Op_OP_MEMBER_ADD, &pb.MemberAddRequest{PeerURLs: []string{"http://r4:2380"}})
+	s.waitFor("the denials", func() bool { return denied == flood })
+	if entries := s.node("r1").status.Applied - before; entries > flood/10 {
+		t.Errorf("%d denials and one change took %d entries", flood, entries)
+	}
+}
+
+func TestAChangeThatMustWaitIsNotSentAgainAtEveryCommit(t *testing.T) {
+	s := newScript(t)
+	s.play(t, "cluster size=3 \n hang-disk r3")
+	before := s.node("r1").status.Applied
+	s.play(t, "remove r1 r2", "r1: remove r2: etcdserver: unhealthy cluster")
+	if entries := s.node("r1").status.Applied - before; entries > 250 {
+		t.Errorf("a wait of two seconds took %d entries", entries)
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/admission"
+	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -24,6 +25,8 @@ const (
 	// an empty batch, whose arrival in the log shows that earlier ones were lost.
 	nudgeAfter = 100 * time.Millisecond
 	sweepEvery = 50 * time.Millisecond
+	// changePause is the time between two rounds of the changes of membership that the leader has dropped.
+	changePause = 10 * time.Millisecond
 	// remeasureEvery is how much logged time passes between two chances for the doors to drain the log's
 	// pipeline together. The logged clock is the one that they all share.
 	remeasureEvery = time.Second
@@ -49,6 +52,9 @@ type door struct {
 	sentAt      time.Duration
 	renewalWait time.Duration // of the oldest renewal, at the last sweep
 	sweptAt     time.Duration
+
+	paused   []*call // changes of membership, until resumeAt
+	resumeAt time.Duration
 
 	lent         []*call // writes under the door's own session, from the lowest unanswered on
 	lentSequence uint64
@@ -275,7 +281,8 @@ func (r *Replica) resendCalls() {
 }
 
 // endBatches stops waiting for the n oldest batches, of which only the one numbered applied has been
-// seen in the log. What is unanswered in them goes to the head of the queue.
+// seen in the log. What is unanswered in them goes to the head of the queue. But the leader drops every
+// change of membership that it cannot decide yet, so those pause, and then wait their turn again.
 func (r *Replica) endBatches(n int, applied uint64) {
 	d := &r.door
 	var again [admission.Classes][]*call
@@ -290,8 +297,11 @@ func (r *Replica) endBatches(n int, applied uint64) {
 			if c.deferred {
 				continue
 			}
-			class := classOf(c.Call)
-			again[class] = append(again[class], c)
+			if class := classOf(c.Call); members.Changes(c.Command.Op) {
+				r.pauseChange(c)
+			} else {
+				again[class] = append(again[class], c)
+			}
 			c.doubted = c.doubted || c.Command.Session != r.boot
 			r.tally.resent++
 		}
@@ -306,6 +316,26 @@ func (r *Replica) endBatches(n int, applied uint64) {
 	}
 }
 
+func (r *Replica) pauseChange(c *call) {
+	d := &r.door
+	if len(d.paused) == 0 {
+		d.resumeAt = r.now + changePause
+		r.due(d.resumeAt)
+	}
+	d.paused = append(d.paused, c)
+}
+
+func (r *Replica) resumeChanges() {
+	d := &r.door
+	if len(d.paused) == 0 || !r.due(d.resumeAt) {
+		return
+	}
+	for _, c := range slices.DeleteFunc(d.paused, answered) {
+		d.waiting[admission.Ordinary].push(c)
+	}
+	d.paused = nil
+}
+
 func (r *Replica) stepDoor() {
 	d := &r.door
 	if at := d.sweptAt + sweepEvery; r.now >= at || d.heldBytes() > 0 && r.due(at) {
@@ -317,6 +347,7 @@ func (r *Replica) stepDoor() {
 		d.admission.SetSaturated(r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.leader))
 	}
 	r.stepCostly()
+	r.resumeChanges()
 	switch {
 	case r.leader == raft.None || r.puller.importing():
 	case d.canForward():
@@ -444,6 +475,7 @@ func (r *Replica) expireWrites() {
 	for class := range d.waiting {
 		d.waiting[class].deleteFunc(r.expireWrite)
 	}
+	d.paused = slices.DeleteFunc(d.paused, r.expireWrite)
 	d.costly.Sweep(r.now, func(c *call) bool { return c.write && r.expireWrite(c) })
 	// A batch keeps its place in the window when its callers have gone, since it is still ahead of the next.
 	for i := range d.sent {

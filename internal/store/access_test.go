@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -234,5 +235,21 @@ func TestSettingAnEarlierHashAgainRevivesNoToken(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The leader decides only changes that it takes for root's, and its state may lag.
+func TestRootsChangeIsDeferredIfTheLeaderDidNotDecideIt(t *testing.T) {
+	s := newStore(t)
+	s.SetAuth(twoRoots())
+	removal := func() *wire.Entry {
+		return entryOf(&api.Command{Op: api.Op_OP_MEMBER_REMOVE, Session: 7, Sequence: 1, Credential: api.Vouch("root")})
+	}
+	if r := apply(s, removal()); r.Err != ErrDeferred {
+		t.Errorf("without a decision it got %v", r)
+	}
+	change := &wire.Change{Batch: removal().Batches[0], RefusalCode: 5, Refusal: "decided"}
+	if r := apply(s, &wire.Entry{Change: change}); status.Convert(r.Err).Message() != "decided" {
+		t.Errorf("with one it got %v", r)
 	}
 }

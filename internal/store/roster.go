@@ -33,6 +33,8 @@ func (s *Store) applyChange(c *wire.Change, done func(b *wire.Batch, i int, r Re
 func (s *Store) changeMembers() Result {
 	c := s.decided
 	switch {
+	case c == nil && s.rules >= 1:
+		return Result{Err: ErrDeferred} // The leader did not yet know that its sender is root.
 	case c.GetRefusalCode() != 0:
 		return Result{Err: status.Error(codes.Code(c.RefusalCode), string([]byte(c.Refusal)))}
 	case !members.WellFormed(c.GetRoster()):
