@@ -7,12 +7,15 @@ member with a full or hung disk, or one that could send but not receive.
 
 **Cause.** A member counted as working if its reports arrived, and the leader always counted itself.
 
-**Fix.** Each request that needs a quorum gets a *roll call*. A member counts, the leader included, only once it has acknowledged an entry
+**Fix.** A removal or a move gets a *roll call*. A member counts, the leader included, only once it has acknowledged an entry
 that was logged after the request came and after the previous change took effect. So there is no window in which a member that has just been
-moved still looks well. The request's own emptied batch is that entry. This covers promotions on request too. The leader's own promotions
-need no roll call: the voters that commit one, with a learner that is in step, are a quorum of the next roster.
+moved still looks well. The request's own emptied batch is that entry.
 
-**Cost.** A removal, a move or a promotion takes one more commit. Each request that is refused now waits its own 2 s. One that needs a
+A promotion needs no roll call: the voters that commit it, with a learner that is in step, are a quorum of the next roster. But a learner
+that had just been moved passed for in step, so it must now have acknowledged an entry since its move.
+
+**Cost.** A removal or a move takes one more commit. Each request that is refused now waits its own 2 s. One that needs a
 member whose acknowledgements take over 2 s is refused.
 
-**Test.** `replica.TestASecondMoveWaitsForTheFirstMember`, and the script `removal-needs-acknowledgements`. Both fail without the fix.
+**Test.** `replica.TestASecondMoveWaitsForTheFirstMember`, `replica.TestALearnerThatHasJustBeenMovedIsNotPromoted`, and the script
+`removal-needs-acknowledgements`. Each fails without the fix.

@@ -105,8 +105,10 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 
 func (r *Replica) decide(c *api.Command, door uint64) {
 	view := r.view()
-	inTouch := view.Active
-	view.Active = func(id uint64) bool { return r.acknowledged(id, r.rollCallFor(c).index) && inTouch(id) }
+	// A promotion needs no roll call: those who commit it, with a learner that is in step, are a quorum.
+	if inTouch := view.Active; c.Op != api.Op_OP_MEMBER_PROMOTE {
+		view.Active = func(id uint64) bool { return r.acknowledged(id, r.rollCallFor(c).index) && inTouch(id) }
+	}
 	d, err := members.Decide(r.roster, c.Op, c.Body, view)
 	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) && r.now-r.rollCallFor(c).since < quorumPatience {
 		return
@@ -146,8 +148,9 @@ func (r *Replica) view() members.View {
 		r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
 			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < inStepWithin
 		})
+		ok = ok && p != nil && r.acknowledged(id, p.movedAt)
 		// Its report is up to a probe old.
-		return ok && p != nil && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < inStepWithin+r.now-p.heardAt
+		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < inStepWithin+r.now-p.heardAt
 	}
 	return members.View{Active: active, InStep: inStep, Rand: r.cfg.Rand}
 }

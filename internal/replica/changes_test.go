@@ -63,3 +63,11 @@ func TestAChangeThatMustWaitIsNotSentAgainAtEveryCommit(t *testing.T) {
 		t.Errorf("a wait of two seconds took %d entries", entries)
 	}
 }
+
+func TestALearnerThatHasJustBeenMovedIsNotPromoted(t *testing.T) {
+	s := newScript(t)
+	s.play(t, "cluster size=1 \n add-member r1 learner \n await serving r2 \n run 1s")
+	must(s.move("r2"))
+	s.play(t, "promote r1 r2 \n await answers", "r1: promote r2: etcdserver: can only promote a learner member which is in sync with leader")
+	s.play(t, "heal \n run 1s \n promote r1 r2 \n await answers", "r1: promote r2: acknowledged")
+}

@@ -27,6 +27,8 @@ type peer struct {
 	ID      uint64
 	Name    string
 	Learner bool
+	address string // at which it is called
+	movedAt uint64 // the first entry since that changed
 
 	boot    uint64
 	report  *wire.Report // its latest; never nil

@@ -139,6 +139,12 @@ func (r *Replica) meetPeers() {
 		}
 		p := cmp.Or(r.peer(m.Id), &peer{ID: m.Id, report: new(wire.Report), heardAt: longAgo})
 		p.Name, p.Learner = r.name(m.Id), m.Learner
+		if len(m.PeerUrls) > 0 && m.PeerUrls[0] != p.address {
+			if p.address != "" {
+				p.movedAt = r.tail.last().Index + 1
+			}
+			p.address = m.PeerUrls[0]
+		}
 		peers = append(peers, p)
 		ids = append(ids, p.ID)
 	}
