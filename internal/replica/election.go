@@ -21,8 +21,9 @@ const (
 	// campaignRetry doubles with each failure, up to maxRetryDoublings times.
 	campaignRetry     = 30 * time.Millisecond
 	maxRetryDoublings = 4
-	// maxPatienceDoublings bounds the further wait for a slow disk whose vote is needed.
-	maxPatienceDoublings = 10
+	// firstPatience bounds the further wait for a slow voter that is needed. It doubles in the same way.
+	firstPatience        = 4 * time.Second
+	maxPatienceDoublings = 3
 
 	// riskLasts is how long an operator's acceptance of risk waits for an election.
 	riskLasts = 30 * time.Second
@@ -107,7 +108,7 @@ func (r *Replica) postponeCampaign() {
 }
 
 // patienceForVotes is how much longer to wait, after failures, when no election can do without
-// some slow disk. Otherwise each campaign would end the last before that disk's vote arrived.
+// some slow disk or distant voter. Otherwise each campaign would end the last before that vote arrived.
 func (r *Replica) patienceForVotes() time.Duration {
 	if r.election.failures == 0 {
 		return 0
@@ -122,14 +123,14 @@ func (r *Replica) patienceForVotes() time.Duration {
 	count(r.standing.level, r.diskDelay())
 	for _, p := range r.peers {
 		if p.attends(r.now) {
-			count(p.report.Standing, time.Duration(p.report.DiskDelay))
+			count(p.report.Standing, time.Duration(p.report.DiskDelay)+r.health.Reply(p.ID, r.now))
 		}
 	}
 	if len(confirmed) >= r.quorum {
 		slices.Sort(confirmed)
 		needed = confirmed[r.quorum-1]
 	}
-	return min(3*needed, campaignRetry<<min(r.election.failures, maxPatienceDoublings))
+	return min(3*needed, firstPatience<<min(r.election.failures-1, maxPatienceDoublings))
 }
 
 func (r *Replica) resetElection() {

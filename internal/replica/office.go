@@ -98,7 +98,7 @@ func (r *Replica) stepOffice() {
 	}
 	o := &r.office
 	if r.due(o.heartbeatAt) {
-		o.heartbeatAt = r.now + heartbeatEvery
+		o.heartbeatAt = r.now + r.heartbeatInterval()
 		r.raft.Tick()
 		if r.drainRaft(); r.role != raft.StateLeader {
 			return
@@ -122,6 +122,15 @@ func (r *Replica) stepOffice() {
 			r.proposeBatches()
 		}
 	}
+}
+
+// heartbeatInterval is longer for a distant leader that was elected unanimously, until its first commit.
+// Raft deposes a leader that has had no answers in twenty heartbeats, and nobody else could be elected.
+func (r *Replica) heartbeatInterval() time.Duration {
+	if r.electors() == nil || r.committedInTerm() {
+		return heartbeatEvery
+	}
+	return min(max(heartbeatEvery, r.health.UsualReply(r.now)/8), leaderTimeout/2)
 }
 
 // committedInTerm reports whether the leader's commit index covers all earlier leaders'.

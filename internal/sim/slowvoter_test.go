@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -41,4 +42,44 @@ func TestElectionWaitsForNeededSlowVoter(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Nor may it take much longer than that voter needs, whether it is far away or has a slow disk.
+func TestAUnanimousElectionWaitsForItsSlowestVoter(t *testing.T) {
+	faults := map[string]func(c *Cluster, m *Machine){
+		"far away": func(c *Cluster, m *Machine) {
+			for _, l := range c.Links(m) {
+				l.Delay = 900 * ms
+			}
+		},
+		"slow disk": func(_ *Cluster, m *Machine) { m.Fsync = time.Second },
+	}
+	for name, fault := range faults {
+		for i := range 5 {
+			t.Run(fmt.Sprint(name, i), func(t *testing.T) {
+				c := founded(t, Config{Replicas: 5})
+				for _, m := range c.Machines {
+					m.PowerOff()
+				}
+				fault(c, c.Machines[i])
+				for _, m := range c.Machines {
+					m.Start()
+				}
+				near := c.Machines[(i+1)%5]
+				within(t, c, 10*time.Second, "the election", func() bool { return near.Status().Serving && near.Status().Leader != 0 })
+			})
+		}
+	}
+}
+
+func TestAnElectionBesideTwoWipedDisksTakesFewSlowSyncs(t *testing.T) {
+	c := founded(t, Config{Replicas: 5})
+	leader, others := c.Leader(), followers(c)
+	others[0].Fsync = 1500 * ms
+	c.Run(3 * time.Second)
+	for _, m := range []*Machine{leader, others[1]} {
+		m.Replace(disk.NewMem())
+		m.Start()
+	}
+	within(t, c, 8*time.Second, "the election", func() bool { return leader.Status().Serving })
 }
