@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
 
 // openBackup sends the headers of a user's call for a backup, and not yet its request. The replica
@@ -87,5 +89,28 @@ func TestAnEmptyReplicaTakesNobodyForRoot(t *testing.T) {
 	askForBackup(stream)
 	if content, end := readBackup(stream); len(content) > 0 {
 		t.Errorf("a stranger got %d bytes of a backup, and then %v", len(content), end)
+	}
+}
+
+func TestRootTakesTheLastBackupWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, 3, "--bcrypt-cost", "4"), patient(t)
+	cli := connect(t, c.Endpoints()[0])
+	must(t, failure(cli.UserAdd(ctx, "root", "secret")))
+	must(t, failure(cli.UserGrantRole(ctx, "root", "root")))
+	must(t, failure(cli.AuthEnable(ctx)))
+	c.Kill(1)
+	c.Kill(2)
+	eventually(t, func() error {
+		if waiting := inspect(t, c, 0).Waiting; !strings.Contains(waiting, "majority") {
+			return fmt.Errorf("the survivor says %q", waiting)
+		}
+		return nil
+	})
+	time.Sleep(time.Second) // for it to begin turning etcd's clients away
+	out, stderr, code := steadyhand(t, "snapshot", "save", "backup", "--allow-stale",
+		"--endpoints", c.Endpoints()[0], "--user", "root:secret", "--timeout", "20s")
+	if code != 0 {
+		t.Errorf("exit code %d\n%s%s", code, out, stderr)
 	}
 }

@@ -166,7 +166,8 @@ func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 	case !s.EtcdClient() || g.usher.stance() == CutOff && needsNoQuorum(op, body):
 		c.enter()
 	default:
-		g.usher.receive(ticket{applicant: c, stream: s, unary: true, client: c.Client, body: body, write: c.write})
+		login := op == api.Op_OP_AUTHENTICATE
+		g.usher.receive(ticket{applicant: c, stream: s, unary: true, client: c.Client, body: body, write: c.write, login: login})
 	}
 }
 

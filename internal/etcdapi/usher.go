@@ -21,6 +21,8 @@ const (
 	// time. So etcd's client, which makes 100 attempts, waits out an outage.
 	firstHold   = 50 * time.Millisecond
 	longestHold = 400 * time.Millisecond
+	// It takes a login that comes back after so many bounces. That needs no quorum, and the last backup needs it.
+	loginBounces = 2
 	// shortestStream is how long it keeps a stream that it has let in. The client may open the next
 	// at once, so this sets the pace of that in an outage.
 	shortestStream = time.Second
@@ -66,6 +68,7 @@ type ticket struct {
 	body   []byte
 	write  bool
 	unary  bool // and so repeated at once, if at all
+	login  bool
 	since  time.Duration
 }
 
@@ -186,6 +189,8 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 	b := u.bouncesOf(t, now)
 	switch {
 	case stance.deflects() && !t.mayBounce(b):
+		return letIn
+	case t.login && b.count >= loginBounces:
 		return letIn
 	case stance == CutOff && b.count > 0 && waited < min(firstHold<<min(b.count-1, 8), longestHold):
 		return hold
