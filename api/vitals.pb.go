@@ -24,10 +24,11 @@ const (
 // Vitals are a replica's own figures for about the last second, which it sends to the others a
 // few times a second. They are for people: nothing is decided on them. Times are nanoseconds.
 type Vitals struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Clients uint32                 `protobuf:"varint,1,opt,name=clients,proto3" json:"clients,omitempty"` // open connections
-	Waiting string                 `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`  // why it is not serving, if it is not
-	Window  int64                  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`   // the time that the rest covers
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Clients  uint32                 `protobuf:"varint,1,opt,name=clients,proto3" json:"clients,omitempty"`   // open connections
+	Waiting  string                 `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`    // why it is not serving, if it is not
+	Troubles []string               `protobuf:"bytes,75,rep,name=troubles,proto3" json:"troubles,omitempty"` // what else an operator must mend
+	Window   int64                  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`     // the time that the rest covers
 	// The calls that it answered, counted by how long they took, in twenty buckets a decade from 0.1 ms.
 	Latencies     []uint64     `protobuf:"varint,4,rep,packed,name=latencies,proto3" json:"latencies,omitempty"`
 	Failed        uint64       `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`                  // calls that it refused, or gave up on
@@ -82,6 +83,13 @@ func (x *Vitals) GetWaiting() string {
 		return x.Waiting
 	}
 	return ""
+}
+
+func (x *Vitals) GetTroubles() []string {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
 }
 
 func (x *Vitals) GetWindow() int64 {
@@ -291,10 +299,11 @@ var File_api_vitals_proto protoreflect.FileDescriptor
 
 const file_api_vitals_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\xbd\x02\n" +
+	"\x10api/vitals.proto\x12\x0esteadyhand.api\"\xd9\x02\n" +
 	"\x06Vitals\x12\x18\n" +
 	"\aclients\x18\x01 \x01(\rR\aclients\x12\x18\n" +
-	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x16\n" +
+	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x1a\n" +
+	"\btroubles\x18K \x03(\tR\btroubles\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x03R\x06window\x12\x1c\n" +
 	"\tlatencies\x18\x04 \x03(\x04R\tlatencies\x12\x16\n" +
 	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12\x19\n" +

@@ -112,7 +112,7 @@ func (n *node) shareFigures(ctx context.Context) {
 	recent := []snapshot{{new(service.Figures), n.now()}}
 	var shared *api.Vitals
 	share := func(v *api.Vitals, status *service.Status) {
-		v.Waiting = waitingFor(status)
+		v.Waiting, v.Troubles = waitingFor(status), status.Troubles
 		m.heard(status.MemberID, v, n.now())
 		for _, member := range status.Members {
 			if member.ID != status.MemberID {

@@ -33,6 +33,7 @@ const (
 // timers draw from a source that cannot be replayed, so only a leader ever ticks.
 type election struct {
 	heardLeaderAt time.Duration
+	leaderKnownAt time.Duration
 	retryAt       time.Duration
 	failures      int
 	asker         uint64 // the run whose vote request is being answered
@@ -136,7 +137,7 @@ func (r *Replica) patienceForVotes() time.Duration {
 func (r *Replica) resetElection() {
 	e := &r.election
 	if r.leader != raft.None {
-		e.failures, e.riskUntil, e.heardLeaderAt = 0, 0, r.now
+		e.failures, e.riskUntil, e.heardLeaderAt, e.leaderKnownAt = 0, 0, r.now, r.now
 	}
 	if r.role == raft.StateCandidate {
 		e.roster = r.roster.Version

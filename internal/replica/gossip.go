@@ -36,6 +36,7 @@ type peer struct {
 	knowsMe bool // the report was made after this run began
 	differs bool // its state's hash was not ours when last compared
 	history peerHistory
+	former  []formerRun
 
 	warning    voterWarning
 	link       link
@@ -196,6 +197,10 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	}
 	packets := Packets{Sent: report.PacketsSent, Lost: report.PacketsLost}
 	if m.Boot != p.boot {
+		if p.hearsFormerRun(m.Boot, r.now) {
+			return
+		}
+		p.supersede(r.now)
 		p.boot, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {

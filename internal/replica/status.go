@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
+
+// stalledAfter is how long the log, or one sync, may stand still before an operator is told.
+const stalledAfter = 5 * time.Second
 
 const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
 
@@ -64,6 +69,27 @@ func (r *Replica) updateServing() {
 	}
 }
 
+// stalled reports whether the log stands still under a leader. Even an idle one logs a tick twice a second.
+func (r *Replica) stalled() bool {
+	return r.serving && r.leader != raft.None && !r.cutOff && r.now-max(r.applier.tickAt, r.election.leaderKnownAt) >= stalledAfter
+}
+
+// troubles says what is wrong that needs no verdict. There is none when a majority has the same fault.
+func (r *Replica) troubles() (troubles []string) {
+	if r.stalled() {
+		troubles = append(troubles, "no write has completed for several seconds")
+	}
+	if j := &r.journal; j.written != j.synced && r.now-j.syncStarted >= stalledAfter {
+		troubles = append(troubles, "the disk is full or hung")
+	}
+	for _, p := range r.peers {
+		if p.hasTwin(r.now) {
+			troubles = append(troubles, "two processes claim to be "+p.Name+"; stop the one that is not at its peer URL")
+		}
+	}
+	return troubles
+}
+
 // StatusChanged reports whether anything that clients act on has changed since Status.
 func (r *Replica) StatusChanged() bool { return r.statusChanged }
 
@@ -76,6 +102,7 @@ func (r *Replica) Status() *service.Status {
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff,
 	}
+	s.Troubles, s.Stalled = r.troubles(), r.stalled()
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
 	}

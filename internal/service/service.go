@@ -165,6 +165,10 @@ type Status struct {
 	Waiting string
 	// CutOff says that the replica does not hear from a majority. There may be none anywhere.
 	CutOff bool
+	// Troubles are what an operator must mend although the replica may serve, and no verdict names.
+	Troubles []string
+	// Stalled says that there is a leader, and yet no write has completed for seconds. It is among the troubles.
+	Stalled bool
 	// AuthEnabled says that callers without a valid credential are strangers.
 	AuthEnabled bool
 

@@ -147,6 +147,7 @@ type Member struct {
 	Applied  uint64   `json:"applied"`
 	Lag      uint64   `json:"lag"` // in log entries, behind the furthest that answered
 	Waiting  string   `json:"waiting,omitempty"`
+	Troubles []string `json:"troubles,omitempty"`
 	Figures  *Figures `json:"figures"` // nil unless they are recent
 	// Unheard is the age of its last figures, once they are not.
 	Unheard float64 `json:"unheard_s,omitempty"`
@@ -274,6 +275,7 @@ func describe(seen *api.Member, witness *api.Status, answers []Answer) Member {
 	m.Probation = time.Duration(o.GetQuietFor()) >= probationAfter
 	if v := freshVitals(seen); v != nil {
 		m.Role, m.Waiting, m.Figures = "follower", v.Waiting, figuresOf(v, witness.Members)
+		m.Troubles = v.Troubles
 	} else {
 		m.Unheard = roundSeconds(o.GetVitalsAge())
 	}
@@ -343,11 +345,14 @@ func (r *Report) explainMembers() {
 		if m.Error != "" {
 			r.Findings = append(r.Findings, fmt.Sprintf("%s did not answer (%s).", m.Name, m.Error))
 		}
-		if m.Waiting != "" {
-			if waiters[m.Waiting] == nil {
-				reasons = append(reasons, m.Waiting)
+		for _, reason := range append([]string{m.Waiting}, m.Troubles...) {
+			if reason == "" {
+				continue
 			}
-			waiters[m.Waiting] = append(waiters[m.Waiting], m.Name)
+			if waiters[reason] == nil {
+				reasons = append(reasons, reason)
+			}
+			waiters[reason] = append(waiters[reason], m.Name)
 		}
 	}
 	for _, reason := range reasons {
@@ -406,7 +411,7 @@ func (r *Report) verdict(m Member) string {
 		return "no answer"
 	case !m.Answered && (m.Unheard != 0 || m.Role == "learner" && m.Figures == nil):
 		return "no news"
-	case m.Waiting != "" || r.Leader == "":
+	case m.Waiting != "" || len(m.Troubles) > 0 || r.Leader == "":
 		return "-"
 	}
 	return "healthy"

@@ -58,6 +58,11 @@ func TestReports(t *testing.T) {
 		})}, false, []string{"b b:1 unknown - - - - - - - no news", "b has not been heard from for 20 s."}},
 		"one reason is given once": {[]Answer{answerOf(1, wait), answerOf(2, wait)}, false, []string{
 			"a a:1 waiting 2 100 0 - - - - -", "c c:1 unknown - - - - - - - -", "a, b say: waiting for c."}},
+		"a trouble is a finding": {[]Answer{answerOf(1, func(s *api.Status) {
+			for _, m := range s.Members[1:] {
+				m.Observed = &api.Observation{Vitals: &api.Vitals{Troubles: []string{"no write completes"}}}
+			}
+		})}, false, []string{"b b:1 follower - - - 0 0 - 0.0 ms -", "b, c say: no write completes."}},
 		"a stranger's endpoint": {[]Answer{answerOf(1, nil), {Endpoint: "x:1", Err: errors.New("refused")}}, false, []string{
 			"An endpoint did not answer (refused)."}},
 		"a removed replica":                   {[]Answer{removed}, false, []string{"c:1 says: this replica has been removed."}},

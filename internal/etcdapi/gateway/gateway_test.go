@@ -211,6 +211,12 @@ func TestProbes(t *testing.T) {
 
 	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Learner: true}}})
 	f.expect(failed, "[-]non_learner", "/readyz", "")
+
+	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Stalled: true})
+	f.expect(failed, "no write", "/readyz", "")
+	f.expect(failed, "no write", "/health", "")
+	f.expect(ok, "true", "/health?serializable=true", "")
+	f.expect(ok, "ok", "/livez", "")
 }
 
 func TestALongRangeIsEncodedWithoutRegrowing(t *testing.T) {
