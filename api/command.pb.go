@@ -193,6 +193,7 @@ type Command struct {
 	// The newest log index that the client had heard of when it made the command. When the
 	// cluster forgets an idle session it refuses commands as old as that session's, which is
 	// what lets sessions open without a round trip and still never run a command twice.
+	// It may be raised only once no copy can have run: see Answer.not_run.
 	Born uint64 `protobuf:"varint,6,opt,name=born,proto3" json:"born,omitempty"`
 	// Who asks: a token from OP_AUTHENTICATE, or empty for whoever the connection's certificate
 	// names. A proxy may also send what api.Vouch returns. It is ignored while authentication is off.

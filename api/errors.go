@@ -9,6 +9,9 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// MaxRebirths is how often a write is sent with a later born, after Answer.NotRun has shown that it never ran.
+const MaxRebirths = 5
+
 // Errors that Steadyhand adds to etcd's (package rpctypes). Like those, they travel as a
 // gRPC code and a text, and are recognised by the text.
 var (

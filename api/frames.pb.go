@@ -276,7 +276,10 @@ type Answer struct {
 	// The replica's applied index: a source for Command.born.
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// The write had to queue for the log, so its sender should keep fewer in flight.
-	Congested     bool `protobuf:"varint,7,opt,name=congested,proto3" json:"congested,omitempty"`
+	Congested bool `protobuf:"varint,7,opt,name=congested,proto3" json:"congested,omitempty"`
+	// With ErrForgotten: no copy was applied between this one's arrival and its refusal. If the sender's other
+	// copies all end so too, or are refused, then the command never ran, and may be sent with a later born.
+	NotRun        bool `protobuf:"varint,75,opt,name=not_run,json=notRun,proto3" json:"not_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +359,13 @@ func (x *Answer) GetIndex() uint64 {
 func (x *Answer) GetCongested() bool {
 	if x != nil {
 		return x.Congested
+	}
+	return false
+}
+
+func (x *Answer) GetNotRun() bool {
+	if x != nil {
+		return x.NotRun
 	}
 	return false
 }
@@ -979,7 +989,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\x06R\twaitedFor\x12\x16\n" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
-	"\x06origin\x18& \x01(\rR\x06origin\"\xec\x01\n" +
+	"\x06origin\x18& \x01(\rR\x06origin\"\x85\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -987,7 +997,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x17.steadyhand.api.OutcomeR\aoutcome\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1c\n" +
-	"\tcongested\x18\a \x01(\bR\tcongested\"7\n" +
+	"\tcongested\x18\a \x01(\bR\tcongested\x12\x17\n" +
+	"\anot_run\x18K \x01(\bR\x06notRun\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\x02\n" +

@@ -57,6 +57,7 @@ type call struct {
 	sentAt   time.Time               // of the latest
 	mayRun   bool                    // a copy that is no longer among them may have been applied
 	failures int
+	rebirths int
 	failedOn *link
 	notUntil time.Time // no further copy before this
 	paid     bool      // the next copy is the first, or the retry budget has allowed it

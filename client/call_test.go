@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -364,6 +365,32 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 				}
 				if time.Sleep(time.Second); slices.Contains(c.connected(cli), home) {
 					t.Error("the slow replica was kept for good")
+				}
+			})
+		})
+	}
+}
+
+// A flood of others' sessions can raise the cluster's floor above the index that an idle client last heard.
+func TestAWriteThatIsForgottenBeforeItRanIsBornAgain(t *testing.T) {
+	const floor = 1 << 20
+	tooOld := service.Answer{Err: api.ErrForgotten, NotRun: true, Index: floor}
+	for name, earlier := range map[string]service.Answer{"no other copy": tooOld, "a refused copy": refusal, "a copy that may have run": timedOut} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *fakeCluster) {
+				var first sync.Once
+				c.follow(func(call *service.Call) {
+					a := tooOld
+					first.Do(func() { a = earlier })
+					if call.Command.Born >= floor {
+						c.serveAfter(time.Millisecond)(call)
+					} else {
+						call.Done(a)
+					}
+				})
+				_, err := c.client().Put(within(t, 5*time.Second), "k", "v")
+				if doubt := earlier.Outcome == service.Unknown; doubt != errors.As(err, new(*UnknownOutcomeError)) || !doubt && err != nil {
+					t.Errorf("err = %v", err)
 				}
 			})
 		})

@@ -81,7 +81,7 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		// The delay between dials limits how often this can happen, so it needs no budget.
 		c.mayRun, c.paid = true, c.route.Copies() == 0
 	}
-	if c.inconclusive != nil {
+	if c.inconclusive != nil && !r.bearAgain(c) {
 		if c.route.Copies() == 0 {
 			c.done, c.err = true, c.inconclusive
 			signal(c.wake)
@@ -131,6 +131,18 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		return now.Add(2 * r.overdue()) // It will not be hedged, but may have been gathered.
 	}
 	return r.timeOf(next)
+}
+
+// bearAgain gives c a later born, if all its copies were refused as too old and none can have run. That
+// happens when others open sessions so fast that the cluster has forgotten some since c's born.
+func (r *router) bearAgain(c *call) bool {
+	if !errors.Is(c.inconclusive, api.ErrForgotten) || c.mayRun || c.route.Copies() > 0 ||
+		c.session == nil || c.history.Differs(r.history) || c.rebirths == api.MaxRebirths {
+		return false
+	}
+	c.command.Born, c.inconclusive, c.paid = max(c.command.Born, r.born), nil, true
+	c.rebirths++
+	return true
 }
 
 // earlier returns the earlier of two times, of which zero means never.
@@ -254,7 +266,8 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		r.turnedDown(c, l, a, now)
 		r.nudge(c)
 	case inconclusive(a):
-		r.awaitOthers(c, a.Failure.Err())
+		r.hearIndex(l, a.Index, now)
+		r.awaitOthers(c, a.Failure.Err(), a.NotRun)
 	default:
 		r.finish(c, l, a, frames, now)
 	}
@@ -263,11 +276,11 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 func inconclusive(a *api.Answer) bool { return a.Failure != nil && api.Inconclusive(a.Failure.Err()) }
 
 // awaitOthers leaves c to the copies that are out, of which one may bring the only result that there is.
-func (r *router) awaitOthers(c *call, err error) {
+func (r *router) awaitOthers(c *call, err error, notRun bool) {
 	if c.inconclusive == nil || errors.Is(err, api.ErrResultDropped) {
 		c.inconclusive = err
 	}
-	c.mayRun = c.mayRun || errors.Is(err, api.ErrForgotten)
+	c.mayRun = c.mayRun || errors.Is(err, api.ErrForgotten) && !notRun
 	for _, l := range r.links {
 		if c.route.Awaits(l.endpoint.route) {
 			r.policy.Keep(l.endpoint.route, true)

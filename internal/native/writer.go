@@ -33,6 +33,7 @@ type outgoing struct {
 	retryAfter time.Duration
 	index      uint64
 	congested  bool
+	notRun     bool
 	spared     bool // see conn.spare
 }
 
@@ -222,7 +223,7 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	switch o.kind {
 	case api.Kind_KIND_ANSWER:
 		e.answer = api.Answer{
-			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested,
+			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested, NotRun: o.notRun,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
 		}
 		m = &e.answer

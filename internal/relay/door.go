@@ -57,6 +57,7 @@ type call struct {
 	isWrite, isRead bool // known only of a command without an identity
 	slots           int  // of its lane's window, once it has been sent
 	mayRun          bool // an earlier copy got no answer
+	rebirths        int
 
 	restUntil    time.Duration   // no further copy before this
 	inconclusive *service.Answer // what to say if the copies that are out do no better
@@ -159,7 +160,7 @@ func (r *Relay) forward(c *call) {
 	if c.route.Prune() {
 		c.mayRun = true
 	}
-	if c.inconclusive != nil {
+	if c.inconclusive != nil && !c.bearAgain() {
 		if c.lookAt = routing.Never; c.route.Copies() == 0 {
 			r.answer(c, *c.inconclusive)
 		}
@@ -189,6 +190,16 @@ func (r *Relay) forward(c *call) {
 	default:
 		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Refused})
 	}
+}
+
+// bearAgain gives a lent identity a later born, if all its copies were refused as too old and none can have run.
+func (c *call) bearAgain() bool {
+	if !c.isWrite || !c.inconclusive.NotRun || c.mayRun || c.route.Copies() > 0 || c.rebirths == api.MaxRebirths {
+		return false
+	}
+	c.Command.Born, c.inconclusive = max(c.Command.Born, c.inconclusive.Index), nil
+	c.rebirths++
+	return true
 }
 
 func (r *Relay) send(c *call, out *link, left time.Duration) {
@@ -236,7 +247,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		if c.inconclusive == nil || errors.Is(answer.Err, api.ErrResultDropped) {
 			c.inconclusive = new(answer)
 		}
-		c.mayRun = c.mayRun || errors.Is(answer.Err, api.ErrForgotten)
+		c.mayRun = c.mayRun || errors.Is(answer.Err, api.ErrForgotten) && !answer.NotRun
 		r.forward(c)
 	default:
 		r.turnedDown(c, l, answer)
@@ -245,7 +256,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 
 func answerOf(a *api.Answer) service.Answer {
 	answer := service.Answer{
-		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested,
+		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun,
 		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond,
 	}
 	switch a.Outcome {
@@ -295,6 +306,7 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	if c.mayRun && saysNotApplied(a) {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
+	a.NotRun = a.NotRun && !c.mayRun
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)

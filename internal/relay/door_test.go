@@ -119,3 +119,24 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestALentWriteThatIsForgottenBeforeItRanIsBornAgain(t *testing.T) {
+	tooOld := func(p *passage) {
+		p.answered(p.holder(), &api.Answer{Id: p.call.id, Failure: api.NewFailure(api.ErrForgotten), NotRun: true, Index: 500})
+	}
+	p := passWrite(t)
+	tooOld(p)
+	if p.holder(); p.call.Command.Born != 500 {
+		t.Errorf("it was sent again with born %d", p.call.Command.Born)
+	}
+	p.reply(api.Outcome_OUTCOME_FINAL, nil)
+	p.expect(service.Final, nil)
+
+	p = passWrite(t)
+	p.wait(100 * time.Millisecond) // so that it is hedged
+	tooOld(p)
+	p.reply(api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeout)
+	if p.expect(service.Final, api.ErrForgotten); p.answers[0].NotRun {
+		t.Error("a copy may have run, but the client was told that none did")
+	}
+}

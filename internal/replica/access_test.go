@@ -82,3 +82,28 @@ func TestAnOldDiskDoesNotLetADeletedUserAcceptRisk(t *testing.T) {
 		t.Error("root was refused")
 	}
 }
+
+func TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen(t *testing.T) {
+	s := newScript(t)
+	s.play(t, "cluster size=3")
+	write := func(sequence, lowest, born uint64) *service.Answer {
+		answer, n := new(service.Answer), s.node("r2")
+		body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k")})
+		command := &api.Command{Op: api.Op_OP_PUT, Body: body, Session: 7, Sequence: sequence, LowestUnanswered: lowest, Born: born}
+		n.replica.Submit(&service.Call{Command: command, Done: func(a service.Answer) { *answer = a }}, store.Write, n.now)
+		s.settle()
+		return answer
+	}
+	write(9, 9, 1)
+	if a := write(1, 1, 1); a.Err != api.ErrForgotten || !a.NotRun {
+		t.Errorf("the only copy got %+v", a)
+	}
+	if a := write(10, 10, 1<<40); a.Err != api.ErrForgotten || a.NotRun {
+		t.Errorf("one that may be valid later got %+v", a)
+	}
+	s.play(t, "drop type=forward")
+	a := write(2, 1, 1)
+	if s.play(t, "heal \n run 1s"); a.Err != api.ErrForgotten || a.NotRun {
+		t.Errorf("one that was sent again got %+v", a)
+	}
+}

@@ -228,14 +228,24 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	}
 	switch {
 	case c == nil:
+	case result.Err == api.ErrForgotten && b.Commands[i].Born < c.Command.Born: // c has been born again since
 	case result.Err == store.ErrDeferred:
 		if b.Boot == r.boot {
 			r.deferCall(c)
 		}
 	default:
 		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
-		r.answer(c, c.answerFor(result))
+		a := c.answerFor(result)
+		a.NotRun = result.Err == api.ErrForgotten && r.sawNoCopyRun(c, b.Commands[i])
+		r.answer(c, a)
 	}
+}
+
+// sawNoCopyRun reports whether a logged command that was refused as forgotten is the first copy of c to be
+// applied since c came, and whether later ones will be refused too. A stranger's, or one from the future, may not be.
+func (r *Replica) sawNoCopyRun(c *call, logged *api.Command) bool {
+	_, stranger := r.Auth().Identify(logged.Credential)
+	return !c.doubted && logged.Born == c.Command.Born && logged.Born <= r.applied() && stranger == nil
 }
 
 // answerFor turns the result of one copy of a write into an answer for them all. A bad token is

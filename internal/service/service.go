@@ -105,6 +105,8 @@ type Answer struct {
 	Index uint64
 	// Congested says that the write had to queue for the log, so its sender should keep fewer in flight.
 	Congested bool
+	// NotRun is as in api.Answer.
+	NotRun bool
 }
 
 // An Outcome classifies an answer by what the client should do next.

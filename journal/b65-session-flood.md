@@ -1,0 +1,21 @@
+# B65: a flood of sessions made others' writes fail as forgotten
+
+**Found by** an independent test of the admitted limits.
+
+**How it showed.** With authentication off, beside one connection that opened some 80,000 sessions a second, up to a tenth of the puts by
+clients that write every 3 s ended as "outcome unknown: too old to be retried". They were first attempts.
+
+**Cause.** Each session that is crowded out raises the one floor for `born`. It passed the index that an idle client had last heard, and the
+client could not tell that refusal from one of a write that had run.
+
+**Fix.** The log cannot tell clients apart, so the floor stays shared. But a door sees every copy that is applied after a call comes, and
+now says when the first of them was the refusal. If all of a write's copies end so, or are refused, none ran. The client, or a relay that
+lent the identity, then sends it again with the index from that answer, up to five times.
+
+Under such a flood a write still ends as unknown if one of its copies was lost, or if it has a request identity of its caller's own. So do
+those of older clients.
+
+**Cost.** One field in answers, which older clients ignore. Such a write takes another round trip.
+
+**Test.** `client.TestAWriteThatIsForgottenBeforeItRanIsBornAgain` and `relay.TestALentWriteThatIsForgottenBeforeItRanIsBornAgain`, which
+fail without the fix, and `replica.TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen`.
