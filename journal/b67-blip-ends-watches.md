@@ -7,10 +7,10 @@
 **Cause.** The replica ended watch streams so that they would move, and the client resumed each from its last event, however old. It also recalled the reads of every kind of client, though only the Go client repeats them.
 
 **Fix.** A stream that is to move asks for a progress notice, and ends right behind it. If none comes, because a watch lags, the stream stays. The same holds when a client is sent away, and when the replica sheds, though that
-waits only 0.5 s. A cut-off recalls only the Go client's calls.
+waits only 0.5 s. A replica that stops serving, to catch up, leave or stop, also ended its streams without a word, and now sends the notice to those that are up to date. A cut-off recalls only the Go client's calls.
 
-What remains: a watch is still compacted if the others compact past the cut-off replica's revision before it has resumed. A replica that has begun to copy state can give no notice.
+What remains: a watch is still compacted if the others compact past the cut-off replica's revision before it has resumed.
 
 **Cost.** A program may see a progress notice that it did not ask for.
 
-**Test.** `etcdapi.TestAWatchThatIsMovedResumesFromWhereItHadGot` and `TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt` fail without the fix.
+**Test.** `watch.TestAClientThatWillResumeIsToldHowFarItHasGot`, `etcdapi.TestAWatchThatIsMovedResumesFromWhereItHadGot` and `TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt` fail without the fix.

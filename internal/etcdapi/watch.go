@@ -33,7 +33,7 @@ const (
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	leaderLost := g.leader.lostFor(ctx)
-	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx)}
+	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
 	defer sink.close()
 	g.sinks.Store(sink, nil)
 	defer g.sinks.Delete(sink)
@@ -166,9 +166,10 @@ func (r watchResponse) isProgress() bool {
 
 // A watchSink is the queue between the replica's loop and one stream's sender.
 type watchSink struct {
-	wake   chan struct{}
-	limit  *share.Limit
-	holder share.Holder
+	wake    chan struct{}
+	limit   *share.Limit
+	holder  share.Holder
+	resumes bool
 
 	mu      sync.Mutex
 	queue   []watchResponse
@@ -177,6 +178,8 @@ type watchSink struct {
 	end     error
 	charged int // to the limit
 }
+
+func (s *watchSink) Resumes() bool { return s.resumes }
 
 func (s *watchSink) Send(head, events []byte) (room bool) {
 	r := watchResponse{head, events}

@@ -133,6 +133,13 @@ type WatchSink interface {
 	End(error)
 }
 
+// A ResumingSink may have a client that resumes each watch by itself, after the last revision that it has heard of.
+// If so, it is sent a progress notice before its stream is ended for the replica's sake.
+type ResumingSink interface {
+	WatchSink
+	Resumes() bool
+}
+
 // WatchRequestBytes is about the memory that a decoded request holds, unknown fields included.
 func WatchRequestBytes(r *pb.WatchRequest) int {
 	const filterBytes = 8 // one byte when encoded, and an int32 in a slice that has grown by doubling

@@ -91,7 +91,14 @@ func (h *Hub) Counts() (streams, lagging int) {
 // store is Whole again, a stream ends at its first request.
 func (h *Hub) EndAll(err error) {
 	for h.streams.Len() > 0 {
-		h.streams.Front().Value.(*Stream).end(err)
+		st := h.streams.Front().Value.(*Stream)
+		if sink, ok := st.sink.(service.ResumingSink); ok && sink.Resumes() {
+			st.askedAt = 0 // Whatever revision has been delivered will do.
+			st.answerProgress()
+		}
+		if st.inStreams != nil {
+			st.end(err)
+		}
 	}
 }
 

@@ -170,6 +170,29 @@ func TestFragments(t *testing.T) {
 	}
 }
 
+type resuming struct{ *client }
+
+func (resuming) Resumes() bool { return true }
+
+func TestAClientThatWillResumeIsToldHowFarItHasGot(t *testing.T) {
+	r := newRig(t, 1<<20)
+	current, lagging, other := r.client(), r.client(), r.client()
+	current.Close()
+	lagging.Close()
+	current.Stream, lagging.Stream = r.Open(resuming{current}), r.Open(resuming{lagging})
+	current.watch(on("quiet", 0))
+	other.watch(on("quiet", 0))
+	revision := r.put("k", 1)
+	r.settle()
+	lagging.watch(on("k", 1))
+	r.EndAll(errNotReading)
+	if last := current.responses[len(current.responses)-1]; last.WatchId != -1 || last.Header.Revision != revision || current.ended == nil {
+		t.Errorf("the stream ended with %v, after %v", current.ended, last)
+	}
+	lagging.expect(t, &pb.WatchResponse{Created: true})
+	other.expect(t, &pb.WatchResponse{Created: true})
+}
+
 func TestProgress(t *testing.T) {
 	r := newRig(t, 0)
 	r.ProgressEvery = time.Second
