@@ -7,24 +7,29 @@ away failed all of its stock clients. etcd failed none of these.
 
 **Cause.** After 1.2 s of slowness a replica sent every client away, closed new connections and answered JSON with 503.
 
-**Fix.** A slow replica serves whoever comes. The stances Easing and Starved are gone, with the code that made way for their goodbyes. Only a replica that can answer nothing still sheds.
+**Fix.** A slow replica serves whoever comes. Only a replica that can answer nothing still sheds.
 
 etcd's Go client uses every connection that it has, so one with other endpoints must still be sent away. It is first put on trial (`transport/trials.go`): one call is bounced, and two PINGs show whether
 it came back. A client whose call was served elsewhere gets GOAWAY, and its next connection waits in the lobby. One whose call came back is left alone, but for a trial now and then. Other languages' clients, and JSON, see no change.
 The conformance suites now run with default flags.
 
+Trials during the fault were not enough for a starved replica. With 5% of a core and 600 clients they took 9.7 s, and 83 calls timed out. So a replica with 200 connections tries each client once while it is well,
+at a random moment: when all five tried at once, a sixth of the calls went right round and came back.
+
 What remains:
 
 - A replica that falls so far behind that it must copy state still sheds until it has.
 - The lobby knows a client only by its host. A new client that dials between another's GOAWAY and its return takes its place, and waits for up to 19 s. So does one whose other endpoints fail
-  after it was sent away, or that cancels the very call on trial between two attempts.
+  after its trial, or are all slow too, or that cancels the very call on trial between two attempts.
 - `/readyz` still has `not_slow`, which is a promise. `?exclude=not_slow` leaves it out.
 
-**Cost.** A client with other endpoints leaves only after its next call to the slow replica and a quarter of a second, and comes back for another trial every 19 s. A starved replica must read those calls, where it used to read
-nothing. A client with one endpoint has some calls bounced twice, which takes 50 ms and two round trips: those of its first moment, and then about one a minute. Clients in other languages are no longer moved. The effect on the time to recover has not been measured on a quiet machine.
+**Cost.** In a crowd, each Go client has one call bounced by each replica, in good health, and logs a warning. Otherwise a client with other endpoints leaves only after its next call to the slow replica and a quarter of a second. It comes
+back for another trial every 19 s. A client with one endpoint has some calls bounced twice, which takes 50 ms and two round trips: those of its first moment, and then about one a minute. Clients in other languages are no longer moved.
 
-**Test.** `steadyhand.TestASlowReplicaServesThoseWhoKnowNoOther` fails without the fix. `etcdapi.TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse` shows both sides.
+With 600 stock clients and 3,000 writes a second, on a busy machine, recovery from a starved leader took 0.8 s, and 1.25 s before the change, with no failed call (one run each). It has not been measured at full size.
+
+**Test.** `steadyhand.TestASlowReplicaServesThoseWhoKnowNoOther` fails without the fix. `etcdapi.TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse` and `TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway` show both sides.
 
 Tests that asserted the old behaviour: `TestAPausedReplicaShedsStockClientsAndAdmitsThemAgain` wanted a plain gRPC watch with one endpoint to be ended. As `TestAPausedReplicaMovesStockClientsAndAdmitsThemAgain` it wants
-etcd's client with three endpoints to hang up, under the same fault. `TestAbandonNamesTheCallsThatWereRead` went with `Abandon`, and one check of `TestStarvationFailsNoWrite` with `Preoccupied`. That test, the table of stances and one case of
+etcd's client with three endpoints to hang up, under the same fault. `TestAbandonNamesTheCallsThatWereRead` became `TestAbandoningNamesTheCallsThatWereRead`, for a client that has passed its trial. `TestStarvationFailsNoWrite` no longer wants `Preoccupied`, since nobody has been sent away in it. The table of stances and one case of
 `TestWritesAreHeldWhileTheReplicaIsStuck` name the new stances.

@@ -12,8 +12,8 @@ const (
 	// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
 	// free when it dials again.
 	lobbyPatience = 19 * time.Second
-	// placeKept is how long a Slow server expects a client that it has sent away. That dials again at once.
-	placeKept = 2 * time.Second
+	// placeKept is how long a Slow server expects a client that it has sent away. That dials again at once, but may wait to be accepted.
+	placeKept = 5 * time.Second
 )
 
 // A lobby holds the connections of clients that were sent away, without a handshake. Their clients
@@ -57,6 +57,7 @@ func (l *lobby) enter(socket transport.Socket) bool {
 		return false
 	}
 	l.places[host]--
+	l.expectedAt[host] = time.Now()
 	l.waiting = append(l.waiting, guest{socket, time.Now()})
 	return true
 }

@@ -55,10 +55,13 @@ type Server struct {
 
 	resubmitAt atomic.Int64 // by the usher's clock, the last turn that a write waiting for room has reserved
 
-	mu      sync.Mutex
-	limits  transport.Limits
-	current *generation // nil until a client needs one
-	lobby   lobby
+	mu        sync.Mutex
+	limits    transport.Limits
+	current   *generation // nil until a client needs one
+	lobby     lobby
+	crowd     int // the constant, but in tests
+	goodbyes  chan struct{}
+	starvedAt time.Time
 }
 
 // NewServer returns a server whose stance is Welcoming. It must be closed.
@@ -69,6 +72,8 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.limits.Strangers, s.limits.Identify = new(share.Allowance), s.holderOf
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.crowd, s.goodbyes = crowd, make(chan struct{})
+	close(s.goodbyes)
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	s.running.Go(func() { s.usher.run(s.ctx) })
@@ -91,7 +96,7 @@ func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
 func (s *Server) serve(socket transport.Socket, isNew bool) {
 	s.mu.Lock()
 	g := s.open()
-	waits := (g == nil || isNew && s.usher.stance() == Slow) && s.ctx.Err() == nil && s.lobby.enter(socket)
+	waits := (g == nil || isNew && s.usher.stance().dismisses()) && s.ctx.Err() == nil && s.lobby.enter(socket)
 	s.mu.Unlock()
 	if !waits && (g == nil || !g.transport.Serve(socket)) {
 		socket.Discard()

@@ -342,7 +342,7 @@ func TestStarvationFailsNoWrite(t *testing.T) {
 		writers.Go(func() {
 			for n := range 40 {
 				if i == 0 && n == 20 {
-					starved.server.Adopt(Slow)
+					starved.server.Adopt(Starved)
 				}
 				if _, err := cli.Put(t.Context(), "k", "v"); err != nil {
 					t.Error(err)

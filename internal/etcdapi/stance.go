@@ -22,16 +22,19 @@ const (
 
 	// Slow is Deflecting, but also sends away each client that turns out to have somewhere else.
 	Slow
+	// Starved is Slow, but reads nothing more from those that it sends away.
+	Starved
 	// Shedding is for a replica that can answer nothing, and sends them all away. Writes already submitted get
 	// a grace period in which to finish; all other calls and streams end, with an error on which clients retry.
 	Shedding
 )
 
 func (s Stance) String() string {
-	return [...]string{"welcoming", "deflecting", "cut off", "slow", "shedding"}[s]
+	return [...]string{"welcoming", "deflecting", "cut off", "slow", "starved", "shedding"}[s]
 }
 
-func (s Stance) deflects() bool { return s == Deflecting || s == Slow }
+func (s Stance) deflects() bool  { return s == Deflecting || s.dismisses() }
+func (s Stance) dismisses() bool { return s == Slow || s == Starved }
 
 const (
 	// shedGrace is how long writes in flight may take to finish once their clients have been
@@ -40,6 +43,11 @@ const (
 	shedGrace = 5 * time.Second
 	// closeGrace is the same when the replica is stopping.
 	closeGrace = time.Second
+
+	// With so many connections, a server tries its clients while it is well. Each then logs one warning.
+	crowd = 200
+	// preoccupiedFor is the longest that a Starved server leaves new connections waiting.
+	preoccupiedFor = 2 * time.Second
 
 	// Clients are let back in movesAtOnce at every moveEvery.
 	movesAtOnce = 10
@@ -55,7 +63,10 @@ func (s *Server) Adopt(stance Stance) {
 	if g != nil && stance == CutOff && previous != CutOff {
 		s.running.Go(func() { g.transport.Recall(errTryElsewhere, false) })
 	}
-	if g != nil && previous.deflects() && !stance.deflects() {
+	if g != nil && !s.usher.crowded.Load() && g.transport.Conns() >= s.crowd {
+		s.usher.crowded.Store(true)
+	}
+	if g != nil && previous != stance && (!previous.deflects() || !stance.deflects()) {
 		g.transport.VoidTrials()
 	}
 	var admitted []transport.Socket
@@ -63,18 +74,46 @@ func (s *Server) Adopt(stance Stance) {
 	case stance == Shedding:
 		s.retireCurrent()
 		s.lobby.dismiss(lobbyPatience)
-	case stance == Slow && previous == Slow:
+	case stance.dismisses() && previous.dismisses():
 		admitted = s.lobby.admitOverdue()
 	default:
 		admitted = s.lobby.admit()
 	}
+	if g != nil && stance == Starved && previous != Starved {
+		goodbyes := make(chan struct{})
+		s.goodbyes, s.starvedAt = goodbyes, time.Now()
+		s.running.Go(func() {
+			defer close(goodbyes)
+			g.transport.AbandonMobile(s.expectBack, errTryElsewhere)
+		})
+	}
+	hurried := !isClosed(s.goodbyes)
 	s.mu.Unlock()
 	for _, socket := range admitted {
 		s.serve(socket, false)
 	}
-	if g != nil && stance == Slow {
+	if g != nil && stance.dismisses() && !hurried {
 		g.transport.DismissMobile(s.expectBack, errTryElsewhere)
 	}
+}
+
+// Goodbyes is closed unless a Starved server has yet to tell its clients to go, which waits for none of them.
+func (s *Server) Goodbyes() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.goodbyes
+}
+
+// Preoccupied reports whether the server has just become Starved, and still owes goodbyes, or answers to writes,
+// which cannot be repeated. The little CPU there is should then go to those, and not to the clients
+// that were sent away and are dialling again.
+func (s *Server) Preoccupied() bool {
+	if s.usher.stance() != Starved {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.starvedAt) < preoccupiedFor && s.lobby.places != nil && (s.usher.writes.Load() > 0 || !isClosed(s.goodbyes))
 }
 
 // A generation is the connections taken between two sheddings, and their calls.

@@ -72,6 +72,36 @@ func TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse(t *testing.T) {
 	}
 }
 
+func TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway(t *testing.T) {
+	t.Parallel()
+	healthy, starved := start(t), start(t)
+	starved.server.crowd = 1
+	healthy.answerAll(t, service.Answer{})
+	starved.answerAll(t, service.Answer{})
+	both, alone := stockClient(t, healthy, starved), stockClient(t, starved)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for n := 0; starved.inLobby() == 0; {
+		stop := starved.keepAdopting(t, Welcoming)
+		for began := time.Now(); time.Since(began) < time.Second; n++ {
+			_, bothErr := both.Put(ctx, "k", fmt.Sprint(n))
+			_, aloneErr := alone.Put(ctx, "k", fmt.Sprint(n))
+			if err := errors.Join(bothErr, aloneErr); err != nil {
+				t.Fatal(err)
+			}
+		}
+		stop()
+		starved.server.Adopt(Starved)
+		<-starved.server.Goodbyes()
+		for began := time.Now(); starved.inLobby() == 0 && time.Since(began) < 100*time.Millisecond; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	if _, err := alone.Put(ctx, "k", "still served"); err != nil || starved.inLobby() != 1 {
+		t.Errorf("%v, with %d in the lobby", err, starved.inLobby())
+	}
+}
+
 func TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt(t *testing.T) {
 	f := start(t)
 	kv, stock := pb.NewKVClient(f.dial(t)), stockClient(t, f)

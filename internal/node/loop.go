@@ -39,6 +39,7 @@ func (n *node) loop(ctx context.Context) error {
 	defer timer.Stop()
 	stop, stopBy, publishedAt := ctx.Done(), time.Duration(0), time.Duration(0)
 	for {
+		n.makeWay()
 		events = n.inbox.Take(events)
 		now := n.now()
 		for i := range events {

@@ -59,6 +59,7 @@ type node struct {
 	logins     *login.Desk
 	received   atomic.Uint64
 	transport  *peer.Transport
+	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
 	starvation *starvation
 	hedges     hedge.Gate
 

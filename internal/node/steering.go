@@ -16,6 +16,8 @@ const (
 	// deflectFor is how long calls are bounced after the latest accusation. The rest of a probation
 	// is not worth the second attempts.
 	deflectFor = 100 * time.Millisecond
+	// goodbyeTime is the longest that the loop makes way.
+	goodbyeTime = 2 * time.Second
 )
 
 // steerStockClients keeps etcd's own clients, which go on using any replica that accepts their
@@ -41,8 +43,22 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		if server.Adopt(next); next != stance && max(next, stance) > etcdapi.Deflecting {
 			n.log.Info("changed how etcd's own clients are treated", "stance", next)
 		}
+		if next == etcdapi.Starved && next != stance {
+			n.goodbyes.Store(new(server.Goodbyes()))
+		}
 		stance = next
 		n.readiness.observe(status, stance)
+	}
+}
+
+// makeWay keeps the loop of a starved replica from taking the CPU that its goodbyes need. Its peers
+// have convicted it, so nobody else is waiting for it.
+func (n *node) makeWay() {
+	if n.goodbyes.Load() != nil {
+		select {
+		case <-*n.goodbyes.Swap(nil):
+		case <-time.After(goodbyeTime):
+		}
 	}
 }
 
@@ -61,7 +77,9 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 	switch {
 	case latelyLed && !s.Serving:
 		return etcdapi.Shedding
-	case hunger == starved || latelyLed && self.Lasting:
+	case hunger == starved:
+		return etcdapi.Starved
+	case latelyLed && self.Lasting:
 		return etcdapi.Slow
 	case s.CutOff && s.Serving:
 		return etcdapi.CutOff

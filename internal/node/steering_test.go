@@ -24,7 +24,7 @@ func TestTheRemedyFitsTheTrouble(t *testing.T) {
 		"a slow disk":             {self: service.Member{Slow: "disk", Lasting: true}, want: etcdapi.Slow},
 		"dropped out":             {self: service.Member{Slow: "disk", Lasting: true}, catchingUp: true, want: etcdapi.Shedding},
 		"paused":                  {hunger: paused, want: etcdapi.Deflecting},
-		"starved":                 {hunger: starved, cutOff: true, want: etcdapi.Slow},
+		"starved":                 {hunger: starved, cutOff: true, want: etcdapi.Starved},
 		"cut off":                 {cutOff: true, unled: true, want: etcdapi.CutOff},
 		"waiting for an election": {catchingUp: true, unled: true, want: etcdapi.Welcoming},
 	} {

@@ -18,7 +18,9 @@ const http2Preface = "PRI * HT"
 // AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
 func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
 	clients := &headcount{limit: limit, native: nativeServer}
-	Accept(ctx, listeners, clientRoom(limit), func(l net.Listener, socket net.Conn) {
+	all := clientRoom(limit)
+	all.busy = etcdServer.Preoccupied
+	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {
 		leave, room := clients.enter()
 		if !room {
 			socket.Close()

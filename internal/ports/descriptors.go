@@ -10,20 +10,25 @@ const reservedDescriptors = 256
 
 // A Room is how many connections the ports of one kind may have.
 type Room struct {
-	descriptors uint64 // the first number that they may not hold
-	connections uint64 // which are divided among the addresses that they come from
+	descriptors uint64      // the first number that they may not hold
+	connections uint64      // which are divided among the addresses that they come from
+	busy        func() bool // unless nil, says that connections should be left waiting in the kernel
 }
 
 // ConsoleRoom reaches past the clients' descriptors, so that a crowd of them does not blind the operator.
 // It is small, so that a crowd at the console does not shut clients out.
-func ConsoleRoom() Room { return Room{clientDescriptors() + reservedDescriptors/8, 512} }
+func ConsoleRoom() Room {
+	return Room{descriptors: clientDescriptors() + reservedDescriptors/8, connections: 512}
+}
 
 // PeerRoom reaches past both, so that neither cuts the replica off.
-func PeerRoom() Room { return Room{clientDescriptors() + reservedDescriptors/4, 1024} }
+func PeerRoom() Room {
+	return Room{descriptors: clientDescriptors() + reservedDescriptors/4, connections: 1024}
+}
 
 // clientRoom takes the operator's limit, if that is positive.
 func clientRoom(limit int) Room {
-	room := Room{clientDescriptors(), clientDescriptors()}
+	room := Room{descriptors: clientDescriptors(), connections: clientDescriptors()}
 	if limit > 0 {
 		room.connections = uint64(limit)
 	}

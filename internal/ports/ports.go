@@ -90,6 +90,9 @@ func Accept(ctx context.Context, listeners []net.Listener, room Room, serve func
 	for _, l := range listeners {
 		wg.Go(func() {
 			for {
+				for room.busy != nil && room.busy() && ctx.Err() == nil {
+					time.Sleep(50 * time.Millisecond)
+				}
 				switch conn, err := l.Accept(); {
 				case err == nil && (beyond(conn, room.descriptors) || !addresses.admit(conn)):
 					conn.Close()

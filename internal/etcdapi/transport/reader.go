@@ -39,6 +39,8 @@ func (c *conn) park() bool {
 
 // polled runs on the poller.
 func (c *conn) polled(in poll.Input) {
+	c.server.reading.RLock()
+	defer c.server.reading.RUnlock()
 	if len(in.Data) == 0 {
 		c.close()
 		return

@@ -90,11 +90,13 @@ type Server struct {
 	unflushed  *queue.Queue[*conn] // each connection at most once
 	extraTurn  chan struct{}       // a lock whose waiters are served in order; see catchUp
 	closed     <-chan struct{}
+	flushed    chan struct{} // signals that the flusher has come to a nil
+	reading    sync.RWMutex  // held by the poller, unless AbandonMobile has it
 	trialRound atomic.Int64
+	anyMobile  atomic.Bool // since DismissMobile last looked
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
-	mobile  map[*conn]time.Time // when each last passed a trial
 	leaving bool
 	drained chan struct{}
 }
@@ -106,7 +108,7 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 	}
 	s := &Server{
 		methods: methods, limits: limits, poller: poll.New((*conn).polled), unflushed: queue.New[*conn](0),
-		conns: map[*conn]struct{}{}, mobile: map[*conn]time.Time{}, drained: make(chan struct{}),
+		conns: map[*conn]struct{}{}, flushed: make(chan struct{}, 1), drained: make(chan struct{}),
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)
@@ -146,7 +148,6 @@ func (s *Server) Conns() int {
 func (s *Server) remove(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.mobile, c)
 	if delete(s.conns, c); s.leaving && len(s.conns) == 0 {
 		close(s.drained)
 	}

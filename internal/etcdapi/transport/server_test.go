@@ -253,6 +253,32 @@ func next[F http2.Frame](t *testing.T, c rawClient) F {
 	}
 }
 
+func TestAbandoningNamesTheCallsThatWereRead(t *testing.T) {
+	f := start(t, testLimits, true)
+	c := f.play(t, opening().call(1, "/t/Hold", nil).call(3, "/t/Hold", nil))
+	taken, bounced := <-f.held, <-f.held
+	bounced.MayBounce(7)
+	bounced.Finish(status.Error(codes.Unavailable, "elsewhere"))
+	for range 2 {
+		if taken.conn.isMobile() {
+			t.Fatal("the trial did not wait for the client's answers")
+		}
+		_, _ = c.Write(script{}.frame(http2.FramePing, http2.FlagPingAck, 0, next[*http2.PingFrame](t, c).Data[:]))
+	}
+	_, _ = c.Write(script{}.ping("are you?"))
+	next[*http2.PingFrame](t, c)
+	f.AbandonMobile(func(net.Addr, bool) {}, nil)
+	_, _ = c.Write(script{}.call(5, "/t/Hold", nil).ping("are you?"))
+	if last := next[*http2.GoAwayFrame](t, c).LastStreamID; last != 3 {
+		t.Errorf("the last stream is %d", last)
+	}
+	next[*http2.PingFrame](t, c)
+	taken.Reply([]byte("late"))
+	if data := next[*http2.DataFrame](t, c); data.StreamID != 1 || len(f.held) > 0 {
+		t.Errorf("got %v, and %d more calls began", data, len(f.held))
+	}
+}
+
 func TestCancelledCallsCountUntilTheyFinish(t *testing.T) {
 	f, s := start(t, testLimits, true), opening()
 	for i := range uint32(testLimits.Streams + 1) {

@@ -13,6 +13,8 @@ import (
 //
 // Silence proves nothing by itself, where packets are lost and processes pause. So a PING follows the bounce, and another
 // follows its answer after retryWithin. The second answer comes behind whatever the client sent meanwhile.
+//
+// That takes a starved process seconds, if it has many clients. So those of a crowd are tried once beforehand.
 
 const (
 	// retryWithin is ten times as long as etcd's client waits before it repeats a call.
@@ -23,12 +25,16 @@ const (
 	firstRest, longestRest = 250 * time.Millisecond, time.Minute
 	// mostDoubts is how many further trials a client must pass, at most, for the calls that have come back.
 	mostDoubts = 2
-	// A trial is given up after trialLasts, and its finding is good for as long.
+	// A trial is given up after trialLasts.
 	trialLasts = 10 * time.Second
+	// A connection is not tried beforehand until it has lasted so long, and its client has had time to make its others. Up to
+	// settledSpread is added, since a call that every replica bounces comes back to the first.
+	settledAfter, settledSpread = time.Second, 3 * time.Second
 )
 
 // A trial is what is known of a client's other endpoints. The connection's mutex guards it.
 type trial struct {
+	mobile   bool // it has been served elsewhere
 	doubts   int
 	rest     time.Duration
 	restEnds time.Time
@@ -44,29 +50,49 @@ type trial struct {
 // MayBounce reports whether a call is worth bouncing, and if so expects that it will be. The name must be the same when it
 // comes back. Once a call of a client has come back, its others are left alone, but for one now and then.
 func (s *Stream) MayBounce(name uint64) bool {
-	c, now := s.conn, time.Now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	t := &c.trial
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	t := &s.conn.trial
+	return t.mobile || s.follow(name) || t.doubts == 0 && s.hasTime(time.Now())
+}
+
+// Untried reports whether the connection has settled, and its trials have not reached a finding.
+func (s *Stream) Untried() bool {
+	return !s.conn.tried.Load() && time.Now().After(s.conn.settledAt)
+}
+
+// MayTry is MayBounce for a server that is well, and so bounces only the call that is on trial.
+func (s *Stream) MayTry(name uint64) bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.follow(name)
+}
+
+// follow reports whether a call is on trial, or is from now on. It needs the connection's mutex.
+func (s *Stream) follow(name uint64) bool {
+	c, t, now := s.conn, &s.conn.trial, time.Now()
 	if round := c.server.trialRound.Load(); t.round != round || now.Sub(t.began) >= trialLasts {
 		t.stream, t.round = 0, round
 	}
-	switch followed := t.stream != 0 && t.call == name; {
-	case !s.deadline.IsZero() && s.deadline.Sub(now) < leastTimeLeft:
-		t.cameBack(name, now)
-		return false
-	case followed || t.stream == 0 && !now.Before(t.restEnds) && !s.over():
+	switch {
+	case !s.hasTime(now):
+		c.cameBack(name, now)
+	case t.stream != 0 && t.call == name, t.stream == 0 && !now.Before(t.restEnds) && !s.over():
 		t.call, t.stream, t.began, t.waiting = name, s.id, now, 0
 		return true
 	}
-	return t.doubts == 0
+	return false
+}
+
+func (s *Stream) hasTime(now time.Time) bool {
+	return s.deadline.IsZero() || s.deadline.Sub(now) >= leastTimeLeft
 }
 
 // CameBack says that a call is let in because it has been bounced often enough.
 func (s *Stream) CameBack(name uint64) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	s.conn.trial.cameBack(name, time.Now())
+	s.conn.cameBack(name, time.Now())
 }
 
 // Stranded reports whether the client seems to have no other endpoint.
@@ -76,10 +102,14 @@ func (s *Stream) Stranded() bool {
 	return s.conn.trial.doubts > 0
 }
 
-func (t *trial) cameBack(name uint64, now time.Time) {
-	if t.stream != 0 && t.call == name {
+// cameBack needs c.mu.
+func (c *conn) cameBack(name uint64, now time.Time) {
+	if t := &c.trial; t.stream != 0 && t.call == name {
 		t.stream, t.doubts, t.rest = 0, min(t.doubts+1, mostDoubts), min(max(4*t.rest, firstRest), longestRest)
 		t.restEnds = now.Add(t.rest)
+		if t.doubts == mostDoubts {
+			c.tried.Store(true)
+		}
 	}
 }
 
@@ -111,39 +141,54 @@ func (c *conn) pingAnswered(payload uint64) {
 	case t.doubts > 0:
 		t.stream, t.doubts = 0, t.doubts-1
 	default:
-		t.stream, t.rest = 0, 0
-		c.server.mu.Lock()
-		defer c.server.mu.Unlock()
-		if !c.closed {
-			c.server.mobile[c] = time.Now()
-		}
+		t.stream, t.mobile = 0, true
+		c.tried.Store(true)
+		c.server.anyMobile.Store(true)
 	}
 }
 
-// VoidTrials must be called when bouncing stops, since a call could then come back unnoticed.
+// VoidTrials must be called when bouncing stops or changes its rules, since a call could then come back unnoticed.
 func (s *Server) VoidTrials() { s.trialRound.Add(1) }
 
-// DismissMobile sends away the clients that have lately been served elsewhere, as GoAway does, and recalls their calls with err.
+// DismissMobile sends away the clients that have been served elsewhere, as GoAway does, and recalls their calls with err.
+// It is cheap if there are no new ones.
 func (s *Server) DismissMobile(before Farewell, err error) {
-	var found []*conn
-	s.mu.Lock()
-	for c, at := range s.mobile {
-		if time.Since(at) < trialLasts {
-			found = append(found, c)
-		}
+	if !s.anyMobile.Swap(false) {
+		return
 	}
-	clear(s.mobile)
-	s.mu.Unlock()
-	for _, c := range found {
-		c.mu.Lock()
-		doubted := c.trial.doubts > 0
-		c.mu.Unlock()
-		if !doubted {
+	for _, c := range s.list(false) {
+		if c.isMobile() {
 			c.farewell(before)
 			c.goAway()
 			c.recall(err, false)
 		}
 	}
+}
+
+// AbandonMobile is DismissMobile for a process that has no CPU to spare. It tells each client exactly which calls it has read, with
+// one cheap system call, and ignores the others, which gRPC repeats by itself. It returns when every socket has been offered its goodbye.
+// Until then it reads from nobody.
+func (s *Server) AbandonMobile(before Farewell, err error) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	for _, c := range s.list(false) {
+		if c.isMobile() {
+			c.farewell(before)
+			c.abandon()
+			c.recall(err, false)
+		}
+	}
+	s.unflushed.Force(nil)
+	select {
+	case <-s.flushed:
+	case <-s.closed:
+	}
+}
+
+func (c *conn) isMobile() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.trial.mobile
 }
 
 // Dismissed is closed once the client has been told to make its next calls elsewhere.

@@ -41,7 +41,13 @@ func (s *Server) flush(ctx context.Context) {
 		}
 		conns = s.unflushed.Take(conns)
 		for i, c := range conns {
-			poll.GiveWay(i)
+			if poll.GiveWay(i); c == nil {
+				select {
+				case s.flushed <- struct{}{}:
+				default:
+				}
+				continue
+			}
 			data := c.fill(b)
 			if rest := data[c.raw.TryWrite(data):]; len(rest) > 0 || len(data) >= writeBytes {
 				rest = append([]byte(nil), rest...)
