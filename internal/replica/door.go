@@ -30,6 +30,8 @@ const (
 	// remeasureEvery is how much logged time passes between two chances for the doors to drain the log's
 	// pipeline together. The logged clock is the one that they all share.
 	remeasureEvery = time.Second
+	// datingReportLasts is well short of the time after which the store forgets an idle session.
+	datingReportLasts = time.Minute
 	// releasedAWrite is how many kept results one write with a lent identity lets the store free. A
 	// write that waits seconds for its turn holds back all later results, too many to free at once.
 	releasedAWrite = 256
@@ -359,7 +361,7 @@ func (r *Replica) stepDoor() {
 	r.stepCostly()
 	r.resumeChanges()
 	switch {
-	case r.leader == raft.None || r.puller.importing():
+	case r.leader == raft.None || r.puller.importing() || r.awaitsLeadersReport():
 	case d.canForward():
 		if r.due(d.sentAt + r.limits.BatchSpacing) {
 			for d.canForward() {
@@ -369,6 +371,21 @@ func (r *Replica) stepDoor() {
 	case len(d.calls) > 0 && r.due(d.sentAt+nudgeAfter):
 		r.forward()
 	}
+}
+
+// latestApplied dates a write that was lent its identity. This replica's own state may be older than
+// sessions that the cluster has since forgotten, and the write would then pass for a late retry.
+func (r *Replica) latestApplied() uint64 {
+	if p := r.peer(r.leader); p != nil {
+		return max(r.applied(), p.report.Applied)
+	}
+	return r.applied()
+}
+
+// awaitsLeadersReport reports whether the leader's last one is too old to date a write by.
+func (r *Replica) awaitsLeadersReport() bool {
+	p := r.peer(r.leader)
+	return p != nil && r.now-p.heardAt > datingReportLasts
 }
 
 // quorumSyncTime is how long a quorum's disks take, or zero if that is unknown or too long to wait for.
@@ -412,13 +429,16 @@ func (r *Replica) forward() {
 	batch.CostAllowance = r.ordinaryAllowance()
 	calls := make([]*call, 0, room)
 	var bytes admission.Bytes
-	free := r.limits.BatchBytes
+	free, born := r.limits.BatchBytes, r.latestApplied()
 	for _, class := range []admission.Class{admission.Renewal, admission.Ordinary} {
 		most := min(free, d.admission.Room(class))
 		for bytes[class] < most && d.waiting[class].len() > 0 {
 			c := d.waiting[class].pop()
 			if r.expireWrite(c) {
 				continue
+			}
+			if !c.forwarded && c.Command.Session == r.boot {
+				c.Command.Born = born
 			}
 			c.forwarded = true
 			batch.Commands = append(batch.Commands, c.Command)
