@@ -17,6 +17,7 @@ With peer TLS the founder would not hear the others' hosts at all, which [B43](b
 first start, when it had to serve. No rule can tell the two apart, and a longer wait only moves the limit, since a cut can last
 longer. Founding would have to be a separate act, which etcd's flags do not have. So `member add` now tells the operator to give a sole founder
 `existing`, and the founder warns at every start until it has it.
+`existing` does not help a disk that has gone back to before the cluster grew. Tried once: it answered alone until it was called, and then stopped, because its state's hash differed.
 
 **Cost.** A field in reports. A cluster that is founded afresh on purpose, with the flags and token of an earlier one, stops if a member that was added to the
 earlier one calls it. It says so, and serves again after that member is stopped and its own are restarted.
