@@ -67,6 +67,7 @@ type call struct {
 	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
+	upload       upload
 	arrivesOn    *link // which is bringing its large answer, so that no further copy is wanted
 	inconclusive error // how it ends if the copies that are out do no better; see api.Inconclusive
 

@@ -110,6 +110,11 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	if now.Before(c.notUntil) {
 		return c.notUntil
 	}
+	if c.route.Copies() > 0 && !r.policy.NeedsCopy(&c.route) {
+		if until := r.inTransit(c, now); now.Before(until) {
+			return until
+		}
+	}
 	if c.route.Copies() == 0 && !c.paid && !r.payForRetry(c, now) {
 		return time.Time{}
 	}
@@ -206,7 +211,9 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	if len(c.command.Credential) > 0 && len(c.command.Body) > api.SmallFrameBytes/2 {
 		l.hold(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.command.Credential})
 	}
-	l.hold(api.Kind_KIND_REQUEST, &r.request)
+	if l.hold(api.Kind_KIND_REQUEST, &r.request); len(c.command.Body) > largeBytes {
+		c.upload = upload{link: l, end: l.queued, delivered: -1}
+	}
 	r.laneOf(c).leave(c)
 	r.unhold(c)
 	l.inFlight++

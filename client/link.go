@@ -25,6 +25,7 @@ type link struct {
 	cancel   context.CancelFunc // closes the connection
 	heard    atomic.Int64       // when bytes last arrived, on the policy's clock
 	received atomic.Int64       // bytes
+	written  atomic.Int64       // of the batch that is being written
 
 	// Set before the link is ready. Only whoever set flushing may write.
 	conn   net.Conn // for reading
@@ -43,6 +44,7 @@ type link struct {
 	arrival     *arrival
 	out         *buffer
 	unsentBytes int
+	queued      int64 // all the bytes that have ever been
 	flushing    bool
 }
 
@@ -88,7 +90,7 @@ func (l *link) readFrames() error {
 	var answer api.Answer
 	var data api.WatchData
 	for {
-		if size, _ := frames.NextSize(); size > largeFrameBytes { // Next reports any error.
+		if size, _ := frames.NextSize(); size > largeBytes { // Next reports any error.
 			l.router.arrives(l, frames.NextAnswerID(), size)
 		}
 		kind, message, err := frames.Next()
@@ -137,6 +139,7 @@ func (l *link) hold(kind api.Kind, m api.Message) {
 	before := len(l.out.bytes)
 	l.out.bytes = api.AppendFrame(l.out.bytes, kind, m)
 	l.unsentBytes += len(l.out.bytes) - before
+	l.queued += int64(len(l.out.bytes) - before)
 }
 
 func (l *link) release() {
@@ -162,9 +165,12 @@ func (l *link) flush(out *buffer) {
 func (l *link) drain(out *buffer, from int) {
 	for ; out != nil; out, from = l.nextBatch(out), 0 {
 		l.seal(out)
-		if _, err := l.socket.Write(out.bytes[from:]); err != nil {
-			l.router.broken(l, err)
-			return
+		for ; from < len(out.bytes); from += largeBytes {
+			l.written.Store(int64(from))
+			if _, err := l.socket.Write(out.bytes[from:min(from+largeBytes, len(out.bytes))]); err != nil {
+				l.router.broken(l, err)
+				return
+			}
 		}
 	}
 }
@@ -186,6 +192,7 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 	defer l.router.mu.Unlock()
 	wasFull := l.full()
 	l.unsentBytes -= cmp.Or(written.plainBytes, len(written.bytes))
+	l.written.Store(0)
 	written.release()
 	if wasFull && !l.full() {
 		l.router.nudgeAll()

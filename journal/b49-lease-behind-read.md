@@ -10,9 +10,8 @@
 other traffic, the renewal is also sent by a *bypass*: a second router that carries only such renewals, and closes after 10 s
 without one. That covers the same mistake behind events and behind the client's own large writes. A slow cluster answers pings, so it gets no further load.
 
-The hedge also made the read take twice as long. Now a connection that has spent a second on a large answer is closed if another will
-bring the same one sooner, or if its call has ended, unless it owes the answer to a write.
+The hedge also made the read take twice as long. That is [B97](b97-hedge-narrow-link.md).
 
 **Cost.** Two more connections while a client's own are clogged, and a timer for each renewal.
 
-**Test.** `TestRenewalsGoRoundOtherTraffic` and `TestALargeAnswerCrossesANarrowLinkOnce`. `TestASlowClusterGetsNoFurtherConnectionsForRenewals` guards against needless connections.
+**Test.** `TestRenewalsGoRoundOtherTraffic`. `TestASlowClusterGetsNoFurtherConnectionsForRenewals` guards against needless connections.

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// A call whose request or answer is large is late because of its size, and on a narrow link each further copy
+// would only slow the first.
+
+const (
+	// largeBytes is the least request or answer whose transfer is followed.
+	largeBytes = 64 << 10
+	// keptResultBytes is the most of a write's result that the cluster keeps.
+	keptResultBytes = api.MaxBodyBytes
+	// A transfer that has not moved for stalledAfter no longer puts off a hedge.
+	stalledAfter = 100 * time.Millisecond
+	// An answer that is still arriving is looked at every reviewEvery. One that is not needed is
+	// worth its connection if it has under shortRest to go.
+	reviewEvery = 200 * time.Millisecond
+	shortRest   = 500 * time.Millisecond
+)
+
+// An upload is a call's latest copy, if that is large.
+type upload struct {
+	link      *link
+	end       int64 // in all that the link sends
+	delivered int64 // of all that, when last looked at
+	movedAt   time.Time
+}
+
+// delivered returns about how much of all that was queued on l has reached the other end.
+func (l *link) delivered() int64 {
+	return l.queued - int64(l.unsentBytes) + l.written.Load() - int64(l.eager.unackedBytes())
+}
+
+// inTransit returns until when c is not to be hedged, since its request or its answer is moving.
+func (r *router) inTransit(c *call, now time.Time) (until time.Time) {
+	if u := &c.upload; u.link != nil && !u.link.closed && c.route.Awaits(u.link.endpoint.route) {
+		if delivered := min(u.link.delivered(), u.end); delivered != u.delivered {
+			if delivered < u.end || !u.movedAt.IsZero() { // or else the link is not what it waits for
+				u.movedAt = now
+			}
+			u.delivered = delivered
+		}
+		until = u.movedAt
+	}
+	for _, l := range r.links {
+		if heard := r.timeOf(time.Duration(l.heard.Load())); l.arrival != nil && l.arrival.id == c.id && heard.After(until) {
+			until = heard
+		}
+	}
+	return until.Add(stalledAfter)
+}
+
+// An arrival is a large answer that a link has begun to read.
+type arrival struct {
+	id          uint64
+	began       time.Time
+	from, bytes int64 // where it lies in all that the link receives
+}
+
+// arrives is told that a large frame has begun. It may be, or hold up, the only copy of a write's result,
+// and all that waits behind it makes the replica look slow.
+func (r *router) arrives(l *link, answerID uint64, bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l.closed {
+		return
+	}
+	if bytes > keptResultBytes && r.owesWrite(l) {
+		r.policy.Keep(l.endpoint.route, true)
+	}
+	if answerID != 0 {
+		a := &arrival{id: answerID, began: time.Now(), from: l.received.Load(), bytes: int64(bytes)}
+		l.arrival = a
+		time.AfterFunc(reviewEvery, func() { r.reviewArrival(l, a) })
+	}
+}
+
+func (r *router) owesWrite(l *link) bool {
+	for _, c := range r.calls {
+		if c.class == write && c.route.Awaits(l.endpoint.route) {
+			return true
+		}
+	}
+	return false
+}
+
+// timeLeft is how long l's arrival will take at its pace so far.
+func (l *link) timeLeft(now time.Time) float64 {
+	got := max(l.received.Load()-l.arrival.from, 1)
+	return now.Sub(l.arrival.began).Seconds() * float64(l.arrival.bytes-got) / float64(got)
+}
+
+// reviewArrival closes a link that is bringing an answer which nobody wants, or which another will bring sooner.
+func (r *router) reviewArrival(l *link, a *arrival) {
+	r.mu.Lock()
+	defer r.unlock()
+	if l.closed || l.arrival != a {
+		return
+	}
+	now, c := time.Now(), r.calls[a.id]
+	var sooner *link
+	for _, other := range r.links {
+		if other != l && other.arrival != nil && other.arrival.id == a.id && other.timeLeft(now) <= l.timeLeft(now) {
+			sooner = other
+		}
+	}
+	if c != nil && sooner == nil || l.timeLeft(now) < shortRest.Seconds() || r.owesWrite(l) {
+		time.AfterFunc(reviewEvery, func() { r.reviewArrival(l, a) })
+		return
+	}
+	if c != nil {
+		c.arrivesOn = sooner
+		r.policy.Keep(sooner.endpoint.route, true)
+	}
+	r.reset(l)
+	r.reroute(now)
+}

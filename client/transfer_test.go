@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// A sharingConn carries a megabyte a second, together with all others that have its turn.
+type sharingConn struct {
+	net.Conn
+	turn chan struct{}
+}
+
+func (c sharingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), 16<<10)])
+	c.turn <- struct{}{}
+	time.Sleep(time.Duration(n) * time.Microsecond)
+	<-c.turn
+	return n, err
+}
+
+func (c sharingConn) Write(p []byte) (int, error) {
+	for piece := range slices.Chunk(p, 16<<10) {
+		c.turn <- struct{}{}
+		time.Sleep(time.Duration(len(piece)) * time.Microsecond)
+		<-c.turn
+		if _, err := c.Conn.Write(piece); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func sharing(_ *clientv3.Config, o *options) {
+	dial, turn := o.dial, make(chan struct{}, 1)
+	o.dial = func(ctx context.Context, network, target string) (net.Conn, error) {
+		conn, err := dial(ctx, network, target)
+		return sharingConn{conn, turn}, err
+	}
+}
+
+func TestALargeCallIsHedgedOnlyIfItsTransferStops(t *testing.T) {
+	value := strings.Repeat("v", 1e6)
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(sharing)
+		offer(cli, 20, 10*time.Millisecond, time.Second)() // so that it knows the usual latency
+		if _, took := put(t, cli, "k", value); took > 1200*time.Millisecond || len(c.calls()) != 21 {
+			t.Errorf("a second's upload took %v", took)
+		}
+		c.follow(answer(service.Answer{Body: encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: []byte(value)}}})}))
+		if _, err := cli.Get(within(t, 1300*time.Millisecond), "k"); err != nil {
+			t.Errorf("a second's download: %v", err)
+		}
+		c.follow(nil)
+		time.Sleep(time.Minute)
+		c.home(cli).freeze()
+		if _, took := put(t, cli, "k", value); took > 1300*time.Millisecond {
+			t.Errorf("with a frozen replica, a second's upload took %v", took)
+		}
+	})
+}
+
+func TestALargeAnswerCrossesANarrowLinkOnce(t *testing.T) {
+	large := encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 20e6)}}})
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(sharing)
+		c.follow(func(call *service.Call) {
+			if call.Command.Op == api.Op_OP_RANGE {
+				call.Done(service.Answer{Body: large})
+			} else {
+				c.serveAfter(fakeLatency)(call)
+			}
+		})
+		cli.KeepAlive(t.Context(), 1)
+		start := time.Now()
+		if _, err := cli.Get(within(t, time.Minute), "k"); err != nil || time.Since(start) > 25*time.Second {
+			t.Errorf("%v after %v", err, time.Since(start))
+		}
+
+		time.Sleep(time.Minute)
+		cli.Get(within(t, 2*time.Second), "k")
+		time.Sleep(2 * time.Second)
+		if _, took := put(t, cli, "k", "v"); took > time.Second {
+			t.Errorf("after an abandoned read, a write took %v", took)
+		}
+	})
+}
