@@ -14,12 +14,15 @@ the end of such a write as a refusal. Of the same kind:
 
 - A replaced answer could be the only copy of a result over 2 MiB. Writes' results now have room of their own, as large as the
   limit on unsent bytes, which reads and events cannot take.
+- A burst of 300 such writes through a relay could fill that room too. A relay now has 32 a voter in flight of the writes that may
+  return keys, and the rest wait before they run.
 - `ErrResultDropped` has the code `Aborted`, which Node's client also repeats. Over gRPC and JSON, a write without a
   `steadyhand-request-id` now gets the same text with the code `DataLoss`.
 
-Once that room is full too, a result that the cluster has not kept is still lost, and the caller is told that the write ran.
+If that room fills all the same, as under a native client's own burst, a result that the cluster has not kept is still lost, and the caller is told that the write ran.
 
-**Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more.
+**Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
+such writes: with five voters and 4 ms a write, to 40,000 a second by arithmetic.
 
-**Test.** `TestAWriteThatRanIsAskedForAgain` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
+**Test.** `TestAWriteThatRanIsAskedForAgain` and `TestWritesWithLargeResultsWaitBeforeTheyRun` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
 `TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi).

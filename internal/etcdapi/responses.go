@@ -30,6 +30,12 @@ type shape struct {
 	unknown             bool // and so taken to do both
 }
 
+// WriteReturnsKeys reports whether a command may be a write whose response is not small.
+func WriteReturnsKeys(op api.Op, body []byte) bool {
+	s := shapeOf(op, body)
+	return s.writes && s.returnsKeys
+}
+
 // shapeOf runs on the poller, so it looks at maxFields at most.
 func shapeOf(op api.Op, body []byte) shape {
 	const putPrevKV, deletePrevKV = 4, 3

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -19,14 +20,19 @@ const (
 	renewalLane
 	passwordLane  // calls that wait for bcrypt
 	largeReadLane // these also have a connection of their own; see sideOf
+	// A voter has only so much room for results that wait for the link, and cannot run a write again.
+	resultLane
 	laneCount
 )
 
 // slotBytes of a request take one slot of a window, and so does the smallest.
-const slotBytes = 8 << 10
+const (
+	slotBytes       = 8 << 10
+	resultSlotBytes = 64 << 10 // in resultLane
+)
 
 // slotsAVoter is each lane's window, for each voter that is suitable.
-var slotsAVoter = [laneCount]int{ordinaryLane: 768, renewalLane: 224, passwordLane: 8, largeReadLane: 64}
+var slotsAVoter = [laneCount]int{ordinaryLane: 768, renewalLane: 224, passwordLane: 8, largeReadLane: 64, resultLane: 32}
 
 type lane struct {
 	waiting share.Turns[*call]
@@ -42,6 +48,8 @@ func laneOf(c *api.Command) laneKind {
 		return passwordLane
 	case store.ReadsMany(c.Op, c.Body):
 		return largeReadLane
+	case etcdapi.WriteReturnsKeys(c.Op, c.Body):
+		return resultLane
 	}
 	return ordinaryLane
 }
@@ -58,7 +66,9 @@ func (r *Relay) dispatch() {
 		l := &r.lanes[kind]
 		for l.waiting.Len() > 0 && (voters == 0 || l.slots < voters*slotsAVoter[kind]) {
 			c := l.waiting.Pop()
-			c.slots = 1 + len(c.Command.Body)/slotBytes
+			if c.slots = 1 + len(c.Command.Body)/slotBytes; c.lane == resultLane {
+				c.slots = 1 + len(c.Command.Body)/resultSlotBytes
+			}
 			l.slots += c.slots
 			if c.Command.Session == 0 && c.isWrite {
 				r.lend(c)

@@ -80,3 +80,16 @@ func TestACallerIsAStrangerUntilAVoterAcceptsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesWithLargeResultsWaitBeforeTheyRun(t *testing.T) {
+	r, _ := linked(t)
+	swap, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), PrevKv: true})
+	plain, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k")})
+	for range 300 {
+		submit(r, 10, &api.Command{Op: api.Op_OP_PUT, Body: swap})
+	}
+	sent := len(r.calls)
+	if submit(r, 10, &api.Command{Op: api.Op_OP_PUT, Body: plain}); sent > 32 || len(r.calls) != sent+1 {
+		t.Errorf("%d of them were sent, and %d other writes", sent, len(r.calls)-sent)
+	}
+}
