@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
 )
@@ -29,6 +30,9 @@ var (
 )
 
 func fileName(number uint64) string { return disk.NumberedName(filePrefix, number) }
+
+// Owns reports whether a file is a checkpoint, or will be.
+func Owns(name string) bool { return strings.HasPrefix(name, filePrefix) }
 
 // Meta says what the chain holds, up to and including one file.
 type Meta struct {
@@ -73,7 +77,7 @@ func (c *Chain) Begin(base bool) error {
 		}
 	}
 	c.Abort()
-	if !base && c.latest.number == 0 {
+	if !base && c.bytes == 0 {
 		return ErrNoBase
 	}
 	if base {
@@ -175,6 +179,13 @@ func (c *Chain) Commit(m Meta) error {
 func (c *Chain) findSuperseded() {
 	names, _ := c.fs.List()
 	c.superseded = slices.DeleteFunc(disk.Numbers(names, filePrefix), func(n uint64) bool { return n >= c.latest.base })
+}
+
+// Discard has the chain freed before the next base, and not after it. Until that is
+// committed the folder is damaged, and a restart will find it so, since the base goes first.
+func (c *Chain) Discard() {
+	c.latest, c.bytes = trailer{number: c.latest.number, base: c.latest.number + 1}, 0
+	c.findSuperseded()
 }
 
 // Unswept reports whether any of the chain that the latest base replaced is still on the disk.

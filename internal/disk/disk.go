@@ -74,6 +74,16 @@ func Numbers(names []string, prefix string) []uint64 {
 	return numbers
 }
 
+// SizeOf returns the size of a file.
+func SizeOf(fs FS, name string) (int64, error) {
+	file, err := fs.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Size()
+}
+
 // shrinkBytes is how much Shrink frees at once.
 const shrinkBytes = 2 << 20
 

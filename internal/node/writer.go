@@ -19,18 +19,20 @@ const (
 	fullDiskRetry = 250 * time.Millisecond
 	prepareEvery  = 20 * time.Millisecond
 	sweepEvery    = 20 * time.Millisecond
+	measureEvery  = time.Second
 )
 
 // A writer does the replica's disk work: the log, the log's spare segments, and checkpoints,
 // each on its own goroutine. The replica bounds what it queues.
 type writer struct {
-	node    *node
-	files   *storage.Storage
-	records *queue.Queue[logWork]
-	chunks  *queue.Queue[replica.Chunk]
-	room    atomic.Int64
-	release atomic.Uint64 // kept apart from the records, which may be waiting for the room that it frees
-	failed  chan error    // the log cannot be trusted any more
+	node     *node
+	files    *storage.Storage
+	records  *queue.Queue[logWork]
+	chunks   *queue.Queue[replica.Chunk]
+	room     atomic.Int64
+	capacity atomic.Int64
+	release  atomic.Uint64 // kept apart from the records, which may be waiting for the room that it frees
+	failed   chan error    // the log cannot be trusted any more
 }
 
 type logWork struct {
@@ -41,6 +43,7 @@ type logWork struct {
 func newWriter(files *storage.Storage, n *node) *writer {
 	w := &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[replica.Chunk](0), failed: make(chan error, 1)}
 	w.room.Store(files.Log.Room())
+	w.capacity.Store(files.Capacity())
 	return w
 }
 
@@ -53,12 +56,14 @@ func (w *writer) ReleaseLog(index uint64) {
 }
 func (w *writer) WriteChunk(c replica.Chunk) { w.chunks.Force(c) }
 func (w *writer) DiskRoom() int64            { return w.room.Load() }
+func (w *writer) DiskCapacity() int64        { return w.capacity.Load() }
 
 // run works until ctx ends, and then closes the files.
 func (w *writer) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.prepareSegments(ctx) })
 	wg.Go(func() { w.writeCheckpoints(ctx) })
+	wg.Go(func() { w.measureCapacity(ctx) })
 	if err := w.writeLog(ctx); ctx.Err() == nil {
 		// After a failed sync, nobody knows what the disk holds. Only reading it afresh can tell.
 		w.failed <- fmt.Errorf("the log in %s cannot be written; check the disk, then start again: %w", w.node.cfg.DataDir, err)
@@ -147,6 +152,17 @@ func (w *writer) prepareSegments(ctx context.Context) {
 			return
 		case <-time.After(pause):
 		}
+	}
+}
+
+func (w *writer) measureCapacity(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(measureEvery):
+		}
+		w.capacity.Store(w.files.Capacity())
 	}
 }
 

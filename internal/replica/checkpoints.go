@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/background"
 	"github.com/quarrystone/steadyhand/internal/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -28,6 +30,7 @@ type checkpoints struct {
 	latest     checkpoint.Meta
 	chainBytes int64
 	logBytes   int64 // of log written since latest
+	disk       diskMeasure
 
 	file    checkpointFile
 	queued  []Chunk // with the disk
@@ -53,6 +56,7 @@ type checkpointFile struct {
 
 func (r *Replica) startCheckpoints(from storage.Recovered) {
 	r.checkpoints = checkpoints{latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: r.now}
+	r.startMeasuringDisk()
 }
 
 func (r *Replica) noteLogGrowth(bytes int) { r.checkpoints.logBytes += int64(bytes) }
@@ -64,7 +68,7 @@ func (r *Replica) checkpointOverdue() bool {
 }
 
 // wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
-func (r *Replica) wholeFileBytes() int64 { return r.store.Footprint() + r.store.HistoryBytes() }
+func (r *Replica) wholeFileBytes() int64 { return r.store.ExportBytes() + r.store.HistoryBytes() }
 
 // roomBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to
 // the log. Only a base shortens the chain, so a replica that lets this fall far below zero is full for good.
@@ -77,9 +81,10 @@ func (r *Replica) roomShort() bool { return r.roomBesideBase() < r.wholeFileByte
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
 // A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is
-// quite full there is nothing to keep, and the log goes on to the end of its segment.
+// quite full there is nothing to keep, and the log goes on to the end of its segment. Nor is there
+// when most disks have no room for a base: only a delete can help then, and it has to be logged.
 func (r *Replica) logCrowdsCheckpoint() bool {
-	return r.checkpoints.logBytes > r.limits.MinLogBytes && r.roomBesideBase() < 0 && r.cfg.Effects.DiskRoom() > 0
+	return r.checkpoints.logBytes > r.minLogBytes() && r.roomBesideBase() < 0 && r.cfg.Effects.DiskRoom() > 0 && !r.putsRefused()
 }
 
 // checkpointUrgent reports whether clients had better feel the checkpoint than have it become
@@ -94,7 +99,7 @@ func (r *Replica) checkpointDue() bool {
 	limit := min(max(r.store.Bytes()/2, r.limits.MinLogBytes), r.limits.MaxLogBytes)
 	limit -= limit * int64(r.rank(r.cfg.ID)) / int64(2*max(len(r.roster.Members), 1))
 	if r.roomShort() {
-		limit = min(limit, r.limits.MinLogBytes)
+		limit = min(limit, r.minLogBytes())
 	}
 	return c.logBytes >= limit && r.applied() > c.latest.Index
 }
@@ -109,13 +114,14 @@ func (r *Replica) baseDue() bool {
 
 func (r *Replica) stepCheckpoints() {
 	c := &r.checkpoints
+	r.measureDisk()
 	copyWaits := r.puller.phase == finishingCheckpoint
 	barred := r.puller.importing() && !copyWaits || r.gossip.diverged || r.sparesFolder()
 	if barred || c.failed {
 		c.exporting = false
 	}
 	if !c.exporting {
-		if barred || !r.checkpointDue() || !r.checkpointsIdle() {
+		if barred || !r.checkpointDue() || !r.checkpointsIdle() || r.awaitsRoom() {
 			return
 		}
 		c.exporting, c.cursor = true, r.beginFile(r.baseDue() && !copyWaits)
@@ -189,6 +195,10 @@ func (r *Replica) writeChunk(chunk store.Chunk) {
 	c := &r.checkpoints
 	write := Chunk{Begin: !c.file.begun, Base: c.file.base, Data: chunk.Data, Urgent: r.checkpointUrgent()}
 	write.LoopDelay = r.loopDelay()
+	if write.Begin && write.Base && r.puller.phase > awaitingDisk && r.shouldDiscardChain() {
+		r.log.Warn("the copy does not fit beside this replica's checkpoints; giving those up, since a quorum has all that they hold")
+		write.Discard, c.latest, c.chainBytes = true, checkpoint.Meta{}, 0
+	}
 	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
 	if chunk.Current {
 		c.file.index, c.file.term = r.store.Applied()
@@ -215,10 +225,12 @@ func (r *Replica) ChunkWritten(err error, rest, now time.Duration) {
 	switch {
 	case c.failed:
 	case err != nil:
-		c.failed, c.retryAt = true, now+checkpointRetry
+		if c.failed, c.retryAt = true, now+checkpointRetry; errors.Is(err, disk.ErrFull) {
+			c.disk.ranOut = true
+		}
 		r.log.Warn("a checkpoint failed, and will be tried again", "error", err)
 	case done.Commit != nil:
-		if c.file.base {
+		if c.disk.ranOut = false; c.file.base {
 			c.chainBytes = 0
 		}
 		c.latest, c.chainBytes, c.logBytes = *done.Commit, c.chainBytes+c.file.bytes, c.logBytes-c.file.covers

@@ -322,6 +322,7 @@ func (n *node) WriteChunk(chunk replica.Chunk) { n.chunks = append(n.chunks, chu
 func (n *node) SetRoster(r *wire.Roster)       { n.roster = r }
 func (*node) Packets(uint64) replica.Packets   { return replica.Packets{} }
 func (*node) ReleaseLog(uint64)                {}
+func (*node) DiskCapacity() int64              { return 1 << 40 }
 func (*node) DiskRoom() int64                  { return 1 << 40 }
 
 // safety checks Raft's own properties after every step of every script, and reports each kind of breach once.

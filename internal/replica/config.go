@@ -70,6 +70,8 @@ type Effects interface {
 	WriteChunk(Chunk)
 	// DiskRoom returns the latest measure of the space that the log and the checkpoints could still take.
 	DiskRoom() int64
+	// DiskCapacity is the same with what they have taken already. It may be a second old.
+	DiskCapacity() int64
 }
 
 // Packets counts those sent, and those of them that had to be sent again.
@@ -78,6 +80,7 @@ type Packets = struct{ Sent, Lost uint64 }
 // A Chunk is one step in writing a checkpoint file.
 type Chunk struct {
 	Begin, Base bool // it starts a file; that file needs no earlier one
+	Discard     bool // the earlier files go before it, to make room
 	Data        []byte
 	Commit      *checkpoint.Meta // it ends the file
 	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
@@ -88,6 +91,9 @@ type Chunk struct {
 
 // WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
 func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
+	if c.Discard {
+		chain.Discard()
+	}
 	if c.Begin {
 		if err := chain.Begin(c.Base); err != nil {
 			return err

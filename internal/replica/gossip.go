@@ -111,6 +111,7 @@ func (r *Replica) report() *wire.Report {
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
+		DiskHolds: r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.office.diskLimit.noPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait), AuthHash: r.Auth().Hash(),
 	}
 	if r.fenced(r.term) {

@@ -23,6 +23,7 @@ type campaignWatcher struct {
 func (w *campaignWatcher) Send(_ uint64, _ wire.Lane, m *wire.Message) {
 	w.campaigned = w.campaigned || m.Raft != nil
 }
+func (*campaignWatcher) DiskCapacity() int64    { return 1 << 40 }
 func (*campaignWatcher) DiskRoom() int64        { return 1 << 40 }
 func (*campaignWatcher) SetRoster(*wire.Roster) {}
 func (*campaignWatcher) Packets(uint64) Packets { return Packets{} }

@@ -44,6 +44,9 @@ type office struct {
 	rejoinsAt   time.Duration
 	changes     changes
 
+	diskLimit     diskLimit
+	warnOfDisksAt time.Duration
+
 	readRequests []readRequest // at most one for each replica
 	readRounds   []leaderRound
 	readNumber   uint64
@@ -105,6 +108,7 @@ func (r *Replica) stepOffice() {
 		}
 	}
 	r.noteLaggards()
+	r.stepDiskLimit()
 	if r.stepHandOver() {
 		return
 	}
@@ -154,6 +158,7 @@ func (r *Replica) proposeBatches() {
 func (r *Replica) propose(e *wire.Entry) {
 	o := &r.office
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
+	e.NoSpace, e.NoPuts = e.NoSpace || o.diskLimit.noGrowth, o.diskLimit.noPuts
 	e.DivideSessions, e.Rules = true, version.Rules
 	if !r.puller.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.store.Revision()
@@ -201,7 +206,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	every := idleTickEvery
 	if r.store.Behind() && r.usualRenewalWait() < tickEvery { // or else they are being spared
 		every = time.Millisecond
-	} else if r.store.Overdue() {
+	} else if r.store.Overdue() || r.historyCrowdsDisks() {
 		every = tickEvery / 10
 	} else if r.store.Leases() > 0 {
 		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
@@ -217,7 +222,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	r.office.tickedAt = since + time.Duration(elapsed)*time.Millisecond
 	tick := &wire.Tick{
 		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
-		HistoryBytes: r.limits.HistoryBytes, QuotaBytes: r.limits.QuotaBytes,
+		HistoryBytes: r.office.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
 		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
 	}
 	if !r.store.Lineage().Named() {

@@ -111,6 +111,9 @@ func (r *Replica) stepPuller() {
 		r.log.Warn("the disk is short of room; copying everything, which replaces the checkpoints")
 		r.restartFile()
 	}
+	if p.phase == pullingEntries && !r.gossip.diverged && r.stuckForRoom() {
+		r.beginCopy()
+	}
 	switch p.phase {
 	case pullingEntries:
 		leader := r.reportedLeader()
@@ -262,11 +265,7 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	case piece.End == wire.Piece_END_TOO_OLD && r.leaderCanSend():
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD:
-		p.leftAt, r.histories.copied = r.applied(), r.lineage()
-		r.restartImport(false)
-		r.dropLongBase()
-		p.phase = finishingCheckpoint
-		r.updateServing()
+		r.beginCopy()
 	case p.importing() && !r.mayAddToCopy(from):
 		r.restartImport(true)
 	case p.importing():
@@ -276,6 +275,14 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	default:
 		r.appendFetched(piece)
 	}
+}
+
+func (r *Replica) beginCopy() {
+	r.puller.leftAt, r.histories.copied = r.applied(), r.lineage()
+	r.restartImport(false)
+	r.dropLongBase()
+	r.puller.phase = finishingCheckpoint
+	r.updateServing()
 }
 
 // resizeWindow is told that a whole window has arrived.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -10,10 +11,14 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/history"
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -435,17 +440,22 @@ func TestTheChainLeavesRoomForABase(t *testing.T) {
 
 // rewriteOnSmallDisks writes every key again and again, on disks that hold the data twice and spare bytes more.
 func rewriteOnSmallDisks(t *testing.T, spare int64) {
-	const keys, valueBytes = 250, 6400
-	const dataBytes = 2 << 20 // with the load's own keys
+	const keys, valueBytes = 250, 8300
+	const dataBytes = 2 << 20 // with the load's own keys, however many it comes to write
 	cfg := tight()
-	cfg.Load.Every, cfg.Load.ValueBytes = 100*ms, 2*valueBytes // the largest, so twice the mean
+	cfg.Load.Every, cfg.Load.ValueBytes = 100*ms, 80
 	c := founded(t, cfg)
 	for _, m := range c.Machines {
 		m.Disk.SetCapacity(2*dataBytes + spare)
 	}
 	write := func() {
 		for key := range uint8(keys) {
-			mustPut(t, c, c.Machines[0], key)
+			r := c.clients.put(history.Put, scripted+history.Key(key), 0)
+			put := decode(r.command.Body, new(pb.PutRequest))
+			put.Value = append(put.Value, make([]byte, valueBytes-len(put.Value))...)
+			if r.command = command(api.Op_OP_PUT, put); c.call(c.Machines[0], r).Outcome != history.OK {
+				t.Fatalf("a write was not acknowledged%s", c.describe())
+			}
 		}
 	}
 	write()
@@ -456,7 +466,7 @@ func rewriteOnSmallDisks(t *testing.T, spare int64) {
 		within(t, c, 20*time.Second, "the return", c.Whole)
 	}
 	write()
-	if got := c.Machines[0].store.Bytes(); got > dataBytes || got < dataBytes*5/6 {
+	if got := c.Machines[0].store.Bytes(); got > dataBytes || got < dataBytes*98/100 {
 		t.Errorf("the data is %d bytes, which is not what the disks were sized for", got)
 	}
 	c.Finish()
@@ -531,5 +541,124 @@ func TestAnEmptiedReplicaNeverReplaysASkippedCommand(t *testing.T) {
 		}})
 		emptied.Start()
 		within(t, c, 2*time.Second, "the return", c.Whole)
+	}
+}
+
+// onSmallDisks returns three replicas with so many bytes of disk, and a way to put one value.
+func onSmallDisks(t *testing.T, capacity, historyBytes int64) (c *Cluster, put func(key int) error) {
+	cfg := tight()
+	cfg.Replicas, cfg.Load, cfg.Limits.HistoryBytes = 3, Load{}, historyBytes
+	c = founded(t, cfg)
+	for _, m := range c.Machines {
+		m.Kill()
+		m.Disk.SetCapacity(capacity)
+		m.Start()
+	}
+	within(t, c, 2*time.Second, "the start", c.Whole)
+	return c, func(key int) error { return persist(t, c, putOf(key, 8<<10)) }
+}
+
+// persist repeats a command until a replica has run or refused it, since writes may wait for a checkpoint.
+func persist(t *testing.T, c *Cluster, command *api.Command) error {
+	t.Helper()
+	for end := c.Now() + 30*time.Second; c.Now() < end; c.Run(10 * ms) {
+		if leader := c.Leader(); leader != nil {
+			o := offer(c, leader, service.Call{Command: proto.CloneOf(command)})
+			if c.RunUntil(time.Second, func() bool { return o.done }) && o.Outcome == service.Final {
+				return o.Err
+			}
+		}
+	}
+	t.Fatalf("a command had no answer%s", c.describe())
+	return nil
+}
+
+func mustPutAll(t *testing.T, put func(key int) error, keys int) {
+	t.Helper()
+	for key := range keys {
+		if err := put(key); err != nil {
+			t.Fatalf("key %d: %v", key, err)
+		}
+	}
+}
+
+// requireADeleteMakesRoom deletes every key, and writes again.
+func requireADeleteMakesRoom(t *testing.T, c *Cluster, put func(key int) error) {
+	t.Helper()
+	c.Run(10 * time.Second)
+	requireValue(t, c, 1, 0)
+	if err := persist(t, c, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})); err != nil {
+		t.Fatalf("the delete gave %v", err)
+	}
+	c.Run(5 * time.Second)
+	for range 10 {
+		mustPutAll(t, put, 50)
+	}
+	within(t, c, 5*time.Second, "the return", c.Whole)
+}
+
+func TestSmallDisksRefuseGrowthWhileADeleteStillFits(t *testing.T) {
+	const capacity = 4 << 20
+	c, put := onSmallDisks(t, capacity, 2<<20)
+	keys, err := 0, put(0)
+	for ; err == nil; err = put(keys) {
+		keys++
+	}
+	if held := c.Leader().store.Bytes(); !errors.Is(err, rpctypes.ErrGRPCNoSpace) || held < capacity*2/5 {
+		t.Fatalf("with %d bytes, a put gave %v", held, err)
+	}
+	for range 3 { // Writes that are no larger go on, and their history must not fill the disks either.
+		mustPutAll(t, put, keys)
+	}
+	requireADeleteMakesRoom(t, c, put)
+}
+
+func TestDisksThatHaveShrunkBelowABaseStillTakeADelete(t *testing.T) {
+	const keys = 200
+	c, put := onSmallDisks(t, 0, 2<<20)
+	mustPutAll(t, put, keys)
+	c.Run(time.Second)
+	for _, m := range c.Machines {
+		m.Disk.SetCapacity(m.Disk.Used() + 1<<20) // Another program has taken the rest.
+	}
+	var err error
+	for i := 0; i < 10*keys && err == nil; i++ {
+		err = put(i % keys)
+	}
+	if !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		t.Fatalf("a put gave %v", err)
+	}
+	requireADeleteMakesRoom(t, c, put)
+}
+
+func TestAFollowerCatchesUpOnADiskThatSufficesForTheOthers(t *testing.T) {
+	const capacity, before, after = 6 << 20, 200, 340
+	c, put := onSmallDisks(t, capacity, 128<<10)
+	away := followers(c)[0]
+	chainBytes := func() (sum int64) {
+		names, _ := away.Disk.List()
+		for _, number := range disk.Numbers(names, "checkpoint-") {
+			size, _ := disk.SizeOf(away.Disk, disk.NumberedName("checkpoint-", number))
+			sum += size
+		}
+		return sum
+	}
+	for i := 0; chainBytes() < capacity*55/100; i++ { // It stops late in its cycle of checkpoints.
+		if err := put(i % before); err != nil || i > 20*before {
+			t.Fatalf("put %d gave %v", i, err)
+		}
+	}
+	away.PowerOff()
+	mustPutAll(t, put, after)
+	away.Start()
+	within(t, c, 30*time.Second, "the return", c.Whole)
+	if c.Reached["checkpoints discarded"] == 0 {
+		t.Error("the copy fitted beside the old checkpoints, so the test shows nothing")
+	}
+	away.PowerOff()
+	away.Start()
+	within(t, c, 2*time.Second, "a restart", c.Whole)
+	if got, want := away.store.Bytes(), c.Leader().store.Bytes(); got != want {
+		t.Errorf("it has %d bytes of %d", got, want)
 	}
 }

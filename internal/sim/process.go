@@ -201,6 +201,9 @@ func (p *process) WriteChunk(chunk replica.Chunk) {
 // DiskRoom implements replica.Effects.
 func (p *process) DiskRoom() int64 { return p.files.Log.Room() }
 
+// DiskCapacity implements replica.Effects.
+func (p *process) DiskCapacity() int64 { return p.files.Capacity() }
+
 // onDisk runs f after d, or once the process and the disk can go on, if the process lasts.
 func (p *process) onDisk(d time.Duration, hungUntil *time.Duration, f func()) {
 	p.c.After(d, func() {
@@ -276,9 +279,13 @@ func (p *process) writeChunk() {
 	}
 	p.onDisk(p.c.around(takes), &p.filesHungUntil, func() {
 		p.files.Log.Yield(int64(len(chunk.Data)))
+		if chunk.Discard {
+			p.c.Reached["checkpoints discarded"]++
+			p.flipped = true // A restart before the copy ends will find damage.
+		}
 		err := chunk.WriteTo(p.files.Checkpoints)
-		if p.Disk.Crashed() || err != nil && p.files.Log.Failed() != nil {
-			p.exit(cmp.Or(err, disk.ErrCrashed))
+		if failure := p.files.Log.Failed(); p.Disk.Crashed() || err != nil && failure != nil {
+			p.exit(cmp.Or(failure, disk.ErrCrashed))
 			return
 		}
 		var rest time.Duration

@@ -6,6 +6,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -57,6 +58,7 @@ type Storage struct {
 	Log         *wal.Log
 	Checkpoints *checkpoint.Chain
 
+	fs     disk.FS
 	mu     sync.Mutex   // held across I/O, by the first of the two to write
 	resume func() error // nil once it has succeeded
 }
@@ -100,7 +102,7 @@ func Open(fs disk.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recove
 
 	// Nothing has been altered so far. Resume records Whole first of all.
 	how.State = got.State
-	s := &Storage{Checkpoints: chain, resume: func() error {
+	s := &Storage{Checkpoints: chain, fs: fs, resume: func() error {
 		if _, err := log.Resume(how); err != nil {
 			return err
 		}
@@ -204,6 +206,26 @@ func (got *Recovered) noteMissingFiles(label labelState, log *wal.Recovery) {
 	if label != labelMissing && !log.Exists() && len(log.Damage) == 0 {
 		got.Damage = append(got.Damage, "The log is missing.")
 	}
+}
+
+// Capacity measures the space that entries and checkpoints can take, what they have now included.
+// Any goroutine may call it. If files change meanwhile, it errs on the large side.
+func (s *Storage) Capacity() int64 {
+	free := s.fs.Free()
+	if free == math.MaxInt64 {
+		s.Log.Fit(free)
+		return free
+	}
+	var used int64
+	names, _ := s.fs.List()
+	for _, name := range names {
+		if wal.Owns(name) || checkpoint.Owns(name) {
+			size, _ := disk.SizeOf(s.fs, name)
+			used += size
+		}
+	}
+	total := min(max(free, s.fs.Free()), 1<<62) + used
+	return total - s.Log.Fit(total)
 }
 
 // Close abandons any unfinished checkpoint and closes the log, but not the FS.

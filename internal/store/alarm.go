@@ -114,7 +114,7 @@ func (w *writer) alarm(r *request) error {
 
 // refusal says whether an operator's alarm blocks a write. Renewals always pass.
 func (a *alarms) refusal(op api.Op, r *request) (err error) {
-	adds := op == api.Op_OP_PUT || op == api.Op_OP_LEASE_GRANT || op == api.Op_OP_TXN && r.txn.mayPut()
+	adds := adds(op, r)
 	changes := adds || op == api.Op_OP_TXN || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_COMPACT || op == api.Op_OP_LEASE_REVOKE
 	for _, alarm := range a.raised {
 		if alarm.Type == pb.AlarmType_CORRUPT && changes {
@@ -125,6 +125,10 @@ func (a *alarms) refusal(op api.Op, r *request) (err error) {
 		}
 	}
 	return err
+}
+
+func adds(op api.Op, r *request) bool {
+	return op == api.Op_OP_PUT || op == api.Op_OP_LEASE_GRANT || op == api.Op_OP_TXN && r.txn.mayPut()
 }
 
 func (t *txn) mayPut() bool {

@@ -22,6 +22,23 @@ func (s *Store) Footprint() int64 {
 	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.leaves.longBounds + int64(s.Leases())*leaseOverhead
 }
 
+// ExportBytes estimates a whole export, history aside, and errs on the large side.
+func (s *Store) ExportBytes() int64 {
+	const recordPrefix = 2 * usualRecordPrefix
+	keys := s.liveKeys
+	for _, d := range s.deletions {
+		keys += d.keys
+	}
+	return s.liveBytes + keys*recordPrefix + s.SmallStateBytes()
+}
+
+// SmallStateBytes is the same for the leases, sessions and kept results, which end an export.
+func (s *Store) SmallStateBytes() int64 {
+	const leaseBytes, sessionBytes, stubBytes = 24, 96, 24
+	ss := &s.sessions
+	return int64(s.Leases()*leaseBytes + ss.table.len*sessionBytes + ss.keptBytes + ss.stubs.len*stubBytes)
+}
+
 // HistoryLimit is how much history is kept.
 func (s *Store) HistoryLimit() int64 { return s.historyLimit }
 

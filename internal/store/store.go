@@ -89,6 +89,7 @@ type Store struct {
 	replay      replayCheck
 
 	noSpace   bool  // as the latest entry says
+	noPuts    bool  // likewise
 	maxKeys   int64 // likewise
 	sliceKeys int64 // likewise
 	writeRev  int64 // the revision that the running command writes at
@@ -172,6 +173,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
+	s.noPuts = e.GetNoPuts()
 	s.ration.beginEntry(e)
 	s.sliceKeys = e.GetDeleteSliceKeys()
 	firstSeq, addedBefore := s.nextSeq, s.added

@@ -33,6 +33,10 @@ func (s *Store) write(op api.Op, r *request) Result {
 			return Result{Err: err}
 		}
 	}
+	if s.noPuts && adds(op, r) {
+		s.noteFull(1)
+		return Result{Err: rpctypes.ErrGRPCNoSpace}
+	}
 	s.writeRev = s.rev + 1
 	w := writer{Store: s, out: s.response[:0], nesting: nesting{fields: s.nested[:0]}}
 	var err error

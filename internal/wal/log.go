@@ -103,12 +103,13 @@ type Log struct {
 	nextNumber uint64
 	pool       pool
 
-	mu        sync.Mutex // never held across I/O
-	live      []segment  // oldest first, each with a durable opening
-	released  []segment  // to be moved to the pool
-	poolBytes int64      // the most that the pool may keep
-	ready     *tip
-	failure   error
+	mu          sync.Mutex // never held across I/O
+	live        []segment  // oldest first, each with a durable opening
+	released    []segment  // to be moved to the pool
+	poolBytes   int64      // the most that the pool may keep
+	fittedBytes int64      // see Fit
+	ready       *tip
+	failure     error
 }
 
 // Write appends records, which are durable after the next Sync. disk.ErrFull

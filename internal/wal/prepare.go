@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
 )
@@ -72,7 +73,21 @@ func (l *Log) nextSize() int64 {
 	for _, s := range l.live {
 		written += s.length
 	}
-	return min(max(4*written, firstSegmentBytes), l.segmentBytes)
+	return min(max(4*written, firstSegmentBytes), cmp.Or(l.fittedBytes, l.segmentBytes))
+}
+
+// Fit keeps new segments small beside a disk of so many bytes. It returns the most that segments
+// take beyond the entries that are needed: the start of the oldest, the end of the newest, and the next.
+func (l *Log) Fit(diskBytes int64) (slack int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fittedBytes = min(max(diskBytes/64, firstSegmentBytes), l.segmentBytes)
+	return 3 * l.fittedBytes
+}
+
+// Owns reports whether a file is one of the log's, whose space it will give up or use again.
+func Owns(name string) bool {
+	return strings.HasPrefix(name, segmentPrefix) || strings.HasPrefix(name, sparePrefix)
 }
 
 // recycle moves released segments to the pool.

@@ -42,7 +42,7 @@ func Inspect(fs disk.FS, owner Owner, segmentBytes int64) (*Recovery, error) {
 	l := &Log{fs: fs, owner: owner, segmentBytes: cmp.Or(max(segmentBytes, 0), DefaultSegmentBytes)}
 	for _, number := range disk.Numbers(names, sparePrefix) {
 		s := spare{name: disk.NumberedName(sparePrefix, number)}
-		if s.size, err = sizeOf(fs, s.name); err != nil {
+		if s.size, err = disk.SizeOf(fs, s.name); err != nil {
 			return nil, err
 		}
 		l.pool.put(s)
@@ -59,15 +59,6 @@ func Inspect(fs disk.FS, owner Owner, segmentBytes int64) (*Recovery, error) {
 		}
 	}
 	return r, nil
-}
-
-func sizeOf(fs disk.FS, name string) (int64, error) {
-	file, err := fs.Open(name)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	return file.Size()
 }
 
 // Erase removes all the files of a closed log, durably.

@@ -52,6 +52,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoPuts {
+		i--
+		if m.NoPuts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LeaderRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRevision))
 		i--
@@ -720,6 +732,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.LeaderRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderRevision))
 	}
+	if m.NoPuts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1273,6 +1288,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoPuts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoPuts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

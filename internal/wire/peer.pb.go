@@ -1012,7 +1012,10 @@ type Report struct {
 	LinkBest      int64   `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
 	LinkLimit     int64   `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
 	LinkFull      int64   `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
-	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"` // how long the oldest renewal at its door has waited
+	DiskHolds     int64   `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
+	NoRoomForBase bool    `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
+	RefusingPuts  bool    `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
+	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -1317,6 +1320,27 @@ func (x *Report) GetLinkFull() int64 {
 		return x.LinkFull
 	}
 	return 0
+}
+
+func (x *Report) GetDiskHolds() int64 {
+	if x != nil {
+		return x.DiskHolds
+	}
+	return 0
+}
+
+func (x *Report) GetNoRoomForBase() bool {
+	if x != nil {
+		return x.NoRoomForBase
+	}
+	return false
+}
+
+func (x *Report) GetRefusingPuts() bool {
+	if x != nil {
+		return x.RefusingPuts
+	}
+	return false
 }
 
 func (x *Report) GetRenewalWait() int64 {
@@ -1806,7 +1830,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa2\v\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8f\f\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1853,7 +1877,11 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\tlink_best\x18[ \x01(\x03R\blinkBest\x12\x1d\n" +
 	"\n" +
 	"link_limit\x18\\ \x01(\x03R\tlinkLimit\x12\x1b\n" +
-	"\tlink_full\x18] \x01(\x03R\blinkFull\x12!\n" +
+	"\tlink_full\x18] \x01(\x03R\blinkFull\x12\x1d\n" +
+	"\n" +
+	"disk_holds\x18Q \x01(\x03R\tdiskHolds\x12'\n" +
+	"\x10no_room_for_base\x18R \x01(\bR\rnoRoomForBase\x12#\n" +
+	"\rrefusing_puts\x18S \x01(\bR\frefusingPuts\x12!\n" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1d\n" +
 	"\n" +
 	"hash_index\x18\x15 \x01(\x04R\thashIndex\x12\x12\n" +

@@ -889,6 +889,37 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.RefusingPuts {
+		i--
+		if m.RefusingPuts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.NoRoomForBase {
+		i--
+		if m.NoRoomForBase {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.DiskHolds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskHolds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.RenewalWait != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalWait))
 		i--
@@ -1974,6 +2005,15 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.RenewalWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalWait))
+	}
+	if m.DiskHolds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskHolds))
+	}
+	if m.NoRoomForBase {
+		n += 3
+	}
+	if m.RefusingPuts {
+		n += 3
 	}
 	if m.LinkRecent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinkRecent))
@@ -5040,6 +5080,65 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHolds", wireType)
+			}
+			m.DiskHolds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskHolds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoRoomForBase", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoRoomForBase = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusingPuts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusingPuts = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LinkRecent", wireType)
