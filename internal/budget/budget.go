@@ -41,6 +41,10 @@ const (
 	streamShare   = 128 // native clients' watch streams, of streamBytes each
 	streamBytes   = 512
 
+	// catchUpShare is the longest tail, as a fraction of the budget. It is needed only while a peer copies
+	// a large small state, and is borrowed from the garbage's room as bursts are.
+	catchUpShare = 8
+
 	// leastGarbageShare is the fraction of GarbageBytes that is left when every queue is full.
 	leastGarbageShare = 8
 )
@@ -88,6 +92,7 @@ func Share(w Wishes) (Plan, error) {
 		*limit = shrink(*limit)
 	}
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
+	l.CatchUpTailBytes = int(p.Total / catchUpShare)
 	p.FrameBytes = shrink(fullFrameBytes)
 	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
 	p.EtcdBytes, p.LoginBytes = int(p.Total/etcdShare), shrink(fullLoginBytes)

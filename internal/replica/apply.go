@@ -77,7 +77,7 @@ func (r *Replica) stepApply() {
 		r.replacement.policy.Applied(commands, r.now)
 		r.tally.applied += commands
 		r.markProgress()
-		r.tail.trim(r.applied(), r.limits.TailBytes)
+		r.tail.trim(r.applied(), r.tailBytes())
 		r.dropSkippedEntries()
 	}
 	// Watchers see each change before its record can be freed.
@@ -85,6 +85,22 @@ func (r *Replica) stepApply() {
 	if untidy := r.store.TidyAfter(r.store.Added()-added, tidyBudget+2*commands); untidy || watchesLag || r.applied() < r.commit {
 		r.again()
 	}
+}
+
+// tailBytes is how much applied log to keep. A copy ends with the small state as of one entry, and is of no use
+// unless the entries after that one are still here. Less than its size is written while it is sent.
+func (r *Replica) tailBytes() int {
+	keep, most := r.limits.TailBytes, min(int(r.store.SmallStateBytes()), r.limits.CatchUpTailBytes)
+	for _, p := range r.peers {
+		switch {
+		case most <= keep || !p.present(r.now):
+		case p.report.Importing:
+			keep = most
+		case p.report.LastIndex >= r.tail.base.Index:
+			keep = max(keep, min(r.tail.total(r.applied())-r.tail.total(p.report.LastIndex), most))
+		}
+	}
+	return keep
 }
 
 // dropSkippedEntries keeps a skipped command from being sent to anyone, who might not have been told

@@ -127,6 +127,8 @@ type Limits struct {
 	BacklogBytes int
 	// TailBytes is how much applied log is kept in memory for those who lag.
 	TailBytes int
+	// CatchUpTailBytes is the most that is kept instead, for one that needs more in order to end a copy of state.
+	CatchUpTailBytes int
 	// FetchBytes is how much a donor sends for one request.
 	FetchBytes int
 	// CopyBytesASecond is the budget that checkpoints, backups and catch-ups share while clients

@@ -4,7 +4,11 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // A copy goes on from the receiver's last checkpoint. Here that has fallen far behind, since the disk asks for rests.
@@ -46,5 +50,36 @@ func TestAShortAbsenceCostsAShortCopyHoweverLateTheCheckpoint(t *testing.T) {
 	c.Run(time.Second)
 	if !m.store.Whole() || m.store.Revision() < revision {
 		t.Errorf("it restarted at revision %d, having been at %d", m.store.Revision(), revision)
+	}
+}
+
+// The kept results are sent whole in every copy, as of one entry. More than the tail is written meanwhile.
+func TestACopyEndsThoughItsSmallStateOutlastsTheTail(t *testing.T) {
+	t.Parallel()
+	const results, valueBytes = 60, 16 << 10
+	cfg := tight()
+	cfg.Replicas, cfg.Load = 3, Load{}
+	cfg.Limits.CopyBytesASecond, cfg.Limits.CatchUpTailBytes = 2<<20, 2<<20
+	cfg.Limits.MinLogBytes, cfg.Limits.MaxLogBytes = 16<<20, 16<<20
+	c := founded(t, cfg)
+	leader, m := c.Leader(), followers(c)[0]
+	born, _ := leader.store.Applied()
+	for i := range uint64(results) {
+		swap := command(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("a job"), Value: make([]byte, valueBytes), PrevKv: true})
+		swap.Session, swap.Sequence, swap.Born = 7, i+1, born
+		if err := settle(t, c, leader, swap); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writeFor := func(d time.Duration, done func() bool) {
+		for end := c.Now() + d; c.Now() < end && !done(); c.Run(4 * ms) {
+			offer(c, leader, service.Call{Command: putOf(0, 4<<10)})
+		}
+	}
+	m.Kill()
+	writeFor(time.Second, func() bool { return false })
+	m.Start()
+	if writeFor(10*time.Second, c.Whole); !c.Whole() || c.Reached["state copied"] == 0 {
+		t.Fatalf("it does not serve after %d copies%s", c.Reached["state copied"], c.describe())
 	}
 }

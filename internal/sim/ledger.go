@@ -317,7 +317,7 @@ func (l *ledger) sentReport(p *process, to uint64, r *wire.Report) {
 	}
 	// Applied, unapplied and uncommitted entries each have their limit.
 	limits := l.c.cfg.Limits
-	if held := last.total - base.total; held > limits.TailBytes+limits.WindowBytes+2*l.slack() {
+	if held := last.total - base.total; held > max(limits.TailBytes, limits.CatchUpTailBytes)+limits.WindowBytes+2*l.slack() {
 		l.c.fail("bounded queues", "%s holds %d bytes of log in memory, from %d to %d, having applied %d", p.name, held, r.FirstIndex, r.LastIndex, r.Applied)
 	}
 	m := l.c.machine(to)
