@@ -34,7 +34,7 @@ sectors, so a bad frame that is stamped in every sector was not torn. The excuse
   an old copy of the folder, or the loss of its newest files. The rejoin protocol covers these.
   A file that is only cut short [is told from one](b07-short-log.md), by the size in its header.
 - A device that tears inside a sector is reported as damaged, which costs a catch-up from the peers.
-- A read error stops `Open`, and is not treated as damage: it may pass, and damage is cut off for good.
+- A read error used to stop `Open`, since it may pass, and damage was cut off for good. [It is now damage](b103-bad-sector.md).
 
 ## Measured
 

@@ -70,7 +70,7 @@ var ErrOtherCluster = errors.New("the data folder belongs to another cluster")
 
 // Owner returns whose a folder says that it is, or the zero Identity if it does not say.
 func Owner(folder disk.FS) (Identity, error) {
-	l, _, err := readLabel(folder)
+	l, _, err := readLabel(forgive(folder))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}

@@ -64,17 +64,18 @@ type Storage struct {
 }
 
 // Open recovers a folder, which may be new, into m, which must be empty. Damage
-// is not an error; a folder that is somebody else's, or a disk that fails, is.
+// is not an error, nor is a bad sector; a folder that is somebody else's, or a disk that fails otherwise, is.
 // After disk.ErrFull, Open may be tried again with the same m.
 //
 // What follows the damage in a folder may be the only copy, and of use again once an operator
 // has put a file back. So such a folder is left as it is, until the first record or checkpoint is written.
-func Open(fs disk.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recovered, err error) {
+func Open(folder disk.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recovered, err error) {
 	defer func() {
 		if err != nil {
 			m.Reset()
 		}
 	}()
+	fs := forgive(folder)
 	label, log, err := inspect(fs, id, opt)
 	if err != nil {
 		return nil, Recovered{}, err
@@ -94,6 +95,7 @@ func Open(fs disk.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recove
 		return nil, Recovered{}, err
 	}
 	got.noteMissingFiles(label, log)
+	got.Damage = append(got.Damage, fs.damage()...)
 	got.State.Whole = got.State.Whole && len(got.Damage) == 0
 	if len(got.Damage) > 0 {
 		// Never let a disk that has lost everything pass for a new one, which may found a cluster.

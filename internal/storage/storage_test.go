@@ -5,8 +5,10 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -318,5 +320,71 @@ func TestAFileThatIsPutBackAfterAStartLosesNothing(t *testing.T) {
 	}
 	if damaged < 8 {
 		t.Errorf("only %d cases were damage", damaged)
+	}
+}
+
+// A badSector folder cannot read one byte of one file, under whatever name, until that file is removed or cut short of it.
+type badSector struct {
+	disk.FS
+	name *string
+	at   int64
+}
+
+type badSectorFile struct {
+	disk.File
+	folder badSector
+}
+
+func (b badSector) Open(name string) (disk.File, error) {
+	file, err := b.FS.Open(name)
+	if err == nil && name == *b.name {
+		file = badSectorFile{file, b}
+	}
+	return file, err
+}
+
+func (b badSector) Rename(from, to string) error {
+	if to == *b.name {
+		*b.name = ""
+	} else if from == *b.name {
+		*b.name = to
+	}
+	return b.FS.Rename(from, to)
+}
+
+func (b badSector) Remove(name string) error { return b.Rename(name, "") }
+
+func (f badSectorFile) ReadAt(p []byte, at int64) (int, error) {
+	if size, _ := f.Size(); at <= f.folder.at && f.folder.at < min(at+int64(len(p)), size) {
+		return 0, &os.PathError{Op: "read", Path: *f.folder.name, Err: syscall.EIO}
+	}
+	return f.File.ReadAt(p, at)
+}
+
+func (f badSectorFile) Truncate(size int64) error {
+	if size <= f.folder.at {
+		*f.folder.name = ""
+	}
+	return f.File.Truncate(size)
+}
+
+func TestAnUnreadableSectorIsDamage(t *testing.T) {
+	sound := disk.NewMem()
+	fill(t, sound, ones(5))
+	for name, content := range contents(t, sound) {
+		for at := 0; at < len(content); at += 512 {
+			bad := name
+			fs := badSector{sound.Clone(), &bad, int64(at)}
+			s, got := open(t, fs)
+			must(t, s.Close())
+			if got.Damage == nil && got.State != filled {
+				t.Fatalf("%s at %d: state %+v, and no damage", name, at, got.State)
+			}
+			_, err := repair(fs, true)
+			must(t, err)
+			if again := reopen(t, fs); again.Damage != nil || got.Damage != nil && wal.Owns(bad) {
+				t.Fatalf("%s at %d: after the repair the sector is in %q, with damage %q", name, at, bad, again.Damage)
+			}
+		}
 	}
 }
