@@ -11,4 +11,4 @@ More than a tail was written while it was sent, so those entries were gone every
 
 **Cost.** Memory, only during such a copy and only if the small state is larger than the usual tail: up to an eighth of the budget, borrowed from the room for garbage.
 
-**Test.** `sim.TestACopyEndsThoughItsSmallStateOutlastsTheTail`. The simulator's bound on the log in memory allows for the new limit, which is zero in every other test.
+**Test.** `sim.TestACopyEndsThoughItsSmallStateOutlastsTheTail`. The simulator's bound on the log in memory allows for the new limit, which is zero in its other tests, and so does the budget's test of its default limits.
