@@ -14,9 +14,11 @@ Each entry now names the last entry that the leader had applied, and its revisio
 other commands followed, the replica refuses to start and says what to give it. The same check finds later writes that rested on the skipped command itself. Only `:regardless` gives them up.
 A command that killed every replica from the first leaves no such trace, and is skipped as before.
 
+Of the same kind: a flag that was left over from before a restore stopped the new cluster, with the advice to empty its folder. A place before the start of its log is now ignored.
+
 **Limits.** A later write that goes another way and still takes one revision, such as a transaction with a put in both branches that compares the skipped key, is not noticed.
 Entries that the older program logged replay as they did, with IDs from the hash and no check.
 
 **Cost.** About 12 bytes an entry. With `:revision`, one revision has no event.
 
-**Test.** `store.TestASkipKeepsLaterWritesOrIsRefused`, and `TestASkipOnReplayLosesNoLaterWrite` in `cmd/steadyhand`.
+**Test.** `store.TestASkipKeepsLaterWritesOrIsRefused`, `store.TestASkipInTheOldClusterDoesNotStopARestoredOne`, and `TestASkipOnReplayLosesNoLaterWrite` in `cmd/steadyhand`.

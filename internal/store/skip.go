@@ -85,7 +85,9 @@ func (s *Store) CheckSkips(unapplied ...*wire.Entry) error {
 	replay := s.replay
 	s.replay, s.supervision.checked = replayCheck{}, true
 	for _, p := range s.supervision.Skip {
-		if p.Index <= s.index && !slices.ContainsFunc(s.skipped, func(k skip) bool { return k.place == p }) {
+		// A restored cluster's log begins at such a multiple, and a flag left from the old one means nothing to it.
+		sameLog := p.Index/foundingIndex == s.index/foundingIndex
+		if sameLog && p.Index <= s.index && !slices.ContainsFunc(s.skipped, func(k skip) bool { return k.place == p }) {
 			return fmt.Errorf("this replica has already applied entry %d, and did not skip command %v; "+
 				"if the others skipped it, empty this data folder; if not, start without the flag", p.Index, p)
 		}

@@ -114,3 +114,15 @@ func TestASkipKeepsLaterWritesOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASkipInTheOldClusterDoesNotStopARestoredOne(t *testing.T) {
+	s := newStore(t)
+	apply(s, entryOf(command(putOf(keyName(0), 1))))
+	index, term := s.Refound()
+	apply(s, entryOf(command(putOf(keyName(0), 1))))
+	for place, refused := range map[Place]bool{{2, 1, 1}: false, {index + 1, term, 1}: true} {
+		if s.Supervise(Supervision{Skip: []Place{place}}); (s.CheckSkips() != nil) != refused {
+			t.Errorf("the skip of %v gave %v", place, s.CheckSkips())
+		}
+	}
+}
