@@ -31,7 +31,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		n.steerStockClients(ctx, etcdServer)
 		nativeServer.Close()
 		etcdServer.Close()
-		httpServer.Close()
+		ports.CloseHTTP(httpServer)
 	})
 	ports.AcceptClients(ctx, listeners, n.cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
 }

@@ -54,7 +54,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		<-ctx.Done()
 		nativeServer.Close()
 		etcdServer.Close()
-		httpServer.Close()
+		ports.CloseHTTP(httpServer)
 	})
 	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
 	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)

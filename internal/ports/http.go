@@ -1,6 +1,7 @@
 package ports
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/http"
@@ -38,6 +39,15 @@ func NewHTTPServer(handler http.Handler) *http.Server {
 // ServeHTTP gives server a connection that has been accepted already. It does not wait for it to end.
 func ServeHTTP(server *http.Server, conn net.Conn) {
 	_ = server.Serve(&oneConn{conn: &lineCounter{impatientConn: impatientConn{conn}}, address: conn.LocalAddr()})
+}
+
+// CloseHTTP lets the requests under way be answered, for a short while, and then closes every connection.
+func CloseHTTP(server *http.Server) {
+	const grace = 3 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), grace)
+	defer cancel()
+	_ = server.Shutdown(ctx)
+	server.Close()
 }
 
 // oneConn is a listener that yields one connection, already accepted.
