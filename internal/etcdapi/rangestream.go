@@ -28,11 +28,6 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 	if err := api.CheckRangeStream(req); err != nil {
 		return err
 	}
-	if ctx := stream.Context(); movable(ctx) && !req.Serializable {
-		if err := g.usher.await(ctx, req.Key); err != nil {
-			return err
-		}
-	}
 	if req.SortTarget != pb.RangeRequest_KEY {
 		return g.sendWhole(stream, req)
 	}

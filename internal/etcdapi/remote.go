@@ -38,8 +38,8 @@ func (g *generation) offer(name string, m method) transport.Method {
 	if name == pb.Lease_LeaseKeepAlive_FullMethodName {
 		return transport.Method{Streaming: true, Renews: true, Start: g.startRenewals}
 	}
-	// Not the streams that a lock's contender opens, since it would give up its place with them.
-	resumed := name == pb.Watch_Watch_FullMethodName || name == pb.KV_RangeStream_FullMethodName
+	// Not the streams that a lock's contender opens, since it would give up its place with them. Nor RangeStream, which nobody repeats.
+	resumed := name == pb.Watch_Watch_FullMethodName
 	serve := func(s remoteStream) error {
 		if m.stream != nil {
 			return m.stream(m.service, s)

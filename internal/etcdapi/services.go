@@ -68,7 +68,8 @@ func (g *generation) register() {
 	}
 	g.add(g.authService(), nil)
 	// These two are made of calls to the others.
-	lines := locks.New(localConn(func(string) *generation { return g }))
+	lines := locks.New(g.local())
+	lines.Lifetime = g.ctx
 	g.add(&v3lockpb.Lock_ServiceDesc, lines)
 	g.add(&v3electionpb.Election_ServiceDesc, lines)
 }

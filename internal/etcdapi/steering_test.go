@@ -9,8 +9,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -172,5 +177,54 @@ func TestStreamsOfRenewalsCostLittleAndHaveRoomOfTheirOwn(t *testing.T) {
 		<-refused
 	case err := <-refused:
 		t.Error(err)
+	}
+}
+
+// etcd's Go client does not repeat one.
+func TestARangeStreamIsNotBounced(t *testing.T) {
+	f := start(t)
+	f.answerAll(t, service.Answer{Body: encode(rangeOfSize(1))})
+	cli := stockClient(t, f)
+	for _, stance := range []Stance{Deflecting, CutOff, Slow} {
+		f.server.Adopt(stance)
+		stream, err := cli.GetStream(t.Context(), "k")
+		if err == nil {
+			_, err = clientv3.GetStreamToGetResponse(stream)
+		}
+		if err != nil {
+			t.Errorf("%v: %v", stance, err)
+		}
+	}
+}
+
+func TestAWaiterThatIsSentAwayLeavesNoKeyBehind(t *testing.T) {
+	f := start(t)
+	locked := async(func() (any, error) {
+		return v3lockpb.NewLockClient(f.dial(t)).Lock(t.Context(), new(v3lockpb.LockRequest))
+	})
+	(<-f.calls).Done(service.Answer{Body: encode(&pb.LeaseGrantResponse{ID: 1})})
+	created := func(revision int64) *pb.ResponseOp {
+		found := &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: []byte("k"), CreateRevision: revision}}}
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}}
+	}
+	put := &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: new(pb.PutResponse)}}
+	for _, step := range [][]*pb.ResponseOp{{created(0)}, {put, created(5), created(2)}, {created(5), created(2)}} {
+		(<-f.calls).Done(service.Answer{Body: encode(&pb.TxnResponse{Header: &pb.ResponseHeader{Revision: 5}, Succeeded: true, Responses: step})})
+	}
+	<-f.watches
+	f.server.Adopt(Shedding)
+	if err := <-locked; status.Code(err) != codes.Unavailable || errors.Is(err, errTryElsewhere) {
+		t.Errorf("a call whose repetition would have another key ended with %v", err)
+	}
+	f.server.Adopt(Welcoming)
+	select {
+	case call := <-f.calls:
+		var txn pb.TxnRequest
+		if _ = proto.Unmarshal(call.Command.Body, &txn); txn.Success[0].GetRequestDeleteRange() == nil {
+			t.Errorf("then came %v", &txn)
+		}
+		call.Done(service.Answer{})
+	case <-time.After(20 * time.Second):
+		t.Error("its key is never withdrawn")
 	}
 }

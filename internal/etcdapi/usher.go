@@ -150,23 +150,6 @@ func (u *usher) receive(t ticket) {
 	t.carryOut(r)
 }
 
-// await is receive for a stream, which has a goroutine to wait on.
-func (u *usher) await(ctx context.Context, body []byte) error {
-	ruled := make(waiter, 1)
-	u.receive(ticket{applicant: ruled, stream: movableStream(ctx), client: clientOf(ctx), body: body})
-	select {
-	case err := <-ruled:
-		return err
-	case <-ctx.Done():
-		return contextError(ctx)
-	}
-}
-
-type waiter chan error
-
-func (w waiter) enter()  { w <- nil }
-func (w waiter) bounce() { w <- errTryElsewhere }
-
 func (t *ticket) carryOut(r ruling) {
 	switch r {
 	case letIn:

@@ -21,6 +21,11 @@ func withUsher(t *testing.T, test func(*testing.T, *usher)) {
 	})
 }
 
+type waiter chan error
+
+func (w waiter) enter()  { w <- nil }
+func (w waiter) bounce() { w <- errTryElsewhere }
+
 func apply(u *usher, body string, write bool) waiter {
 	w := make(waiter, 1)
 	u.receive(ticket{applicant: w, body: []byte(body), write: write})

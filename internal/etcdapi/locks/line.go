@@ -26,10 +26,15 @@ const (
 	defaultTTL = 60
 	// writeTimeout bounds the writes that are seen through after their caller has left.
 	writeTimeout = 10 * time.Second
+	// A withdrawal that finds the server unavailable is made again at every withdrawEvery, for withdrawFor.
+	withdrawEvery, withdrawFor = 500 * time.Millisecond, 5 * time.Minute
 )
 
 // errPlaceLost has etcd's code and text.
 var errPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
+
+// errPlaceKept is not what etcd's client repeats a call on, since the repetition would stand behind its own first key.
+var errPlaceKept = status.Error(codes.Unavailable, "steadyhand: this replica has stopped serving; the call's key goes when it serves again, or with its lease")
 
 var errBadResponse = status.Error(codes.Internal,
 	"steadyhand: the store's response does not fit the request; was its identity used for another?")
@@ -38,6 +43,9 @@ var errBadResponse = status.Error(codes.Internal,
 type Service struct {
 	v3lockpb.UnimplementedLockServer
 	v3electionpb.UnimplementedElectionServer
+
+	// Lifetime, unless nil, is how long the service may go on withdrawing keys after their calls have ended.
+	Lifetime context.Context
 
 	kv      pb.KVClient
 	leases  pb.LeaseClient
@@ -70,7 +78,8 @@ type place struct {
 // may land late, so each depends on the state of the key that the call last saw.
 func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, error) {
 	ctx = context.WithValue(ctx, stepKey{}, true)
-	if p.lease == 0 {
+	repeatable := p.lease != 0
+	if !repeatable {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
 		if err != nil {
 			return nil, err
@@ -86,8 +95,14 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 	if err == nil && ctx.Err() != nil {
 		err = status.FromContextError(ctx.Err()).Err()
 	}
-	if err != nil && p.yields {
-		s.withdraw(ctx, p)
+	if err == nil || !p.yields || s.withdraw(ctx, p) {
+		return header, err
+	}
+	if s.Lifetime != nil {
+		go s.keepWithdrawing(ctx, p)
+	}
+	if !repeatable && status.Code(err) == codes.Unavailable {
+		err = errPlaceKept
 	}
 	return header, err
 }
@@ -191,14 +206,30 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 	return resp.Header, true, nil
 }
 
-// withdraw is done as well as it can be. If it fails, the key goes with its lease.
-func (s *Service) withdraw(ctx context.Context, p *place) {
+// keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
+func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
+	p = &place{key: p.key, written: p.written}
+	for began := time.Now(); time.Since(began) < withdrawFor; {
+		select {
+		case <-s.Lifetime.Done():
+			return
+		case <-time.After(withdrawEvery):
+		}
+		if s.withdraw(ctx, p) {
+			return
+		}
+	}
+}
+
+// withdraw reports false if it is worth trying again. If it never succeeds, the key goes with its lease.
+func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
 	defer cancel()
-	_, _ = s.kv.Txn(ctx, &pb.TxnRequest{
+	_, err := s.kv.Txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{modifiedAt(p.key, p.written)},
 		Success: []*pb.RequestOp{remove(p.key)},
 	})
+	return status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded
 }
 
 // watch passes events to more until that returns false. It also returns nil if the history
