@@ -102,7 +102,12 @@ func (n *node) Pass(call *service.Call) {
 
 func (n *node) AcceptRisk(ctx context.Context, credential []byte) error {
 	result := make(chan error, 1)
-	if !n.inbox.Offer(event{do: func(now time.Duration) { result <- n.replica.AcceptRisk(credential, now) }}, eventOverhead) {
+	accept := func(now time.Duration) {
+		if ctx.Err() == nil { // or else the operator has been told that it failed
+			result <- n.replica.AcceptRisk(credential, now)
+		}
+	}
+	if !n.looping.Load() || !n.inbox.Offer(event{do: accept}, eventOverhead) {
 		return api.ErrNotServing
 	}
 	select {

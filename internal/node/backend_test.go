@@ -1,13 +1,17 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/budget"
+	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -30,5 +34,17 @@ func TestAFullInboxStillTakesRenewalsUpToTheirOwnLimit(t *testing.T) {
 	fill(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1<<20)})
 	if taken := fill(api.Op_OP_LEASE_RENEW, &pb.LeaseKeepAliveRequest{ID: 1 << 62}); taken < 40_000 {
 		t.Errorf("only %d renewals were taken", taken)
+	}
+}
+
+func TestNothingWaitsForALoopThatHasNotStarted(t *testing.T) {
+	n := &node{backlog: newBacklog(1<<20, 1<<20), inbox: queue.New[event](1 << 20)}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := n.CurrentAuth(ctx); !errors.Is(err, api.ErrNotServing) {
+		t.Errorf("asking for the users: %v", err)
+	}
+	if err := n.AcceptRisk(ctx, nil); !errors.Is(err, api.ErrNotServing) {
+		t.Errorf("accepting the risk: %v", err)
 	}
 }

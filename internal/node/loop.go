@@ -35,6 +35,8 @@ type event struct {
 func (n *node) loop(ctx context.Context) error {
 	var events []event
 	defer n.refuseRemaining()
+	n.looping.Store(true)
+	defer n.looping.Store(false)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	stop, stopBy, publishedAt := ctx.Done(), time.Duration(0), time.Duration(0)

@@ -64,6 +64,7 @@ type node struct {
 	hedges     hedge.Gate
 
 	loading atomic.Bool // the data folder is being read
+	looping atomic.Bool // the loop is running, so what is asked of it will be done
 	writer  *writer
 	monitor *monitor
 
