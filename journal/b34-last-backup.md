@@ -11,6 +11,6 @@ quorum.
 **Fix.** It sends a login elsewhere twice, in case another replica has a quorum, and then answers it by its own state, as it does for every
 other client. The other calls that need no quorum were already let in.
 
-**Cost.** A client that has no other replica to go to may now be told that its password is wrong by one that has not heard of a new one.
+**Cost.** None. A password that looks wrong is still sent elsewhere ([B92](b92-outdated-logins.md)).
 
 **Test.** `steadyhand.TestRootTakesTheLastBackupWithoutAQuorum`, which fails without the fix.

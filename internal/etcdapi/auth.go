@@ -47,6 +47,22 @@ type pinnedStream struct {
 
 func (s pinnedStream) Context() context.Context { return s.ctx }
 
+// usersMayBeOld reports whether the backend is a replica that is out of service, perhaps for good. It still
+// knows some users, for the operator's tools. etcd's clients would take its word on them as final.
+func (s *Server) usersMayBeOld() bool {
+	st, _ := s.backend.Status()
+	_, isReplica := s.backend.(service.Maintainer)
+	return isReplica && !st.Serving
+}
+
+// admitCommand is admit for a command.
+func (g *generation) admitCommand(ctx context.Context, op api.Op) error {
+	if op == api.Op_OP_AUTHENTICATE && g.usersMayBeOld() {
+		return errTryElsewhere
+	}
+	return g.admit(ctx)
+}
+
 // guard returns the check that comes before a method, if any. Commands and watches need none, since
 // the store checks them. As in etcd the cluster's affairs are for root, but for a few looks at it.
 func guard(serviceName, method string) func(context.Context, service.Backend, []byte) error {
@@ -67,7 +83,11 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	enter := func(ctx context.Context, method string) (context.Context, error) {
 		ctx = pinCredential(ctx)
 		if check := guard(desc.ServiceName, method); check != nil {
-			return ctx, clientError(service.Answer{Err: check(ctx, s.backend, credentialOf(ctx)), Outcome: service.Refused})
+			err := check(ctx, s.backend, credentialOf(ctx))
+			if err != nil && s.usersMayBeOld() {
+				return ctx, errTryElsewhere
+			}
+			return ctx, clientError(service.Answer{Err: err, Outcome: service.Refused})
 		}
 		return ctx, nil
 	}

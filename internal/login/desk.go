@@ -267,6 +267,10 @@ func (d *Desk) hashPassword(ctx context.Context, call *service.Call) {
 		fail(call, errMalformed, true)
 		return
 	}
+	if known, _ := d.replica.Status(); !known.Serving {
+		fail(call, api.ErrNotServing, false) // and not for what its old users say of the caller
+		return
+	}
 	// The store would refuse anyone else, but only after the work had been done.
 	if current, err := d.identify(ctx, call, true); err != nil {
 		fail(call, err, current)
