@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // RequestIDKey is the gRPC metadata key, and the HTTP header, under which a program that uses
@@ -39,7 +40,27 @@ func (c *Command) Name(given []string) error {
 		return errBadRequestID
 	}
 	c.Session, c.Born = max(1, xxhash.Sum64String(fields[0])), index
-	c.Sequence = number<<32 | uint64(crc32.Update(uint32(c.Op), crc32.IEEETable, c.Body))
+	c.Sequence = number<<32 | uint64(Checksum(c.Op, c.Body))
 	c.LowestUnanswered = oldest << 32
 	return nil
+}
+
+// Checksum tells one request from another, in an identity. It leaves a password out, since identities are
+// logged, and a checksum is far quicker to guess at than bcrypt's hash.
+func Checksum(op Op, body []byte) uint32 {
+	const passwordField = 2 // in both requests
+	sum := uint32(op)
+	if op != Op_OP_AUTH_USER_ADD && op != Op_OP_AUTH_USER_CHANGE_PASSWORD {
+		return crc32.Update(sum, crc32.IEEETable, body)
+	}
+	for {
+		field, _, n := protowire.ConsumeField(body)
+		if n < 0 {
+			return sum
+		}
+		if field != passwordField {
+			sum = crc32.Update(sum, crc32.IEEETable, body[:n])
+		}
+		body = body[n:]
+	}
 }

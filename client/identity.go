@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 
@@ -46,9 +45,7 @@ const (
 	historyBytes  = 2 * 8
 )
 
-func fingerprint(op api.Op, body []byte) uint32 {
-	return crc32.Update(uint32(op), crc32.IEEETable, body)
-}
+func fingerprint(op api.Op, body []byte) uint32 { return api.Checksum(op, body) }
 
 // String returns the text form.
 func (id Identity) String() string {
