@@ -16,6 +16,9 @@ A run that has been superseded is believed again only once it answers a later pr
 a late report from a run that has ended no longer displaces the present one. A superseded run that goes on reporting for 2 s is the third
 trouble.
 
+Of the same kind: `status` called a cluster healthy while an alarm refused its writes. An alarm is a trouble too
+(`replica.TestAnAlarmIsReported`).
+
 A relay's own `/readyz` still goes by a read.
 
 **Cost.** One field in the vitals. When a twin first appears, the real member is disbelieved until it has answered one probe.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -81,6 +82,11 @@ func (r *Replica) troubles() (troubles []string) {
 	}
 	if j := &r.journal; j.written != j.synced && r.now-j.syncStarted >= stalledAfter {
 		troubles = append(troubles, "the disk is full or hung")
+	}
+	for _, a := range r.store.Alarms() {
+		if said := "the alarm " + a.Type.String() + " is raised, and writes are refused"; r.serving && !slices.Contains(troubles, said) {
+			troubles = append(troubles, said)
+		}
 	}
 	for _, p := range r.peers {
 		if p.hasTwin(r.now) {

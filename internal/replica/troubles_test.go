@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -50,5 +53,18 @@ func TestATwinIsReportedAndNotBelieved(t *testing.T) {
 	s.play(t, "restart r3 \n await serving r3 \n run 2s")
 	if r1.troubles() != "" {
 		t.Errorf("with the twin gone, r1 says %q", r1.troubles())
+	}
+}
+
+func TestAnAlarmIsReported(t *testing.T) {
+	s := newScript(t)
+	s.play(t, "cluster size=1")
+	s.asRoot(api.Op_OP_ALARM, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT})
+	if got := s.node("r1").troubles(); !strings.Contains(got, "CORRUPT") {
+		t.Errorf("under an alarm it says %q", got)
+	}
+	s.asRoot(api.Op_OP_ALARM, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_CORRUPT})
+	if got := s.node("r1").troubles(); got != "" {
+		t.Errorf("afterwards it says %q", got)
 	}
 }
