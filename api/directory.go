@@ -59,6 +59,14 @@ func (d *Directory) Hear(configured []string, n *Notice) bool {
 	return changed
 }
 
+// MoveTo prepares for another history. If that is of the same cluster, as after an accepted risk, the members that
+// were found stay, since they may be the only ones left.
+func (d *Directory) MoveTo(h History) {
+	if d.applied = 0; h.Cluster != d.cluster {
+		*d = Directory{}
+	}
+}
+
 // Foreign reports whether a notice is from another cluster than the one followed, as it can be
 // when a departed member's address is given to something else.
 func (d *Directory) Foreign(n *Notice) bool {

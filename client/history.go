@@ -62,7 +62,7 @@ func (r *router) rival(history api.History, now time.Time) api.Rival {
 	return rival
 }
 
-// changeHistory forgets all that was learnt of the old history. Watches, and writes that may have run
+// changeHistory forgets what was learnt of the old history. Watches, and writes that may have run
 // there, keep its name, and so end with ErrHistoryChanged. Other calls start again.
 func (r *router) changeHistory(to api.History, now time.Time) {
 	r.cli.GetLogger().Warn("the cluster's history has changed", zap.Stringer("was", r.history), zap.Stringer("now", to))
@@ -70,8 +70,9 @@ func (r *router) changeHistory(to api.History, now time.Time) {
 		r.reset(r.links[0])
 	}
 	r.history, r.ledAt = to, now
-	r.session, r.directory, r.changed = nil, api.Directory{}, true
-	r.useEndpoints(r.names)
+	r.session, r.changed = nil, true
+	r.directory.MoveTo(to)
+	r.useEndpoints(slices.Concat(r.names, r.directory.Found))
 	for _, e := range r.endpoints {
 		if e.history == to {
 			r.policy.Reset(e.route)

@@ -432,3 +432,46 @@ func TestARelayLeavesAForgottenMemberAndTellsItsClients(t *testing.T) {
 		t.Errorf("the watch got %v and %v", resp.Events, resp.Err())
 	}
 }
+
+func TestARelayAndAClientKeepTheMembersThatTheyFoundAtAnAcceptedRisk(t *testing.T) {
+	c := localtest.Start(t, 3)
+	url, _ := startRelay(t, c)
+	native, err := client.New(clientv3.Config{Endpoints: c.Endpoints(), Logger: zap.NewNop()})
+	must(t, err)
+	defer native.Close()
+	clients := []*clientv3.Client{native, connect(t, client.New, url, "")}
+	write := func() {
+		for i, cli := range clients {
+			for ctx := patient(t); ; { // one that is in doubt when the history changes fails
+				_, err := cli.Put(ctx, "k", "v")
+				if err == nil {
+					break
+				} else if ctx.Err() != nil {
+					t.Fatalf("client %d: %v", i, err)
+				}
+			}
+		}
+	}
+	write()
+
+	founders := fmt.Sprintf("r1=%s,r2=%s,r3=%s", c.PeerURL(0), c.PeerURL(1), c.PeerURL(2))
+	for old := range 2 {
+		i, err := c.Spare()
+		must(t, err)
+		must(t, c.RestartWith(i, "--initial-cluster-state", "existing", "--initial-cluster", founders+","+c.Name(i)+"="+c.PeerURL(i)))
+		run(t, "member", "replace", c.Name(old), c.Name(i), "--peer-urls", c.PeerURL(i), "--endpoints", c.Endpoints()[2], "--timeout", "2m")
+		c.Kill(old)
+	}
+	write()
+	c.Kill(2)
+	write() // by the members that they have found
+
+	c.Kill(3)
+	must(t, c.Restart(4))
+	must(t, c.Restart(3))
+	for ctx := patient(t); exec.CommandContext(ctx, localtest.Binary(t), "accept-risk", "--endpoints", strings.Join(c.Endpoints()[3:], ",")).Run() != nil; {
+		must(t, ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
+	write()
+}

@@ -158,14 +158,12 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	}
 	r.cfg.Log.Warn("the endpoints now have another history; serving that",
 		"was", r.history.String(), "now", history.String())
-	for _, configured := range r.voters[:len(r.cfg.Endpoints)] {
-		r.policy.Reset(configured.route)
-		r.drop(configured, nil)
+	r.directory.MoveTo(history)
+	r.followDirectory()
+	for _, kept := range r.voters {
+		r.policy.Reset(kept.route)
+		r.drop(kept, nil)
 	}
-	for _, found := range r.voters[len(r.cfg.Endpoints):] {
-		r.removeVoter(found)
-	}
-	r.voters, r.directory = r.voters[:len(r.cfg.Endpoints)], api.Directory{}
 	r.history, r.ledAt = history, r.now
 	r.reroute()
 	return nil
