@@ -240,7 +240,9 @@ func (w *watch) tend(now time.Time) error {
 func (w *watch) attach(l *link) error {
 	w.link, w.create.StartRevision = l, w.cursor.next
 	w.history = w.r.history
-	w.cursor.restart()
+	if w.cursor.restart(); w.cursor.created {
+		api.MarkResumed(w.create)
+	}
 	w.logins = w.r.account.logins
 	err := w.send(&api.WatchControl{Open: true, Credential: w.r.credential(time.Now())}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
 	if err == nil && w.cursor.owed > 0 {

@@ -63,6 +63,9 @@ func TestQuietWatchKeepsItsPlaceFreshUnseen(t *testing.T) {
 		if from := c.home(cli).lastStream().create.StartRevision; from < 80 {
 			t.Errorf("resumed from revision %d of 100, over 2 s ago", from)
 		}
+		if !api.IsResumed(c.home(cli).lastStream().create) {
+			t.Error("it does not say that it was moved, so a compaction since its last probe would end it")
+		}
 		if got := pending(watch); len(got) > 0 {
 			t.Errorf("the application saw %+v", got)
 		}

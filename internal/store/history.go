@@ -128,6 +128,9 @@ type Survey struct {
 	found   []position
 	shedAt  int
 	gap     bool
+
+	// Resumed is for a watch that began before a client's Compact, which then counts only as trimming does.
+	Resumed bool
 }
 
 // Survey begins a survey of an etcd key range, for revisions from the one given.
@@ -162,7 +165,7 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 			v.gap = true
 		}
 	}
-	v.gap = v.gap || v.from < s.explicit
+	v.gap = v.gap || v.from < s.explicit && !v.Resumed
 	return max(budget-left, 1), v.gap || v.scanned && v.resume == 0
 }
 

@@ -179,6 +179,7 @@ func (l *lane) survey(w *watcher, budget int) (cost int) {
 	h, lag := l.hub, w.lag
 	if lag.survey == nil {
 		lag.survey, lag.visited = h.store.Survey([]byte(w.key), []byte(w.end), w.next), 0
+		lag.survey.Resumed = w.resumed
 	}
 	cost, done := lag.survey.Step(budget)
 	lag.visited += cost

@@ -30,7 +30,7 @@ const (
 	reasonEmptyRange  = "mvcc: watcher range is empty"
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
 	reasonTooMany     = "steadyhand: too many watchers on one stream"
-	reasonOverShare   = "steadyhand: too many watchers for this client's share of --memory-budget"
+	reasonOverShare   = api.ReasonOverShare
 )
 
 // errNotReading has the code on which etcd's client opens another stream.
@@ -83,6 +83,7 @@ type watcher struct {
 	view   view
 
 	fragment, progress bool
+	resumed            bool // see api.MarkResumed
 	active             bool // has had events since the last periodic notice was due
 
 	group *group
@@ -232,6 +233,7 @@ func newWatcher(st *Stream, r *pb.WatchCreateRequest) *watcher {
 	w := &watcher{
 		span: span{key: string(r.Key), end: string(r.RangeEnd)}, stream: st, id: r.WatchId,
 		start: r.StartRevision, next: r.StartRevision, fragment: r.Fragment, progress: r.ProgressNotify,
+		resumed: api.IsResumed(r),
 	}
 	if w.key == "" {
 		w.key = "\x00" // the least key there can be
@@ -302,7 +304,8 @@ func (st *Stream) remove(w *watcher) {
 
 func (st *Stream) notifyIdle() {
 	st.watchers.Scan(func(_ int64, w *watcher) bool {
-		if w.progress && !w.active && !st.blocked() && w.group != nil && max(w.start, w.next-1) <= st.lane.revision {
+		begun := w.resumed || w.start <= st.lane.revision
+		if w.progress && !w.active && !st.blocked() && w.group != nil && begun && w.next-1 <= st.lane.revision {
 			st.reply(head{rev: st.lane.revision, id: w.id})
 		}
 		w.active = false

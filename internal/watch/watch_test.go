@@ -285,3 +285,36 @@ func BenchmarkPump(b *testing.B) {
 		})
 	}
 }
+
+func TestAMovedWatchOutlivesACompactionThatTookNothingOfIts(t *testing.T) {
+	r := newRig(t, 0)
+	resumed := func(key string, start int64) *client {
+		c, request := r.client(), on(key, start)
+		request.ProgressNotify = true
+		api.MarkResumed(request)
+		c.watch(request)
+		r.settle()
+		return c
+	}
+	from := r.put("quiet", 1) + 1
+	once := r.put("once", 1)
+	r.put("twice", 1)
+	r.put("twice", 1)
+	last := r.put("other", 1)
+	r.apply(api.Op_OP_COMPACT, &pb.CompactionRequest{Revision: last})
+	r.settle()
+	for key, want := range map[string][]int64{"quiet": nil, "absent": nil, "once": {once}} {
+		if got, compacted := summarise(resumed(key, from).take()); !slices.Equal(got, want) || compacted != 0 {
+			t.Errorf("%s: events at %v, compacted at %d; want events at %v", key, got, compacted, want)
+		}
+	}
+	if got, compacted := summarise(resumed("twice", from).take()); len(got) > 0 || compacted != last {
+		t.Errorf("a watch that lost an event got %v, and was compacted at %d", got, compacted)
+	}
+
+	c := resumed("quiet", last+1)
+	c.take()
+	r.now += r.ProgressEvery
+	r.settle()
+	c.expect(t, &pb.WatchResponse{})
+}
