@@ -43,6 +43,7 @@ type Hub struct {
 	limits       Limits
 	eventBytes   int // in use
 	watcherBytes *share.Ledger
+	waitingBytes *share.Ledger // of responses for full streams
 
 	streams  list.List // of *Stream
 	periodic list.List // of *Stream with progress_notify watchers, the next due first
@@ -61,14 +62,14 @@ type Hub struct {
 
 // NewHub returns a hub without streams. Header supplies the rest of each response's header.
 func NewHub(s *store.Store, header func() (clusterID, memberID, term uint64)) *Hub {
-	return &Hub{
+	h := &Hub{
 		ProgressEvery: DefaultProgressEvery,
 		store:         s,
 		header:        header,
-		limits:        DefaultLimits(),
-		watcherBytes:  share.NewLedger(int64(DefaultLimits().WatcherBytes)),
 		parties:       map[share.Party]*party{},
 	}
+	h.Limit(DefaultLimits())
+	return h
 }
 
 // Open starts a stream.

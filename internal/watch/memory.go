@@ -28,7 +28,8 @@ type Limits struct {
 	// until the sink has room again. What a sink takes before that is its server's to limit. One
 	// lane may use three quarters, so that is also the largest response.
 	EventBytes int
-	// WatcherBytes is for the watchers themselves. It is divided among parties.
+	// WatcherBytes is for the watchers themselves. It is divided among parties, and so is a quarter
+	// as much again for the responses without events that wait for a full sink.
 	WatcherBytes int
 }
 
@@ -40,6 +41,7 @@ func (l Limits) laneBytes() int { return l.EventBytes / 4 * 3 }
 // Limit replaces the default limits. It must come before any stream is opened.
 func (h *Hub) Limit(l Limits) {
 	h.limits, h.watcherBytes = l, share.NewLedger(int64(l.WatcherBytes))
+	h.waitingBytes = share.NewLedger(int64(l.WatcherBytes / 4))
 }
 
 func (l *lane) hasRoom(bytes int) bool {

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"container/list"
 	"time"
 
@@ -21,8 +22,12 @@ const (
 	maxWatchers = 1 << 16
 	maxKeyBytes = 16 << 20
 	// maxWaiting limits the responses, of at most 200 bytes each, that a client can ask for
-	// while its sink is full. Past it the stream ends.
-	maxWaiting = 1 << 14
+	// while its sink is full. Past it the stream ends, as it does past its share of what all may have
+	// waiting. The first freeWaiting count against no share.
+	maxWaiting  = 1 << 14
+	freeWaiting = 8
+	// waitingOverhead is the memory of a response's place among them.
+	waitingOverhead = 64
 
 	// wholeStream is the watch ID of a response that concerns no one watcher.
 	wholeStream = -1
@@ -100,7 +105,7 @@ func (st *Stream) Request(r *pb.WatchRequest) {
 	case !h.store.Whole():
 		st.end(api.ErrNotServing)
 		return
-	case len(st.waiting) >= maxWaiting:
+	case len(st.waiting) >= maxWaiting, len(st.waiting) > freeWaiting && !h.waitingBytes.Admits(st.holder, 1):
 		st.end(errNotReading)
 		return
 	}
@@ -131,15 +136,31 @@ func (st *Stream) blocked() bool { return st.full || st.fragmenting != nil }
 // proceed sends the responses that have waited, and gives lagging watchers their turns again.
 func (st *Stream) proceed() {
 	for len(st.waiting) > 0 && !st.blocked() {
-		next := st.waiting[0]
-		st.waiting[0] = nil
-		st.waiting = st.waiting[1:]
-		st.full = !st.sink.Send(next, nil)
+		st.full = !st.sink.Send(st.takeWaiting(), nil)
 	}
 	if st.lane != nil {
 		st.lane.enlist(st)
 	}
 	st.reviewProgress()
+}
+
+// addWaiting copies the response, which would otherwise keep the whole of its block.
+func (st *Stream) addWaiting(response []byte) {
+	if len(st.waiting) >= freeWaiting {
+		st.hub.waitingBytes.Force(st.holder, int64(len(response)+waitingOverhead))
+	}
+	st.waiting = append(st.waiting, bytes.Clone(response))
+}
+
+func (st *Stream) takeWaiting() (response []byte) {
+	if len(st.waiting) > freeWaiting {
+		st.hub.waitingBytes.Release(st.holder, int64(len(st.waiting[freeWaiting])+waitingOverhead))
+	}
+	response, st.waiting[0] = st.waiting[0], nil
+	if st.waiting = st.waiting[1:]; len(st.waiting) == 0 {
+		st.waiting = nil
+	}
+	return response
 }
 
 // Close frees the stream, whose sink hears nothing more. It may be called again.
@@ -153,7 +174,9 @@ func (st *Stream) Close() {
 	unlist(&h.periodic, &st.inPeriodic)
 	st.askedAt = 0
 	st.unlistProgress()
-	st.waiting = nil
+	for len(st.waiting) > 0 {
+		st.takeWaiting()
+	}
 	st.releaseUnread()
 	h.leave(st)
 }
@@ -177,7 +200,7 @@ func (st *Stream) reply(r head) {
 	}
 	encoded := st.hub.encodeHead(r)
 	if st.blocked() {
-		st.waiting = append(st.waiting, encoded)
+		st.addWaiting(encoded)
 	} else {
 		st.full = !st.sink.Send(encoded, nil)
 	}

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 func on(key string, start int64) *pb.WatchCreateRequest {
@@ -317,4 +318,34 @@ func TestAMovedWatchOutlivesACompactionThatTookNothingOfIts(t *testing.T) {
 	r.now += r.ProgressEvery
 	r.settle()
 	c.expect(t, &pb.WatchResponse{})
+}
+
+func TestUnreadRepliesCountAgainstTheirParty(t *testing.T) {
+	const limit = 1 << 20
+	r := newRig(t, 0)
+	r.Limit(Limits{EventBytes: limit, WatcherBytes: limit})
+	ask := func(party share.Party, requests int) *client {
+		c := r.client()
+		c.For(share.Holder{Party: party})
+		c.room = 1
+		for range requests {
+			c.watch(on("k", -1))
+		}
+		return c
+	}
+	held := 0
+	for range 100 {
+		for _, response := range ask(10, 1000).waiting {
+			held += len(response)
+		}
+	}
+	if held > limit/4 {
+		t.Errorf("%d bytes of refusals wait for one party's streams", held)
+	}
+	for party, requests := range map[share.Party]int{10: 5, 11: 100} {
+		c := ask(party, requests)
+		if c.resume(1000); c.ended != nil || len(c.take()) != requests {
+			t.Errorf("a modest stream of party %d ended with %v", party, c.ended)
+		}
+	}
 }
