@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	probeQuiet = 2 * time.Second
 	// reopenDelay is the longest wait before replacing a stream that a replica ended.
 	reopenDelay = 200 * time.Millisecond
+	// roomDelay is the longest that a watch stays away from replicas that had no room for it.
+	roomDelay   = 2 * time.Second
 	creditBytes = api.WatchWindowBytes / 4
 	// Up to maxUnreadBytes a watch goes on moving and keeping its place while its reader is
 	// busy. Beyond that it stands still, and its stream pauses a window later.
@@ -49,7 +53,9 @@ type watch struct {
 	consumed         int // bytes not yet credited
 	probeAt          time.Time
 	reopenAt         time.Time
-	logins, refusals int // as in a call
+	logins, refusals int     // as in a call
+	crowded          []*link // had no room for it, and are left alone until crowdedUntil
+	crowdedUntil     time.Time
 
 	// Guarded by router.mu.
 	id      uint64
@@ -139,6 +145,9 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 		} else if again {
 			continue
 		}
+		if resp.CancelReason == api.ReasonOverShare && w.seeksRoom() {
+			continue
+		}
 		out, show := w.cursor.take(resp)
 		if out.Canceled {
 			return out
@@ -214,15 +223,18 @@ func (w *watch) tend(now time.Time) error {
 		return ErrHistoryChanged
 	case w.requireLeader && w.r.noLeader:
 		return rpctypes.ErrNoLeader
+	case status.Code(w.ended) == codes.ResourceExhausted && w.leaveCrowded(now):
 	case w.ended != nil && status.Code(w.ended) != codes.Unavailable:
 		return w.ended
 	case w.ended != nil:
 		w.detach()
 		w.reopenAt = now.Add(jitter(reopenDelay))
-	case w.link != nil && (w.link.closed || !w.r.policy.Suitable(w.link.endpoint.route)):
+	}
+	l := w.bestLink(now)
+	if w.link != nil && (w.link.closed || l != nil && l.endpoint.route.State() < w.link.endpoint.route.State()) {
 		w.detach()
 	}
-	if l := w.r.primary(); w.link == nil && l != nil && !now.Before(w.reopenAt) {
+	if w.link == nil && l != nil && !now.Before(w.reopenAt) {
 		w.probeAt = now.Add(jitter(probeQuiet))
 		return w.attach(l)
 	}
@@ -235,6 +247,44 @@ func (w *watch) tend(now time.Time) error {
 	}
 	w.cursor.probing = true
 	return w.send(&api.WatchControl{}, progressRequest)
+}
+
+// bestLink returns where the watch should be, or nil. A slow replica is better than one without room.
+func (w *watch) bestLink(now time.Time) (best *link) {
+	if !now.Before(w.crowdedUntil) {
+		w.crowded = nil
+	}
+	if l := w.r.primary(); !slices.Contains(w.crowded, l) {
+		return l
+	}
+	toBeat := routing.Silent
+	for _, l := range w.r.links {
+		if state := l.endpoint.route.State(); state < toBeat && !slices.Contains(w.crowded, l) {
+			best, toBeat = l, state
+		}
+	}
+	return best
+}
+
+// leaveCrowded leaves a replica that has no room, and reports whether the watch goes on. One that has
+// been created waits for room. A new one is refused once every connection has refused it.
+func (w *watch) leaveCrowded(now time.Time) bool {
+	if len(w.crowded) == 0 {
+		w.crowdedUntil = now.Add(jitter(roomDelay))
+	}
+	w.crowded = append(w.crowded, w.link)
+	if !w.cursor.created && w.bestLink(now) == nil {
+		return false
+	}
+	w.detach()
+	return true
+}
+
+// seeksRoom is leaveCrowded for a caller without the lock.
+func (w *watch) seeksRoom() bool {
+	w.r.mu.Lock()
+	defer w.r.unlock()
+	return w.leaveCrowded(time.Now())
 }
 
 func (w *watch) attach(l *link) error {

@@ -191,3 +191,31 @@ func TestAWatchFromNowIsLaterThanEveryResult(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatchGoesWhereThereIsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t, 2)
+		for _, r := range c.replicas {
+			r.server.LimitStreams(3)
+		}
+		cli := c.client()
+		var watches []clientv3.WatchChan
+		for range 6 {
+			watches = append(watches, cli.Watch(t.Context(), "k"))
+		}
+		if resp := <-cli.Watch(t.Context(), "k"); resp.Err() == nil {
+			t.Error("a watch for which no replica has room was not refused")
+		}
+		for _, fault := range []func(){func() {}, func() { c.update(verdict(c.replicas[1])) }} {
+			fault()
+			time.Sleep(5 * time.Second)
+			put(t, cli, "k", "v")
+			time.Sleep(5 * time.Second)
+			for i, watch := range watches {
+				if got := pending(watch); len(got) != 1 || len(got[0].Events) != 1 {
+					t.Fatalf("watch %d got %+v", i, got)
+				}
+			}
+		}
+	})
+}

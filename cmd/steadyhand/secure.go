@@ -48,7 +48,7 @@ func securityFlags(f *pflag.FlagSet, cfg *node.Config) {
 
 	limits := &cfg.ClientLimits
 	f.IntVar(&limits.Connections, "max-connections", 0, "hang up on clients beyond this many (default: as many as there are file descriptors for)")
-	f.IntVar(&limits.Streams, "max-concurrent-streams", 16384, "the gRPC calls, or native watches, that one connection may have open")
+	f.IntVar(&limits.Streams, "max-concurrent-streams", 0, "the gRPC calls, or native watches, that one connection may have open (default: 16384 calls, and its share of the watches)")
 	f.IntVar(&limits.RequestBytes, "max-request-bytes", service.MaxRequestBytes, "the size of the largest write; it can only be lowered")
 }
 

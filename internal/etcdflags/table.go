@@ -65,7 +65,7 @@ var differences = map[string]string{
 	"data-dir":                          "defaults to NAME.steadyhand; a folder of etcd's is refused",
 	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it",
 	"bcrypt-cost":                       "a cost out of range is an error",
-	"max-concurrent-streams":            "16,384 by default, and also limits a native connection's watches",
+	"max-concurrent-streams":            "16,384 by default, and if given also limits a native connection's watches",
 	"max-request-bytes":                 "can only be lowered",
 	"peer-client-cert-auth":             "always on with https, which needs --peer-trusted-ca-file",
 	"peer-skip-client-san-verification": "without it a peer's certificate must name a member's host, wherever it calls from",

@@ -12,6 +12,7 @@ import (
 	"context"
 	"hash/maphash"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -51,7 +52,7 @@ var defaultLimits = limits{
 	congestedBytes:   1 << 20,
 	smallAnswerBytes: 4 << 10, backlogBytes: 32 << 20,
 	writeStall: 10 * time.Second,
-	streams:    1 << 14,
+	streams:    math.MaxInt, // A stream is one watch, and gRPC has no such limit on those.
 }
 
 // A Server speaks the native protocol on the connections that it is given.

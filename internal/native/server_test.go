@@ -425,3 +425,16 @@ func TestACommandCarriesNothingBesideItsBody(t *testing.T) {
 		}
 	})
 }
+
+func TestOneConnectionTakesAWatchForEachOfManyWorkers(t *testing.T) {
+	simulate(t, func(r rig) {
+		const workers = 20000
+		var frames []byte
+		for id := range uint64(workers) {
+			frames = api.AppendFrame(frames, api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: id, Open: true})
+		}
+		if r.connect().write(frames); len(r.sources) != workers {
+			r.Errorf("%d watches were opened", len(r.sources))
+		}
+	})
+}
