@@ -52,3 +52,6 @@ func Vouched(credential []byte) (name []byte, ok bool) {
 	}
 	return credential[1:], true
 }
+
+// TokenOfReceipt returns the credential that a Receipt is for.
+func TokenOfReceipt(receipt []byte) []byte { return receipt[:min(len(receipt), tokenBytes/3*4)] }

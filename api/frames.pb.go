@@ -39,6 +39,7 @@ const (
 	Kind_KIND_NOTICE     Kind = 17 // Notice
 	Kind_KIND_WATCH_DATA Kind = 18 // WatchData
 	Kind_KIND_GOODBYE    Kind = 19 // Failure: why the replica is about to close the connection
+	Kind_KIND_RECEIPT    Kind = 95 // Receipt
 )
 
 // Enum value maps for Kind.
@@ -54,6 +55,7 @@ var (
 		17: "KIND_NOTICE",
 		18: "KIND_WATCH_DATA",
 		19: "KIND_GOODBYE",
+		95: "KIND_RECEIPT",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -66,6 +68,7 @@ var (
 		"KIND_NOTICE":        17,
 		"KIND_WATCH_DATA":    18,
 		"KIND_GOODBYE":       19,
+		"KIND_RECEIPT":       95,
 	}
 )
 
@@ -173,7 +176,10 @@ type Request struct {
 	Repeat bool `protobuf:"varint,43,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// From a relay: which of its clients this is, so that an overload is shared out among them, and
 	// does not fall on the relay as on one greedy client. It is ignored from anyone else.
-	Origin        uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
+	// See Receipt. Both concern the command's credential.
+	WantReceipt   bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
+	Receipt       []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +268,20 @@ func (x *Request) GetOrigin() uint32 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Request) GetWantReceipt() bool {
+	if x != nil {
+		return x.WantReceipt
+	}
+	return false
+}
+
+func (x *Request) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 type Answer struct {
@@ -830,14 +850,17 @@ type WatchControl struct {
 	// Chosen by the client, and not used again on this connection.
 	Stream  uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Open    bool   `protobuf:"varint,2,opt,name=open,proto3" json:"open,omitempty"`
-	Request []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"` // etcdserverpb.WatchRequest, if any
+	Request []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"` // etcdserverpb.WatchRequest, if any; see also api.MarkResumed
 	// Bytes of WatchData.response that the client has consumed since its last credit. The replica
 	// pauses a stream while api.WatchWindowBytes or more are uncredited.
 	Credit uint64 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	Close  bool   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
 	// With open; as in Command. Sent alone, it only shows whose connection this is, so that a large frame
 	// which follows need not wait among strangers.
-	Credential    []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"`
+	Credential []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"`
+	// See Receipt. Both concern the credential.
+	WantReceipt   bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
+	Receipt       []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +937,67 @@ func (x *WatchControl) GetCredential() []byte {
 	return nil
 }
 
+func (x *WatchControl) GetWantReceipt() bool {
+	if x != nil {
+		return x.WantReceipt
+	}
+	return false
+}
+
+func (x *WatchControl) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// A Receipt shows that a replica saw a token before it expired, and is sent when a frame with such a token asks
+// for it. It lets a relay carry on what a stream or a wait at a replica would: once the token has expired, it
+// serves for watches, reads and the later steps of a wait for a lock. Whatever revokes the token voids it.
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"` // the token, and then a seal
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_api_frames_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_frames_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_api_frames_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Receipt) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type WatchData struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        uint64                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -925,7 +1009,7 @@ type WatchData struct {
 
 func (x *WatchData) Reset() {
 	*x = WatchData{}
-	mi := &file_api_frames_proto_msgTypes[7]
+	mi := &file_api_frames_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1021,7 @@ func (x *WatchData) String() string {
 func (*WatchData) ProtoMessage() {}
 
 func (x *WatchData) ProtoReflect() protoreflect.Message {
-	mi := &file_api_frames_proto_msgTypes[7]
+	mi := &file_api_frames_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1034,7 @@ func (x *WatchData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchData.ProtoReflect.Descriptor instead.
 func (*WatchData) Descriptor() ([]byte, []int) {
-	return file_api_frames_proto_rawDescGZIP(), []int{7}
+	return file_api_frames_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchData) GetStream() uint64 {
@@ -978,7 +1062,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xed\x01\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xaa\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -989,7 +1073,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\x06R\twaitedFor\x12\x16\n" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
-	"\x06origin\x18& \x01(\rR\x06origin\"\x85\x02\n" +
+	"\x06origin\x18& \x01(\rR\x06origin\x12!\n" +
+	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
+	"\areceipt\x18` \x01(\fR\areceipt\"\x85\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1046,7 +1132,7 @@ const file_api_frames_proto_rawDesc = "" +
 	" \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\v \x01(\tR\awaiting\x120\n" +
 	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1a\n" +
-	"\breceived\x18+ \x01(\x04R\breceived\"\xa2\x01\n" +
+	"\breceived\x18+ \x01(\x04R\breceived\"\xdf\x01\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
@@ -1055,11 +1141,15 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x05close\x18\x05 \x01(\bR\x05close\x12\x1e\n" +
 	"\n" +
 	"credential\x18\a \x01(\fR\n" +
-	"credential\"j\n" +
+	"credential\x12!\n" +
+	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
+	"\areceipt\x18` \x01(\fR\areceipt\"#\n" +
+	"\aReceipt\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\fR\areceipt\"j\n" +
 	"\tWatchData\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xc6\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xd8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_REQUEST\x10\x01\x12\x16\n" +
@@ -1070,7 +1160,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\vKIND_ANSWER\x10\x10\x12\x0f\n" +
 	"\vKIND_NOTICE\x10\x11\x12\x13\n" +
 	"\x0fKIND_WATCH_DATA\x10\x12\x12\x10\n" +
-	"\fKIND_GOODBYE\x10\x13*\\\n" +
+	"\fKIND_GOODBYE\x10\x13\x12\x10\n" +
+	"\fKIND_RECEIPT\x10_*\\\n" +
 	"\aOutcome\x12\x11\n" +
 	"\rOUTCOME_FINAL\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01\x12\x13\n" +
@@ -1090,7 +1181,7 @@ func file_api_frames_proto_rawDescGZIP() []byte {
 }
 
 var file_api_frames_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_frames_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_frames_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_frames_proto_goTypes = []any{
 	(Kind)(0),            // 0: steadyhand.api.Kind
 	(Outcome)(0),         // 1: steadyhand.api.Outcome
@@ -1101,16 +1192,17 @@ var file_api_frames_proto_goTypes = []any{
 	(*Member)(nil),       // 6: steadyhand.api.Member
 	(*Status)(nil),       // 7: steadyhand.api.Status
 	(*WatchControl)(nil), // 8: steadyhand.api.WatchControl
-	(*WatchData)(nil),    // 9: steadyhand.api.WatchData
-	(*Command)(nil),      // 10: steadyhand.api.Command
-	(*Observation)(nil),  // 11: steadyhand.api.Observation
+	(*Receipt)(nil),      // 9: steadyhand.api.Receipt
+	(*WatchData)(nil),    // 10: steadyhand.api.WatchData
+	(*Command)(nil),      // 11: steadyhand.api.Command
+	(*Observation)(nil),  // 12: steadyhand.api.Observation
 }
 var file_api_frames_proto_depIdxs = []int32{
-	10, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
+	11, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
 	4,  // 1: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
 	1,  // 2: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
 	6,  // 3: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
-	11, // 4: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
+	12, // 4: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
 	6,  // 5: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
 	4,  // 6: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
 	7,  // [7:7] is the sub-list for method output_type
@@ -1133,7 +1225,7 @@ func file_api_frames_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_frames_proto_rawDesc), len(file_api_frames_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,19 @@ func (s *State) Token(u *User, expires int64) api.Token {
 	return api.Token{User: u.id, Expires: expires, Seal: [16]byte(sum[:])}
 }
 
+// Receipt returns the api.Receipt for a token, or nil unless that is genuine. Its seal is made from the token's,
+// under a key that differs from the user's, so neither can stand for the other.
+func (s *State) Receipt(credential []byte) []byte {
+	token, isToken := api.ParseToken(credential)
+	u, _ := s.Identify(credential)
+	if !isToken || u == nil {
+		return nil
+	}
+	key := sha256.Sum256(append([]byte("receipt"), u.key[:]...))
+	sum := hmacSHA256(&key, &token.Seal)
+	return slices.Concat(credential, sum[:len(token.Seal)])
+}
+
 const sealedBytes = 16
 
 // hmacSHA256 is crypto/hmac's, without the allocations: it runs for every command.

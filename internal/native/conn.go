@@ -283,10 +283,13 @@ func (c *conn) submit(message []byte, w waiting) error {
 	if err != nil {
 		return err
 	}
-	call.id, call.command.Credential = c.request.Id, c.caller.Credential(call.command.Credential)
+	call.id, call.command.Credential = c.request.Id, c.credential(call.command.Credential, c.request.Receipt, &call.command)
 	party, err := c.admit(&call.command, len(message), w)
 	if err != nil {
 		return err
+	}
+	if c.request.WantReceipt {
+		c.sendReceipt(call.command.Credential)
 	}
 	call.class, call.began = hedge.ClassOf(call.command.Op), c.server.clock()
 	waited := time.Duration(c.request.WaitedUs) * time.Microsecond

@@ -39,10 +39,13 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	if err := control.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}
-	credential := c.caller.Credential(control.Credential)
+	credential := c.credential(control.Credential, control.Receipt, nil)
 	party := c.identify(credential)
 	if err := c.pace(party, len(message), w); err != nil {
 		return err
+	}
+	if control.WantReceipt {
+		c.sendReceipt(credential)
 	}
 	request := new(pb.WatchRequest)
 	if err := proto.Unmarshal(control.Request, request); err != nil {

@@ -230,6 +230,8 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	case api.Kind_KIND_WATCH_DATA:
 		e.data = api.WatchData{Stream: o.id, End: failure}
 		m = &e.data
+	case api.Kind_KIND_RECEIPT:
+		m = new(api.Receipt)
 	}
 	return api.AppendFrameAround(e.scratch[:0], o.kind, m, len(o.body)+len(o.tail))
 }

@@ -46,6 +46,9 @@ func (n *node) Party(credential []byte, address share.Party) share.Party {
 	return share.User(user.ID())
 }
 
+// Receipt implements service.ReceiptIssuer.
+func (n *node) Receipt(token []byte) []byte { return n.auth.Load().Receipt(token) }
+
 // publishAuth runs on the loop.
 func (n *node) publishAuth() {
 	if state := n.replica.Auth(); state != n.auth.Load() {

@@ -209,7 +209,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
-	if c.lane == largeReadLane {
+	if r.showReceipt(&r.request); c.lane == largeReadLane {
 		out = r.sideOf(out)
 	}
 	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {

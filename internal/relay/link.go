@@ -15,11 +15,12 @@ import (
 	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // unsentBytes is the backlog at which a link is closed, since its voter has stopped reading. It is
-// more than all the calls that a relay holds.
-const unsentBytes = 2 * doorBytes
+// more than all the calls and watches that a relay holds.
+const unsentBytes = 2*doorBytes + watchBytes/keyWeight
 
 // A voter is an address to keep a link to.
 type voter struct {
@@ -143,6 +144,9 @@ func (l listener) Read(p []byte) (int, error) {
 
 func (l *link) lastHeard() time.Duration { return time.Duration(l.heard.Load()) }
 
+// state is as of the policy's last plan, and means nothing once l is closed.
+func (l *link) state() routing.State { return l.voter.route.State() }
+
 // flush hands what is queued to the writers, and reports whether they had room.
 func (l *link) flush() bool {
 	out := l.out
@@ -188,6 +192,11 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 			err = r.noticed(l, n)
 		} else if err == nil && r.history.Differs(n.History()) { // it comes before any answer
 			err = errOtherCluster
+		}
+	case api.Kind_KIND_RECEIPT:
+		var given api.Receipt
+		if err = given.UnmarshalVTUnsafe(message); err == nil {
+			r.gotReceipt(given.Receipt)
 		}
 	case api.Kind_KIND_GOODBYE:
 		var why api.Failure

@@ -32,7 +32,7 @@ import (
 
 const (
 	// inboxBytes limits what waits for the loop. Then voters are not read. Clients' calls and watch
-	// requests count against their shares of doorBytes instead.
+	// requests count against their shares of other limits instead.
 	inboxBytes = 64 << 20
 	// overheadBytes is about what an event or a call costs in memory beyond its body.
 	overheadBytes = 256
@@ -66,6 +66,7 @@ type Relay struct {
 	routes
 	door
 	watches
+	receipts receipts
 }
 
 // An event is a call, a frame from a voter, or something rarer to do.
@@ -87,13 +88,13 @@ type publishedStatus struct {
 // New returns a relay that is not yet serving.
 func New(cfg Config) (*Relay, error) {
 	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), door: newDoor()}
-	r.watches = newWatches(len(cfg.Endpoints))
+	r.watches, r.receipts = newWatches(len(cfg.Endpoints)), receipts{}
 	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes)
 	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
 	}
 	r.epoch = time.Now()
-	r.now = r.epoch
+	r.now, r.servedAt = r.epoch, r.epoch
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	r.policy = routing.New[*voter](routing.Config{Connections: routing.All, DialTimeout: dialTimeout}, random)
 	for _, url := range cfg.Endpoints {
@@ -120,6 +121,7 @@ func (r *Relay) Run(ctx context.Context) {
 			r.now = time.Now()
 			r.tendSideLinks()
 			r.tendFeeds()
+			r.tendReceipts()
 			r.expireWaiting()
 		case <-timer.C:
 			// Answers that are waiting make hedges needless.
@@ -141,6 +143,7 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 	r.reroute()
 	r.handle(events)
+	r.endFeeds()
 	r.dispatch()
 	r.running.Wait()
 }

@@ -158,6 +158,7 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	}
 	r.cfg.Log.Warn("the endpoints now have another history; serving that",
 		"was", r.history.String(), "now", history.String())
+	r.endFeeds()
 	r.directory.MoveTo(history)
 	r.followDirectory()
 	for _, kept := range r.voters {
@@ -224,16 +225,6 @@ func (r *Relay) reportHeard() {
 // suitable reports whether l is open, and among the best links.
 func (r *Relay) suitable(l *link) bool {
 	return l != nil && !l.closed && r.policy.Suitable(l.voter.route)
-}
-
-// linkForFeed returns the suitable link with the fewest feeds, or nil.
-func (r *Relay) linkForFeed() (best *link) {
-	for _, v := range r.voters {
-		if l := v.link; r.suitable(l) && (best == nil || l.feeds < best.feeds) {
-			best = l
-		}
-	}
-	return best
 }
 
 // bestInformed returns a suitable link that knows a leader if any does, and has applied the most, or nil.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,16 +15,20 @@ import (
 )
 
 const (
-	// backlogBytes limits what is held, over all streams, for clients that are not reading. Beyond
-	// its share such a stream ends, and its client resumes when it is ready.
-	backlogBytes = 128 << 20
+	// watchBytes limits the watches of all streams, from the request that makes one until it is canceled. Beyond its
+	// share a watch is refused. Keys count keyWeight times, so that a link has room for them all when they move.
+	watchBytes         = 256 << 20
+	watchOverheadBytes = 1 << 10
+	keyWeight          = 4
+	// requestBytes limits the other requests that wait, at overheadBytes each. Beyond its share a stream ends.
+	requestBytes = 32 << 20
 	// maxOwed is the most progress requests of one stream that are remembered.
 	maxOwed = 16
+
+	reasonReservedID = "steadyhand: a watch cannot have the ID -1"
 )
 
-// A stream is one client's watch stream. While it has a single watch, which is how most are used,
-// the relay knows its place in history: it can then share a feed, and move between voters unseen.
-// Any other use makes it plain: it has a feed to itself, and ends if that has to move.
+// A stream is one client's watch stream. Its watches are on its feed.
 type stream struct {
 	relay      *Relay
 	sink       service.WatchSink
@@ -33,139 +38,171 @@ type stream struct {
 
 	// The loop's.
 	closed bool
-	feed   *feed                  // nil before the first request, and while parked
-	parked *pb.WatchCreateRequest // how to go on once the sink has room
-	owed   int                    // progress requests not yet passed on
+	feed   *feed // nil before the first request
+	owed   int   // progress requests not yet answered
 	full   bool
-	held   [][]byte // of a plain stream, while it is full; the voter stops a window later
+	// What it has of watchRoom and requestRoom. A watch counts for each stream that shares it.
+	watchBytes, requestBytes int64
+}
+
+// A request is what is kept of a client's. With nothing set, it asks for progress.
+type request struct {
+	create  *watch
+	refusal string // why a watch cannot be created
+	cancel  bool
+	id      int64 // to cancel
 }
 
 // OpenWatch implements service.Backend.
 func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
-	return &stream{relay: r, sink: sink, holder: holder, credential: bytes.Clone(r.credential(credential))}
+	s := &stream{relay: r, sink: sink, holder: holder, credential: bytes.Clone(r.credential(credential))}
+	r.inbox.Force(event{do: func() { r.keepReceipt(s.credential) }})
+	return s
 }
 
-// Resuming and closing are not counted against the inbox, since the servers limit the streams.
+// Opening, resuming and closing are not counted against the inbox, since the servers limit the streams.
 
 func (s *stream) Resume() { s.relay.inbox.Force(event{do: s.resume}) }
 func (s *stream) Close()  { s.relay.inbox.Force(event{do: s.close}) }
 
-func (s *stream) Request(request *pb.WatchRequest) {
-	r, size := s.relay, int64(service.WatchRequestBytes(request)+overheadBytes)
+func (s *stream) Request(from *pb.WatchRequest) {
+	r, create := s.relay, from.GetCreateRequest()
+	var q request
 	switch {
 	case s.overrun.Load():
-	case proto.Size(request) > service.MaxRequestBytes:
+		return
+	case proto.Size(from) > service.MaxRequestBytes:
 		s.refuse(rpctypes.ErrGRPCRequestTooLarge)
-	case !r.room.Take(s.holder, size):
-		s.refuse(api.ErrNotServing)
+		return
+	case from.GetCancelRequest() != nil:
+		q.cancel, q.id = true, from.GetCancelRequest().GetWatchId()
+	case from.GetProgressRequest() != nil:
+	case create == nil:
+		return // As in etcd.
+	case create.WatchId == wholeStream: // Its notices would pass for the whole stream's.
+		q.refusal = reasonReservedID
+	case !r.watchRoom.Take(s.holder, bytesOf(create)):
+		q.refusal = api.ReasonOverShare
 	default:
-		r.inbox.Force(event{do: func() {
-			r.room.Release(s.holder, size)
-			s.request(request)
-		}})
+		q.create = newWatch(create)
+	}
+	if q.create == nil && !r.requestRoom.Take(s.holder, overheadBytes) {
+		s.refuse(api.ErrNotServing)
+		return
+	}
+	r.inbox.Force(event{do: func() { s.request(q) }})
+}
+
+func bytesOf(create *pb.WatchCreateRequest) int64 {
+	return int64(watchOverheadBytes + keyWeight*(len(create.Key)+len(create.RangeEnd)))
+}
+
+// newWatch keeps only what bytesOf has counted.
+func newWatch(from *pb.WatchCreateRequest) *watch {
+	create := &pb.WatchCreateRequest{
+		Key: bytes.Clone(from.Key), RangeEnd: bytes.Clone(from.RangeEnd),
+		ProgressNotify: from.ProgressNotify, PrevKv: from.PrevKv, Fragment: from.Fragment,
+	}
+	for _, filter := range []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT, pb.WatchCreateRequest_NODELETE} {
+		if slices.Contains(from.Filters, filter) {
+			create.Filters = append(create.Filters, filter)
+		}
+	}
+	return &watch{
+		create: create, id: from.WatchId, numbered: from.WatchId == 0, resumed: api.IsResumed(from),
+		quietFrom: from.StartRevision, next: from.StartRevision,
 	}
 }
 
 func (s *stream) refuse(err error) {
 	s.overrun.Store(true)
-	s.relay.inbox.Force(event{do: func() { s.end(err) }})
+	s.relay.inbox.Force(event{do: func() { s.leave(err) }})
 }
 
-func (s *stream) request(request *pb.WatchRequest) {
-	r, create := s.relay, request.GetCreateRequest()
+// request takes over the charge for q.
+func (s *stream) request(q request) {
+	r := s.relay
+	if q.create != nil {
+		s.watchBytes += bytesOf(q.create.create)
+	} else {
+		s.requestBytes += overheadBytes
+	}
 	switch {
 	case s.closed:
-	case s.feed != nil && s.feed.create == nil:
-		s.feed.send(request)
-	case s.feed == nil && s.parked == nil && create != nil && !create.Fragment:
-		r.open(r.newFeed(s, create))
-	case request.GetProgressRequest() != nil:
-		if s.feed != nil || s.parked != nil { // without a watch, nobody answers
-			s.owe()
-		}
-	default:
-		if s.becomePlain(); s.feed != nil {
-			s.feed.send(request)
-		}
+		s.release(s.watchBytes, s.requestBytes)
+		return
+	case s.feed == nil && !r.feedRoom.Admits(s.holder, 1):
+		s.end(errTooManyFeeds)
+		return
+	case s.feed == nil:
+		r.newFeed(s)
+	case q == request{} && len(s.feed.queue) == 0:
+		s.release(0, overheadBytes)
+		s.owe()
+		return
+	case len(s.feed.streams) > 1:
+		s.feed.split(s)
 	}
+	f := s.feed
+	f.unshare()
+	f.queue = append(f.queue, q)
+	f.proceed()
+}
+
+func (s *stream) release(ofWatches, ofRequests int64) {
+	s.watchBytes, s.requestBytes = s.watchBytes-ofWatches, s.requestBytes-ofRequests
+	s.relay.watchRoom.Release(s.holder, ofWatches)
+	s.relay.requestRoom.Release(s.holder, ofRequests)
 }
 
 func (s *stream) owe() {
-	if s.owed == maxOwed {
-		return
-	}
-	if s.owed++; s.feed != nil {
+	if s.owed < maxOwed && s.feed.live > 0 { // without a watch, nobody answers
+		s.owed++
 		s.feed.ask(s)
 	}
 }
 
-// becomePlain gives s a feed of its own, on which its watch, if it has one, carries on.
-func (s *stream) becomePlain() {
-	create, announced := s.parked, s.parked != nil
-	if s.feed != nil {
-		create, announced = s.feed.resumption(), s.feed.announced
-		s.feed.remove(s)
-	}
-	f := s.relay.newFeed(s, create)
-	s.parked, f.announced = nil, announced
-	s.relay.open(f)
-	if f.create = nil; !s.closed && s.owed > 0 {
-		f.send(progressRequest)
-	}
-}
-
-// deliver passes on a response from a feed of a single watch. When the sink is full it gives up its
-// place in the feed, and later reads the voter's history: so it queues nothing, and holds up nobody.
+// deliver passes on a response that the feed has taken account of. A stream that is then full leaves a
+// feed that it shares, and later reads a voter's history: so it holds up nobody.
 func (s *stream) deliver(response []byte) {
-	if s.full = !s.sink.Send(response, nil); s.full {
-		s.parked = s.feed.resumption()
-		s.feed.remove(s)
+	if s.full = !s.sink.Send(response, nil); s.full && len(s.feed.streams) > 1 {
+		s.feed.split(s)
 	}
 }
-
-// pass passes on a response of a plain stream.
-func (s *stream) pass(response []byte) {
-	switch r := s.relay; {
-	case !s.full:
-		s.feed.consume(len(response))
-		s.full = !s.sink.Send(response, nil)
-	case !r.heldRoom.Admits(s.holder, heldBytes(response)):
-		s.end(api.ErrNotServing)
-	default:
-		s.held = append(s.held, response)
-		r.heldRoom.Force(s.holder, heldBytes(response))
-	}
-}
-
-func heldBytes(response []byte) int64 { return int64(len(response) + overheadBytes) }
 
 func (s *stream) resume() {
-	if s.full = false; s.closed {
-		return
+	if s.full = false; s.feed != nil {
+		s.feed.resume()
 	}
-	if s.parked != nil {
-		f := s.relay.newFeed(s, s.parked)
-		s.parked, f.announced = nil, true
-		s.relay.open(f)
-	}
-	for len(s.held) > 0 && !s.full {
-		s.pass(s.release())
-	}
-}
-
-func (s *stream) release() (response []byte) {
-	response, s.held[0], s.held = s.held[0], nil, s.held[1:]
-	s.relay.heldRoom.Release(s.holder, heldBytes(response))
-	return response
 }
 
 func (s *stream) close() {
-	if s.closed, s.parked = true, nil; s.feed != nil {
+	if s.closed {
+		return
+	}
+	if s.closed = true; s.feed != nil {
 		s.feed.remove(s)
 	}
-	for len(s.held) > 0 {
-		s.release()
+	s.release(s.watchBytes, s.requestBytes)
+	s.relay.dropReceipt(s.credential)
+}
+
+// resumes reports whether the client will open another stream by itself, and go on from what it has last heard.
+func (s *stream) resumes() bool {
+	sink, ok := s.sink.(service.ResumingSink)
+	return ok && sink.Resumes()
+}
+
+// leave ends the stream, and first tells a client that will resume how far each watch has got.
+func (s *stream) leave(err error) {
+	if f := s.feed; f != nil && f.fragmenting == nil && s.resumes() {
+		for _, w := range f.watches {
+			if next := f.place(w); !w.ended && !s.full && next > 1 {
+				s.full = !s.sink.Send(f.compose(&pb.WatchResponse{WatchId: w.id}, next-1), nil)
+			}
+		}
 	}
+	s.end(err)
 }
 
 func (s *stream) end(err error) {
