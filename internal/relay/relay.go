@@ -37,6 +37,8 @@ const (
 	// overheadBytes is about what an event or a call costs in memory beyond its body.
 	overheadBytes = 256
 	tickEvery     = 100 * time.Millisecond
+	// pausedAfter is how late a tick must be to show that the process was not running.
+	pausedAfter = 500 * time.Millisecond
 	// lookSpacing is the least time between two passes over the unanswered calls.
 	lookSpacing = time.Millisecond
 	refusalRest = 100 * time.Millisecond
@@ -118,7 +120,7 @@ func (r *Relay) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
-			r.now = time.Now()
+			r.advance(time.Now())
 			r.tendSideLinks()
 			r.tendFeeds()
 			r.tendReceipts()
@@ -148,6 +150,22 @@ func (r *Relay) Run(ctx context.Context) {
 	r.running.Wait()
 }
 
+// advance begins a pass of the loop. After a pause of this process the loop may run before the readers do,
+// so the time that it has lost does not count as any voter's silence.
+func (r *Relay) advance(now time.Time) {
+	lost := now.Sub(r.now) - tickEvery
+	if r.now = now; lost < pausedAfter {
+		return
+	}
+	r.servedAt = r.servedAt.Add(lost)
+	for _, v := range r.voters {
+		for l := v.link; l != nil; l = l.side {
+			heard := l.lastHeard()
+			l.heard.CompareAndSwap(int64(heard), int64(min(heard+lost, r.clock())))
+		}
+	}
+}
+
 // followPolicy does whatever routing has fallen due.
 func (r *Relay) followPolicy() {
 	if r.clock() >= r.lookAt {
@@ -160,7 +178,7 @@ func (r *Relay) followPolicy() {
 }
 
 func (r *Relay) handle(events []event) []event {
-	r.now = time.Now()
+	r.advance(time.Now())
 	events = r.inbox.Take(events)
 	for _, e := range events {
 		switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -86,5 +87,18 @@ func TestOneConfiguredEndpointWithALeaderKeepsARelay(t *testing.T) {
 		if r.meetStranger(v, other) == nil {
 			t.Errorf("voter %d moved it to %v", i, r.history)
 		}
+	}
+}
+
+func TestARelaysOwnPauseIsNoVotersSilence(t *testing.T) {
+	r := unlinked(t, []string{"a:1"}, 0)
+	l := attach(r, r.voters[0], fit)
+	l.side = &link{voter: l.voter, main: l}
+	r.reroute()
+	r.epoch, r.now = r.epoch.Add(-time.Minute), r.now.Add(-time.Minute)
+	r.handle(nil)
+	r.tendSideLinks()
+	if r.reroute(); !r.suitable(l) {
+		t.Error("it gave up a link before it had looked at it")
 	}
 }
