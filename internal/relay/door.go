@@ -297,13 +297,23 @@ func saysNotApplied(a service.Answer) bool {
 	return a.Outcome == service.Refused || a.Err != nil && slices.ContainsFunc(refusals, func(err error) bool { return errors.Is(a.Err, err) })
 }
 
+// changesNothing reports whether it does not matter if a copy ran. Then a refusal can be passed on as it is, and be retried.
+func (c *call) changesNothing() bool {
+	switch c.Command.Op {
+	case api.Op_OP_AUTHENTICATE, api.Op_OP_AUTHORIZE, api.Op_OP_AUTH_STATUS, api.Op_OP_MEMBER_LIST,
+		api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST:
+		return true
+	}
+	return c.isRead
+}
+
 var refusals = []error{
 	rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
 	rpctypes.ErrGRPCRequestTooLarge, rpctypes.ErrGRPCRequestTooManyRequests,
 }
 
 func (r *Relay) answer(c *call, a service.Answer) {
-	if c.mayRun && saysNotApplied(a) {
+	if c.mayRun && saysNotApplied(a) && !c.changesNothing() {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	a.NotRun = a.NotRun && !c.mayRun

@@ -140,3 +140,17 @@ func TestALentWriteThatIsForgottenBeforeItRanIsBornAgain(t *testing.T) {
 		t.Error("a copy may have run, but the client was told that none did")
 	}
 }
+
+func TestALoginOrAReadOnALostLinkIsRefusedAndNotInDoubt(t *testing.T) {
+	for _, op := range []api.Op{api.Op_OP_AUTHENTICATE, api.Op_OP_AUTHORIZE, api.Op_OP_RANGE} {
+		r := unlinked(t, []string{"a:1"}, 0)
+		l := attach(r, r.voters[0], fit)
+		r.reroute()
+		p := &passage{Relay: r, t: t}
+		r.Submit(&service.Call{Command: &api.Command{Op: op}, Done: func(a service.Answer) { p.answers = append(p.answers, a) }})
+		r.handle(nil)
+		r.dispatch()
+		r.fail(l, errSilent)
+		p.expect(service.Refused, api.ErrNotServing)
+	}
+}
