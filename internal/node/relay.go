@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
@@ -51,7 +52,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	wg.Go(func() { r.Run(relaying) })
 	wg.Go(func() {
 		defer stop()
-		<-ctx.Done()
+		steerRelayClients(ctx, r, etcdServer)
 		nativeServer.Close()
 		etcdServer.Close()
 		ports.CloseHTTP(httpServer)
@@ -59,4 +60,23 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
 	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
 	return nil
+}
+
+// steerRelayClients has etcd's own clients take their calls and watches to another relay while this one
+// reaches no replica that has a leader. It returns when ctx ends.
+func steerRelayClients(ctx context.Context, r *relay.Relay, server *etcdapi.Server) {
+	ticker := time.NewTicker(20 * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		stance := etcdapi.Welcoming
+		if status, _ := r.Status(); status.CutOff {
+			stance = etcdapi.CutOff
+		}
+		server.Adopt(stance)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -207,6 +207,7 @@ func (r *Relay) publish() {
 	s := &service.Status{
 		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id,
 		Waiting: "this relay reaches no replica that is serving",
+		CutOff:  r.policy.Best() >= routing.Leaderless,
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice

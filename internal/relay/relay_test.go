@@ -475,3 +475,21 @@ func TestARelayAndAClientKeepTheMembersThatTheyFoundAtAnAcceptedRisk(t *testing.
 	}
 	write()
 }
+
+func TestEtcdsClientLeavesARelayThatIsCutOff(t *testing.T) {
+	c, ctx := localtest.Start(t, 3), patient(t)
+	stranded, _ := startRelayTo(t, c.Endpoints()[:1])
+	healthy, _ := startRelayTo(t, c.Endpoints()[1:])
+	cli := connect(t, clientv3.New, stranded, "")
+	watch := cli.Watch(ctx, "k", clientv3.WithCreatedNotify())
+	<-watch
+	cli.SetEndpoints(stranded, healthy)
+	must(t, c.Pause(0))
+	_, err := connect(t, client.New, healthy, "").Put(ctx, "k", "v")
+	must(t, err)
+	next(t, watch, 1)
+	for range 10 {
+		_, err := cli.Put(ctx, "k", "v")
+		must(t, err)
+	}
+}

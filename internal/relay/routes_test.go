@@ -102,3 +102,15 @@ func TestARelaysOwnPauseIsNoVotersSilence(t *testing.T) {
 		t.Error("it gave up a link before it had looked at it")
 	}
 }
+
+func TestARelaySaysWhenItIsCutOff(t *testing.T) {
+	for notice, want := range map[*api.Notice]bool{fit: false, slow: false, cutOff: true, unusable: true} {
+		r := unlinked(t, []string{"a:1", "b:1"}, 0)
+		attach(r, r.voters[0], notice)
+		r.now = r.now.Add(time.Second)
+		r.reroute()
+		if status, _ := r.Status(); status.CutOff != want {
+			t.Errorf("with a voter that says %v, CutOff is %v", notice, status.CutOff)
+		}
+	}
+}
