@@ -1,0 +1,62 @@
+package relay
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+// A tally is a sink that counts refusals.
+type tally struct{ refused int }
+
+func (s *tally) End(error) { s.refused++ }
+
+func (s *tally) Send(head, events []byte) bool {
+	var resp pb.WatchResponse
+	if proto.Unmarshal(slices.Concat(head, events), &resp) != nil || resp.Canceled {
+		s.refused++
+	}
+	return true
+}
+
+func heapBytes() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestWatchesCountAgainstTheirPartyForAsLongAsTheyAreKept(t *testing.T) {
+	const watches, keyBytes = 200, 1 << 20
+	for name, answer := range map[string]*pb.WatchResponse{
+		"denied":  {WatchId: -1, Created: true, Canceled: true, CancelReason: "denied"},
+		"created": {Created: true},
+	} {
+		r, l := linked(t)
+		response, _ := proto.Marshal(answer)
+		watch := func(party share.Party, sink *tally) {
+			create := &pb.WatchCreateRequest{Key: make([]byte, keyBytes)}
+			r.OpenWatch(sink, nil, share.Holder{Party: party}).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+			if r.handle(nil); len(l.out) > keyBytes {
+				_ = r.watched(l, &api.WatchData{Stream: r.lastID, Response: response})
+			}
+			l.out = nil
+		}
+		before, greedy, modest := heapBytes(), new(tally), new(tally)
+		for range watches {
+			watch(10, greedy)
+		}
+		if held := heapBytes() - before; held > watches*keyBytes/2 {
+			t.Errorf("%s: the relay holds %d MiB for one party", name, held>>20)
+		}
+		if watch(11, modest); modest.refused > 0 && !answer.Canceled {
+			t.Errorf("%s: another party's watch was refused", name)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# B68: A relay ended every stream of two watches that had to move
+
+**Found by** three independent tests, of the clients, of etcd's API and of histories.
+
+**How it showed.** A follower's pause of half a second failed a third of the Lock calls that waited through a relay, and they lost their places.
+
+**Cause.** The relay knew a stream's place only while it had one watch. A wait for a lock has two.
+
+**Fix.** A feed now knows the ID and the place of each of its watches, and any unanswered requests, so every stream can move. The relay numbers watches as a replica would, and answers cancellations itself. A stream that a replica ends as `Unavailable` moves too. A full stream over its share of held responses leaves its replica, where it used to end. A stream that must end first tells etcd's Go client how far each watch has got.
+
+One case still ends a stream: its replica is lost, or the room to hold responses runs out, in the middle of a response in fragments.
+
+**Cost.** The relay decodes the responses of all streams. It refuses the watch ID -1, and a refused watch may use up an ID if others were sent behind it.
+
+**Test.** `relay.TestStreamsAndWaitersOutliveTheirVoters`, and `relay.TestAStreamIsUnbrokenHoweverItsFeedMoves`, which runs random requests, stalls and moves against a real hub.
