@@ -32,9 +32,9 @@ const (
 // A door holds the unanswered calls. A voter answers each that has been sent within its timeout, or
 // else its link fails.
 type door struct {
-	calls  map[uint64]*call // that have been sent, by ID
-	lookAt time.Duration    // when the first of them may need another copy, on the policy's clock
-	lanes  [laneCount]lane
+	calls   map[uint64]*call // that have been sent, by ID
+	lookAt  time.Duration    // when the first of them may need another copy, on the policy's clock
+	waiting [laneCount]share.Turns[*call]
 
 	request api.Request // scratch space
 
@@ -55,8 +55,8 @@ type call struct {
 	takenAt         time.Time
 	lane            laneKind
 	isWrite, isRead bool // known only of a command without an identity
-	slots           int  // of its lane's window, once it has been sent
 	mayRun          bool // an earlier copy got no answer
+	requeued        bool // it has begun, and waits its turn for another copy
 	rebirths        int
 
 	restUntil    time.Duration   // no further copy before this
@@ -178,13 +178,18 @@ func (r *Relay) forward(c *call) {
 	inTime := c.Timeout == 0 || left > 0
 	c.lookAt = routing.Never
 	if inTime {
-		to, c.lookAt = r.policy.Route(&c.route, r.clock(), nil)
+		to, c.lookAt = r.policy.Route(&c.route, r.clock(), func(e *route) bool { return e.Value.link.window(c.lane).Admits(c.Holder(), 1) })
+	}
+	lacksRoom := inTime && to == nil && r.policy.NeedsCopy(&c.route) && r.policy.Primary() != nil
+	if lacksRoom && !c.requeued {
+		c.requeued = true
+		r.waiting[c.lane].Push(c.Holder(), c)
 	}
 	r.lookAt = min(r.lookAt, c.lookAt)
 	switch {
 	case to != nil:
 		r.send(c, to.Value.link, left)
-	case c.route.Copies() > 0:
+	case lacksRoom, c.route.Copies() > 0:
 	case inTime:
 		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 	default:
@@ -209,6 +214,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
+	out.book(c)
 	if r.showReceipt(&r.request); c.lane == largeReadLane {
 		out = r.sideOf(out)
 	}
@@ -219,6 +225,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 }
 
 func (r *Relay) answered(l *link, a *api.Answer) {
+	l.unbook(a.Id)
 	l.applied = max(l.applied, a.Index)
 	answer := answerOf(a)
 	outcome := routing.Retry
@@ -320,7 +327,6 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)
-	r.lanes[c.lane].slots -= c.slots
 	r.roomFor(request).Release(request.Holder(), callBytes(request))
 	request.Done(a)
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -8,11 +10,13 @@ import (
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A voter stops reading a connection that has about a thousand calls unanswered, and a link is every
 // client's. So the relay sends only a window of calls, and the rest wait here, where their senders take
-// turns. Calls that can take long have windows of their own, and so cannot keep quick ones waiting.
+// turns. A window is divided like any limit, since whoever is slowest to be answered would come to hold it all.
+// Calls that can take long have windows of their own, and so cannot keep quick ones waiting.
 type laneKind uint8
 
 const (
@@ -31,13 +35,8 @@ const (
 	resultSlotBytes = 64 << 10 // in resultLane
 )
 
-// slotsAVoter is each lane's window, for each voter that is suitable.
-var slotsAVoter = [laneCount]int{ordinaryLane: 768, renewalLane: 224, passwordLane: 8, largeReadLane: 64, resultLane: 32}
-
-type lane struct {
-	waiting share.Turns[*call]
-	slots   int // of the calls that have been sent, and not answered
-}
+// slotsAVoter is each lane's window, on each link.
+var slotsAVoter = [laneCount]int64{ordinaryLane: 752, renewalLane: 224, passwordLane: 16, largeReadLane: 64, resultLane: 32}
 
 // laneOf parses the command, so it runs on the caller's goroutine.
 func laneOf(c *api.Command) laneKind {
@@ -54,39 +53,91 @@ func laneOf(c *api.Command) laneKind {
 	return ordinaryLane
 }
 
+// A window is one link's, for one lane. Every copy of a call counts until the voter has answered it, even if another has.
+func (l *link) window(kind laneKind) *share.Ledger {
+	if l.windows[kind] == nil {
+		l.windows[kind] = share.NewLedger(slotsAVoter[kind])
+	}
+	return l.windows[kind]
+}
+
+// A booking is what one copy has of a window.
+type booking struct {
+	holder share.Holder
+	lane   laneKind
+	slots  int64
+}
+
+// slots is at most a quarter of a window whose calls may take long, so that one call cannot shut it.
+func (c *call) slots() int64 {
+	bytes := int64(len(c.Command.Body))
+	if c.lane == resultLane {
+		return 1 + bytes/resultSlotBytes
+	}
+	return min(1+bytes/slotBytes, slotsAVoter[c.lane]/4)
+}
+
+func (l *link) book(c *call) {
+	if l.bookings == nil {
+		l.bookings = map[uint64]booking{}
+	}
+	b := booking{c.Holder(), c.lane, c.slots()}
+	l.bookings[c.id] = b
+	l.window(b.lane).Force(b.holder, b.slots)
+}
+
+func (l *link) unbook(id uint64) {
+	if b, ok := l.bookings[id]; ok {
+		delete(l.bookings, id)
+		l.window(b.lane).Release(b.holder, b.slots)
+	}
+}
+
 // dispatch sends the waiting calls for which the windows have room. With no voter to take them, it refuses them all.
 func (r *Relay) dispatch() {
-	voters := 0
-	for _, v := range r.voters {
-		if r.suitable(v.link) {
-			voters++
+	for kind := range laneCount {
+		admits := func(h share.Holder) bool {
+			return r.policy.Best() >= routing.Silent ||
+				slices.ContainsFunc(r.voters, func(v *voter) bool { return r.suitable(v.link) && v.link.window(kind).Admits(h, 1) })
+		}
+		for range r.waiting[kind].Len() {
+			c, ok := r.waiting[kind].PopAdmitted(admits)
+			if !ok {
+				break
+			}
+			r.takeTurn(c)
 		}
 	}
-	for kind := range r.lanes {
-		l := &r.lanes[kind]
-		for l.waiting.Len() > 0 && (voters == 0 || l.slots < voters*slotsAVoter[kind]) {
-			c := l.waiting.Pop()
-			if c.slots = 1 + len(c.Command.Body)/slotBytes; c.lane == resultLane {
-				c.slots = 1 + len(c.Command.Body)/resultSlotBytes
-			}
-			l.slots += c.slots
-			if c.Command.Session == 0 && c.isWrite {
-				r.lend(c)
-			}
-			r.begin(c)
-		}
+}
+
+func (r *Relay) takeTurn(c *call) {
+	switch {
+	case c.Call == nil: // An earlier copy has been answered.
+	case c.requeued:
+		c.requeued = false
+		r.forward(c)
+	case c.Command.Session == 0 && c.isWrite:
+		r.lend(c)
+		r.begin(c)
+	default:
+		r.begin(c)
 	}
 }
 
 // expireWaiting refuses the calls whose clients have given up before their turn came.
 func (r *Relay) expireWaiting() {
-	for kind := range r.lanes {
-		r.lanes[kind].waiting.DeleteFunc(func(c *call) bool {
-			late := c.Timeout > 0 && r.now.Sub(c.takenAt) >= c.Timeout
-			if late {
+	for kind := range r.waiting {
+		r.waiting[kind].DeleteFunc(func(c *call) bool {
+			switch {
+			case c.Call == nil:
+			case c.Timeout == 0 || r.now.Sub(c.takenAt) < c.Timeout:
+				return false
+			case c.requeued:
+				r.forward(c) // which sends nothing so late
+			default:
 				r.answer(c, service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused})
 			}
-			return late
+			return true
 		})
 	}
 }

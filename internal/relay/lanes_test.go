@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -38,21 +40,70 @@ func submit(r *Relay, party share.Party, command *api.Command) {
 }
 
 func TestOneClientCannotFillALink(t *testing.T) {
-	r, l := linked(t)
+	for kind, op := range map[laneKind]api.Op{passwordLane: api.Op_OP_AUTHENTICATE, ordinaryLane: api.Op_OP_TXN, renewalLane: api.Op_OP_LEASE_RENEW} {
+		r, l := linked(t)
+		for range 8000 {
+			submit(r, 10, &api.Command{Op: op})
+		}
+		greedy := len(r.calls)
+		if window := int(slotsAVoter[kind]); greedy > window || greedy < window/2 {
+			t.Fatalf("%v: %d calls are on the link, whose window is %d", op, greedy, window)
+		}
+		for range 3 {
+			if submit(r, 11, &api.Command{Op: op}); len(r.calls) != greedy+1 || r.calls[r.lastID].Party != 11 {
+				t.Fatalf("%v: another party's call waits for the first one's to be answered", op)
+			}
+			r.answered(l, &api.Answer{Id: r.lastID})
+		}
+		if submit(r, 10, &api.Command{Op: api.Op_OP_RANGE}); kind != ordinaryLane && len(r.calls) != greedy+1 {
+			t.Errorf("%v: a read waits for calls of another kind", op)
+		}
+		for id := range uint64(greedy) {
+			r.answered(l, &api.Answer{Id: id + 1})
+		}
+		if r.dispatch(); len(r.calls) < greedy {
+			t.Errorf("%v: only %d calls followed the first %d", op, len(r.calls), greedy)
+		}
+	}
+}
+
+func TestCopiesCountAgainstTheLinkThatHasThem(t *testing.T) {
+	r := unlinked(t, []string{"a:1", "b:1"}, 0)
+	first, second := attach(r, r.voters[0], fit), attach(r, r.voters[1], fit)
+	r.reroute()
 	for range 8000 {
-		submit(r, 10, &api.Command{Op: api.Op_OP_AUTHENTICATE})
+		submit(r, 10, &api.Command{Op: api.Op_OP_RANGE})
 	}
-	submit(r, 11, &api.Command{Op: api.Op_OP_AUTHENTICATE})
-	submit(r, 11, &api.Command{Op: api.Op_OP_RANGE})
-	if want := slotsAVoter[passwordLane] + 1; len(r.calls) != want {
-		t.Fatalf("%d calls are on the link; want a window of logins and the read, %d", len(r.calls), want)
+	r.fail(first, errSilent)
+	sent, copies := len(r.calls), 0
+	for _, c := range r.calls {
+		copies += c.route.Copies()
 	}
-	for id := range uint64(2) {
-		r.answered(l, &api.Answer{Id: id + 1, Failure: api.NewFailure(rpctypes.ErrGRPCAuthFailed)})
+	if copies > int(slotsAVoter[ordinaryLane]) || copies == sent {
+		t.Fatalf("%d of %d calls are on the one link that is left; the others should wait", copies, sent)
+	}
+	if submit(r, 11, &api.Command{Op: api.Op_OP_RANGE}); len(r.calls) != sent+1 || !r.calls[r.lastID].route.Awaits(second.voter.route) {
+		t.Error("another party's call was not sent")
+	}
+	for len(r.calls) > 0 {
+		unanswered := slices.DeleteFunc(slices.Collect(maps.Keys(r.calls)), func(id uint64) bool { return r.calls[id].route.Copies() == 0 })
+		if len(unanswered) == 0 {
+			t.Fatalf("%d calls were never sent again", len(r.calls))
+		}
+		for _, id := range unanswered {
+			r.answered(second, &api.Answer{Id: id})
+		}
 		r.dispatch()
 	}
-	if party := r.calls[r.lastID].Party; party != 11 {
-		t.Errorf("the login from elsewhere did not get the second turn, which went to %d", party)
+}
+
+func TestATransactionOfManyReadsIsALargeRead(t *testing.T) {
+	get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("k")}}}
+	for reads, want := range map[int]laneKind{2: ordinaryLane, 40: largeReadLane} {
+		body, _ := proto.Marshal(&pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{get}, reads)})
+		if got := laneOf(&api.Command{Op: api.Op_OP_TXN, Body: body}); got != want {
+			t.Errorf("%d reads go in lane %d, want %d", reads, got, want)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -64,12 +65,14 @@ type link struct {
 	main   *link                  // nil unless this is its side link
 
 	// The loop's.
-	side    *link // see sideOf
-	closed  bool
-	notice  *api.Notice // nil until the first
-	applied uint64
-	feeds   int
-	out     []byte // frames of this pass of the loop
+	side     *link // see sideOf
+	closed   bool
+	notice   *api.Notice // nil until the first
+	applied  uint64
+	feeds    int
+	windows  [laneCount]*share.Ledger // see window
+	bookings map[uint64]booking       // by the ID of a call
+	out      []byte                   // frames of this pass of the loop
 }
 
 func (l *link) enqueue(kind api.Kind, m api.Message) {

@@ -184,7 +184,7 @@ func (r *Relay) handle(events []event) []event {
 		switch {
 		case e.call != nil:
 			e.call.takenAt = r.now
-			r.lanes[e.call.lane].waiting.Push(e.call.Holder(), e.call)
+			r.waiting[e.call.lane].Push(e.call.Holder(), e.call)
 		case e.link != nil:
 			r.receive(e.link, e.kind, e.message)
 		default:

@@ -65,6 +65,26 @@ func (t *Turns[T]) Pop() T {
 	return item
 }
 
+// PopAdmitted is Pop, but passes over the holders that admits rejects, as a ledger would. They keep their items.
+func (t *Turns[T]) PopAdmitted(admits func(Holder) bool) (item T, ok bool) {
+	for range t.order.len() {
+		party := t.order.peek()
+		if admits(Holder{Party: party.party, Client: noClient}) {
+			for range party.order.len() {
+				if admits(party.order.peek().holder) {
+					return t.Pop(), true
+				}
+				party.order.push(party.order.pop())
+			}
+		}
+		t.order.push(t.order.pop())
+	}
+	return item, false
+}
+
+// noClient holds nothing, so it is admitted if any of its party's clients can be.
+const noClient = 1<<64 - 1
+
 // Peek returns what Pop would.
 func (t *Turns[T]) Peek() T { return t.order.peek().order.peek().items.peek() }
 

@@ -12,7 +12,7 @@ import (
 // A response smaller than this never waits.
 const largeResponseBytes = 1 << 20
 
-// fewKeys is the largest limit on a range that keeps its response from being huge.
+// fewKeys is the largest limit on a range, and the most reads in a transaction, that keeps a response from being huge.
 const fewKeys = 16
 
 // ReadsMany reports whether a command is a read whose response may hold any number of keys.
@@ -27,7 +27,8 @@ func ReadsMany(op api.Op, body []byte) bool {
 		return false
 	}
 	many := func(o operation) bool { return len(o.end) > 0 && !o.countOnly && (o.limit <= 0 || o.limit > fewKeys) }
-	return many(r.op) || slices.ContainsFunc(r.txn.success, many) || slices.ContainsFunc(r.txn.failure, many)
+	return many(r.op) || max(len(r.txn.success), len(r.txn.failure)) > fewKeys ||
+		slices.ContainsFunc(r.txn.success, many) || slices.ContainsFunc(r.txn.failure, many)
 }
 
 // responses outlives a Reset, as an order may.
