@@ -13,4 +13,4 @@ The 250 values are 8,300 bytes each and the load's own are small, so the data is
 
 **Cost.** None beyond B45's.
 
-**Test.** `sim.TestTheChainLeavesRoomForABase`. On its smallest disk it failed 1 of the seeds 0 to 9 before B45 was mended, and none of 0 to 29 after.
+**Test.** `sim.TestTheChainLeavesRoomForABase`. On its smallest disk it failed 1 of the seeds 0 to 9 before B45 was mended, and none of 0 to 29 or 301 to 380 after.
