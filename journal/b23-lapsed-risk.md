@@ -15,5 +15,4 @@ An election that is won in time stands, even if the winner is then paused and th
 
 **Cost.** One field of reports has been replaced. The acceptance lapses sooner, by the age of a report, at the other members.
 
-**Test.** The scripts `lapsed-risk-late-vote`, `lapsed-risk-late-report` and `risk-overtaken-by-return` of `replica.TestScripts`. Each loses
-the write without the fix, and has a planted bug.
+**Test.** The scripts `lapsed-risk-late-vote`, `lapsed-risk-late-report` and `risk-overtaken-by-return` of `replica.TestScripts`. Each elects a leader that lacks the write without the fix, and has a planted bug.

@@ -19,3 +19,5 @@ those of older clients.
 
 **Test.** `client.TestAWriteThatIsForgottenBeforeItRanIsBornAgain` and `relay.TestALentWriteThatIsForgottenBeforeItRanIsBornAgain`, which
 fail without the fix, and `replica.TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen`.
+
+On real processes built with a table of 20,000 sessions, beside 70,000 new ones a second, 92 of 283 puts failed without the second sending, and none of 1,133 with it.
