@@ -36,6 +36,10 @@ const (
 	// refillEvery is how often one change is forgotten.
 	refillEvery = 15 * time.Second
 
+	// A change throws away a large write that is part of the way across, and the next leader's link may be no wider.
+	// So a verdict that such a write could explain must stand for longWriteProof, and be the first in refillEvery.
+	longWriteProof = 3 * time.Second
+
 	// reviewAfter is when a change is judged. A passing pause is no longer held against anyone by then.
 	reviewAfter = time.Second
 
@@ -68,6 +72,8 @@ type Evidence struct {
 	SlowFor time.Duration
 	// Proven says that no pause could explain the verdict, so it need not outlast one.
 	Proven bool
+	// LongWrite says that it is sending a large write, over a link that may be as good as any.
+	LongWrite bool
 	// Reply is how long it now takes to answer a probe.
 	Reply time.Duration
 }
@@ -132,6 +138,8 @@ func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 		return None
 	case e.Gross:
 		return Slow
+	case e.LongWrite && (e.SlowFor < longWriteProof || p.changedAt != 0 && now < p.changedAt+refillEvery):
+		return None
 	case p.proven(e, now) && (now >= p.tenureEnd() || p.throughputHalved()):
 		return Slow
 	}

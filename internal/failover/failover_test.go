@@ -135,3 +135,20 @@ func TestDistantReplicasWaitLongerExceptForGraveHarm(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeWriteIsGivenTimeToCross(t *testing.T) {
+	r := &run{load: 60}
+	r.pass(time.Second)
+	sending := Evidence{Slow: true, Proven: true, LongWrite: true, SlowFor: time.Second, Reply: time.Second}
+	if r.Decide(sending, r.now) != None {
+		t.Error("a leader was replaced a second into a large write")
+	}
+	sending.SlowFor = longWriteProof
+	if first, second := r.until(sending), r.until(sending); first != 0 || second != refillEvery {
+		t.Errorf("leaders that stayed slow lasted %v and %v", first, second)
+	}
+	sending.Gross = true
+	if lasted := r.until(sending); lasted != 0 {
+		t.Errorf("a grossly slow leader lasted %v", lasted)
+	}
+}

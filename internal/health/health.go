@@ -216,6 +216,12 @@ func (d *Detector) Received(id uint64, now time.Duration) {
 	m.silentFrom = now
 }
 
+// Arriving records part of a long message from id. Its next testimony waits behind that, so the last one stands.
+func (d *Detector) Arriving(id uint64, now time.Duration) {
+	d.Received(id, now)
+	d.member(id).heardAt = now
+}
+
 // overdue is how long ago m should have been heard from.
 func (m *member) overdue(now time.Duration) time.Duration {
 	if m.testimony.Interval == 0 { // It has promised nothing yet.

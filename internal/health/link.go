@@ -32,6 +32,18 @@ func (d *Detector) AtSharedLimit(id uint64) bool {
 	return limit > 0 && m.testimony.Link.Recent >= equal
 }
 
+// MayBeAnyLink reports whether the verdict against id is for its link, and no link here has been seen to do far better.
+// Rates of a few megabits a second are measured too roughly for AtSharedLimit.
+func (d *Detector) MayBeAnyLink(id uint64) bool {
+	const farBetter = 4
+	m := d.member(id)
+	link := m.testimony.Link
+	if r := m.sentence.Resource; r != Network && r != Narrowed && (r != CPU || link.Limit == 0) {
+		return false
+	}
+	return link.Full == 0 || !slices.ContainsFunc(d.members, func(other *member) bool { return other.testimony.Link.Best > farBetter*link.Full })
+}
+
 // sharedLimit returns the rate at which a link other than m's was full, unless some link has done clearly
 // better. Equal is the least rate that is about the best.
 func (d *Detector) sharedLimit(m *member) (limit, equal int64) {

@@ -46,3 +46,15 @@ func TestALinkThatHasNarrowedIsFoundAtOnce(t *testing.T) {
 		t.Errorf("the verdict is %q", v.Evidence())
 	}
 }
+
+func TestALargeWriteExcusesNoLinkThatIsKnownToBeFarNarrower(t *testing.T) {
+	for best, excused := range map[int64]bool{0: true, 3e6: true, 100e6: false} {
+		w := newWorld(fast)
+		w.machines[3].capacity.Link = uplink.Figures{Best: best}
+		w.machines[4].capacity.Link = uplink.Figures{Recent: 2e6, Best: 2e6, Full: 1e6, Limit: 1e6}
+		w.machines[4].reply = 30 * ms
+		if w.run(time.Second); w.detectors[0].MayBeAnyLink(4) != excused {
+			t.Errorf("beside a link of %d bytes a second, excused is %v", best, !excused)
+		}
+	}
+}

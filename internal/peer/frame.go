@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/version"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -21,6 +22,8 @@ const (
 	maxFrameBytes = 256 << 20
 	// trustedFrameBytes is the most that is allocated on a header's word alone.
 	trustedFrameBytes = 4 << 20
+	// noticeEvery is the least time before each notice that a frame is still arriving.
+	noticeEvery = 2 * time.Millisecond
 )
 
 type message interface {
@@ -67,6 +70,31 @@ func readFrame(r *bufio.Reader, m message, limit int) (size int, err error) {
 	}
 	return size, nil
 }
+
+// A progressReader gives notice of bytes that came and completed no frame. A megabyte takes seconds on a
+// modest link, and its sender would otherwise seem dead for that long.
+type progressReader struct {
+	io.Reader
+	notify   func()    // may be nil
+	midFrame bool      // bytes have come since the last frame ended
+	since    time.Time // of the first of them, or the latest notice
+}
+
+func (r *progressReader) Read(p []byte) (int, error) {
+	switch {
+	case !r.midFrame || r.notify == nil:
+	case r.since.IsZero():
+		r.since = time.Now()
+	case time.Since(r.since) >= noticeEvery:
+		r.notify()
+		r.since = time.Now()
+	}
+	n, err := r.Reader.Read(p)
+	r.midFrame = n > 0
+	return n, err
+}
+
+func (r *progressReader) frameEnded() { r.midFrame, r.since = false, time.Time{} }
 
 func writeHello(w io.Writer, h *wire.Hello) error {
 	_, err := w.Write(appendFrame([]byte(preface), h))

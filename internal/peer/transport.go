@@ -128,7 +128,7 @@ func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lan
 			return err
 		}
 	}
-	hello := &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster}
+	hello := &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, Lane: uint32(lane), ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster}
 	if t.cfg.Greet != nil {
 		t.cfg.Greet(hello)
 	}
@@ -195,7 +195,8 @@ func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
 }
 
 func (t *Transport) receive(conn net.Conn) error {
-	reader := bufio.NewReaderSize(conn, readBufferBytes)
+	progress := &progressReader{Reader: conn}
+	reader := bufio.NewReaderSize(progress, readBufferBytes)
 	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
 	hello, err := readHello(reader)
 	if errors.Is(err, errOtherVersion) {
@@ -233,6 +234,10 @@ func (t *Transport) receive(conn net.Conn) error {
 			return nil // it calls again, and if it has been removed is told so
 		}
 		t.cfg.Deliver(hello.From, m, size)
+		if progress.frameEnded(); progress.notify == nil && wire.Lane(hello.Lane) == wire.Log {
+			boot := m.Boot
+			progress.notify = func() { t.cfg.Deliver(hello.From, &wire.Message{Boot: boot, Arriving: true}, 0) }
+		}
 	}
 }
 

@@ -148,3 +148,29 @@ func TestAStrangerIsToldWhyItIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALongFrameIsReportedWhileItArrives(t *testing.T) {
+	r := newReceiver(t)
+	conn, err := net.Dial("tcp", r.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	_ = writeHello(conn, &wire.Hello{ClusterId: 7, From: 1, To: 2, Lane: uint32(wire.Log)})
+	_, _ = conn.Write(appendFrame(nil, &wire.Message{Boot: 5}))
+	<-r.delivered
+	long, notices := appendFrame(nil, &wire.Message{Boot: 5, Copy: &wire.Copy{Data: make([]byte, 5000)}}), 0
+	for i := 0; notices < 3; i++ {
+		if i == len(long)-1 {
+			t.Fatalf("a frame that came a byte at a time brought %d notices", notices)
+		}
+		_, _ = conn.Write(long[i : i+1])
+		select {
+		case m := <-r.delivered:
+			if notices++; !m.Arriving || m.Boot != 5 {
+				t.Fatalf("part of a frame brought %v", m)
+			}
+		case <-time.After(noticeEvery):
+		}
+	}
+}

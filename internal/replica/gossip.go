@@ -38,6 +38,8 @@ type peer struct {
 	history peerHistory
 	former  []formerRun
 
+	arrivingUntil time.Duration // a long message of its counts as on its way
+
 	warning    voterWarning
 	link       link
 	roundTrips latency.Histogram
@@ -114,6 +116,10 @@ func (r *Replica) report() *wire.Report {
 		DiskHolds: r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.office.diskLimit.noPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait), AuthHash: r.Auth().Hash(),
 	}
+	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
+		report.AwaitsRest = r.term
+	}
+	report.LongWrite = r.now < r.office.longWriteUntil
 	if r.fenced(r.term) {
 		report.Fenced = r.term
 	}
@@ -243,6 +249,9 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	}
 	if report.YouAreLeaving && report.Term >= r.term {
 		r.leave()
+	}
+	if report.AwaitsRest == r.term {
+		r.countActive(p)
 	}
 	if r.role == raft.StateLeader {
 		r.adoptTerm(report.Term) // an unconfirmed replica in a later term has no other way to say so

@@ -34,6 +34,9 @@ type office struct {
 	proposedAt time.Duration
 	encoded    []byte
 
+	longWriteIndex uint64 // of the latest entry with one
+	longWriteUntil time.Duration
+
 	taken    takenWrites
 	holders  recent[holders]
 	supplies map[supplyRoute]supply
@@ -109,6 +112,9 @@ func (r *Replica) stepOffice() {
 	}
 	r.noteLaggards()
 	r.stepDiskLimit()
+	if r.commit < o.longWriteIndex {
+		o.longWriteUntil = r.now + longWriteLingers
+	}
 	if r.stepHandOver() {
 		return
 	}
@@ -150,6 +156,7 @@ func (r *Replica) proposeBatches() {
 		size += o.batches[n].SizeVT()
 	}
 	r.propose(&wire.Entry{Batches: o.batches[:n]})
+	r.noteLongWrite(o.batches[:n])
 	if o.batches = slices.Delete(o.batches, 0, n); len(o.batches) == 0 {
 		o.batchBytes = 0
 	}

@@ -97,6 +97,9 @@ func (r *Replica) judgeLeader() failover.Reason {
 		// The verdict still moves clients off its link, but the next leader's would be as full.
 		evidence.Slow = false
 	}
+	if leader := r.peer(r.leader); leader != nil && leader.report.LongWrite {
+		evidence.LongWrite = r.health.MayBeAnyLink(r.leader)
+	}
 	if r.role != raft.StateLeader && !r.health.SyncsPromptly(r.cfg.ID, r.now) {
 		// An election that needs this replica's vote would wait for its disk, and that for longer than most pauses.
 		evidence.Noise = max(evidence.Noise, r.diskDelay())

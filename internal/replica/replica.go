@@ -129,9 +129,12 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	r.advance(now)
 	r.routes.Heard(from, r.now)
-	if m.Detour == nil {
+	switch {
+	case m.Arriving:
+		r.noteArriving(r.peer(from), m.Boot)
+	case m.Detour == nil:
 		r.receive(from, m)
-	} else if r.peer(from) != nil {
+	case r.peer(from) != nil:
 		r.receiveDetour(m.Detour)
 	}
 }

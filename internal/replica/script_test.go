@@ -125,6 +125,7 @@ var commands = map[string]func(*script, arguments){
 	"heal":    func(s *script, _ arguments) { s.rules = nil },
 	"deliver": (*script).deliverHeld,
 	"inject":  (*script).inject,
+	"trickle": (*script).trickle,
 
 	"restart":     each(func(n *node) { n.restartOn(n.disk) }),
 	"wipe":        each(func(n *node) { n.restartOn(disk.NewMem()) }),
@@ -308,6 +309,23 @@ func (s *script) inject(a arguments) {
 	data, err := m.MarshalVT()
 	must(err)
 	s.deliver(packet{from: from.name, to: to.name, kind: f.kinds[0], data: data})
+}
+
+// trickle lets time pass, while each recipient's transport says that a long message from the sender is still arriving.
+func (s *script) trickle(a arguments) {
+	f := a.filter()
+	d, err := time.ParseDuration(a.words()[0])
+	must(err)
+	s.runUntil(d, func() bool {
+		for _, to := range f.to {
+			last := new(wire.Message)
+			must(last.UnmarshalVTUnsafe(s.node(f.from[0]).lastRaft[to]))
+			data, err := (&wire.Message{Boot: last.Boot, Arriving: true}).MarshalVT()
+			must(err)
+			s.deliver(packet{from: f.from[0], to: to, kind: "arriving", data: data})
+		}
+		return false
+	})
 }
 
 func (s *script) moveLeader(a arguments) {

@@ -137,6 +137,7 @@ type Hello struct {
 	To            uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
 	ClientUrls    []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
 	Refusal       string                 `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`            // in the answer: why the connection is not wanted
+	Lane          uint32                 `protobuf:"varint,100,opt,name=lane,proto3" json:"lane,omitempty"`               // that the connection is for
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`             // the sender's, so that news also passes between those who are not yet, or no longer, peers
 	Endorsements  []*Endorsement         `protobuf:"bytes,70,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // from a caller with TLS: its own, and the latest that it has of others'
 	unknownFields protoimpl.UnknownFields
@@ -206,6 +207,13 @@ func (x *Hello) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Hello) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
 }
 
 func (x *Hello) GetRoster() *Roster {
@@ -302,6 +310,7 @@ type Message struct {
 	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
 	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
 	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
+	Arriving      bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`      // made by the recipient's transport: more of a long message has come on the log lane
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
 	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
 	Applied       uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
@@ -443,6 +452,13 @@ func (x *Message) GetDetour() *Detour {
 		return x.Detour
 	}
 	return nil
+}
+
+func (x *Message) GetArriving() bool {
+	if x != nil {
+		return x.Arriving
+	}
+	return false
 }
 
 func (x *Message) GetRoster() *Roster {
@@ -993,6 +1009,8 @@ type Report struct {
 	// Replacing a slow leader. Each names the term of that leader.
 	WantsChange    uint64 `protobuf:"varint,16,opt,name=wants_change,json=wantsChange,proto3" json:"wants_change,omitempty"`
 	Fenced         uint64 `protobuf:"varint,17,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	LongWrite      bool   `protobuf:"varint,103,opt,name=long_write,json=longWrite,proto3" json:"long_write,omitempty"`    // from the leader: a large write is crossing its link, or has just crossed
+	AwaitsRest     uint64 `protobuf:"varint,102,opt,name=awaits_rest,json=awaitsRest,proto3" json:"awaits_rest,omitempty"` // the term of a leader whose long message is arriving, ahead of its heartbeats
 	DiskDelay      int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
 	DiskBacklogged bool   `protobuf:"varint,70,opt,name=disk_backlogged,json=diskBacklogged,proto3" json:"disk_backlogged,omitempty"` // the leader will soon stop sending it entries, for want of acknowledgements
 	LoopDelay      int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
@@ -1199,6 +1217,20 @@ func (x *Report) GetWantsChange() uint64 {
 func (x *Report) GetFenced() uint64 {
 	if x != nil {
 		return x.Fenced
+	}
+	return 0
+}
+
+func (x *Report) GetLongWrite() bool {
+	if x != nil {
+		return x.LongWrite
+	}
+	return false
+}
+
+func (x *Report) GetAwaitsRest() uint64 {
+	if x != nil {
+		return x.AwaitsRest
 	}
 	return 0
 }
@@ -1754,7 +1786,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\xf8\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\x8c\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1762,13 +1794,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x1f\n" +
 	"\vclient_urls\x18\x04 \x03(\tR\n" +
 	"clientUrls\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\x12/\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x12\n" +
+	"\x04lane\x18d \x01(\rR\x04lane\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12@\n" +
 	"\fendorsements\x18F \x03(\v2\x1c.steadyhand.wire.EndorsementR\fendorsements\"m\n" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd2\x06\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xee\x06\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1788,7 +1821,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"invitation\x12)\n" +
 	"\x04copy\x18\v \x01(\v2\x15.steadyhand.wire.CopyR\x04copy\x12)\n" +
 	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
-	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12/\n" +
+	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12\x1a\n" +
+	"\barriving\x18e \x01(\bR\barriving\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
 	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
 	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
@@ -1830,7 +1864,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8f\f\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcf\f\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1857,6 +1891,10 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +
 	"\fwants_change\x18\x10 \x01(\x04R\vwantsChange\x12\x16\n" +
 	"\x06fenced\x18\x11 \x01(\x04R\x06fenced\x12\x1d\n" +
+	"\n" +
+	"long_write\x18g \x01(\bR\tlongWrite\x12\x1f\n" +
+	"\vawaits_rest\x18f \x01(\x04R\n" +
+	"awaitsRest\x12\x1d\n" +
 	"\n" +
 	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12'\n" +
 	"\x0fdisk_backlogged\x18F \x01(\bR\x0ediskBacklogged\x12\x1d\n" +
