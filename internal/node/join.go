@@ -231,14 +231,16 @@ func shareAddress(urls, others []string) bool {
 // SetRoster implements replica.Effects. A replica that is not a member calls nobody.
 func (e effects) SetRoster(roster *wire.Roster) {
 	n := e.node
-	addresses := map[uint64]string{}
+	addresses := map[uint64][]string{}
 	for _, m := range roster.Members {
-		if m.Id == n.cluster.self || len(m.PeerUrls) == 0 || members.Find(roster, n.cluster.self) == nil {
+		if m.Id == n.cluster.self || members.Find(roster, n.cluster.self) == nil {
 			continue
 		}
-		var err error
-		if addresses[m.Id], err = ports.HostPort(m.PeerUrls[0]); err != nil {
-			n.log.Warn("a member cannot be called", "error", err)
+		for _, url := range m.PeerUrls {
+			address, err := ports.HostPort(url)
+			if addresses[m.Id] = append(addresses[m.Id], address); err != nil {
+				n.log.Warn("a member cannot be called", "error", err)
+			}
 		}
 	}
 	if n.foundsAlone && len(addresses) > 0 {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,25 +22,28 @@ type peers struct {
 	roster *wire.Roster
 }
 
-// A route is the way to one peer at one address.
+// A route is the way to one peer at one list of addresses.
 type route struct {
-	id      uint64
-	address string
-	lanes   [wire.Lanes]*queue.Queue[*wire.Message]
-	packets [wire.Lanes]packetCount
-	ended   atomic.Bool
+	id        uint64
+	addresses []string
+	lanes     [wire.Lanes]*queue.Queue[*wire.Message]
+	packets   [wire.Lanes]packetCount
+	ended     atomic.Bool
+
+	// The connections in use that this replica made, and the latest that the peer did.
+	dialled, accepted [wire.Lanes]atomic.Pointer[link]
 }
 
 func (t *Transport) route(id uint64) *route { return t.peers.Load().routes[id] }
 
 // SetPeers replaces the peers' addresses, and the roster that greetings carry. It never blocks,
 // and only one goroutine at a time may call it.
-func (t *Transport) SetPeers(addresses map[uint64]string, roster *wire.Roster) {
+func (t *Transport) SetPeers(addresses map[uint64][]string, roster *wire.Roster) {
 	next := &peers{routes: map[uint64]*route{}, roster: roster}
-	for id, address := range addresses {
+	for id, list := range addresses {
 		r := t.route(id)
-		if r == nil || r.address != address {
-			r = &route{id: id, address: address}
+		if r == nil || !slices.Equal(r.addresses, list) {
+			r = &route{id: id, addresses: list}
 			for lane, limit := range laneBytes {
 				r.lanes[lane] = queue.New[*wire.Message](limit)
 			}
@@ -79,16 +83,6 @@ func (t *Transport) Run(ctx context.Context) {
 		case <-t.changed:
 		case <-ctx.Done():
 			return
-		}
-	}
-}
-
-func (t *Transport) keepSending(ctx context.Context, to *route, lane wire.Lane) {
-	for ctx.Err() == nil {
-		t.complain(to.address, t.connectAndSend(ctx, to, lane))
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialEvery):
 		}
 	}
 }

@@ -3,7 +3,6 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -15,17 +14,21 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quarrystone/steadyhand/api/dial"
-	"github.com/quarrystone/steadyhand/api/tlsconn"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 const (
-	helloTimeout = 2 * time.Second
-	redialEvery  = 50 * time.Millisecond
+	// Each greeting in a row that runs out of time doubles the time that the next has.
+	helloTimeout    = 2 * time.Second
+	maxHelloTimeout = 8 * time.Second
+	redialEvery     = 50 * time.Millisecond
+	// A dial that has had no answer for dialAlone gets another beside it, since TCP would wait longer to try again.
+	dialAlone = 500 * time.Millisecond
+	// sendBackAfter is how long a lane is without a connection of its own, before it uses the one that the peer made.
+	sendBackAfter = 250 * time.Millisecond
 	// A connection whose data goes unacknowledged for this long is made anew, rather than
-	// left to TCP's ever longer pauses.
+	// left to TCP's ever longer pauses. It also limits a dial, and so the round trip between members.
 	stuckTimeout = 3 * time.Second
 
 	readBufferBytes = 16 << 10
@@ -59,6 +62,7 @@ type Transport struct {
 	peers   atomic.Pointer[peers]
 	changed chan struct{} // Run has routes to start or end
 	uplink  *uplinkWatch
+	tune    func(network, address string, conn syscall.RawConn) error // before each dial
 
 	mu           sync.Mutex
 	clientURLs   map[uint64][]string
@@ -68,9 +72,13 @@ type Transport struct {
 // New returns a transport, which does nothing until Run.
 func New(cfg Config) *Transport {
 	t := &Transport{cfg: cfg, changed: make(chan struct{}, 1), clientURLs: map[uint64][]string{cfg.ID: cfg.ClientURLs}}
-	t.uplink = newUplinkWatch()
+	t.uplink, t.tune = newUplinkWatch(), TuneSocket
 	t.peers.Store(new(peers))
-	t.SetPeers(cfg.Peers, nil)
+	addresses := map[uint64][]string{}
+	for id, address := range cfg.Peers {
+		addresses[id] = []string{address}
+	}
+	t.SetPeers(addresses, nil)
 	return t
 }
 
@@ -110,97 +118,23 @@ func (t *Transport) ClientURLs(id uint64) []string {
 
 var errRefused = errors.New("refused")
 
-func (t *Transport) connectAndSend(ctx context.Context, to *route, lane wire.Lane) error {
-	outbox := to.lanes[lane]
-	outbox.Take(nil) // whatever is still wanted will be sent again, and more up to date
-	dialer := net.Dialer{Timeout: helloTimeout / 4, Control: TuneSocket}
-	socket, err := dial.TCP(ctx, &dialer, to.address)
-	if err != nil {
-		return err
-	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
-
-	conn := socket
-	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
-	if t.cfg.Secure != nil {
-		if conn, err = t.cfg.Secure(ctx, socket, to.address); err != nil {
-			return err
-		}
-	}
-	hello := &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, Lane: uint32(lane), ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster}
-	if t.cfg.Greet != nil {
-		t.cfg.Greet(hello)
-	}
-	if err := writeHello(conn, hello); err != nil {
-		return err
-	}
-	if answer, err := readHello(bufio.NewReader(conn)); err != nil {
-		return err
-	} else if t.noteRoster(answer); answer.Refusal != "" {
-		return fmt.Errorf("%w: %s", errRefused, answer.Refusal)
-	}
-	_ = conn.SetDeadline(time.Time{})
-
-	// Nothing more comes this way, so a read ends only when the connection does.
-	broken := make(chan error, 1)
-	go func() { _, err := conn.Read(make([]byte, 1)); broken <- err }()
-	raw, err := socket.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return err
-	}
-	if lane != wire.Control {
-		defer t.uplink.watch(raw, lane)()
-	}
-	counter := packetCounter{total: &to.packets[lane], socket: raw}
-	var messages []*wire.Message
-	var buffer []byte
-	for {
-		select {
-		case err := <-broken:
-			return err
-		case <-outbox.Ready():
-		}
-		messages = outbox.Take(messages)
-		for i, m := range messages {
-			if buffer = appendFrame(buffer, m); len(buffer) < writeBytes && i+1 < len(messages) {
-				continue
-			}
-			if _, err := conn.Write(buffer); err != nil {
-				return err
-			}
-			if buffer = buffer[:0]; cap(buffer) > 8*writeBytes {
-				buffer = nil
-			}
-		}
-		clear(messages)
-		counter.update(time.Now())
-	}
-}
-
 // ServeConn delivers what arrives on an incoming connection, until it or ctx ends.
 func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	beneath := conn
-	if secure, ok := conn.(*tlsconn.Conn); ok {
-		beneath = secure.Socket()
+	l := newLink(conn)
+	defer close(l.ended)
+	if l.raw != nil {
+		_ = TuneSocket("", "", l.raw)
 	}
-	if socket, ok := beneath.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = TuneSocket("", "", raw)
-		}
-	}
-	t.complain(conn.RemoteAddr().String(), t.receive(conn))
+	t.complain(conn.RemoteAddr().String(), t.answer(l))
 }
 
-func (t *Transport) receive(conn net.Conn) error {
-	progress := &progressReader{Reader: conn}
-	reader := bufio.NewReaderSize(progress, readBufferBytes)
-	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
-	hello, err := readHello(reader)
+func (t *Transport) answer(l *link) error {
+	_ = l.SetDeadline(time.Now().Add(helloTimeout))
+	hello, err := readHello(l.reader)
 	if errors.Is(err, errOtherVersion) {
-		_, _ = io.WriteString(conn, preface) // so that the caller can say so too
+		_, _ = io.WriteString(l, preface) // so that the caller can say so too
 	}
 	if err != nil {
 		return err
@@ -208,37 +142,29 @@ func (t *Transport) receive(conn net.Conn) error {
 	t.noteRoster(hello)
 	from, answer := t.route(hello.From), &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID}
 	if answer.Refusal = t.refusal(hello, from); hello.ClusterId == t.cfg.ClusterID {
-		answer.Roster = t.peers.Load().roster
+		answer.Roster, answer.ClientUrls = t.peers.Load().roster, t.cfg.ClientURLs
 	}
-	if err := writeHello(conn, answer); err != nil {
+	if err := writeHello(l, answer); err != nil {
 		return err
 	}
 	if answer.Refusal != "" {
 		return fmt.Errorf("%w: %s", errRefused, answer.Refusal)
 	}
-	_ = conn.SetDeadline(time.Time{})
-	t.mu.Lock()
-	t.clientURLs[hello.From] = hello.ClientUrls
-	t.mu.Unlock()
+	_ = l.SetDeadline(time.Time{})
+	t.noteClientURLs(from.id, hello)
 	if t.cfg.Greeted != nil {
 		t.cfg.Greeted(hello)
 	}
+	accepted := &from.accepted[hello.Lane]
+	accepted.Store(l)
+	defer accepted.CompareAndSwap(l, nil)
+	return t.receive(l, from, wire.Lane(hello.Lane))
+}
 
-	for {
-		m := new(wire.Message)
-		size, err := readFrame(reader, m, maxFrameBytes)
-		if err != nil {
-			return err
-		}
-		if from.ended.Load() {
-			return nil // it calls again, and if it has been removed is told so
-		}
-		t.cfg.Deliver(hello.From, m, size)
-		if progress.frameEnded(); progress.notify == nil && wire.Lane(hello.Lane) == wire.Log {
-			boot := m.Boot
-			progress.notify = func() { t.cfg.Deliver(hello.From, &wire.Message{Boot: boot, Arriving: true}, 0) }
-		}
-	}
+func (t *Transport) noteClientURLs(id uint64, h *wire.Hello) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.clientURLs[id] = h.ClientUrls
 }
 
 func (t *Transport) refusal(h *wire.Hello, from *route) string {
@@ -249,6 +175,8 @@ func (t *Transport) refusal(h *wire.Hello, from *route) string {
 		return fmt.Sprintf("member %x was called, but this address is member %x", h.To, t.cfg.ID)
 	case from == nil:
 		return fmt.Sprintf("%x is not a peer of this member", h.From)
+	case h.Lane >= uint32(wire.Lanes):
+		return fmt.Sprintf("there is no lane %d", h.Lane)
 	}
 	return ""
 }

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -140,9 +139,12 @@ func TestAStrangerIsToldWhyItIsRefused(t *testing.T) {
 		"4 is not a peer":                                   {7, 4, 2},
 	} {
 		stranger := New(Config{ClusterID: c.cluster, ID: c.from, ClientURLs: []string{"http://stranger:1"}, Peers: map[uint64]string{c.to: r.address}})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		err := stranger.connectAndSend(ctx, stranger.route(c.to), wire.Log)
-		cancel()
+		socket, err := net.Dial("tcp", r.address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = stranger.greet(t.Context(), socket, r.address, stranger.route(c.to), wire.Log, time.Minute)
+		socket.Close()
 		if !errors.Is(err, errRefused) || !strings.Contains(err.Error(), want) || r.ClientURLs(c.from) != nil {
 			t.Errorf("error %v, want %q; its URLs are taken to be %q", err, want, r.ClientURLs(c.from))
 		}

@@ -52,6 +52,7 @@ func (t *Transport) Uplink() uplink.Sample {
 // watch includes a connection in the samples, until the function that it returns is called.
 func (w *uplinkWatch) watch(conn syscall.RawConn, lane wire.Lane) (stop func()) {
 	s := &watchedSocket{conn: conn, lane: lane}
+	s.last, _ = readProgress(conn) // it may have been watched before
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.sockets[s] = struct{}{}
