@@ -63,6 +63,9 @@ func (r *Replica) slowOnMostLinks(id uint64) bool {
 		links++
 	}
 	for _, p := range r.peers {
+		if !p.present(r.now) {
+			continue // its last words would stand for ever
+		}
 		for _, a := range p.report.Accusations {
 			resource := health.Resource(a.Resource)
 			if a.Member == id && resource != health.Disk && resource != health.Behind {

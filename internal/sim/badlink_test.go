@@ -117,3 +117,20 @@ func TestAStarvedReplicaIsNoBadLink(t *testing.T) {
 		t.Errorf("%d messages took a detour", n)
 	}
 }
+
+// A replica dies while it accuses another, which recovers. Two of that one's links break later.
+func TestTheDeadKeepNoLinkFromItsDetour(t *testing.T) {
+	c := founded(t, Config{Replicas: 5})
+	leader, rest := c.Leader(), followers(c)
+	rest[0].Pause(time.Second)
+	c.Run(800 * ms)
+	rest[1].Kill()
+	c.Run(5 * time.Second)
+	for _, m := range []*Machine{leader, rest[2]} {
+		c.Link(rest[0], m).Cut, c.Link(m, rest[0]).Cut = true, true
+	}
+	c.Run(2 * time.Second)
+	if c.Leader() != leader || leader.Status().Members[rest[0].index].Via == 0 {
+		t.Errorf("the link has no detour%s", c.describe())
+	}
+}
