@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // eventCounter is a watch sink that counts the responses with events.
@@ -132,5 +133,24 @@ func TestTheDeadKeepNoLinkFromItsDetour(t *testing.T) {
 	c.Run(2 * time.Second)
 	if c.Leader() != leader || leader.Status().Members[rest[0].index].Via == 0 {
 		t.Errorf("the link has no detour%s", c.describe())
+	}
+}
+
+func TestALeaderSaysWhileALargeWriteIsCrossing(t *testing.T) {
+	c := founded(t, Config{})
+	leader, said := c.Leader(), false
+	c.overhear = func(from, _ *Machine, m *wire.Message) {
+		if from == leader && m.Report != nil {
+			said = m.Report.LongWrite
+		}
+	}
+	for _, bytes := range []int{100 << 10, 1 << 10} {
+		if err := settle(t, c, leader, putOf(1, bytes)); err != nil {
+			t.Fatal(err)
+		}
+		if c.Run(200 * ms); said != (bytes > 64<<10) {
+			t.Errorf("after a write of %d bytes it says %v", bytes, said)
+		}
+		c.Run(time.Second)
 	}
 }
