@@ -227,15 +227,16 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 func (r *Relay) answered(l *link, a *api.Answer) {
 	l.unbook(a.Id)
 	l.applied = max(l.applied, a.Index)
-	answer := answerOf(a)
+	answer, c := answerOf(a), r.calls[a.Id]
+	// A refused credential says nothing of a write's other copies, which are about to be answered too.
+	premature := c != nil && c.route.Copies() > 1 && !c.changesNothing() && saysNotApplied(answer)
 	outcome := routing.Retry
 	switch {
 	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
 		outcome = routing.Declined
-	case answer.Outcome == service.Final && !api.Inconclusive(answer.Err):
+	case answer.Outcome == service.Final && !api.Inconclusive(answer.Err) && !premature:
 		outcome = routing.Final
 	}
-	c := r.calls[a.Id]
 	if c == nil || !c.route.Awaits(l.voter.route) {
 		r.policy.Answered(l.voter.route, a.Id, nil, outcome, r.clock())
 		return
@@ -251,6 +252,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		r.learn(c.Call, answer)
 		r.answer(c, answer)
 	case answer.Outcome == service.Final:
+		r.learn(c.Call, answer)
 		if c.inconclusive == nil || errors.Is(answer.Err, api.ErrResultDropped) {
 			c.inconclusive = new(answer)
 		}

@@ -105,6 +105,8 @@ func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
 		"forgotten, then the result": {first: api.ErrForgotten},
 		"too large, then the result": {first: tooLarge},
 		"too large for both":         {first: tooLarge, second: tooLarge, want: tooLarge},
+		"a bad token for both":       {first: rpctypes.ErrGRPCInvalidAuthToken, second: rpctypes.ErrGRPCInvalidAuthToken, want: rpctypes.ErrGRPCInvalidAuthToken},
+		"no user, then the result":   {first: rpctypes.ErrGRPCUserEmpty},
 		"too large, then a stub":     {first: tooLarge, second: api.ErrResultDropped, want: api.ErrResultDropped},
 		"a stub, then a timeout":     {api.ErrResultDropped, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, api.ErrResultDropped, service.Final},
 		"too large, then a timeout":  {tooLarge, rpctypes.ErrGRPCTimeout, api.Outcome_OUTCOME_UNKNOWN, rpctypes.ErrGRPCTimeoutDueToConnectionLost, service.Unknown},
