@@ -1,6 +1,6 @@
 // Package client connects to Steadyhand over its native protocol, behind etcd's client API.
 //
-// Replace clientv3.New with New and nothing else changes, etcd's concurrency and namespace
+// Replace clientv3.New with New and no other code changes, etcd's concurrency and namespace
 // packages included. What is gained:
 //
 //   - A slow replica goes unnoticed. A client keeps two connections, or more when it is busy. It sends a
@@ -18,9 +18,10 @@
 //   - A client follows its endpoints to a restored cluster, and never mixes the two histories:
 //     watches, and writes in doubt, end with [ErrHistoryChanged].
 //
-// One behaviour differs from etcd's client, which buffers an unread watch without limit. Here a
-// watch runs about a megabyte ahead of its reader and then waits; if the cluster trims what
-// it needs meanwhile, it ends with rpctypes.ErrCompacted.
+// Three things differ. etcd's client buffers an unread watch without limit. Here a watch runs
+// about a megabyte ahead of its reader and then waits; if the cluster trims what it needs
+// meanwhile, it ends with rpctypes.ErrCompacted. In an overload a call may end with
+// rpctypes.ErrTooManyRequests before its deadline. And gRPC's options reach only some calls: see [New].
 package client
 
 import (

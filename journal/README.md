@@ -76,6 +76,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
 - [lab-clocks](lab-clocks.md): the offsets between machines' clocks are measured from the record, which replaces a fixed allowance.
 - [baseline](baseline.md): the runs against which later versions are measured.
+- [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
@@ -93,3 +94,114 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
+
+## Bugs
+
+One file for each bug that was found at or after `db2dd87`. Those that are still open are in [the README](../README.md#known-issues).
+
+- [B1](b01-empty-replica-root.md): an empty replica took everyone for root.
+- [B2](b02-backup-outlives-right.md): a backup outlived the right to it.
+- [B3](b03-lent-session.md): a client could use the session that a replica lends.
+- [B4](b04-many-leases.md): a checkpoint with fifty million leases could not be read back.
+- [B5](b05-second-founding.md): an emptied founder founds a second cluster.
+- [B6](b06-other-cluster.md): a new member joins another cluster.
+- [B7](b07-short-log.md): a shortened log file passed for a torn write.
+- [B8](b08-refused-but-applied.md): through a relay, writes that ran were answered "too many requests".
+- [B9](b09-hedge-drops-result.md): a hedge's error was taken for the write's result.
+- [B10](b10-abandoned-campaign.md): an abandoned Campaign undid a Proclaim, and an abandoned Lock came back after Unlock.
+- [B11](b11-late-join.md): a Lock or Campaign that had timed out landed late, and undid its retry.
+- [B12](b12-request-id.md): the Go client ignored `steadyhand-request-id`.
+- [B13](b13-pruned-backups.md): an empty cluster deletes the lost one's backups.
+- [B14](b14-backup-of-another-cluster.md): a backup of the wrong cluster.
+- [B15](b15-interrupted-restore.md): a restore that was cut short left a folder that founded an empty cluster.
+- [B16](b16-skip-later-writes.md): `--skip-command` undid later writes.
+- [B17](b17-falsely-healthy.md): a cluster that took no writes was called healthy.
+- [B18](b18-short-revocation-list.md): a revocation list that was cut short let a revoked certificate in.
+- [B19](b19-revived-tokens.md): setting an earlier hash again revived old tokens.
+- [B20](b20-damaged-folder.md): one start without a sound base destroyed the intact files.
+- [B21](b21-response-bursts.md): in a burst, writes ran and then failed for want of room for their responses.
+- [B22](b22-stranger-cluster.md): a client or a relay moves to an unrelated cluster.
+- [B23](b23-lapsed-risk.md): an acceptance of risk that had lapsed still decided an election.
+- [B24](b24-watch-shows-own-write.md): a watch from "now" showed its caller's earlier put.
+- [B25](b25-values-traded-for-keys.md): a full store took millions more keys.
+- [B26](b26-history-overshoot.md): large writes after small ones overran the history.
+- [B27](b27-restart-overshoot.md): a restart needed far more memory than running did.
+- [B28](b28-delete-stops-trim.md): nothing was trimmed beside a large delete.
+- [B29](b29-long-keys-leak.md): deleted long keys stayed in the index.
+- [B30](b30-unread-range-streams.md): unread RangeStream calls killed a replica.
+- [B31](b31-json-memory.md): JSON requests' headers killed a replica, and large responses doubled its budget.
+- [B32](b32-uncharged-watches.md): Denied watches killed a relay, and swelled a replica.
+- [B33](b33-working-members.md): a change of members could cost the quorum.
+- [B34](b34-last-backup.md): with users, the last backup could not be taken.
+- [B35](b35-endless-copy.md): a restarted follower copied the state again and again.
+- [B36](b36-far-voter.md): an election that needed a distant member never ended.
+- [B37](b37-moved-then-emptied.md): a moved member never returns from a lost disk.
+- [B38](b38-replayed-skip.md): an emptied replica replayed a skipped command.
+- [B39](b39-kept-folder.md): one kept folder blocks a restored majority.
+- [B40](b40-full-btrfs.md): on btrfs a full disk made the replica exit.
+- [B41](b41-login-panic.md): `client.New` panicked with a password and `RejectOldCluster`.
+- [B42](b42-json-stream-panic.md): a JSON stream that ended early made net/http panic, and cut the next request.
+- [B43](b43-missed-replacement.md): with peer TLS, a member that missed a replacement refuses the newcomer.
+- [B44](b44-joining-over-tls.md): with peer TLS a newcomer never joins, or never stops.
+- [B45](b45-small-disks.md): data within the quota filled small disks for good.
+- [B46](b46-hung-and-slow-backups.md): a hung backup folder, and a slow backup, were waited for without limit.
+- [B47](b47-removals.md): the last voter is stranded, and a newcomer keeps a removed ID.
+- [B48](b48-renewal-streams.md): with a stream for each lease, renewals were refused.
+- [B49](b49-lease-behind-read.md): a client's own large read made its lease expire.
+- [B50](b50-pinned-grpc.md): gRPC calls stayed on a replica that was cut off.
+- [B51](b51-balancer-removed.md): behind a load balancer, the client stayed on a removed replica.
+- [B52](b52-slow-dial.md): with a name server or a name's first address down, the client and the relay never connected.
+- [B53](b53-config-context.md): the end of `Config.Context` closed the client.
+- [B54](b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
+- [B55](b55-receipts.md): Through a relay, waits and watches died with their token.
+- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock (partly open).
+- [B58](b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
+- [B59](b59-idle-watchers.md): idle watchers slowed every write.
+- [B60](b60-relay-windows.md): One client held a relay's window.
+- [B61](b61-member-floods.md): requests for changes of members starved other writes.
+- [B62](b62-outsiders-keep-others-out.md): outsiders kept out new TLS clients, and blinded the operator.
+- [B63](b63-read-only-txn.md): read-only transactions that timed out held other clients' writes.
+- [B64](b64-delete-again-stalls.md): deleting a prefix again stalled every replica.
+- [B65](b65-session-flood.md): a flood of sessions made others' writes fail as forgotten.
+- [B66](b66-slow-replica-refuses.md): a slow replica refused clients that had nowhere else to go.
+- [B67](b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads.
+- [B68](b68-moving-streams.md): A relay ended every stream of two watches that had to move.
+- [B69](b69-second-watch.md): Through a relay, a second watch ended the first.
+- [B70](b70-fan-out.md): one large write ended half of the watches on its key.
+- [B71](b71-room-for-watches.md): A full connection ended watches for good.
+- [B72](b72-relay-cut-off.md): A relay on the minority's side kept etcd's Go clients.
+- [B73](b73-client-get-stream.md): `GetStream` of a large range failed with `client.New`.
+- [B73](b73-range-stream.md): RangeStream took quadratic time beside any write.
+- [B74](b74-present-read-compacted.md): a long read of the present failed as compacted.
+- [B75](b75-import-after-bump.md): a snapshot of an etcd that was once bumped could not be imported.
+- [B76](b76-middling-delete.md): deletes of middling size were refused.
+- [B77](b77-no-discovery.md): a client that started during an election never found the other members.
+- [B78](b78-history-error.md): `errors.Is` could not match a watch's `ErrHistoryChanged`.
+- [B79](b79-grpc-over-http1.md): a TLS client that offered both protocols got 501 for gRPC.
+- [B80](b80-false-is-refused.md): `auto-tls: False` stopped the program.
+- [B81](b81-deaf-member.md): a member that could call but not be called failed all its clients.
+- [B82](b82-login-in-doubt.md): A login through a relay was treated as a write in doubt.
+- [B85](b85-healthy-leader-replaced.md): one ordinary pause replaced a healthy leader.
+- [B86](b86-chain-room.md): `TestTheChainLeavesRoomForABase` passed only on some seeds.
+- [B88](b88-starved-garbage.md): a follower that was short of CPU grew without limit.
+- [B89](b89-long-write.md): on modest links, one large put set off a chain of elections.
+- [B90](b90-far-dial.md): a member with a round trip over 500 ms could never connect.
+- [B91](b91-logins-during-a-start.md): logins hung at a replica that was reading its folder.
+- [B92](b92-outdated-logins.md): a removed member judged logins by its frozen users.
+- [B93](b93-stranded-by-accept-risk.md): `accept-risk` strands clients that had followed replaced members.
+- [B94](b94-lease-behind-writes.md): a client's own uploads made its lease expire.
+- [B95](b95-lock-ghosts.md): a waiting Lock was bounced as not applied, and left its key in the line.
+- [B96](b96-stale-cost.md): a healthy replica kept a "cpu" verdict on a quiet cluster.
+- [B97](b97-hedge-narrow-link.md): on a narrow link, the client's hedges failed its large calls.
+- [B98](b98-relay-pause.md): A relay's own pause ended all its watches.
+- [B99](b99-resumed-watches.md): Moving a watch ended it as compacted, or stopped its notices.
+- [B100](b100-range-stream-bounced.md): a follower's short pause failed GetStream.
+- [B101](b101-password-checksum.md): a named request put a checksum of its password in the log.
+- [B102](b102-removal-gives-up-tls.md): `member remove` sent root's token in the clear.
+- [B103](b103-bad-sector.md): one unreadable page made a replica exit at every start.
+- [B104](b104-upgrade-changes-lease-ids.md): an upgrade could drop the leased keys in the log.
+- [B105](b105-peer-urls.md): only a member's first peer URL was dialled.
+- [B106](b106-dead-accusers.md): a dead replica's accusations kept a link from its detour.
+- [B107](b107-stale-door.md): after a long cut-off, new writes were "too old to be retried".
+- [B108](b108-hedged-refusal.md): through a relay, a bad token could come back as a timeout.
+- [B109](b109-json-writes-at-stop.md): A relay that was told to stop cut off the JSON writes that it had taken.

@@ -22,7 +22,7 @@ func relayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "relay --endpoints URL,...",
 		Short: "Hold clients' connections on the replicas' behalf",
-		Long: `Serve clients just as a replica does, over one connection to each replica. A relay keeps no data
+		Long: `Serve clients just as a replica does, over one or two connections to each. A relay keeps no data
 and has no vote, so start and stop as many as the fleet needs, and give the clients all their URLs.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {

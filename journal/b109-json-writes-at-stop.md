@@ -1,4 +1,4 @@
-# A relay that was told to stop cut off the JSON writes that it had taken
+# B109: A relay that was told to stop cut off the JSON writes that it had taken
 
 **Found by** an independent reading of the code.
 
