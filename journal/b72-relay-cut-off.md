@@ -10,4 +10,4 @@
 
 **Cost.** A relay cannot tell an election of over half a second from a partition, so it bounces calls in both.
 
-**Test.** `relay.TestEtcdsClientLeavesARelayThatIsCutOff`, `relay.TestARelaySaysWhenItIsCutOff`.
+**Test.** `relay.TestEtcdsClientLeavesARelayOnTheMinoritysSide`, `relay.TestARelaySaysWhenItIsCutOff`. `relay.TestEtcdsClientLeavesARelayThatReachesNoVoter` passed before too, and keeps it so now that watches wait.

@@ -75,6 +75,7 @@ type feed struct {
 	answers  int
 	caughtUp bool
 	freshAt  time.Time // when all places were last brought up to date
+	offered  bool      // it is in Relay.shared
 	shape    *shape    // nil until it is needed
 
 	asking, answering []*stream // wait for the next probe; for the one that is out
@@ -438,7 +439,6 @@ func (f *feed) only() *watch {
 func (f *feed) merge() {
 	r, w := f.relay, f.only()
 	if w == nil {
-		f.unshare()
 		return
 	}
 	if !f.caughtUp {
@@ -450,8 +450,12 @@ func (f *feed) merge() {
 		f.shape = new(shape(sha256.Sum256(append(fmt.Appendf(nil, "%d %d %q", w.id, f.nextID, f.credential), create...))))
 	}
 	other := r.shared[*f.shape]
-	if other == nil || other == f || other.only() == nil {
-		r.shared[*f.shape] = f
+	if other != nil && other.only() == nil {
+		other.unshare()
+		other = nil
+	}
+	if other == nil {
+		r.shared[*f.shape], f.offered = f, true
 		return
 	}
 	switch next, theirs := f.place(w), other.only(); {
@@ -463,10 +467,10 @@ func (f *feed) merge() {
 }
 
 func (f *feed) unshare() {
-	if f.shape != nil && f.relay.shared[*f.shape] == f {
+	if f.offered {
 		delete(f.relay.shared, *f.shape)
 	}
-	f.shape = nil
+	f.shape, f.offered = nil, false
 }
 
 // absorb takes over the streams of a feed whose next event is the same as f's.

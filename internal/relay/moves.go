@@ -115,7 +115,9 @@ func (f *feed) turnedAway(err error, final bool) {
 func (f *feed) relocate() {
 	r, l := f.relay, f.link
 	switch {
-	case l == nil || r.suitable(l):
+	case l == nil:
+	case r.suitable(l):
+		return
 	case l.closed:
 		f.part()
 	case f.fragmenting == nil:
@@ -146,12 +148,12 @@ func (r *Relay) tendFeeds() {
 	if r.policy.Best() < routing.Silent {
 		r.servedAt = r.now
 	}
+	stranded := r.now.Sub(r.servedAt) > strandedAfter
 	for f := range r.feeds {
-		shunned := r.now.Sub(f.shunnedAt)
-		if f.link == nil && shunned > shortShun || len(f.creating) == 0 && shunned > longShun {
-			f.shunned = nil
+		if f.shunned != nil {
+			f.forgive()
 		}
-		if r.now.Sub(r.servedAt) > strandedAfter {
+		if stranded {
 			f.letGo()
 		}
 		if f.relocate(); len(f.streams) == 0 {
@@ -160,7 +162,16 @@ func (r *Relay) tendFeeds() {
 		if r.now.Sub(f.freshAt) > probeQuiet {
 			f.probe()
 		}
-		f.merge()
+		if !f.offered {
+			f.merge()
+		}
+	}
+}
+
+// forgive lets f try again the voters that have turned it away, once it has stayed away for long enough.
+func (f *feed) forgive() {
+	if since := f.relay.now.Sub(f.shunnedAt); f.link == nil && since > shortShun || len(f.creating) == 0 && since > longShun {
+		f.shunned = nil
 	}
 }
 

@@ -476,7 +476,7 @@ func TestARelayAndAClientKeepTheMembersThatTheyFoundAtAnAcceptedRisk(t *testing.
 	write()
 }
 
-func TestEtcdsClientLeavesARelayThatIsCutOff(t *testing.T) {
+func TestEtcdsClientLeavesARelayThatReachesNoVoter(t *testing.T) {
 	c, ctx := localtest.Start(t, 3), patient(t)
 	stranded, _ := startRelayTo(t, c.Endpoints()[:1])
 	healthy, _ := startRelayTo(t, c.Endpoints()[1:])
@@ -491,5 +491,29 @@ func TestEtcdsClientLeavesARelayThatIsCutOff(t *testing.T) {
 	for range 10 {
 		_, err := cli.Put(ctx, "k", "v")
 		must(t, err)
+	}
+}
+
+// A cluster of its own stands for the majority's side, since etcd's client cannot tell.
+func TestEtcdsClientLeavesARelayOnTheMinoritysSide(t *testing.T) {
+	c, majority := localtest.Start(t, 3), localtest.Start(t, 1)
+	url, _ := startRelayTo(t, c.Endpoints()[:1])
+	ctx, cli := patient(t), connect(t, clientv3.New, url, "")
+	_, err := cli.Put(ctx, "k", "v")
+	must(t, err)
+	c.Kill(1)
+	c.Kill(2)
+	for s, err := client.Inspect(ctx, url, nil); err != nil || s.Leader != 0; s, err = client.Inspect(ctx, url, nil) {
+		must(t, ctx.Err())
+		time.Sleep(50 * time.Millisecond)
+	}
+	cli.SetEndpoints(url, majority.Endpoints()[0])
+	for served := 0; served < 10; served++ { // The relay gets every other call.
+		brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+		if _, err := cli.Put(brief, "k", "v"); err != nil {
+			served = -1
+		}
+		cancel()
+		must(t, ctx.Err())
 	}
 }
