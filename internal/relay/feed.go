@@ -107,7 +107,7 @@ type watch struct {
 }
 
 func (r *Relay) newFeed(s *stream) *feed {
-	f := &feed{relay: r, credential: s.credential, holder: s.holder, streams: map[*stream]struct{}{s: {}}, watches: map[int64]*watch{}}
+	f := &feed{relay: r, credential: s.credential, holder: *s.holder.Load(), streams: map[*stream]struct{}{s: {}}, watches: map[int64]*watch{}}
 	s.feed, r.feeds[f] = f, struct{}{}
 	r.feedRoom.Force(f.holder, 1)
 	return f
@@ -383,8 +383,8 @@ func (f *feed) created(w *watch, resp *pb.WatchResponse, encoded []byte) {
 		f.broadcast(encoded)
 		return
 	}
-	if f.holder.Party == share.Strangers {
-		f.relay.proven.add(f.credential)
+	if f.holder.Party == share.Strangers && len(f.held) == 0 {
+		f.owner().recognize()
 	}
 	if old := f.watches[w.id]; old != nil { // It ended at another voter.
 		f.forget(old)

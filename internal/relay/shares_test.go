@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -58,5 +59,29 @@ func TestWatchesCountAgainstTheirPartyForAsLongAsTheyAreKept(t *testing.T) {
 		if watch(11, modest); modest.refused > 0 && !answer.Canceled {
 			t.Errorf("%s: another party's watch was refused", name)
 		}
+	}
+}
+
+func TestAStreamCountsAgainstItsUserOnceAVoterHasAcceptedIt(t *testing.T) {
+	r, l := linked(t)
+	created, _ := proto.Marshal(&pb.WatchResponse{Created: true})
+	sink := new(tally)
+	var streams []service.WatchStream
+	for user := range uint32(4000) { // more than strangers may have
+		s := r.OpenWatch(sink, []byte(api.Token{User: user + 1}.String()), share.Holder{Party: share.Strangers, Client: uint64(user)})
+		s.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: new(pb.WatchCreateRequest)}})
+		r.handle(nil)
+		s.Request(progressRequest)
+		_ = r.watched(l, &api.WatchData{Stream: r.lastID, Response: created})
+		streams = append(streams, s)
+	}
+	if sink.refused > 0 {
+		t.Errorf("%d were refused", sink.refused)
+	}
+	for _, s := range streams {
+		s.Close()
+	}
+	if r.handle(nil); r.watchRoom.Total() != 0 || r.requestRoom.Total() != 0 || r.feedRoom.Total() != 0 {
+		t.Error("something is still counted")
 	}
 }

@@ -33,8 +33,8 @@ type stream struct {
 	relay      *Relay
 	sink       service.WatchSink
 	credential []byte
-	holder     share.Holder
-	overrun    atomic.Bool // a request was refused, so it is about to end
+	holder     atomic.Pointer[share.Holder] // only the loop changes it
+	overrun    atomic.Bool                  // a request was refused, so it is about to end
 
 	// The loop's.
 	closed bool
@@ -55,7 +55,8 @@ type request struct {
 
 // OpenWatch implements service.Backend.
 func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
-	s := &stream{relay: r, sink: sink, holder: holder, credential: bytes.Clone(r.credential(credential))}
+	s := &stream{relay: r, sink: sink, credential: bytes.Clone(r.credential(credential))}
+	s.holder.Store(&holder)
 	r.inbox.Force(event{do: func() { r.keepReceipt(s.credential) }})
 	return s
 }
@@ -66,7 +67,7 @@ func (s *stream) Resume() { s.relay.inbox.Force(event{do: s.resume}) }
 func (s *stream) Close()  { s.relay.inbox.Force(event{do: s.close}) }
 
 func (s *stream) Request(from *pb.WatchRequest) {
-	r, create := s.relay, from.GetCreateRequest()
+	r, holder, create := s.relay, *s.holder.Load(), from.GetCreateRequest()
 	var q request
 	switch {
 	case s.overrun.Load():
@@ -81,16 +82,16 @@ func (s *stream) Request(from *pb.WatchRequest) {
 		return // As in etcd.
 	case create.WatchId == wholeStream: // Its notices would pass for the whole stream's.
 		q.refusal = reasonReservedID
-	case !r.watchRoom.Take(s.holder, bytesOf(create)):
+	case !r.watchRoom.Take(holder, bytesOf(create)):
 		q.refusal = api.ReasonOverShare
 	default:
 		q.create = newWatch(create)
 	}
-	if q.create == nil && !r.requestRoom.Take(s.holder, overheadBytes) {
+	if q.create == nil && !r.requestRoom.Take(holder, overheadBytes) {
 		s.refuse(api.ErrNotServing)
 		return
 	}
-	r.inbox.Force(event{do: func() { s.request(q) }})
+	r.inbox.Force(event{do: func() { s.request(q, holder) }})
 }
 
 func bytesOf(create *pb.WatchCreateRequest) int64 {
@@ -120,18 +121,18 @@ func (s *stream) refuse(err error) {
 }
 
 // request takes over the charge for q.
-func (s *stream) request(q request) {
+func (s *stream) request(q request, charged share.Holder) {
 	r := s.relay
 	if q.create != nil {
-		s.watchBytes += bytesOf(q.create.create)
+		s.takeOver(charged, bytesOf(q.create.create), 0)
 	} else {
-		s.requestBytes += overheadBytes
+		s.takeOver(charged, 0, overheadBytes)
 	}
 	switch {
 	case s.closed:
 		s.release(s.watchBytes, s.requestBytes)
 		return
-	case s.feed == nil && !r.feedRoom.Admits(s.holder, 1):
+	case s.feed == nil && !r.feedRoom.Admits(*s.holder.Load(), 1):
 		s.end(errTooManyFeeds)
 		return
 	case s.feed == nil:
@@ -151,8 +152,34 @@ func (s *stream) request(q request) {
 
 func (s *stream) release(ofWatches, ofRequests int64) {
 	s.watchBytes, s.requestBytes = s.watchBytes-ofWatches, s.requestBytes-ofRequests
-	s.relay.watchRoom.Release(s.holder, ofWatches)
-	s.relay.requestRoom.Release(s.holder, ofRequests)
+	s.relay.watchRoom.Release(*s.holder.Load(), ofWatches)
+	s.relay.requestRoom.Release(*s.holder.Load(), ofRequests)
+}
+
+// takeOver makes s answer for what has been charged to a holder.
+func (s *stream) takeOver(from share.Holder, ofWatches, ofRequests int64) {
+	s.watchBytes, s.requestBytes = s.watchBytes+ofWatches, s.requestBytes+ofRequests
+	if r, to := s.relay, *s.holder.Load(); from != to {
+		r.watchRoom.Release(from, ofWatches)
+		r.watchRoom.Force(to, ofWatches)
+		r.requestRoom.Release(from, ofRequests)
+		r.requestRoom.Force(to, ofRequests)
+	}
+}
+
+// recognize is told that a voter has accepted the credential of a stranger's stream, whose feed is its own and holds
+// nothing. From then on both count against the user, since a client may well have logged in elsewhere.
+func (s *stream) recognize() {
+	r, f, stranger := s.relay, s.feed, *s.holder.Load()
+	r.proven.add(s.credential)
+	user := share.Holder{Party: r.Party(s.credential, share.Strangers), Client: stranger.Client}
+	ofWatches, ofRequests := s.watchBytes, s.requestBytes
+	s.watchBytes, s.requestBytes = 0, 0
+	s.holder.Store(&user)
+	s.takeOver(stranger, ofWatches, ofRequests)
+	r.feedRoom.Release(f.holder, 1)
+	r.feedRoom.Force(user, 1)
+	f.holder = user
 }
 
 func (s *stream) owe() {
