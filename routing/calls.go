@@ -323,6 +323,9 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	if now-answered.at < c.delay {
 		r.promptSentAt = max(r.promptSentAt, answered.at)
 		r.refundDeclined()
+		if now-answered.at < earningAnswer {
+			r.earnDial(now)
+		}
 		if answered.paid {
 			r.earn(1) // A hedge that is answered promptly has met no overload, so it is not charged.
 		}

@@ -18,7 +18,7 @@ const (
 	penaltyHalfLife = 2 * time.Second
 
 	// A replica sends a notice every second. After silentAfter it is avoided, and after deadAfter its connection
-	// is closed even if there is no other.
+	// is closed even if there is no other, once the client can pay for a dial.
 	silentAfter = 2500 * time.Millisecond
 	deadAfter   = 2 * silentAfter
 	// electionGrace is how long after any replica gains or loses its leader the others have to follow.

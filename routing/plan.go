@@ -20,6 +20,17 @@ const (
 	// Each dial in a row that runs out of time doubles the time that the next has, up to maxDialTimeout.
 	maxDialTimeout = 20 * time.Second
 
+	// A connection costs a replica as much as dozens of calls, and when all are overloaded every client wants a better
+	// one. So a client pays for each dial beyond the connections that its load needs, and for each silent one that it closes.
+	// It earns a dial with each prompt answer, or else in earnDialEvery. The last urgentDials are for when something waits.
+	maxSavedDials = 4
+	urgentDials   = 2
+	earnDialEvery = 30 * time.Second
+	// An answer that takes longer than earningAnswer earns nothing, however usual that has become.
+	earningAnswer = 250 * time.Millisecond
+	// A client that has no replica with a leader may dial every strandedDialEvery, whatever it has saved.
+	strandedDialEvery = 5 * time.Second
+
 	firstRedialDelay = 50 * time.Millisecond
 	maxRedialDelay   = time.Second
 	// replaceSpread is the longest that a dial is put off when nothing waits for it. Whatever took this client's
@@ -47,6 +58,33 @@ type pool struct {
 	unansweredSince time.Duration // when a call last went to a replica that has not responded, or Never
 	replaceAt       time.Duration // when to dial for a missing connection, or Never if none is missing
 	rebalanceAt     time.Duration
+	dialsEarnedAt   time.Duration // when it will again have saved maxSavedDials
+	paidAt          time.Duration
+}
+
+// affordableAt returns when the client can pay for a dial.
+func (r *Router[T]) affordableAt(urgent bool) time.Duration {
+	at := r.dialsEarnedAt - (maxSavedDials-1)*earnDialEvery
+	switch {
+	case r.config.Connections == All:
+		return 0
+	case r.Best() >= Leaderless:
+		return min(at, r.paidAt+strandedDialEvery)
+	case urgent:
+		return at
+	}
+	return at + urgentDials*earnDialEvery
+}
+
+func (p *pool) payForDial(now time.Duration) {
+	p.paidAt, p.dialsEarnedAt = now, min(max(p.dialsEarnedAt, now)+earnDialEvery, now+maxSavedDials*earnDialEvery)
+}
+
+func (r *Router[T]) earnDial(now time.Duration) {
+	if now < r.affordableAt(false) {
+		r.due = 0
+	}
+	r.dialsEarnedAt = max(r.dialsEarnedAt-earnDialEvery, 0)
 }
 
 // A Plan is what the owner must do now. The router takes it as done.
@@ -99,7 +137,7 @@ func (r *Router[T]) expiry(e *Endpoint[T]) time.Duration {
 	case dialing:
 		return e.dialedAt + max(r.config.DialTimeout, min(r.config.DialTimeout<<min(e.lateDials, 16), maxDialTimeout))
 	case connected:
-		return e.heardAt + deadAfter
+		return max(e.heardAt+deadAfter, r.affordableAt(true))
 	}
 	return Never
 }
@@ -109,7 +147,9 @@ func (r *Router[T]) expire(plan *Plan[T], now time.Duration) {
 		if now >= r.expiry(e) {
 			late := e.lateDials
 			if e.phase == dialing {
-				late++
+				late, e.paid = late+1, false // the replica may have done the work
+			} else {
+				r.payForDial(now)
 			}
 			r.Lost(e, now)
 			e.lateDials = late
@@ -252,8 +292,12 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 		if place < len(r.connected) {
 			toBeat = r.connected[place].state
 		}
+		further := open >= r.config.Connections+int(r.rate/callsPerConnection)
+		if further && r.pending(r.affordableAt(urgent), now) {
+			return
+		}
 		if e := r.candidate(toBeat, now); e != nil {
-			r.dial(plan, e, now)
+			r.dial(plan, e, further, now)
 			r.pending(now+wait, now)
 			open++
 		}
@@ -272,8 +316,10 @@ func (r *Router[T]) candidate(toBeat State, now time.Duration) *Endpoint[T] {
 	return best
 }
 
-func (r *Router[T]) dial(plan *Plan[T], e *Endpoint[T], now time.Duration) {
-	e.phase, e.dialedAt = dialing, now
+func (r *Router[T]) dial(plan *Plan[T], e *Endpoint[T], paid bool, now time.Duration) {
+	if e.phase, e.dialedAt, e.paid = dialing, now, paid; paid {
+		r.payForDial(now)
+	}
 	plan.Dial = append(plan.Dial, e)
 }
 
@@ -284,7 +330,7 @@ func (r *Router[T]) rebalance(plan *Plan[T], want int, now time.Duration) {
 		return
 	}
 	r.rebalanceAt = now + r.between(minRebalanceDelay, maxRebalanceDelay)
-	if r.healthy() < want {
+	if r.healthy() < want || now < r.affordableAt(false) {
 		return
 	}
 	for _, e := range r.endpoints {
@@ -292,7 +338,7 @@ func (r *Router[T]) rebalance(plan *Plan[T], want int, now time.Duration) {
 			return
 		}
 		if e.phase == disconnected && r.reputation(e, now) == Healthy && now >= e.redialAt {
-			r.dial(plan, e, now)
+			r.dial(plan, e, true, now)
 			return
 		}
 	}

@@ -77,6 +77,7 @@ type Endpoint[T any] struct {
 	race      race[T]
 
 	dialedAt, redialAt time.Duration
+	paid               bool // for the dial
 	failures           int
 	lateDials          int           // in a row, that ran out of time
 	servedAt           time.Duration // when it last said that it was serving, or else connected
@@ -193,6 +194,9 @@ func (r *Router[T]) Lost(e *Endpoint[T], now time.Duration) {
 	}
 	if e.phase == connected && now-e.dialedAt > maxRedialDelay {
 		e.failures = 0
+	}
+	if e.phase == dialing && e.paid {
+		r.earnDial(now) // a replica that is down has lost nothing by it
 	}
 	e.failures++
 	e.lateDials = 0

@@ -211,3 +211,24 @@ func TestDeclinedHedgesAreRefundedOnlyAfterTheStall(t *testing.T) {
 		t.Errorf("%d calls were hedged in the second stall", hedged)
 	}
 }
+
+// Each replica looks good until it is tried, and then is accused or falls silent like the rest.
+func TestAnOverloadOfAllCausesNoStormOfDials(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		r := newRig()
+		dials := 0
+		for end := r.now + time.Minute; r.now < end; r.now += 100 * ms {
+			if !silent {
+				for _, e := range slices.Clone(r.connected) {
+					r.Noticed(e, Notice{Member: e.member, Serving: true, HasLeader: true, Slow: []uint64{r.connected[0].member}}, r.now)
+				}
+			}
+			for plan := r.Plan(r.now); len(plan.Dial) > 0; plan = r.complete(plan) {
+				dials += len(plan.Dial)
+			}
+		}
+		if dials < 3 || dials > 20 {
+			t.Errorf("%d dials in a minute, with silence %v", dials, silent)
+		}
+	}
+}
