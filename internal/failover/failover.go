@@ -7,7 +7,8 @@
 // A change costs clients a few milliseconds, so the first is made at once, even at the risk of being
 // needless. One budget then guards against a chain of them: each change raises the bar for the next,
 // until time has passed or it proves to have removed a sick replica. The bar never protects a
-// leader that is grossly slow.
+// leader that is grossly slow, and any other only briefly, until more in a row have been slow than
+// a sick minority can explain.
 package failover
 
 import "time"
@@ -39,6 +40,13 @@ const (
 	// A change throws away a large write that is part of the way across, and the next leader's link may be no wider.
 	// So a verdict that such a write could explain must stand for longWriteProof, and be the first in refillEvery.
 	longWriteProof = 3 * time.Second
+
+	// So many leaders in a row may each be sick. If the next is slow as well, it is leading that makes it so.
+	// Until then the budget keeps none for longer than sickTenure after its verdict.
+	mostSick   = 2
+	sickTenure = time.Second
+	// A leader that goes for wellFor without a verdict ends the row.
+	wellFor = 5 * time.Second
 
 	// reviewAfter is when a change is judged. A passing pause is no longer held against anyone by then.
 	reviewAfter = time.Second
@@ -74,6 +82,8 @@ type Evidence struct {
 	Proven bool
 	// LongWrite says that it is sending a large write, over a link that may be as good as any.
 	LongWrite bool
+	// Starved says that it has used up a smaller CPU quota than its peers have, so waiting would prove nothing.
+	Starved bool
 	// Reply is how long it now takes to answer a probe.
 	Reply time.Duration
 }
@@ -98,6 +108,10 @@ type Policy struct {
 	changedAt time.Duration
 	refillAt  time.Duration
 	reviewDue bool
+
+	slowInARow int           // leaders replaced for a verdict
+	verdictAt  time.Duration // when the leader last had one
+	reason     Reason        // for which a leader was last to go
 
 	commands  [rateWindows]int // applied in each window, in a ring
 	window    int
@@ -131,6 +145,20 @@ func (p *Policy) SilenceLimit(e Evidence) time.Duration {
 // Decide returns why the leader should go now, if it should.
 func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 	p.advance(now)
+	if e.SlowFor > 0 {
+		p.verdictAt = now
+	} else if now >= max(p.verdictAt, p.changedAt)+wellFor {
+		p.slowInARow = 0
+	}
+	reason := p.decide(e, now)
+	if reason != None {
+		p.reason = reason
+	}
+	return reason
+}
+
+func (p *Policy) decide(e Evidence, now time.Duration) Reason {
+	maybeSick := p.slowInARow < mostSick && e.SlowFor >= sickTenure
 	switch {
 	case e.Silence >= p.SilenceLimit(e):
 		return Silent
@@ -140,7 +168,7 @@ func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 		return Slow
 	case e.LongWrite && (e.SlowFor < longWriteProof || p.changedAt != 0 && now < p.changedAt+refillEvery):
 		return None
-	case p.proven(e, now) && (now >= p.tenureEnd() || p.throughputHalved()):
+	case p.proven(e, now) && (now >= p.tenureEnd() || maybeSick || p.throughputHalved()):
 		return Slow
 	}
 	return None
@@ -153,7 +181,7 @@ func (p *Policy) proven(e Evidence, now time.Duration) bool {
 		proof += proofFactor * min(e.Noise, grossSilence)
 	}
 	// Replies that late hurt too much to wait for, unless they are behind the last change's backlog.
-	return e.SlowFor >= proof || e.Reply >= grossSilence && now >= p.changedAt+proof
+	return e.Starved || e.SlowFor >= proof || e.Reply >= grossSilence && now >= p.changedAt+proof
 }
 
 func (p *Policy) tenureEnd() time.Duration {
@@ -181,6 +209,9 @@ func (p *Policy) Changed(now time.Duration) {
 		p.refillAt = now + refillEvery
 	}
 	p.spent = min(p.spent+1, maxSpent)
+	if p.reason == Slow {
+		p.slowInARow++
+	}
 	p.changedAt = now
 	p.reviewDue = true
 }
@@ -196,7 +227,7 @@ func (p *Policy) Review(oldSlow, newSlow bool, now time.Duration) (outcome Outco
 	case newSlow:
 		return NoBetter, true
 	case oldSlow:
-		p.spent = max(p.spent-1, 0)
+		p.spent, p.slowInARow = max(p.spent-1, 0), 0
 		return Helped, true
 	}
 	return Unproven, true

@@ -121,6 +121,7 @@ func TestDistantReplicasWaitLongerExceptForGraveHarm(t *testing.T) {
 		"a small quota, on noisy machines":    {Evidence{Silence: 90 * ms, Noise: 30 * ms}, time.Minute, Silent},
 		"a fresh verdict":                     {Evidence{Slow: true, SlowFor: time.Second}, time.Minute, None},
 		"one that has stood":                  {Evidence{Slow: true, SlowFor: 2 * time.Second}, time.Minute, Slow},
+		"a quota that is used up":             {Evidence{Slow: true, Starved: true}, time.Minute, Slow},
 		"very late replies":                   {Evidence{Slow: true, Reply: grossSilence}, time.Minute, Slow},
 		"the same, behind a change's backlog": {Evidence{Slow: true, Reply: grossSilence}, time.Second, None},
 		"a gross fault, even then":            {Evidence{Slow: true, Gross: true}, ms, Slow},

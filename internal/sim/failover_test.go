@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 // timeToReplace returns how long it takes until some other replica leads.
@@ -264,4 +267,64 @@ func TestPathsThatAllGrowLongerAccuseNobody(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The second leader is slow from its first moment, as if the load were to blame. But two may be slow.
+func TestASpentBudgetKeepsNoMildlySlowLeaderForLong(t *testing.T) {
+	for seed := range uint64(4) {
+		for slow, calm := range map[int]time.Duration{1: 2 * time.Second, 2: 8 * time.Second} {
+			t.Run(fmt.Sprint(slow, " slow, seed ", seed+1), func(t *testing.T) {
+				cfg := busy()
+				cfg.Seed = seed + 1
+				c, healthy := warm(t, cfg)
+				for range 6 {
+					c.Leader().Pause(200 * ms)
+					c.Run(300 * ms)
+				}
+				c.Run(calm)
+				began := c.Now()
+				for range slow {
+					leader := c.Leader()
+					delayLinks(c, leader, 5*ms)
+					timeToReplace(c, leader, 4*time.Second)
+				}
+				c.Run(max(0, began+4*time.Second-c.Now()))
+				if p99 := c.Measure(time.Second); p99 > 2*healthy || c.Now() > began+5*time.Second {
+					t.Errorf("after %v p99 is %v, against %v when healthy%s", c.Now()-began, p99, healthy, c.describe())
+				}
+			})
+		}
+	}
+}
+
+// Until the pause ends it looks like a freeze, which must be over sooner. Nor has any machine paused before.
+func TestTheFirstPauseOfAllReplacesNoLeader(t *testing.T) {
+	t.Parallel()
+	var replaced error
+	for seed := uint64(1); seed <= 8 && replaced == nil; seed++ {
+		cfg := busy()
+		cfg.Seed = seed
+		c := founded(t, cfg)
+		c.Run(500 * ms)
+		c.Leader().Pause(15 * ms)
+		if c.Run(100 * ms); c.Elections() > 1 {
+			replaced = errors.New("one pause of 15 ms replaced a new cluster's leader")
+		}
+	}
+	knownbug.Expect(t, "B85", replaced)
+}
+
+// A fault that follows the leader looks like load, for which TestLeaderChangesAreBounded allows no change every 5 s.
+func TestAFaultThatHasFollowedTheLeaderIsLeftBehindOnceItSettles(t *testing.T) {
+	c, _ := warm(t, busy())
+	var kept error
+	for i := 0; i < 6 && kept == nil; i++ {
+		leader := c.Leader()
+		delayLinks(c, leader, 5*ms)
+		if timeToReplace(c, leader, 5*time.Second); c.Leader() == leader {
+			kept = fmt.Errorf("after %d changes, a slow leader stayed for 5 s", i)
+		}
+		delayLinks(c, leader, 0)
+	}
+	knownbug.Expect(t, "B84", kept)
 }
