@@ -62,10 +62,15 @@ func throttling(c, usual Capacity) time.Duration {
 
 // Lesser reports whether id has a smaller quota than a quorum has, or a link that proved narrow when it led.
 // That may be enough for a follower, which then has no verdict, and still too little for a leader.
-func (d *Detector) Lesser(id uint64) bool {
+func (d *Detector) Lesser(id uint64) bool { return d.lesserQuota(id) || d.foundNarrow(id) }
+
+// Starved reports whether id says that it has used up a quota that is smaller than a quorum's.
+func (d *Detector) Starved(id uint64) bool { return d.lesserQuota(id) && d.Saturated(id) }
+
+func (d *Detector) lesserQuota(id uint64) bool {
 	quota := d.member(id).testimony.Limit
 	usual := d.usualBound(func(p Processor) float64 { return p.Limit })
-	return quota > 0 && (usual == 0 || usual >= quotaRatio*quota) || d.foundNarrow(id)
+	return quota > 0 && (usual == 0 || usual >= quotaRatio*quota)
 }
 
 // Saturated reports whether a member says that it uses nearly all the processor time that it may.

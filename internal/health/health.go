@@ -157,6 +157,7 @@ type member struct {
 	replies, cost        standingDelay
 	distance             distanceGauge
 	narrowing            gauge
+	fullUntil            time.Duration // its link counts as lately full
 	replyTail            tail
 	loss, lossInward     lossGauge
 	pauseTail, lagTail   tail
@@ -377,6 +378,9 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.cost.observe(m.testimony.Cost, usualCapacity.Cost, costRatio*usualCapacity.Cost, 0, elapsed, now)
 		if link := m.testimony.Link; d.narrowed(m) && reply > queueMargin+2*usualReply+m.throttling && m.fresh(now) {
 			m.narrowing = gauge{until: now + accusationHold, delay: timeAMegabyte(link.Full), usual: timeAMegabyte(link.Recent)}
+		}
+		if m.testimony.Link.Full > 0 && m.fresh(now) {
+			m.fullUntil = now + fullLasts
 		}
 		m.slowerToReply = reply > 2*usualReply
 		if m.fresh(now) {

@@ -7,8 +7,8 @@ import (
 )
 
 // A full link delays everything, whether it is narrower than the others or all are too narrow for the
-// load. What it delivers tells which. Only a leader fills its link, so the others' capacity is known
-// only from the times that they led.
+// load. What it delivers tells which. Only a leader's load fills a link, so the others' capacity is known
+// from the times that they led, or tested it.
 
 const (
 	// A link that delivers this share of another's rate counts as its equal.
@@ -18,18 +18,29 @@ const (
 	servingShare = 2.0 / 3
 	// A full link that delivers under this share of what it just did has become narrower.
 	narrowedShare = 0.6
+	// fullLasts outlasts what a full link was accused of.
+	fullLasts = time.Second
 )
 
 // AtSharedLimit reports whether the verdict against id is only for a link as full as another's would be.
-// That is so if it sends about as much as any link here ever has, and another was full at that rate.
+// That is so if it is full, sending about as much as any link here ever has, and another was full at that rate.
 func (d *Detector) AtSharedLimit(id uint64) bool {
 	m := d.member(id)
 	// Late replies are put down to the processor wherever machines pause.
-	if r := m.sentence.Resource; r != Network && r != CPU {
+	if r := m.sentence.Resource; r != Network && r != CPU || d.Gross(id, d.updated) || d.Starved(id) {
 		return false
 	}
 	limit, equal := d.sharedLimit(m)
-	return limit > 0 && m.testimony.Link.Recent >= equal
+	return limit > 0 && m.testimony.Link.Recent >= equal && d.updated < m.fullUntil
+}
+
+// Untried reports whether id's link has never been full, so that nobody knows what it can carry.
+func (d *Detector) Untried(id uint64) bool { return d.member(id).testimony.Link.Limit == 0 }
+
+// RateToBeat is what another link must deliver to count as wider than id's.
+func (d *Detector) RateToBeat(id uint64) int64 {
+	limit, _ := d.sharedLimit(d.member(id))
+	return int64(float64(limit) / equalShare)
 }
 
 // MayBeAnyLink reports whether the verdict against id is for its link, and no link here has been seen to do far better.

@@ -58,3 +58,32 @@ func TestALargeWriteExcusesNoLinkThatIsKnownToBeFarNarrower(t *testing.T) {
 		}
 	}
 }
+
+func TestASharedLimitExcusesNoOtherFault(t *testing.T) {
+	busy := uplink.Figures{Recent: 60e6, Best: 60e6, Limit: 60e6}
+	full := busy
+	full.Full = 60e6
+	for name, c := range map[string]struct {
+		capacity Capacity
+		lost     uint64 // of 100 packets
+	}{
+		"its link is busy, but not full": {capacity: Capacity{Link: busy}},
+		"it has used up a small quota":   {capacity: Capacity{Link: full, Processor: Processor{Limit: 0.1, Used: 0.1}}},
+		"it loses packets":               {capacity: Capacity{Link: full}, lost: 10},
+	} {
+		w := newWorld(fast)
+		w.machines[3].capacity.Link = busy
+		w.machines[4].capacity, w.machines[4].reply = c.capacity, 30*ms
+		d := w.detectors[0]
+		for range 100 {
+			for id := uint64(1); id < 4; id++ {
+				d.Carried(id, 100, 0, w.now)
+			}
+			d.SentTo(4, 100, c.lost, w.now)
+			w.run(10 * ms)
+		}
+		if !d.Slow(4) || d.AtSharedLimit(4) {
+			t.Errorf("%s: shared is %v, with the verdict %q", name, d.AtSharedLimit(4), d.Verdict(4).Evidence())
+		}
+	}
+}

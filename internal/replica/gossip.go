@@ -71,6 +71,7 @@ type gossip struct {
 	meter        health.Meter
 	uplink       uplink.Meter
 	capacity     health.Capacity // as last assessed
+	linkTest     linkTest
 
 	hashes   []stateHash
 	diverged bool

@@ -197,6 +197,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.assessHealth()
 	r.stepRoutes()
 	r.stepReplacement()
+	r.stepLinkTest()
 	r.stepElection()
 	r.stepSpread()
 	r.stepDoor()

@@ -48,6 +48,8 @@ func summary(m *wire.Message) string {
 		return fmt.Sprintf("piece %d.%d %v term %d after %d/%d +%d, %d bytes of state", p.Fetch, p.Number, p.End, p.Term, p.After, p.AfterTerm, len(p.Entries), len(p.Chunk))
 	case m.Detour != nil:
 		return fmt.Sprintf("from %x to %x: %s", m.Detour.From, m.Detour.To, summary(m.Detour.Message))
+	case m.Padding != nil:
+		return fmt.Sprintf("%d bytes of padding", len(m.Padding.Data))
 	case m.Copy != nil:
 		return fmt.Sprintf("copy of batch %d from %x", m.Copy.Number, m.Copy.Boot)
 	case m.Forward != nil:

@@ -126,7 +126,7 @@ func (x Piece_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_End.Descriptor instead.
 func (Piece_End) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Hello opens a peer connection, and is answered with a Hello.
@@ -310,7 +310,8 @@ type Message struct {
 	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
 	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
 	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
-	Arriving      bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`      // made by the recipient's transport: more of a long message has come on the log lane
+	Arriving      bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"` // made by the recipient's transport: more of a long message has come on the log lane
+	Padding       *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
 	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
 	Applied       uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
@@ -461,6 +462,13 @@ func (x *Message) GetArriving() bool {
 	return false
 }
 
+func (x *Message) GetPadding() *Padding {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 func (x *Message) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
@@ -489,6 +497,51 @@ func (x *Message) GetLineage() *Lineage {
 	return nil
 }
 
+// Padding only loads the sender's link, to show what that can carry.
+type Padding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Padding) Reset() {
+	*x = Padding{}
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Padding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Padding) ProtoMessage() {}
+
+func (x *Padding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Padding.ProtoReflect.Descriptor instead.
+func (*Padding) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Padding) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // A Detour carries a message between two replicas whose own link is down, by way of a third.
 type Detour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -502,7 +555,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +567,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +580,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Detour) GetFrom() uint64 {
@@ -580,7 +633,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +645,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +658,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Raft) GetType() int32 {
@@ -697,7 +750,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +762,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +775,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -765,7 +818,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +830,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[6]
+	mi := &file_internal_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +843,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gap) GetAt() uint32 {
@@ -826,7 +879,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +891,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[7]
+	mi := &file_internal_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +904,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Copy) GetBoot() uint64 {
@@ -886,7 +939,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +951,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[8]
+	mi := &file_internal_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +964,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Want) GetIndex() uint64 {
@@ -939,7 +992,7 @@ type ReadRound struct {
 
 func (x *ReadRound) Reset() {
 	*x = ReadRound{}
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1004,7 @@ func (x *ReadRound) String() string {
 func (*ReadRound) ProtoMessage() {}
 
 func (x *ReadRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[9]
+	mi := &file_internal_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1017,7 @@ func (x *ReadRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRound.ProtoReflect.Descriptor instead.
 func (*ReadRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRound) GetNumber() uint64 {
@@ -1046,7 +1099,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1111,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[10]
+	mi := &file_internal_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1124,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetSentAt() int64 {
@@ -1438,7 +1491,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1503,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1516,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Accusation) GetMember() uint64 {
@@ -1519,7 +1572,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1584,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1597,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Invitation) GetTerm() uint64 {
@@ -1570,7 +1623,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1635,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1648,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -1619,7 +1672,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1684,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1697,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1698,7 +1751,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1763,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1776,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Piece) GetFetch() uint64 {
@@ -1801,7 +1854,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xee\x06\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa2\a\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1822,11 +1875,14 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04copy\x18\v \x01(\v2\x15.steadyhand.wire.CopyR\x04copy\x12)\n" +
 	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
 	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12\x1a\n" +
-	"\barriving\x18e \x01(\bR\barriving\x12/\n" +
+	"\barriving\x18e \x01(\bR\barriving\x122\n" +
+	"\apadding\x18i \x01(\v2\x18.steadyhand.wire.PaddingR\apadding\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
 	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
 	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
-	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\"t\n" +
+	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\"\x1d\n" +
+	"\aPadding\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"t\n" +
 	"\x06Detour\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1986,64 +2042,66 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(Standing)(0),       // 0: steadyhand.wire.Standing
 	(Piece_End)(0),      // 1: steadyhand.wire.Piece.End
 	(*Hello)(nil),       // 2: steadyhand.wire.Hello
 	(*Endorsement)(nil), // 3: steadyhand.wire.Endorsement
 	(*Message)(nil),     // 4: steadyhand.wire.Message
-	(*Detour)(nil),      // 5: steadyhand.wire.Detour
-	(*Raft)(nil),        // 6: steadyhand.wire.Raft
-	(*LogEntry)(nil),    // 7: steadyhand.wire.LogEntry
-	(*Gap)(nil),         // 8: steadyhand.wire.Gap
-	(*Copy)(nil),        // 9: steadyhand.wire.Copy
-	(*Want)(nil),        // 10: steadyhand.wire.Want
-	(*ReadRound)(nil),   // 11: steadyhand.wire.ReadRound
-	(*Report)(nil),      // 12: steadyhand.wire.Report
-	(*Accusation)(nil),  // 13: steadyhand.wire.Accusation
-	(*Invitation)(nil),  // 14: steadyhand.wire.Invitation
-	(*Echo)(nil),        // 15: steadyhand.wire.Echo
-	(*Fetch)(nil),       // 16: steadyhand.wire.Fetch
-	(*Piece)(nil),       // 17: steadyhand.wire.Piece
-	(*Roster)(nil),      // 18: steadyhand.wire.Roster
-	(*Batch)(nil),       // 19: steadyhand.wire.Batch
-	(*api.Vitals)(nil),  // 20: steadyhand.api.Vitals
-	(*Lineage)(nil),     // 21: steadyhand.wire.Lineage
-	(*Member)(nil),      // 22: steadyhand.wire.Member
+	(*Padding)(nil),     // 5: steadyhand.wire.Padding
+	(*Detour)(nil),      // 6: steadyhand.wire.Detour
+	(*Raft)(nil),        // 7: steadyhand.wire.Raft
+	(*LogEntry)(nil),    // 8: steadyhand.wire.LogEntry
+	(*Gap)(nil),         // 9: steadyhand.wire.Gap
+	(*Copy)(nil),        // 10: steadyhand.wire.Copy
+	(*Want)(nil),        // 11: steadyhand.wire.Want
+	(*ReadRound)(nil),   // 12: steadyhand.wire.ReadRound
+	(*Report)(nil),      // 13: steadyhand.wire.Report
+	(*Accusation)(nil),  // 14: steadyhand.wire.Accusation
+	(*Invitation)(nil),  // 15: steadyhand.wire.Invitation
+	(*Echo)(nil),        // 16: steadyhand.wire.Echo
+	(*Fetch)(nil),       // 17: steadyhand.wire.Fetch
+	(*Piece)(nil),       // 18: steadyhand.wire.Piece
+	(*Roster)(nil),      // 19: steadyhand.wire.Roster
+	(*Batch)(nil),       // 20: steadyhand.wire.Batch
+	(*api.Vitals)(nil),  // 21: steadyhand.api.Vitals
+	(*Lineage)(nil),     // 22: steadyhand.wire.Lineage
+	(*Member)(nil),      // 23: steadyhand.wire.Member
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	18, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	19, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	3,  // 1: steadyhand.wire.Hello.endorsements:type_name -> steadyhand.wire.Endorsement
-	6,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	19, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	11, // 4: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	11, // 5: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	12, // 6: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	15, // 7: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	16, // 8: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	17, // 9: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	20, // 10: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	14, // 11: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	9,  // 12: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	10, // 13: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	5,  // 14: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	18, // 15: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	21, // 16: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	4,  // 17: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	7,  // 18: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	8,  // 19: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	8,  // 20: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 21: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	13, // 22: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	22, // 23: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 24: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	7,  // 25: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
+	20, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	12, // 4: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	12, // 5: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	13, // 6: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	16, // 7: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	17, // 8: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	18, // 9: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	21, // 10: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	15, // 11: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	10, // 12: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	11, // 13: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	6,  // 14: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	5,  // 15: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
+	19, // 16: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	22, // 17: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	4,  // 18: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 19: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	9,  // 20: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 21: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 22: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	14, // 23: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	23, // 24: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 25: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 26: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -2058,7 +2116,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

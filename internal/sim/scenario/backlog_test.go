@@ -104,3 +104,15 @@ func TestAFollowerThatCatchesUpDelaysNobody(t *testing.T) {
 		})
 	}
 }
+
+// The load rises only once the links are narrow, so no link has ever carried more than they do.
+func TestTwoNarrowLinksAreToldFromAllNarrow(t *testing.T) {
+	t.Parallel()
+	s := Scenario{Name: "two-narrow-from-the-start", Lasts: 8 * second, Machines: Quiet(), Load: Writes(10_000)}
+	s.Load.Bursts = []load.Burst{{At: 2 * second, For: 6 * second, From: 2, To: 2}}
+	s.Faults = []Fault{
+		{At: 2 * second, For: 6 * second, Kind: Bandwidth, Amount: 500},
+		{At: 2 * second, For: 6 * second, Target: Heir, Kind: Bandwidth, Amount: 500},
+	}
+	eachSeed(t, 3, func(uint64) Scenario { return s }, recovers(3*second))
+}

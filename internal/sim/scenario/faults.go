@@ -42,6 +42,8 @@ const (
 	Follower
 	// Same is the machine that the first fault struck.
 	Same
+	// Heir is the machine that takes over from the first fault's. It is struck as it does.
+	Heir
 )
 
 // A Fault makes one machine slow for a time.
@@ -55,7 +57,7 @@ type Fault struct {
 }
 
 func (f Fault) String() string {
-	text := [...]string{Leader: "leader ", Follower: "follower ", Same: "the same one "}[f.Target]
+	text := [...]string{Leader: "leader ", Follower: "follower ", Same: "the same one ", Heir: "its heir "}[f.Target]
 	if f.Kind == Freeze {
 		text += "frozen"
 	} else {
@@ -71,7 +73,14 @@ func (r *run) planFaults() {
 	c := r.cluster
 	r.Victims = make([]int, len(r.Faults))
 	for i, f := range r.Faults {
-		c.After(f.At, func() {
+		var begin func()
+		begin = func() {
+			if f.Target == Heir && r.index(r.leader) == r.Victims[0] {
+				if f.At, f.For = f.At+ms, f.For-ms; f.For > 0 {
+					c.After(ms, begin)
+				}
+				return
+			}
 			m := r.choose(f.Target)
 			r.Victims[i] = r.index(m)
 			r.faultyUntil[r.index(m)] = f.At + f.For
@@ -82,7 +91,8 @@ func (r *run) planFaults() {
 			for at := time.Duration(0); at < f.For; at += on + f.Off {
 				c.After(at, func() { r.inject(f, m, min(on, f.For-at)) })
 			}
-		})
+		}
+		c.After(f.At, begin)
 	}
 	for at := r.HandOverFrom; r.HandOverEvery > 0 && at < r.Lasts; at += r.HandOverEvery {
 		c.After(at, func() {
@@ -94,7 +104,7 @@ func (r *run) planFaults() {
 
 func (r *run) choose(target Target) *sim.Machine {
 	healthy := func(m *sim.Machine) bool { return r.faultyUntil[r.index(m)] <= r.now() }
-	if target == Leader && healthy(r.leader) {
+	if (target == Leader || target == Heir) && healthy(r.leader) {
 		return r.leader
 	}
 	if target == Same {
