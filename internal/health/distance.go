@@ -13,6 +13,46 @@ type distanceGauge struct {
 
 	mildLevel time.Duration // like level, for a rise that is harmful only on a pair
 	mild      bool          // that has lasted as long as an accusation needs
+
+	// The probes answered since the last that was not even mildly late.
+	answers           int
+	quickest, slowest time.Duration
+	brief             bool // the mild rise has lasted long enough to count if it recurs
+	spells            recurrence
+}
+
+const (
+	// A spell that is too short for an accusation counts towards one if it lasts this fraction as long,
+	// and for so many probes. A shorter one is what any busy replica has.
+	briefFraction = 8
+	briefAnswers  = 4
+	// That takes spellsToAccuse of them. Each is remembered for spellMemory times its length, so that they fill
+	// more of the time than a p99 overlooks, and at most for maxSpellGap.
+	spellsToAccuse = 3
+	spellMemory    = 30
+	maxSpellGap    = 4 * time.Second
+)
+
+// A recurrence counts spells that follow each other closely.
+type recurrence struct {
+	count    int
+	during   bool
+	forgetAt time.Duration
+}
+
+// observe takes the length of the present spell, or zero. It reports whether that is one too many.
+func (r *recurrence) observe(length, now time.Duration) bool {
+	if length == 0 {
+		return false
+	}
+	if now >= r.forgetAt {
+		r.count = 0
+	}
+	if !r.during {
+		r.count++
+	}
+	r.during, r.forgetAt = true, max(r.forgetAt, now+min(spellMemory*length, maxSpellGap))
+	return r.count >= spellsToAccuse
 }
 
 // harmfulRise is the least growth of a round trip that could double the p99 of a write, which is two
@@ -21,6 +61,10 @@ type distanceGauge struct {
 func harmfulRise(replyTail, sync time.Duration) time.Duration { return replyTail + sync/2 }
 
 func (g *distanceGauge) answered(roundTrip time.Duration) {
+	if g.answers++; g.answers == 1 {
+		g.quickest, g.slowest = roundTrip, roundTrip
+	}
+	g.quickest, g.slowest = min(g.quickest, roundTrip), max(g.slowest, roundTrip)
 	if g.shortest == 0 || roundTrip < g.shortest {
 		g.shortest = roundTrip
 	}
@@ -32,6 +76,12 @@ type distanceNorm struct {
 	harmful     time.Duration
 	noise       time.Duration
 	paired      bool // two replicas' paths are each mildly longer
+	briefly     bool // the same, for a brief spell
+}
+
+// patience is how long a path must stay longer.
+func (n distanceNorm) patience() time.Duration {
+	return queuePatience + queueWeight*drainFactor*min(n.noise, QuotaPeriod)
 }
 
 // observe takes the latest round trip, of which the replica's quota explains so much.
@@ -45,24 +95,37 @@ func (g *distanceGauge) observe(delay, excused time.Duration, n distanceNorm, el
 			return false
 		}
 		*level += elapsed
-		return *level >= queuePatience+queueWeight*drainFactor*min(n.noise, QuotaPeriod)
+		return *level >= n.patience()
 	}
 	g.mild = stands(&g.mildLevel, max(n.harmful/4, n.mean))
 	worse := delay > n.usual+n.harmful/8 // or else a quorum's paths have grown as much
-	if stands(&g.level, max(n.harmful, n.usual)) || g.mild && n.paired && worse {
+	lasts := stands(&g.level, max(n.harmful, n.usual)) || g.mild && n.paired && worse
+
+	if g.mildLevel == 0 {
+		g.answers, g.spells.during = 0, false
+	}
+	brief := n.patience() / briefFraction
+	g.brief = g.mildLevel >= brief && g.answers >= briefAnswers
+	var spell time.Duration
+	// A link that is nearly full has such spells too. But a queue wanders, where a path grows by one step.
+	step := g.slowest-g.quickest <= g.quickest-g.shortest
+	if g.brief && worse && (g.level >= brief || n.briefly) && (step || g.spells.during) {
+		spell = g.mildLevel
+	}
+	if recurs := g.spells.observe(spell, now); recurs || lasts {
 		g.until, g.delay, g.usual = now+accusationHold, delay, n.usual
 	}
 }
 
 // pairedPaths reports whether two replicas' paths are mildly longer, and those of a quorum are not on the way to
 // that. One that is plainly slow does not count, since its clients leave it.
-func (d *Detector) pairedPaths(now time.Duration) bool {
+func (d *Detector) pairedPaths(patience time.Duration, longer func(*distanceGauge) bool, now time.Duration) bool {
 	mild, unchanged := 0, 0
 	for _, m := range d.members {
-		if m.distance.mildLevel < queuePatience/2 {
+		if m.distance.mildLevel < patience/2 {
 			unchanged++
 		}
-		if m.distance.mild && !m.pauses.tripped(now) && !m.replies.tripped(now) && !m.behind.tripped(now) {
+		if longer(&m.distance) && !m.pauses.tripped(now) && !m.replies.tripped(now) && !m.behind.tripped(now) {
 			mild++
 		}
 	}

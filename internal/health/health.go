@@ -362,7 +362,8 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 	d.updated = now
 	d.meanReply += (min(usualReply, harmful) - d.meanReply) * min(elapsed, window) / window
 	distance := distanceNorm{usual: usualReply, mean: d.meanReply, harmful: harmful, noise: noise}
-	distance.paired = d.pairedPaths(now)
+	distance.paired = d.pairedPaths(queuePatience, func(g *distanceGauge) bool { return g.mild }, now)
+	distance.briefly = d.pairedPaths(queuePatience/briefFraction, func(g *distanceGauge) bool { return g.brief }, now)
 
 	d.accusations = d.accusations[:0]
 	for _, m := range d.members {

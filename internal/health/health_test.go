@@ -171,17 +171,25 @@ func TestBriefHiccupsAreForgivenAndFrequentOnesAreNot(t *testing.T) {
 	}
 }
 
-func TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes(t *testing.T) {
-	for spell, want := range map[time.Duration][]uint64{100 * ms: nil, 500 * ms: {4}} {
+func TestASmallDelayIsCaughtInLongOrFrequentSpells(t *testing.T) {
+	for _, c := range []struct {
+		spell, gap time.Duration
+		want       []uint64
+	}{
+		{500 * ms, time.Second, []uint64{4}},
+		{100 * ms, 200 * ms, []uint64{4}},
+		{100 * ms, 5 * time.Second, nil},
+		{20 * ms, 200 * ms, nil},
+	} {
 		w := newWorld(fast)
 		for range 10 {
 			w.machines[4].reply = 6 * ms
-			w.run(spell)
+			w.run(c.spell)
 			w.machines[4].reply = ms
-			w.run(2 * spell)
+			w.run(c.gap)
 		}
-		if got := w.everConvicted(); !slices.Equal(got, want) {
-			t.Errorf("spells of %v convicted %v", spell, got)
+		if got := w.everConvicted(); !slices.Equal(got, c.want) {
+			t.Errorf("spells of %v, %v apart, convicted %v", c.spell, c.gap, got)
 		}
 	}
 }

@@ -27,3 +27,32 @@ func TestAMildDelayOnAPairIsLeftBehind(t *testing.T) {
 		}
 	}
 }
+
+// recurring has the delay come and go on the leader, or on it and a follower.
+func recurring(slow int, millis float64, on, off time.Duration) Scenario {
+	s := delayed(millis, on)
+	s.Name, s.Faults = fmt.Sprintf("%d-delayed-%g-for-%v-in-%v", slow, millis, on, on+off), s.Faults[:slow]
+	for i := range s.Faults {
+		s.Faults[i].Off = off
+	}
+	return s
+}
+
+func TestAMildDelayInShortSpellsIsLeftBehind(t *testing.T) {
+	t.Parallel()
+	for _, s := range []Scenario{
+		recurring(1, 2.3, 100*ms, 200*ms), recurring(2, 1.4, 100*ms, 200*ms), recurring(2, 2.2, 300*ms, 600*ms),
+	} {
+		eachSeed(t, 2, func(uint64) Scenario { return s }, recovers(4*second))
+	}
+}
+
+func TestAMildDelayInVeryShortSpellsIsLeftBehind(t *testing.T) {
+	t.Parallel()
+	expectMiss(t, "B84", recurring(2, 2.2, 30*ms, 60*ms), func(r *Result) error {
+		if took := r.Recovery(r.Faults[0]); took > 5*second {
+			return fmt.Errorf("recovery %s, with p99 at %v against %v", text(took), r.Sheet.P99(8*second, r.Lasts), r.Healthy(0.99))
+		}
+		return nil
+	})
+}
