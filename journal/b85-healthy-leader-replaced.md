@@ -12,6 +12,10 @@ Separately, the rule for a mild delay on a pair compared a path with its own bes
 Of the eight seeds that were run again, all of which had failed, one still does: its leader pauses for 15 ms before any other machine has paused at all. That cannot be told from a frozen leader on
 quiet machines, which `TestAFrozenLeaderIsReplacedBeforeAnyVerdict` requires to be replaced within 18 ms.
 
+**That part is still open.** It is the likely cause of the changes in a new cluster's first second, when no pause has been seen yet, but that is not shown.
+Bulk loads changed no leader in the simulator (400 MB a second offered, in values of 1 and 16 KB, two seeds each). The misses that were put down to the host have not been rerun on real replicas.
+The simulator did find [two late reactions on noisy machines](b86-chosen-seeds.md).
+
 **Cost.** On most real machines a frozen leader is now replaced after about 21 ms of silence, where it was 10 ms at best.
 
-**Test.** `sim.TestWhereMachinesPauseBrieflyALeaderMayPauseLonger`, `sim.TestPathsThatAllGrowLongerAccuseNobody`.
+**Test.** `sim.TestWhereMachinesPauseBrieflyALeaderMayPauseLonger`, `sim.TestPathsThatAllGrowLongerAccuseNobody`. Expected to fail: `sim.TestTheFirstPauseOfAllReplacesNoLeader`.

@@ -1,0 +1,36 @@
+# B84: rules kept a slow leader, or overlooked a fault, for over 5 s
+
+**Found by** a review of the exceptions that promise 3 had gained. Each was then reproduced in the simulator. Nothing here has run on real replicas.
+
+**How it showed.**
+
+| Case | Before | Now |
+|---|---|---|
+| Pauses spend the budget, and then one leader, or two in turn, is delayed by 5 ms | p99 of 22 ms in the fifth second, against 2.6 | back by then |
+| Two leaders in turn are cut to 500 Mbit/s, and no link has carried more | never recovers, and up to 910 commands fail | 0.4 s |
+| 1.2 to 2.2 ms of delay in spells of 100 or 300 ms | 5.6 s, or never | at most 2.8 s |
+| The same in spells of 10 or 30 ms | never | **still never** |
+| A mild fault follows the lead through four replicas, and stays on the fifth | up to 16 s | **the same** |
+| A weak leader while two others are frozen | never | the same, since that is three slow |
+
+**Cause.** The budget counted changes of any kind against a fault that had nothing to do with them. Two full links were taken for proof that all are narrow, though two may be sick.
+And one prompt probe cleared all the evidence of a longer path.
+
+**Fix.** The first two slow leaders in a row stay for at most a second after their verdicts. A follower tests its own link with padding when a leader is kept for a shared limit.
+Three brief spells of a longer path draw a verdict. At first that also accused a leader whose link was nearly full, and cost a second change on one seed of `narrow-creep` in six, so a spell must now be one step.
+Changing the leader twice would also tell two narrow links from five, but `TestLinksThatAreAllNarrow` allows only one change.
+
+**What is left, and why.**
+
+- *Very short spells.* They are a few probes long, which any busy leader has too. A lower limit was not tried, since only real machines can show how often it would accuse a healthy one.
+- *A fault that has followed the leader.* Until it settles it is the same, message for message, as one that always will. `TestLeaderChangesAreBounded` allows that nine changes a minute, so some leader must stay for over 5 s.
+- *A weak leader while two are out* is promise 4's case. Every quorum then needs the weak replica, whoever leads: with the same delay or quota on a follower, p99 did not recover either.
+  If the two have healed and are only on probation, the leader is replaced, and recovery takes 1.2 s.
+
+**Cost.** A new message between peers, `Padding`. Where all links are narrow, each follower fills its own once, until it reads as full or for 250 ms. Up to two more changes of leader follow each 5 s of health.
+
+**Test.** `sim.TestASpentBudgetKeepsNoMildlySlowLeaderForLong`, and in `scenario` `TestTwoNarrowLinksAreToldFromAllNarrow`, `TestAMildDelayInShortSpellsIsLeftBehind` and `TestAWeakLeaderIsJudgedWhileTwoAreOnProbation`.
+Expected to fail: `scenario.TestAMildDelayInVeryShortSpellsIsLeftBehind` and `sim.TestAFaultThatHasFollowedTheLeaderIsLeftBehindOnceItSettles`.
+
+`health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` required that 5 ms of delay for 100 ms in every 300 draw no verdict, which is this bug.
+`TestASmallDelayIsCaughtInLongOrFrequentSpells` replaces it. It requires that verdict, and none for the same spells 5 s apart or for spells of 20 ms.
