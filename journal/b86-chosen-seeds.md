@@ -12,6 +12,8 @@ And where machines pause for 35 ms, the 95 ms of a small quota pass for noise, s
 
 **Still open.** These machines now and then pause a leader for 60 ms or more. It then sends all that has gathered, its card overflows, and that second's p99 is twice the pause.
 That takes no fault, but counts as a miss if it falls in a fault's last second. Pacing the leader's appends was not tried.
+So **`TestNoisyVMs` still fails on some seeds:** on 107 and 128 of the fresh seeds 101 to 130, where the code before these fixes failed on those and 113. In both the faulty leaders were replaced within 0.32 s.
+`TestRandomFaultsAndBursts` passed on the fresh seeds 9001 to 9030, with every recovery within a second.
 
 | Eased check | Now |
 |---|---|
