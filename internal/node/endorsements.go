@@ -115,8 +115,9 @@ func (n *node) keepEndorsements(ctx context.Context) {
 	}
 }
 
-// endorsedRosters returns the rosters in a greeting that were signed at one of the peer URLs, or by a member of a roster that was.
-func (n *node) endorsedRosters(h *wire.Hello, clusterID uint64, peerURLs []string) (rosters []*wire.Roster) {
+// endorsedRosters returns the rosters in a greeting that were signed at one of the peer URLs, which are those of a
+// roster with the given version. Each newer roster takes that one's place, so a member that was removed signs for nothing.
+func (n *node) endorsedRosters(h *wire.Hello, clusterID, version uint64, peerURLs []string) (rosters []*wire.Roster) {
 	var offered []endorsed
 	for _, raw := range h.Endorsements[:min(len(h.Endorsements), maxEndorsements+1)] {
 		if e, ok := readEndorsement(raw, clusterID); ok {
@@ -125,8 +126,11 @@ func (n *node) endorsedRosters(h *wire.Hello, clusterID uint64, peerURLs []strin
 	}
 	slices.SortFunc(offered, func(a, b endorsed) int { return cmp.Compare(a.said.Roster.Version, b.said.Roster.Version) })
 	for _, e := range offered {
-		if n.keys.peers.Verify(e.Statement, e.Certificates, e.Signature, addressesOf(peerURLs)) == nil {
-			rosters, peerURLs = append(rosters, e.said.Roster), slices.Concat(peerURLs, peerURLsOf(e.said.Roster))
+		if n.keys.peers.Verify(e.Statement, e.Certificates, e.Signature, addressesOf(peerURLs)) != nil {
+			continue
+		}
+		if rosters = append(rosters, e.said.Roster); e.said.Roster.Version > version {
+			version, peerURLs = e.said.Roster.Version, peerURLsOf(e.said.Roster)
 		}
 	}
 	return rosters
@@ -135,7 +139,7 @@ func (n *node) endorsedRosters(h *wire.Hello, clusterID uint64, peerURLs []strin
 // hearOut takes the endorsed rosters from a caller that is not admitted, and tells it nothing. If they make it a member, its next call gets in.
 func (n *node) hearOut(conn net.Conn, peerURLs []string) {
 	if h, err := peer.Overhear(conn); err == nil {
-		for _, roster := range n.endorsedRosters(h, n.cluster.id, peerURLs) {
+		for _, roster := range n.endorsedRosters(h, n.cluster.id, n.transport.Roster().GetVersion(), peerURLs) {
 			n.inbox.Offer(event{message: &wire.Message{Roster: roster}}, roster.SizeVT()+eventOverhead)
 		}
 	}
@@ -145,9 +149,19 @@ func (n *node) hearOut(conn net.Conn, peerURLs []string) {
 func (n *node) admitsInviter(conn net.Conn, h *wire.Hello) bool {
 	peerURLs := peerURLsOf(n.flags.roster)
 	if n.keys.peers != nil {
-		for _, roster := range n.endorsedRosters(h, h.ClusterId, peerURLs) {
-			peerURLs = append(peerURLs, peerURLsOf(roster)...)
+		// A roster from before this replica was a member says nothing of who is one now.
+		own := &wire.Hello{Endorsements: slices.DeleteFunc(slices.Clone(h.Endorsements), func(raw *wire.Endorsement) bool {
+			e, ok := readEndorsement(raw, h.ClusterId)
+			return !ok || !n.isAmong(e.said.Roster)
+		})}
+		rosters := n.endorsedRosters(own, h.ClusterId, 0, peerURLs)
+		if last := len(rosters) - 1; last >= 0 {
+			peerURLs = append(peerURLs, peerURLsOf(rosters[last])...)
 		}
 	}
 	return n.admitsPeer(conn, peerURLs)
+}
+
+func (n *node) isAmong(roster *wire.Roster) bool {
+	return slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.Id == n.flags.self || m.Flags == n.flags.id || n.isAt(m) })
 }

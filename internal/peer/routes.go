@@ -36,6 +36,9 @@ type route struct {
 
 func (t *Transport) route(id uint64) *route { return t.peers.Load().routes[id] }
 
+// Roster returns the one that greetings carry, which may be nil.
+func (t *Transport) Roster() *wire.Roster { return t.peers.Load().roster }
+
 // SetPeers replaces the peers' addresses, and the roster that greetings carry. It never blocks,
 // and only one goroutine at a time may call it.
 func (t *Transport) SetPeers(addresses map[uint64][]string, roster *wire.Roster) {
