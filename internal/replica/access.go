@@ -40,10 +40,10 @@ func (r *Replica) RequireRoot(credential []byte) error {
 	return err
 }
 
-// betterJudge returns a peer that is present and knows the users better, if there is one.
+// betterJudge returns a voter that is present and knows the users better, if there is one. A learner could not accept the risk.
 func (r *Replica) betterJudge() *peer {
 	for _, p := range r.peers {
-		if p.present(r.now) && !p.report.Importing && r.hasNewerUsers(p) {
+		if p.attends(r.now) && !p.report.Importing && r.hasNewerUsers(p) {
 			return p
 		}
 	}

@@ -36,9 +36,11 @@ func (s *script) asRoot(op api.Op, request proto.Message) {
 }
 
 // withUsers starts three replicas, whose disks all know that root and admin have the root role, and guest has none.
-func withUsers(t *testing.T) *script {
+func withUsers(t *testing.T) *script { return withUsersAfter(t, "cluster size=3") }
+
+func withUsersAfter(t *testing.T, setUp string) *script {
 	s := newScript(t)
-	s.play(t, "cluster size=3")
+	s.play(t, setUp)
 	for _, name := range []string{"root", "admin", "guest"} {
 		s.asRoot(api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: name, Options: &authpb.UserAddOptions{NoPassword: true}})
 		if name != "guest" {
@@ -105,5 +107,15 @@ func TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen(t *testing.T) 
 	a := write(2, 1, 1)
 	if s.play(t, "heal \n run 1s"); a.Err != api.ErrForgotten || a.NotRun {
 		t.Errorf("one that was sent again got %+v", a)
+	}
+}
+
+func TestALearnerWithNewerUsersDoesNotBlockAcceptingRisk(t *testing.T) {
+	s := withUsersAfter(t, "cluster size=3 \n add-member r1 learner \n run 2s")
+	s.play(t, "isolate r3")
+	s.asRoot(api.Op_OP_AUTH_USER_DELETE, &pb.AuthUserDeleteRequest{Name: "guest"})
+	s.play(t, "run 2s \n heal \n isolate r1 \n wipe r2 \n restart r3 \n run 1s")
+	if !s.acceptsRisk("r3", "root") {
+		t.Error("root was refused")
 	}
 }
