@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -44,7 +45,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		requests.read(stream, sink)
 	}()
 
-	leaving := departure{usher: g.usher, retired: g.retired}
+	leaving := departure{usher: g.usher, sink: sink, retired: g.retired}
 	if s := movableStream(ctx); s != nil {
 		leaving.dismissed, leaving.again = s.Dismissed(), time.After(shortestStream)
 	}
@@ -92,6 +93,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 // that it has heard of, which for a quiet one may have been compacted long ago. So the stream ends only behind a progress notice.
 type departure struct {
 	usher                      *usher
+	sink                       *watchSink
 	retired, cutOff, dismissed <-chan struct{}
 	again, overdue             <-chan time.Time
 	asked                      bool
@@ -100,12 +102,14 @@ type departure struct {
 // begin asks for the notice. There is none while the stream has no watch, or one that lags.
 func (d *departure) begin(requests *watchRequests) {
 	d.asked, d.cutOff, d.dismissed, d.again = true, nil, nil, time.After(shortestStream)
+	d.sink.leaving.Store(true)
 	requests.pass(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}})
 }
 
 // reconsider lets the stream stay, unless there is still a reason to leave, or until there is one.
 func (d *departure) reconsider(s *transport.Stream) {
 	d.asked, d.cutOff, d.dismissed = d.overdue != nil, d.usher.isCutOff(), s.Dismissed()
+	d.sink.leaving.Store(d.asked)
 }
 
 // watchRequests passes requests to the backend. Its reader can outlive the handler, and must
@@ -170,6 +174,7 @@ type watchSink struct {
 	limit   *share.Limit
 	holder  share.Holder
 	resumes bool
+	leaving atomic.Bool
 
 	mu      sync.Mutex
 	queue   []watchResponse
@@ -180,6 +185,7 @@ type watchSink struct {
 }
 
 func (s *watchSink) Resumes() bool { return s.resumes }
+func (s *watchSink) Leaving() bool { return s.leaving.Load() }
 
 func (s *watchSink) Send(head, events []byte) (room bool) {
 	r := watchResponse{head, events}

@@ -138,6 +138,8 @@ type WatchSink interface {
 type ResumingSink interface {
 	WatchSink
 	Resumes() bool
+	// Leaving reports whether the stream waits only for such a notice, to go to another replica.
+	Leaving() bool
 }
 
 // WatchRequestBytes is about the memory that a decoded request holds, unknown fields included.

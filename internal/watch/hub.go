@@ -96,6 +96,7 @@ func (h *Hub) EndAll(err error) {
 		if sink, ok := st.sink.(service.ResumingSink); ok && sink.Resumes() {
 			st.askedAt = 0 // Whatever revision has been delivered will do.
 			st.answerProgress()
+			st.notifyEach()
 		}
 		if st.inStreams != nil {
 			st.end(err)

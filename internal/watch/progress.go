@@ -52,6 +52,21 @@ func (st *Stream) answerProgress() {
 	}
 }
 
+// notifyEach stands in for a notice to the whole stream, if that waits for a watcher that starts after this
+// replica's revision, which may stand still. Such a watcher resumes from its start. It reports whether it did so.
+func (st *Stream) notifyEach() bool {
+	if st.awaited == 0 || st.latestStart-1 <= st.hub.store.Revision() {
+		return false
+	}
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		if w.group != nil && max(w.start, w.next)-1 <= st.lane.revision {
+			st.reply(head{rev: st.lane.revision, id: w.id})
+		}
+		return true
+	})
+	return true
+}
+
 // reviewProgress has the next pump look at the stream's progress request, if it has one.
 func (st *Stream) reviewProgress() {
 	if st.askedAt != 0 && st.inAsking == nil {

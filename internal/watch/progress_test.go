@@ -59,3 +59,24 @@ func TestChosenKeysDoNotUnbalanceTheIndex(t *testing.T) {
 		t.Errorf("the tree is %d deep", depth)
 	}
 }
+
+type leaving struct{ *client }
+
+func (leaving) Resumes() bool { return true }
+func (leaving) Leaving() bool { return true }
+
+func TestAStreamThatIsLeavingDoesNotWaitForAWatchThatIsAhead(t *testing.T) {
+	r := newRig(t, 1<<20)
+	c := r.client()
+	c.Close()
+	c.Stream = r.Open(leaving{c})
+	c.watch(on("quiet", 0))
+	c.watch(on("ahead", 100))
+	revision := r.put("k", 1)
+	r.settle()
+	c.take()
+	c.askProgress()
+	if got := c.take(); len(got) != 1 || got[0].WatchId != 0 || got[0].Header.Revision != revision || c.ended == nil {
+		t.Errorf("the stream got %v, and ended with %v", got, c.ended)
+	}
+}

@@ -117,6 +117,9 @@ func (st *Stream) Request(r *pb.WatchRequest) {
 	case r.GetProgressRequest() != nil:
 		st.askedAt = h.store.Revision()
 		st.answerProgress()
+		if sink, ok := st.sink.(service.ResumingSink); ok && sink.Leaving() && st.notifyEach() {
+			st.end(api.ErrNotServing)
+		}
 	}
 }
 

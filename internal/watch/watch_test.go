@@ -174,6 +174,7 @@ func TestFragments(t *testing.T) {
 type resuming struct{ *client }
 
 func (resuming) Resumes() bool { return true }
+func (resuming) Leaving() bool { return false }
 
 func TestAClientThatWillResumeIsToldHowFarItHasGot(t *testing.T) {
 	r := newRig(t, 1<<20)
