@@ -8,7 +8,7 @@ failed as "authentication failed", and the old one still got a token there.
 **Cause.** A replica that knows no leader logs users in by its own state, for `accept-risk`. It marks a refusal as one to retry, but etcd's
 API passed that on as final.
 
-**Fix.** Over gRPC and JSON, a replica that is not serving sends every login elsewhere, and one that serves without a quorum sends on a
+**Fix.** Over gRPC and JSON, a replica that is not serving sends elsewhere every login that it would refuse ([B112](b112-login-without-reason.md)), and one that serves without a quorum sends on a
 password that looks wrong. Of the same kind: a replica out of service denied maintenance calls and new passwords by its old users, and now
 sends those elsewhere too.
 

@@ -55,12 +55,13 @@ func (s *Server) usersMayBeOld() bool {
 	return isReplica && !st.Serving
 }
 
-// admitCommand is admit for a command.
-func (g *generation) admitCommand(ctx context.Context, op api.Op) error {
-	if op == api.Op_OP_AUTHENTICATE && g.usersMayBeOld() {
+// answerError is commandError, but a replica that is out of service refuses no login for good. It does give a
+// token, which etcd's clients want before the call that would tell them why it does not serve.
+func (s *Server) answerError(op api.Op, a service.Answer, named bool) error {
+	if op == api.Op_OP_AUTHENTICATE && a.Err != nil && s.usersMayBeOld() {
 		return errTryElsewhere
 	}
-	return g.admit(ctx)
+	return commandError(a, named)
 }
 
 // guard returns the check that comes before a method, if any. Commands and watches need none, since

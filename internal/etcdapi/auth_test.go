@@ -16,10 +16,11 @@ func TestOutdatedUsersDecideNoLogin(t *testing.T) {
 		answer  service.Answer
 		want    error
 	}{
-		"a wrong password":               {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed}, rpctypes.ErrGRPCAuthFailed},
-		"the same, without a quorum":     {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed, Outcome: service.Refused}, errTryElsewhere},
-		"a former one, after a removal":  {false, service.Answer{}, errTryElsewhere},
-		"users turned on, after removal": {false, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled, Outcome: service.Refused}, errTryElsewhere},
+		"a wrong password":           {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed}, rpctypes.ErrGRPCAuthFailed},
+		"the same, without a quorum": {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed, Outcome: service.Refused}, errTryElsewhere},
+		"a new one, after a removal": {false, service.Answer{Err: rpctypes.ErrGRPCAuthFailed, Outcome: service.Refused}, errTryElsewhere},
+		"one that it knows, so that it can say why it does not serve": {false, service.Answer{}, nil},
+		"users turned on, after removal":                              {false, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled, Outcome: service.Refused}, errTryElsewhere},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t)

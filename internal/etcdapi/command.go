@@ -103,7 +103,7 @@ func (g *generation) runOnce(ctx context.Context, op api.Op, body []byte) ([]byt
 	}
 	select {
 	case a := <-g.submit(ctx, command):
-		return a.Body, commandError(a, named)
+		return a.Body, g.answerError(op, a, named)
 	case <-abandon:
 		return nil, errTryElsewhere
 	case <-ctx.Done():

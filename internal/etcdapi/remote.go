@@ -158,7 +158,7 @@ func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 		c.named = c.command.Session != 0
 	}
 	if err == nil {
-		err = g.admitCommand(ctx, op)
+		err = g.admit(ctx)
 	}
 	switch {
 	case err != nil:
@@ -230,7 +230,7 @@ func (c *remoteCommand) done(a service.Answer) {
 		return
 	}
 	if a.Err != nil {
-		c.stream.Finish(commandError(a, c.named))
+		c.stream.Finish(c.generation.answerError(c.command.Op, a, c.named))
 		return
 	}
 	if size := len(a.Body) + framingBytes; !c.shape.writes && !c.stream.Hold(size) {

@@ -92,7 +92,7 @@ func (g *generation) command(name string, op api.Op) grpc.MethodDesc {
 		if err := decode(&body); err != nil {
 			return nil, err
 		}
-		if err := g.admitCommand(ctx, op); err != nil {
+		if err := g.admit(ctx); err != nil {
 			return nil, err
 		}
 		body, err := g.run(ctx, op, body)

@@ -1,0 +1,13 @@
+# B112: with passwords, a replica out of service gave etcd's clients no reason
+
+**Found by** an independent test of the fix for [B92](b92-outdated-logins.md), which caused it.
+
+**How it showed.** With a removed member among the endpoints, `etcdctl endpoint status` printed no row at all. With no leader, a watch that required one stayed silent.
+
+**Cause.** Such a replica sent every login elsewhere. etcd's client logs in before each stream and each endpoint's status, so it never reached the call that says why.
+
+**Fix.** It gives a token for a password that it knows, and sends elsewhere only the logins that it would refuse.
+
+**Cost.** A removed member gives a token for a password that has since been changed, as it cannot know of that. No replica that serves takes the token, and the removed one answers nothing but why it is out of service.
+
+**Test.** `etcdapi.TestOutdatedUsersDecideNoLogin`. Its case that required a good login to be sent elsewhere asserted this bug, and now requires the token.
