@@ -155,6 +155,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B54](b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
 - [B55](b55-receipts.md): Through a relay, waits and watches died with their token.
 - [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock (partly open).
+- [B57](b57-starved-overload.md): an overload of starved replicas costs leases (still open).
 - [B58](b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
 - [B59](b59-idle-watchers.md): idle watchers slowed every write.
 - [B60](b60-relay-windows.md): One client held a relay's window.
@@ -181,8 +182,12 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B80](b80-false-is-refused.md): `auto-tls: False` stopped the program.
 - [B81](b81-deaf-member.md): a member that could call but not be called failed all its clients.
 - [B82](b82-login-in-doubt.md): A login through a relay was treated as a write in doubt.
+- [B83](b83-two-out-in-a-burst.md): with two replicas out during a burst, p99 does not come back.
+- [B84](b84-slow-leader-kept.md): rules kept a slow leader, or overlooked a fault, for over 5 s.
 - [B85](b85-healthy-leader-replaced.md): one ordinary pause replaced a healthy leader.
 - [B86](b86-chain-room.md): `TestTheChainLeavesRoomForABase` passed only on some seeds.
+- [B86](b86-chosen-seeds.md): `TestNoisyVMs` passed by its seed, and some checks were eased.
+- [B87](b87-documents.md): the documents contradicted each other.
 - [B88](b88-starved-garbage.md): a follower that was short of CPU grew without limit.
 - [B89](b89-long-write.md): on modest links, one large put set off a chain of elections.
 - [B90](b90-far-dial.md): a member with a round trip over 500 ms could never connect.
@@ -205,3 +210,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B107](b107-stale-door.md): after a long cut-off, new writes were "too old to be retried".
 - [B108](b108-hedged-refusal.md): through a relay, a bad token could come back as a timeout.
 - [B109](b109-json-writes-at-stop.md): A relay that was told to stop cut off the JSON writes that it had taken.
+- [B111](b111-learner-blocks-accept-risk.md): a learner with newer users blocked `accept-risk`.
+- [B112](b112-login-without-reason.md): with passwords, a replica out of service gave etcd's clients no reason.
+- [B117](b117-removed-host-forges.md): with peer TLS, a removed member's machine could rewrite the roster.
+- [B119](b119-watch-stays-cut-off.md): a watch that was ahead of a cut-off replica stayed there.
