@@ -39,20 +39,34 @@ type rangeStream struct {
 	history api.History
 }
 
+// Recv joins small pages into one chunk. So the stream runs ahead of a slow reader, as gRPC's does by its
+// window, and a small range is read before a compaction can overtake it.
 func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
-	req := s.next
-	if s.next = nil; req == nil {
+	if s.next == nil {
 		return nil, io.EOF
 	}
+	chunk := new(pb.RangeResponse)
+	for bytes := 0; s.next != nil && bytes < chunkBytes/2; {
+		part, err := s.readPart()
+		if err != nil {
+			return nil, err
+		}
+		bytes += proto.Size(part)
+		part.Kvs = append(chunk.Kvs, part.Kvs...)
+		chunk = part
+	}
+	return &pb.RangeStreamResponse{RangeResponse: chunk}, nil
+}
+
+// readPart reads the next page, and prepares the request for the one after it.
+func (s *rangeStream) readPart() (*pb.RangeResponse, error) {
+	req := s.next
+	s.next = nil
 	if err := api.CheckRangeStream(req); err != nil {
 		return nil, err
 	}
 	if req.SortTarget != pb.RangeRequest_KEY { // Only a range in the order of its keys can be read in pages.
-		whole, err := s.kv.Range(s.ctx, req)
-		if err != nil {
-			return nil, err
-		}
-		return &pb.RangeStreamResponse{RangeResponse: whole}, nil
+		return s.kv.Range(s.ctx, req)
 	}
 	page, err := s.readPage(req)
 	if err != nil {
@@ -63,7 +77,7 @@ func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
 	chunk := &pb.RangeResponse{Kvs: page.Kvs}
 	if !page.More || n == 0 || s.sent == s.limit {
 		chunk.Header, chunk.Count, chunk.More = s.header, s.count, page.More
-		return &pb.RangeStreamResponse{RangeResponse: chunk}, nil
+		return chunk, nil
 	}
 	if req.Revision <= 0 {
 		req.Revision = s.header.GetRevision()
@@ -71,7 +85,7 @@ func (s *rangeStream) Recv() (*pb.RangeStreamResponse, error) {
 	req.Serializable, req.Key = true, slices.Concat(page.Kvs[n-1].Key, []byte{0})
 	api.OmitCount(req)
 	s.next, s.chunkKeys = req, max(1, min(8*n, n*chunkBytes/int64(proto.Size(page))))
-	return &pb.RangeStreamResponse{RangeResponse: chunk}, nil
+	return chunk, nil
 }
 
 func (s *rangeStream) readPage(req *pb.RangeRequest) (*pb.RangeResponse, error) {

@@ -9,6 +9,6 @@
 **Fix.** It reads pages at the first one's revision, as the gRPC server does, and asks for no count after the first. A page that is
 too large is asked for again with fewer keys. If the cluster is restored meanwhile, the stream ends with `ErrHistoryChanged`.
 
-**Cost.** None.
+**Cost.** As over gRPC, a compaction can end a stream that is still being read. At first that held for the smallest too ([B122](b122-small-stream-compacted.md)).
 
 **Test.** `TestEtcdsPackagesWork/large_stream`.
