@@ -8,6 +8,8 @@
 
 **Fix.** It is dated when it is first forwarded, by the leader's reported index if that is later. A door that has had no report from the leader for a minute waits for the next.
 
-**Cost.** None.
+That left a follower that wakes from a long pause, and takes the old reports in its sockets for fresh ones: a test of the Go client saw 86 of 200 puts fail. So a door now also sends a lent write again with a later date, up to five times, when it has seen that no copy ran (as in [B65](b65-session-flood.md)). If the door has meanwhile replaced its state by a copy, it cannot know that, and the outcome stays unknown.
 
-**Test.** `sim.TestAWriteThroughAReplicaThatWasLongCutOffIsNotTooOld`.
+**Cost.** Such a write crosses the log twice.
+
+**Test.** `sim.TestAWriteThroughAReplicaThatWasLongCutOffIsNotTooOld`, `sim.TestAWriteThroughAReplicaThatWasLongPausedIsNotTooOld`.

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/admission"
@@ -78,7 +79,8 @@ type call struct {
 	write         bool
 	stale         bool // a read that has skipped the wait for a quorum
 	forwarded     bool
-	doubted       bool  // a copy may run unseen: the state has jumped past it, or it comes after the answer
+	doubted       bool // a copy may run unseen: the state has jumped past it, or it comes after the answer
+	rebirths      uint8
 	twin          *call // a later copy of the same write, which waits for the same result
 
 	deferred bool      // it is in door.costly
@@ -235,12 +237,25 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 		if b.Boot == r.boot {
 			r.deferCall(c)
 		}
+	case result.Err == api.ErrForgotten && r.bearAgain(c, b.Commands[i]):
 	default:
 		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
 		a := c.answerFor(result)
 		a.NotRun = result.Err == api.ErrForgotten && r.sawNoCopyRun(c, b.Commands[i])
 		r.answer(c, a)
 	}
+}
+
+// bearAgain gives a lent write a later born, if it was refused as too old and no copy can have run. A replica
+// that wakes from a pause dates writes by the old reports in its sockets. The end of c's batch sends it again.
+func (r *Replica) bearAgain(c *call, logged *api.Command) bool {
+	if c.Command.Session != r.boot || c.rebirths == api.MaxRebirths || !r.sawNoCopyRun(c, logged) {
+		return false
+	}
+	c.Command = proto.CloneOf(c.Command) // The log may share the old one.
+	c.Command.Born = max(c.Command.Born, r.latestApplied())
+	c.rebirths++
+	return true
 }
 
 // sawNoCopyRun reports whether a logged command that was refused as forgotten is the first copy of c to be
