@@ -69,7 +69,7 @@ func (r *router) changeHistory(to api.History, now time.Time) {
 	for len(r.links) > 0 {
 		r.reset(r.links[0])
 	}
-	r.history, r.ledAt = to, now
+	r.history, r.ledAt, r.revision = to, now, 0
 	r.session, r.changed = nil, true
 	r.directory.MoveTo(to)
 	r.useEndpoints(slices.Concat(r.names, r.directory.Found))

@@ -192,6 +192,40 @@ func TestAWatchFromNowIsLaterThanEveryResult(t *testing.T) {
 	})
 }
 
+func TestAWatchFromNowIsLaterThanResultsOnLostConnections(t *testing.T) {
+	for name, restored := range map[string]bool{"in one history": false, "unless the cluster was restored": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *fakeCluster) {
+				c.update(func(s *service.Status) { s.HistoryID = 1 })
+				cli := c.client()
+				c.follow(answer(service.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 2}})}))
+				put(t, cli, "k", "v")
+				c.follow(nil)
+				for _, r := range c.replicas {
+					r.kill()
+				}
+				synctest.Wait()
+				want := int64(3)
+				if restored {
+					c.update(func(s *service.Status) { s.HistoryID = 2 })
+					want = 1
+				}
+				for _, r := range c.replicas {
+					c.locked(func() { r.down = false })
+				}
+				time.Sleep(time.Minute)
+				watch := cli.Watch(t.Context(), "k")
+				for range 3 {
+					put(t, cli, "k", "v")
+				}
+				if got := pending(watch); len(got) == 0 || len(got[0].Events) == 0 || got[0].Events[0].Kv.ModRevision != want {
+					t.Errorf("the watch showed %v, want revision %d first", got, want)
+				}
+			})
+		})
+	}
+}
+
 func TestAWatchGoesWhereThereIsRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newFakeCluster(t, 2)

@@ -9,6 +9,9 @@ revision of the latest result, and results come in any order.
 
 **Fix.** It keeps the highest, and takes none from a history that it has left.
 
+A reading of the code then found that it forgot that revision whenever it had no connection left, in case the cluster had been restored.
+It now forgets it only when the history changes, or if the replicas give the history no name.
+
 **Cost.** None.
 
-**Test.** `TestAWatchFromNowIsLaterThanEveryResult`.
+**Test.** `TestAWatchFromNowIsLaterThanEveryResult`, `TestAWatchFromNowIsLaterThanResultsOnLostConnections`.
