@@ -174,6 +174,9 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 	if l.full() {
 		return false, time.Time{}
 	}
+	if c.class == write && r.bringsUnwanted(l, now) {
+		return false, now.Add(reviewEvery)
+	}
 	if until := l.awayUntil[c.lane()]; now.Before(until) {
 		return false, until
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/quarrystone/steadyhand/api"
 )
 
@@ -88,6 +90,45 @@ func (r *router) owesWrite(l *link) bool {
 	return false
 }
 
+// owesKeys reports whether l owes a write's result that the cluster may be unable to keep for a retry.
+func (r *router) owesKeys(l *link) bool {
+	for _, c := range r.calls {
+		if c.class == write && c.route.Awaits(l.endpoint.route) && mayReturnKeys(&c.command) {
+			return true
+		}
+	}
+	return false
+}
+
+func mayReturnKeys(c *api.Command) bool {
+	const putPrevKV, deletePrevKV = 4, 3
+	switch c.Op {
+	case api.Op_OP_PUT:
+		return hasField(c.Body, putPrevKV)
+	case api.Op_OP_DELETE_RANGE:
+		return hasField(c.Body, deletePrevKV)
+	}
+	return c.Op == api.Op_OP_TXN
+}
+
+func hasField(message []byte, field protowire.Number) bool {
+	for len(message) > 0 {
+		number, _, n := protowire.ConsumeField(message)
+		if n < 0 || number == field {
+			return true
+		}
+		message = message[n:]
+	}
+	return false
+}
+
+// bringsUnwanted reports whether l has long to go on an answer whose call has ended. It is about to be
+// closed, which a new write must not prevent.
+func (r *router) bringsUnwanted(l *link, now time.Time) bool {
+	a := l.arrival
+	return a != nil && r.calls[a.id] == nil && now.Sub(a.began) >= reviewEvery && l.timeLeft(now) >= shortRest.Seconds()
+}
+
 // timeLeft is how long l's arrival will take at its pace so far.
 func (l *link) timeLeft(now time.Time) float64 {
 	got := max(l.received.Load()-l.arrival.from, 1)
@@ -108,7 +149,7 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 			sooner = other
 		}
 	}
-	if c != nil && sooner == nil || l.timeLeft(now) < shortRest.Seconds() || r.owesWrite(l) {
+	if c != nil && (sooner == nil || r.owesWrite(l)) || l.timeLeft(now) < shortRest.Seconds() || r.owesKeys(l) {
 		time.AfterFunc(reviewEvery, func() { r.reviewArrival(l, a) })
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -95,4 +97,40 @@ func TestALargeAnswerCrossesANarrowLinkOnce(t *testing.T) {
 			t.Errorf("after an abandoned read, a write took %v", took)
 		}
 	})
+}
+
+func TestAWriteDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
+	large := encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 20e6)}}})
+	txn := clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("k", "v")}, nil)
+	for name, test := range map[string]struct {
+		after time.Duration // the read is abandoned after 1.1 s
+		op    clientv3.Op
+		open  bool
+	}{
+		"a put before":         {time.Second, clientv3.OpPut("k", "v"), false},
+		"a put after":          {1101 * time.Millisecond, clientv3.OpPut("k", "v"), false},
+		"a transaction after":  {1101 * time.Millisecond, txn, false},
+		"a transaction before": {time.Second, txn, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newFakeCluster(t, 1)
+				cli := c.client(sharing)
+				c.follow(func(call *service.Call) {
+					if call.Command.Op == api.Op_OP_RANGE {
+						call.Done(service.Answer{Body: large})
+					} else {
+						call.Done(service.Answer{})
+					}
+				})
+				go cli.Get(within(t, 1100*time.Millisecond), "k")
+				time.Sleep(test.after)
+				if _, err := cli.Do(within(t, time.Second), test.op); test.open {
+					knownbug.Expect(t, "B123", err)
+				} else if err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
 }

@@ -8,7 +8,7 @@
 
 **Fix.** A call is not hedged while its request or answer of over 64 KB has moved in the last 100 ms. On Linux a request is followed until the
 other end has acknowledged it; elsewhere, until the socket has taken it. A read may be hedged before its answer begins. So a connection with over
-half a second to go on a large answer is closed, if another will bring the same one sooner or its call has ended, unless it owes the answer to a write.
+half a second to go on a large answer is closed, if another will bring the same one sooner or its call has ended, unless it owes the answer to a write ([B123](b123-put-after-timeout.md) narrows that).
 
 A relay's hedges towards the replicas are as they were.
 
