@@ -35,6 +35,7 @@ type door struct {
 	calls   map[uint64]*call // that have been sent, by ID
 	lookAt  time.Duration    // when the first of them may need another copy, on the policy's clock
 	waiting [laneCount]share.Turns[*call]
+	passes  int // see passesAResult
 
 	request api.Request // scratch space
 
@@ -55,6 +56,7 @@ type call struct {
 	takenAt         time.Time
 	lane            laneKind
 	isWrite, isRead bool // known only of a command without an identity
+	returnsKeys     bool // it began in resultLane
 	mayRun          bool // an earlier copy got no answer
 	requeued        bool // it has begun, and waits its turn for another copy
 	rebirths        int
@@ -82,7 +84,7 @@ func (r *Relay) Submit(request *service.Call) {
 	}
 	command.Credential = r.credential(command.Credential)
 	c := &call{Call: request, lane: laneOf(command)}
-	c.isRead = command.Op == api.Op_OP_RANGE
+	c.isRead, c.returnsKeys = command.Op == api.Op_OP_RANGE, c.lane == resultLane
 	if command.Session == 0 && !c.isRead {
 		kind, err := store.Check(command.Op, command.Body)
 		c.isWrite = err == nil && kind == store.Write
@@ -250,6 +252,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	case outcome == routing.Final:
 		c.mayRun = c.mayRun || c.route.Copies() > 0 && !c.isRead
 		r.learn(c.Call, answer)
+		r.earnPasses(c, answer)
 		r.answer(c, answer)
 	case answer.Outcome == service.Final:
 		r.learn(c.Call, answer)

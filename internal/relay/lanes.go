@@ -35,6 +35,14 @@ const (
 	resultSlotBytes = 64 << 10 // in resultLane
 )
 
+// Most writes that may return keys return little, and resultLane alone would hold them to 32 a round trip. So each
+// result of up to resultSlotBytes earns two passes to ordinaryLane, and the window doubles for as long as results
+// are small. Passes lapse within about a second, so a burst of large results finds few unless the relay is busy.
+const (
+	passesAResult = 2
+	maxPasses     = 1024
+)
+
 // slotsAVoter is each lane's window, on each link.
 var slotsAVoter = [laneCount]int64{ordinaryLane: 752, renewalLane: 224, passwordLane: 16, largeReadLane: 64, resultLane: 32}
 
@@ -95,6 +103,7 @@ func (l *link) unbook(id uint64) {
 
 // dispatch sends the waiting calls for which the windows have room. With no voter to take them, it refuses them all.
 func (r *Relay) dispatch() {
+	r.spendPasses()
 	for kind := range laneCount {
 		admits := func(h share.Holder) bool {
 			return r.policy.Best() >= routing.Silent ||
@@ -108,6 +117,26 @@ func (r *Relay) dispatch() {
 			r.takeTurn(c)
 		}
 	}
+}
+
+func (d *door) earnPasses(c *call, a service.Answer) {
+	if c.returnsKeys && a.Err == nil && len(a.Body) <= resultSlotBytes {
+		d.passes = min(d.passes+passesAResult, maxPasses)
+	}
+}
+
+func (d *door) spendPasses() {
+	for d.passes > 0 && d.waiting[resultLane].Len() > 0 {
+		if c := d.waiting[resultLane].Pop(); c.Call != nil {
+			d.passes, c.lane = d.passes-1, ordinaryLane
+			d.waiting[ordinaryLane].Push(c.Holder(), c)
+		}
+	}
+}
+
+func (r *Relay) tendLanes() {
+	r.passes = r.passes * 7 / 8
+	r.expireWaiting()
 }
 
 func (r *Relay) takeTurn(c *call) {

@@ -144,3 +144,37 @@ func TestWritesWithLargeResultsWaitBeforeTheyRun(t *testing.T) {
 		t.Errorf("%d of them were sent, and %d other writes", sent, len(r.calls)-sent)
 	}
 }
+
+func TestTheWindowForResultsOpensWhileTheyAreSmall(t *testing.T) {
+	swap, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), PrevKv: true})
+	for resultBytes, opens := range map[int]bool{100: true, 1 << 20: false} {
+		r, l := linked(t)
+		answer := func() {
+			for _, id := range slices.Collect(maps.Keys(r.calls)) {
+				r.answered(l, &api.Answer{Id: id, Body: make([]byte, resultBytes)})
+			}
+			r.dispatch()
+		}
+		burst := func(n int) {
+			for range n {
+				submit(r, 10, &api.Command{Op: api.Op_OP_PUT, Body: swap})
+			}
+		}
+		burst(3000)
+		for range 5 {
+			answer()
+		}
+		if sent := len(r.calls); opens && sent < 500 || !opens && sent > 32 {
+			t.Errorf("after results of %d bytes, %d writes are in flight", resultBytes, sent)
+		}
+		for len(r.calls) > 0 {
+			answer()
+		}
+		for range 100 {
+			r.tendLanes()
+		}
+		if burst(300); len(r.calls) > 32 {
+			t.Errorf("after a quiet spell, %d writes are in flight", len(r.calls))
+		}
+	}
+}

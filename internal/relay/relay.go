@@ -124,7 +124,7 @@ func (r *Relay) Run(ctx context.Context) {
 			r.tendSideLinks()
 			r.tendFeeds()
 			r.tendReceipts()
-			r.expireWaiting()
+			r.tendLanes()
 		case <-timer.C:
 			// Answers that are waiting make hedges needless.
 			events, timerAt = r.handle(events), routing.Never
