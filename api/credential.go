@@ -55,3 +55,15 @@ func Vouched(credential []byte) (name []byte, ok bool) {
 
 // TokenOfReceipt returns the credential that a Receipt is for.
 func TokenOfReceipt(receipt []byte) []byte { return receipt[:min(len(receipt), tokenBytes/3*4)] }
+
+// ReceiptLife is how long a Receipt serves after it was given, or after its token's expiry if that is later.
+const ReceiptLife = time.Minute
+
+// LapseOfReceipt returns when a Receipt says that it lapses, in Unix seconds. It does not check the seal.
+func LapseOfReceipt(receipt []byte) int64 {
+	rest := receipt[len(TokenOfReceipt(receipt)):]
+	if len(rest) < 8 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(rest))
+}

@@ -954,9 +954,10 @@ func (x *WatchControl) GetReceipt() []byte {
 // A Receipt shows that a replica saw a token before it expired, and is sent when a frame with such a token asks
 // for it. It lets a relay carry on what a stream or a wait at a replica would: once the token has expired, it
 // serves for watches, reads and the later steps of a wait for a lock. Whatever revokes the token voids it.
+// It lapses after api.ReceiptLife. Until then, a frame that shows it may ask for a new one.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"` // the token, and then a seal
+	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"` // the token, when it lapses, and a seal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -10,6 +10,6 @@
 
 Trusting only named relays would have left the default broken. Tying the favour to a connection would have failed after every restart of a replica.
 
-**Cost.** Protocol: a frame, and two fields each in `Request` and `WatchControl`, which older clients never see. Anyone with a valid token can get a receipt, and with it keep that access until the token is revoked. An open stream allowed nearly as much, but ended with its connection, and could not read a value older than the history. A token that expires between the first read and the first write of a Lock still fails it, before it has a place.
+**Cost.** Protocol: a frame, and two fields each in `Request` and `WatchControl`, which older clients never see. Anyone with a valid token can get a receipt, and keep that access for as long as it renews the receipt every minute ([B128](b128-receipts-lapse.md)), or until the token is revoked. An open stream allowed nearly as much, but ended with its connection, and could not read a value older than the history. A token that expires between the first read and the first write of a Lock still fails it, before it has a place.
 
 **Test.** `relay.TestStreamsAndWaitersOutliveTheirTokens`, `native.TestAReceiptServesOnlyWhatOutlivesAToken`.

@@ -53,15 +53,16 @@ func (s *State) Token(u *User, expires int64) api.Token {
 
 // Receipt returns the api.Receipt for a token, or nil unless that is genuine. Its seal is made from the token's,
 // under a key that differs from the user's, so neither can stand for the other.
-func (s *State) Receipt(credential []byte) []byte {
+func (s *State) Receipt(credential []byte, lapses int64) []byte {
 	token, isToken := api.ParseToken(credential)
 	u, _ := s.Identify(credential)
 	if !isToken || u == nil {
 		return nil
 	}
-	key := sha256.Sum256(append([]byte("receipt"), u.key[:]...))
+	when := binary.BigEndian.AppendUint64(nil, uint64(lapses))
+	key := sha256.Sum256(slices.Concat([]byte("receipt"), u.key[:], when))
 	sum := hmacSHA256(&key, &token.Seal)
-	return slices.Concat(credential, sum[:len(token.Seal)])
+	return slices.Concat(credential, when, sum[:len(token.Seal)])
 }
 
 const sealedBytes = 16

@@ -2,6 +2,7 @@ package native
 
 import (
 	"crypto/subtle"
+	"time"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -11,10 +12,11 @@ import (
 // kind that no stream or wait would go on to send. The command is nil for a watch.
 func (c *conn) credential(presented, receipt []byte, command *api.Command) []byte {
 	credential := c.caller.Credential(presented)
-	if _, fresh := api.ParseToken(credential); fresh || len(receipt) == 0 {
+	lapses := api.LapseOfReceipt(receipt)
+	if _, fresh := api.ParseToken(credential); fresh || lapses == 0 || time.Now().Unix() >= lapses {
 		return credential
 	}
-	if subtle.ConstantTimeCompare(receipt, c.server.receiptFor(presented)) == 1 && (command == nil || service.MayOutlastToken(command)) {
+	if subtle.ConstantTimeCompare(receipt, c.server.receiptFor(presented, lapses)) == 1 && (command == nil || service.MayOutlastToken(command)) {
 		return presented
 	}
 	return credential
@@ -22,16 +24,18 @@ func (c *conn) credential(presented, receipt []byte, command *api.Command) []byt
 
 // sendReceipt takes a credential that has been believed.
 func (c *conn) sendReceipt(credential []byte) {
-	if receipt := c.server.receiptFor(credential); receipt != nil {
+	token, _ := api.ParseToken(credential)
+	lapses := max(token.Expires, time.Now().Unix()) + int64(api.ReceiptLife/time.Second)
+	if receipt := c.server.receiptFor(credential, lapses); receipt != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.enqueue(outgoing{kind: api.Kind_KIND_RECEIPT, body: receipt})
 	}
 }
 
-func (s *Server) receiptFor(token []byte) []byte {
+func (s *Server) receiptFor(token []byte, lapses int64) []byte {
 	if issuer, ok := s.backend.(service.ReceiptIssuer); ok {
-		return issuer.Receipt(token)
+		return issuer.Receipt(token, lapses)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package native
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -12,11 +13,11 @@ import (
 )
 
 // Receipt takes any token for genuine.
-func (*backend) Receipt(token []byte) []byte {
+func (*backend) Receipt(token []byte, lapses int64) []byte {
 	if _, ok := api.ParseToken(token); !ok {
 		return nil
 	}
-	return append(bytes.Clone(token), "seal"...)
+	return append(binary.BigEndian.AppendUint64(bytes.Clone(token), uint64(lapses)), "seal"...)
 }
 
 func TestAReceiptServesOnlyWhatOutlivesAToken(t *testing.T) {
@@ -42,8 +43,10 @@ func TestAReceiptServesOnlyWhatOutlivesAToken(t *testing.T) {
 			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command, Receipt: receipt, WantReceipt: receipt == nil}))
 			return bytes.Equal(r.calls[len(r.calls)-1].Command.Credential, token)
 		}
+		now := time.Now().Unix()
+		forged := append(bytes.TrimSuffix(r.Receipt(token, now+1), []byte("seal")), "fake"...)
 		unsent := r.server.unsentBytes.Load()
-		for _, wrong := range [][]byte{nil, token, append(bytes.Clone(token), "fake"...)} {
+		for _, wrong := range [][]byte{nil, token, append(bytes.Clone(token), "fake"...), forged, r.Receipt(token, now)} {
 			if believed(&api.Command{Op: api.Op_OP_RANGE}, wrong) || r.server.unsentBytes.Load() != unsent {
 				r.Errorf("with the receipt %q, an expired token was believed, or given a receipt", wrong)
 			}
@@ -59,7 +62,7 @@ func TestAReceiptServesOnlyWhatOutlivesAToken(t *testing.T) {
 			txn(&pb.DeleteRangeRequest{Key: contender, RangeEnd: []byte("z")}):        false,
 			txn(new(pb.TxnRequest)):                                                   false,
 		} {
-			if got := believed(command, r.Receipt(token)); got != want {
+			if got := believed(command, r.Receipt(token, now+1)); got != want {
 				r.Errorf("%v: believed is %v", command, got)
 			}
 		}

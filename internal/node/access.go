@@ -47,7 +47,9 @@ func (n *node) Party(credential []byte, address share.Party) share.Party {
 }
 
 // Receipt implements service.ReceiptIssuer.
-func (n *node) Receipt(token []byte) []byte { return n.auth.Load().Receipt(token) }
+func (n *node) Receipt(token []byte, lapses int64) []byte {
+	return n.auth.Load().Receipt(token, lapses)
+}
 
 // publishAuth runs on the loop.
 func (n *node) publishAuth() {

@@ -14,6 +14,9 @@ const (
 	// A stream asks for one up to receiptTries times. It first waits receiptRest, and then twice as long each time.
 	receiptTries = 5
 	receiptRest  = 200 * time.Millisecond
+	// From receiptMargin before its token's expiry, a receipt is renewed this often, until a voter gives a new one.
+	renewAfter = api.ReceiptLife / 6
+	renewRest  = 2 * time.Second
 )
 
 // A stream, or a wait for a lock, outlives its token. At a relay it is made of many streams and calls to the voters,
@@ -61,12 +64,28 @@ func (r *Relay) askReceipt(token string, kept *receipt) {
 	}
 }
 
+// renewReceipt keeps a receipt from lapsing.
+func (r *Relay) renewReceipt(token string, kept *receipt) {
+	if r.now.Before(kept.askAt) {
+		return
+	}
+	if l := r.bestInformed(); l != nil {
+		kept.askAt = r.now.Add(renewRest)
+		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: []byte(token), Receipt: kept.encoded, WantReceipt: true})
+	}
+}
+
 func (r *Relay) gotReceipt(encoded []byte) {
 	token := string(api.TokenOfReceipt(encoded))
-	if r.receipts[token] == nil {
-		r.receipts[token] = new(receipt)
+	kept := r.receipts[token]
+	if kept == nil {
+		kept = &receipt{usedAt: r.now}
+		r.receipts[token] = kept
 	}
-	r.receipts[token].encoded, r.receipts[token].usedAt = bytes.Clone(encoded), r.now
+	kept.encoded, kept.askAt = bytes.Clone(encoded), r.now.Add(renewAfter)
+	if parsed, _ := api.ParseToken([]byte(token)); parsed.Expiry().Sub(kept.askAt) > receiptMargin {
+		kept.askAt = parsed.Expiry().Add(-receiptMargin)
+	}
 }
 
 // receiptFor returns nil if there is none.
@@ -90,10 +109,13 @@ func (r *Relay) showReceipt(request *api.Request) {
 
 func (r *Relay) tendReceipts() {
 	for token, kept := range r.receipts {
-		if kept.streams > 0 {
-			r.askReceipt(token, kept)
-		} else if r.now.Sub(kept.usedAt) > receiptMargin {
+		switch {
+		case kept.streams == 0 && r.now.Sub(kept.usedAt) > receiptMargin:
 			delete(r.receipts, token)
+		case kept.encoded == nil:
+			r.askReceipt(token, kept)
+		default:
+			r.renewReceipt(token, kept)
 		}
 	}
 }

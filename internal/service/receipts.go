@@ -12,8 +12,8 @@ import (
 
 // A ReceiptIssuer is a Backend that knows the users.
 type ReceiptIssuer interface {
-	// Receipt returns a token's api.Receipt, or nil unless the token is genuine. It does not look at the expiry, or block.
-	Receipt(token []byte) []byte
+	// Receipt returns a token's api.Receipt, or nil unless the token is genuine. It does not look at the time, or block.
+	Receipt(token []byte, lapses int64) []byte
 }
 
 // MayOutlastToken reports whether a command is one that a Lock, Campaign or Observe call sends after a wait. That is a read,
