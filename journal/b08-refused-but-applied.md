@@ -22,7 +22,7 @@ the end of such a write as a refusal. Of the same kind:
 If that room fills all the same, as under a native client's own burst, a result that the cluster has not kept is still lost, and the caller is told that the write ran.
 
 **Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
-such writes: with five voters and 4 ms a write, to 40,000 a second by arithmetic.
+such writes, unless their results are small ([B121](b121-result-window.md)).
 
 **Test.** `TestAWriteThatRanIsAskedForAgain` and `TestWritesWithLargeResultsWaitBeforeTheyRun` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
 `TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi).

@@ -149,9 +149,10 @@ func TestTheWindowForResultsOpensWhileTheyAreSmall(t *testing.T) {
 	swap, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), PrevKv: true})
 	for resultBytes, opens := range map[int]bool{100: true, 1 << 20: false} {
 		r, l := linked(t)
+		result := make([]byte, resultBytes)
 		answer := func() {
 			for _, id := range slices.Collect(maps.Keys(r.calls)) {
-				r.answered(l, &api.Answer{Id: id, Body: make([]byte, resultBytes)})
+				r.answered(l, &api.Answer{Id: id, Body: result})
 			}
 			r.dispatch()
 		}
