@@ -103,9 +103,11 @@ func (f *feed) ended(err error) {
 }
 
 // turnedAway tries another voter. If none is left, a final error goes to the clients, and otherwise f waits.
+// One without a leader does not count, since it may never learn why the others refuse.
 func (f *feed) turnedAway(err error, final bool) {
 	f.shunned, f.shunnedAt = append(f.shunned, f.link), f.relay.now
-	if f.part(); final && f.relay.linkFor(f) == nil {
+	f.part()
+	if other := f.relay.linkFor(f); final && (other == nil || other.state() >= routing.Leaderless) {
 		f.leave(err)
 	}
 	f.proceed()
@@ -149,11 +151,13 @@ func (r *Relay) tendFeeds() {
 		r.servedAt = r.now
 	}
 	stranded := r.now.Sub(r.servedAt) > strandedAfter
+	cutOff := r.policy.Best() >= routing.Leaderless
 	for f := range r.feeds {
 		if f.shunned != nil {
 			f.forgive()
 		}
-		if stranded {
+		// A voter that is cut off before f's place answers no probe, which a stream awaits before it is sent elsewhere.
+		if stranded || cutOff && f.probing && r.now.Sub(f.freshAt) > probeQuiet+strandedAfter {
 			f.letGo()
 		}
 		if f.relocate(); len(f.streams) == 0 {

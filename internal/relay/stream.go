@@ -137,7 +137,7 @@ func (s *stream) request(q request, charged share.Holder) {
 		return
 	case s.feed == nil:
 		r.newFeed(s)
-	case q == request{} && len(s.feed.queue) == 0:
+	case q == request{} && len(s.feed.queue) == 0 && (s.feed.live > 0 || len(s.feed.creating) == 0):
 		s.release(0, overheadBytes)
 		s.owe()
 		return
@@ -220,11 +220,11 @@ func (s *stream) resumes() bool {
 	return ok && sink.Resumes()
 }
 
-// leave ends the stream, and first tells a client that will resume how far each watch has got.
+// leave ends the stream, and first tells a client that will resume how far each watch has got, unless it has yet to begin.
 func (s *stream) leave(err error) {
 	if f := s.feed; f != nil && f.fragmenting == nil && s.resumes() {
 		for _, w := range f.watches {
-			if next := f.place(w); !w.ended && !s.full && next > 1 {
+			if next := f.place(w); !w.ended && !s.full && next > 1 && next-1 <= f.header.GetRevision() {
 				s.full = !s.sink.Send(f.compose(&pb.WatchResponse{WatchId: w.id}, next-1), nil)
 			}
 		}

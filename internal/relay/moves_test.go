@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
+)
+
+// A resumer is the sink of a client that would open another stream.
+type resumer struct {
+	service.WatchStream
+	responses []*pb.WatchResponse
+	err       error
+}
+
+func (c *resumer) Resumes() bool { return true }
+func (c *resumer) End(err error) { c.err = err }
+
+func (c *resumer) Send(head, _ []byte) bool {
+	resp := new(pb.WatchResponse)
+	c.responses = append(c.responses, resp)
+	return proto.Unmarshal(head, resp) == nil
+}
+
+func (b *bench) watchFrom(start int64) *resumer {
+	c := new(resumer)
+	c.WatchStream = b.OpenWatch(c, nil, share.Holder{Party: 10})
+	c.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start}}})
+	return c
+}
+
+// cutOff has voters say that they have no leader, for longer than an election is given.
+func (b *bench) cutOff(voters ...*voter) {
+	for _, v := range voters {
+		v.link.notice = &api.Notice{MemberId: 9, Serving: true}
+	}
+	for range 2 {
+		for _, v := range b.voters {
+			v.link.heard.Store(int64(b.clock()))
+			b.reportNotice(v.link)
+		}
+		b.reroute()
+		b.now = b.now.Add(600 * time.Millisecond)
+	}
+}
+
+func TestAProgressRequestBehindTheFirstWatchIsAnswered(t *testing.T) {
+	b := newBench(t, 0)
+	c := b.watchFrom(0)
+	c.Request(progressRequest)
+	if b.settle(); len(c.responses) != 2 || c.responses[1].WatchId != wholeStream {
+		t.Errorf("got %v", c.responses)
+	}
+}
+
+func TestAPartingNoticeNamesNoFutureRevision(t *testing.T) {
+	b := newBench(t, 0)
+	b.put("other")
+	for start, want := range map[int64]int{0: 2, 1000: 1} {
+		c := b.watchFrom(start)
+		b.settle()
+		if c.WatchStream.(*stream).leave(api.ErrNotServing); len(c.responses) != want {
+			t.Errorf("a watch from %d got %v", start, c.responses)
+		}
+	}
+}
+
+func TestARefusedWatchDoesNotHideAtAVoterWithoutALeader(t *testing.T) {
+	b := newBench(t, 0)
+	c := b.watchFrom(0)
+	b.settle()
+	b.cutOff(b.voters[1])
+	f := c.WatchStream.(*stream).feed
+	f.part()
+	f.proceed()
+	refusal, _ := proto.Marshal(&pb.WatchResponse{WatchId: wholeStream, Created: true, Canceled: true, CancelReason: "permission denied"})
+	if err := b.watched(b.voters[0].link, &api.WatchData{Stream: f.id, Response: refusal}); err != nil || c.err == nil {
+		t.Errorf("the stream goes on (%v)", err)
+	}
+}
+
+func TestAStreamLeavesACutOffRelayWhoseVoterIsBehindIt(t *testing.T) {
+	b := newBench(t, 0)
+	c := b.watchFrom(0)
+	b.settle()
+	b.cutOff(b.voters...)
+	if b.settle(); c.err != nil {
+		t.Fatalf("a stream whose probes are answered ended with %v", c.err)
+	}
+	for range 12 { // A voter answers no probe before it has reached the watch's place.
+		b.tick()
+	}
+	if c.err == nil {
+		t.Error("the stream stays")
+	}
+}
