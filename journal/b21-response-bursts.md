@@ -12,8 +12,9 @@ A large request gets no credit until there is room for all of it. A read drops i
 largest value. If its response is larger still and there is no room, it ends with `DataLoss`, which no library repeats. JSON had the same flaw, with 503, and follows the same rules.
 The same line mends [B70](b70-fan-out.md), [B30](b30-unread-range-streams.md) and half of [B31](b31-json-memory.md).
 
-**Cost.** A request of over 16 KiB takes one more round trip. One party has about 120 such requests, or writes that return keys (as all of Kubernetes' do), under way on a replica at 5 GiB, and about
+**Cost.** A request of over 16 KiB takes one more round trip. One party has about 120 writes that return keys under way on a replica at 5 GiB, and about
 25 at 1 GiB or less; the rest wait. Under pressure a read may run twice. Up to 1 GiB a promise counts for less than it covers, and at 512 MiB for half.
+As first made, this fix also held back Kubernetes' transactions and large requests: see [B125](b125-unused-promises.md), which says what remains.
 
 **Test.** `etcdapi.TestABurstOfLargeMessagesIsWaitedOut`, `TestAWriteWhoseResponseCannotBeHeldIsNotRepeated` and `gateway.TestLargeResponsesWaitForRoomBeforeTheyAreEncoded` fail without the fix.
 `TestWritesThatWaitForRoomShareALimit` sent its writes one at a time, and relied on those beyond the limit being refused. It now sends them at once, keeps its bounds, and also counts the writes.

@@ -13,8 +13,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 var (
@@ -52,9 +55,10 @@ func TestABurstOfLargeMessagesIsWaitedOut(t *testing.T) {
 		answer  []byte
 		write   bool
 	}{
-		"writes that read": {pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{putOwnKey, getConfig}}, txnOfSize(length), true},
-		"reads":            {pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{getConfig}}, txnOfSize(length), false},
-		"large requests":   {pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, length)}, nil, true},
+		"writes that read":         {pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{putOwnKey, getConfig}}, txnOfSize(length), true},
+		"large requests that read": {pb.KV_Put_FullMethodName, &pb.PutRequest{Value: make([]byte, length/2), PrevKv: true}, encode(&pb.PutResponse{PrevKv: rangeOfSize(length).Kvs[0]}), true},
+		"reads":                    {pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{getConfig}}, txnOfSize(length), false},
+		"large requests":           {pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, length)}, nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t)
@@ -63,7 +67,7 @@ func TestABurstOfLargeMessagesIsWaitedOut(t *testing.T) {
 			var burst sync.WaitGroup
 			for range calls {
 				burst.Go(func() {
-					if err := conn.Invoke(t.Context(), c.method, c.request, new(pb.TxnResponse)); err != nil {
+					if err := conn.Invoke(t.Context(), c.method, c.request, new(emptypb.Empty)); err != nil {
 						t.Error(err)
 					}
 				})
@@ -159,4 +163,83 @@ func heapBytes() int {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
+}
+
+// swap is how Kubernetes writes.
+var swap = &pb.TxnRequest{Success: []*pb.RequestOp{putOwnKey}, Failure: []*pb.RequestOp{getConfig}}
+
+// gather makes so many calls, and leaves them unanswered once they are submitted.
+func (f *fixture) gather(t *testing.T, n int, conn *grpc.ClientConn, method string, request any) {
+	for range n {
+		go func() { _ = conn.Invoke(t.Context(), method, request, new(pb.TxnResponse)) }()
+	}
+	for range n {
+		call := <-f.calls
+		t.Cleanup(func() { call.Done(service.Answer{}) })
+	}
+}
+
+func TestWritesWithSmallResponsesHoldRoomOnlyForTheirRequests(t *testing.T) {
+	const limit, calls, length = 48 << 20, 20, 20 << 10
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	f.gather(t, calls, f.dial(t), pb.KV_Txn_FullMethodName, swap)
+	if held := f.server.limits.Bytes.Total(); held > 0 {
+		t.Fatalf("small transactions hold %d bytes", held)
+	}
+	f.gather(t, calls, f.dial(t), pb.KV_Put_FullMethodName, &pb.PutRequest{Value: make([]byte, length)})
+	if held := f.server.limits.Bytes.Total(); held > 2*calls*length {
+		t.Errorf("large puts hold %d bytes", held)
+	}
+}
+
+func TestOnlyASwapThatFailedIsRunAgain(t *testing.T) {
+	const limit = 8 << 20
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	hog := share.Holder{Party: 1}
+	f.server.limits.Bytes.Force(hog, limit)
+	kv := pb.NewKVClient(f.dial(t))
+	done := async(func() (any, error) { return kv.Txn(t.Context(), swap) })
+	(<-f.calls).Done(service.Answer{Body: txnOfSize(3 << 20)})
+	f.server.limits.Bytes.Release(hog, limit)
+	select {
+	case call := <-f.calls:
+		call.Done(service.Answer{Body: txnOfSize(3 << 20)})
+	case err := <-done:
+		t.Fatal(err)
+	}
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+
+	f.server.limits.Bytes.Force(hog, limit)
+	done = async(func() (any, error) { return kv.Txn(t.Context(), swap) })
+	(<-f.calls).Done(service.Answer{Body: append(encode(&pb.TxnResponse{Header: &pb.ResponseHeader{Revision: 5}, Succeeded: true}), txnOfSize(3<<20)...)})
+	if err := <-done; status.Code(err) != codes.DataLoss {
+		t.Errorf("a swap that wrote ended with %v", err)
+	}
+}
+
+// deleteBesidePromises has a delete return so many bytes, while nearly all of a limit of 8 MiB is promised to small writes.
+func deleteBesidePromises(t *testing.T, bytes int) error {
+	const limit, promises = 8 << 20, 22
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	kv := pb.NewKVClient(f.dial(t))
+	done := async(func() (any, error) { return kv.DeleteRange(t.Context(), &pb.DeleteRangeRequest{PrevKv: true}) })
+	deletion := <-f.calls
+	f.gather(t, promises, f.dial(t), pb.KV_Put_FullMethodName, &pb.PutRequest{PrevKv: true})
+	deletion.Done(service.Answer{Body: encode(&pb.DeleteRangeResponse{PrevKvs: rangeOfSize(bytes).Kvs})})
+	return <-done
+}
+
+func TestPromisesLeaveRoomForTheResponseOfAWriteThatHasRun(t *testing.T) {
+	if err := deleteBesidePromises(t, 1800<<10); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPromisesCostNoWriteAResponseOfAnySize(t *testing.T) {
+	knownbug.Expect(t, "B125", deleteBesidePromises(t, 3<<20))
 }

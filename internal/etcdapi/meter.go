@@ -139,7 +139,12 @@ func (m *Meter) write(ctx context.Context, run func() ([]byte, error)) ([]byte, 
 	}
 	if !promised || len(response) > promisedBytes {
 		if held = room.Cost(len(response)); !m.charge(held) {
-			return nil, transport.ErrResponseLost
+			if !room.Overdraw(m.holder, len(response)) {
+				return nil, transport.ErrResponseLost
+			}
+			defer room.Repay(m.holder, len(response))
+			m.charge(0)
+			held = 0
 		}
 	}
 	m.await(max(m.costOf(len(response))-held, 0), false, func() bool { return ctx.Err() != nil || m.overdraw() })

@@ -185,8 +185,11 @@ func (c *remoteCommand) uncount(answered bool) {
 	}
 }
 
+// isSwap is false for a command with an identity, which would not run again.
+func (c *remoteCommand) isSwap() bool { return c.shape.swap && !c.named }
+
 func (c *remoteCommand) enter() {
-	if c.shape.writes && c.shape.returnsKeys {
+	if c.shape.writes && c.shape.returnsKeys && !c.isSwap() {
 		c.stream.Promise(len(c.request.body), c.submit)
 	} else {
 		c.submit(nil)
@@ -233,7 +236,8 @@ func (c *remoteCommand) done(a service.Answer) {
 		c.stream.Finish(c.generation.answerError(c.command.Op, a, c.named))
 		return
 	}
-	if size := len(a.Body) + framingBytes; !c.shape.writes && !c.stream.Hold(size) {
+	onlyRead := !c.shape.writes || c.isSwap() && txnFailed(a.Body)
+	if size := len(a.Body) + framingBytes; onlyRead && !c.stream.Hold(size) {
 		request, g, stream := c.request, c.generation, c.stream
 		request.resubmitted = true
 		stream.Await(size, len(request.body), func(err error) {

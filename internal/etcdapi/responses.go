@@ -12,6 +12,7 @@ import (
 
 // Nobody knows the size of a response until its command has run. A read whose response finds no room drops it,
 // waits for so much, and runs again. A write cannot, so if it returns keys or values it waits first, for promisedBytes.
+// A swap need not: when it returns any it has written nothing, and is a read.
 
 const (
 	// promisedBytes holds any one value.
@@ -28,6 +29,7 @@ const (
 type shape struct {
 	writes, returnsKeys bool
 	unknown             bool // and so taken to do both
+	swap                bool // a transaction that writes only if it succeeds, and returns keys only if it fails
 }
 
 // WriteReturnsKeys reports whether a command may be a write whose response is not small.
@@ -50,10 +52,11 @@ func shapeOf(op api.Op, body []byte) shape {
 	return shape{writes: !isRead(op), returnsKeys: isRead(op)}
 }
 
-func shapeOfTxn(body []byte) (s shape) {
+func shapeOfTxn(body []byte) shape {
 	const success, failure = 2, 3
 	const rangeOp, putOp, deleteOp = 1, 2, 3
 	unknown := shape{writes: true, returnsKeys: true, unknown: true}
+	var ifSuccess, ifFailure shape
 	for fields, ops := 0, 0; len(body) > 0; fields++ {
 		number, op, rest := cutField(body)
 		if body = rest; number == 0 || fields > 2*maxFields {
@@ -63,20 +66,40 @@ func shapeOfTxn(body []byte) (s shape) {
 			continue
 		}
 		ops++
+		s := &ifSuccess
+		if number == failure {
+			s = &ifFailure
+		}
 		switch kind, request, more := cutField(op); {
 		case len(more) > 0:
 			return unknown
 		case kind == rangeOp:
 			s.returnsKeys = true
 		case kind == putOp:
-			s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_PUT, request).returnsKeys}
+			*s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_PUT, request).returnsKeys}
 		case kind == deleteOp:
-			s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_DELETE_RANGE, request).returnsKeys}
+			*s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_DELETE_RANGE, request).returnsKeys}
 		default:
 			return unknown
 		}
 	}
-	return s
+	return shape{
+		writes:      ifSuccess.writes || ifFailure.writes,
+		returnsKeys: ifSuccess.returnsKeys || ifFailure.returnsKeys,
+		swap:        !ifSuccess.returnsKeys && !ifFailure.writes,
+	}
+}
+
+// txnFailed reports whether a transaction's response says that it took its second branch.
+func txnFailed(response []byte) bool {
+	const succeeded = 2
+	for len(response) > 0 {
+		var number protowire.Number
+		if number, _, response = cutField(response); number == 0 || number == succeeded {
+			return false
+		}
+	}
+	return true
 }
 
 func mayHave(message []byte, wanted protowire.Number) bool {

@@ -40,6 +40,8 @@ type account struct {
 	expected  int  // for that request
 	reserved  int  // for a response that is not yet queued
 	promised  int  // the size that that may have
+	overdrawn int  // for a response that is queued; see Room.Overdraw
+	hasPass   bool // Room.pass
 }
 
 // admit charges a new call to its caller, and reports whether there was room. It needs c.mu.
@@ -73,6 +75,9 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 
 // discharge undoes admit. It needs the connection's mutex.
 func (s *Stream) discharge() {
+	if s.hasPass {
+		s.conn.server.limits.Room.pass.Store(false)
+	}
 	if s.source == nil {
 		s.conn.freeBytesUsed -= s.cost
 	} else {
@@ -105,7 +110,11 @@ func (s *Stream) settleAt(requests, more int) bool {
 		limits.Calls.Release(s.holder, int64(s.borrowed-owed))
 		s.borrowed = owed
 	}
-	held := max(requests-s.borrowed, s.expected) + s.reserved + s.unsentBytes + more
+	if s.overdrawn > s.unsentBytes {
+		limits.Room.Repay(s.holder, s.overdrawn-s.unsentBytes)
+		s.overdrawn = s.unsentBytes
+	}
+	held := max(requests-s.borrowed, s.expected) + s.reserved + s.unsentBytes - s.overdrawn + more
 	if held <= smallMessageBytes {
 		held = 0
 	}

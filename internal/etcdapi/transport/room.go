@@ -14,6 +14,8 @@ const (
 	hugePart = 32
 	// Claims leave one part in sparePart of the limit.
 	sparePart = 128
+	// The overdraft is one part in overdraftPart of the limit.
+	overdraftPart = 4
 	// The line is looked at every lookEvery, or less often if it is so long that that would take more than
 	// one part in lookingPart of the time. Only one look in thoroughEvery finds all the claims that have gone.
 	lookEvery     = time.Millisecond
@@ -26,9 +28,12 @@ const (
 // A Room is a limit on messages, and the line of those who wait for some of it. Its methods are safe
 // for concurrent use, and do not block.
 //
-// Whoever waits must hold next to nothing meanwhile, or the line might never move.
+// Whoever waits must hold next to nothing meanwhile, or the line might never move. For the exception see Stream.await.
 type Room struct {
-	limit  *share.Limit
+	limit     *share.Limit
+	overdraft *share.Limit // see Overdraw
+	// pass is held by the one call that has been promised room although there was none. See Stream.await.
+	pass   atomic.Bool
 	length atomic.Int64
 
 	mu      sync.Mutex
@@ -50,6 +55,10 @@ func (p *waitingParty) forgotten(now time.Time) bool {
 type Claim struct {
 	Holder share.Holder
 	Bytes  int
+	// Later is what the claimant may ask for while it holds these bytes. So much must be left free.
+	Later int
+	// Ahead says that it holds much already, and comes before those who do not.
+	Ahead bool
 	// Optional says that the claimant would go on without the room rather than stand in a line that is stuck.
 	Optional bool
 	// Gone reports whether the claimant has stopped waiting.
@@ -60,7 +69,7 @@ type Claim struct {
 
 // NewRoom returns a room in which nobody waits.
 func NewRoom(limit *share.Limit) *Room {
-	return &Room{limit: limit, parties: map[share.Party]*waitingParty{}}
+	return &Room{limit: limit, overdraft: share.NewLimit(limit.Capacity() / overdraftPart), parties: map[share.Party]*waitingParty{}}
 }
 
 // Cost is what a message counts for: no more than half of the limit, so that any can be sent at some time.
@@ -76,21 +85,32 @@ func (r *Room) Take(h share.Holder, bytes int) bool {
 	return r.fits(bytes) && r.limit.Take(h, int64(bytes))
 }
 
+// Overdraw is for the response of a write that has run and finds no room, which may all be promised to others. It takes
+// the bytes from an overdraft that is never promised, and reports whether that had so many.
+func (r *Room) Overdraw(h share.Holder, bytes int) bool {
+	return r.overdraft.Total()+int64(bytes) <= r.overdraft.Capacity() && r.overdraft.Take(h, int64(bytes))
+}
+
+// Repay undoes Overdraw.
+func (r *Room) Repay(h share.Holder, bytes int) { r.overdraft.Release(h, int64(bytes)) }
+
 // A limit admits one item of any size, and a huge one could take what is reserved for others. So it must leave a quarter free.
 func (r *Room) fits(bytes int) bool {
 	return bytes <= r.hugeBytes() || r.limit.Total()+int64(bytes) <= r.limit.Capacity()/4*3
 }
 
 // grant is Take for one who can wait, and so leaves a little of the share to those who cannot.
-func (r *Room) grant(h share.Holder, bytes int) bool {
+func (r *Room) grant(h share.Holder, bytes, later int) bool {
 	if h.Party == share.Strangers { // whose share is less than a large message
 		return r.Take(h, bytes)
 	}
-	return r.fits(bytes) && r.limit.TakeLeaving(h, int64(bytes), r.limit.Capacity()/sparePart)
+	return r.fits(bytes) && r.limit.TakeLeaving(h, int64(bytes), int64(later)+r.limit.Capacity()/sparePart)
 }
 
 // TakeInTurn grants a claim at once, if there is room and none of its party's is in the line.
-func (r *Room) TakeInTurn(h share.Holder, bytes int) bool {
+func (r *Room) TakeInTurn(h share.Holder, bytes int) bool { return r.takeInTurn(h, bytes, 0) }
+
+func (r *Room) takeInTurn(h share.Holder, bytes, later int) bool {
 	if r.length.Load() > 0 {
 		r.mu.Lock()
 		waits := r.parties[h.Party] != nil && r.parties[h.Party].claims > 0
@@ -99,7 +119,7 @@ func (r *Room) TakeInTurn(h share.Holder, bytes int) bool {
 			return false
 		}
 	}
-	return r.grant(h, bytes)
+	return r.grant(h, bytes, later)
 }
 
 // Wait puts a claim in the line.
@@ -118,16 +138,24 @@ func (r *Room) Wait(c Claim) {
 
 // serve runs while anybody waits. Looking now and then spares every release a look at the line.
 func (r *Room) serve() {
-	var line []Claim
+	var ahead, line []Claim
 	for looks := 1; ; looks++ {
 		began := time.Now()
 		r.mu.Lock()
-		line, r.joined = append(line, r.joined...), nil
+		for _, c := range r.joined {
+			if c.Ahead {
+				ahead = append(ahead, c)
+			} else {
+				line = append(line, c)
+			}
+		}
+		r.joined = nil
 		maps.DeleteFunc(r.parties, func(_ share.Party, p *waitingParty) bool { return p.forgotten(began) })
 		r.mu.Unlock()
-		before := len(line)
+		before := len(ahead) + len(line)
+		ahead = r.look(ahead, began, looks%thoroughEvery == 0)
 		line = r.look(line, began, looks%thoroughEvery == 0)
-		if r.length.Add(int64(len(line)-before)) == 0 {
+		if r.length.Add(int64(len(ahead)+len(line)-before)) == 0 {
 			return
 		}
 		time.Sleep(max(lookEvery, (lookingPart-1)*time.Since(began)))
@@ -139,13 +167,13 @@ func (r *Room) look(line []Claim, now time.Time, thorough bool) (left []Claim) {
 	left = line[:0]
 	leastRefused := map[share.Holder]int{}
 	for _, c := range line {
-		if least, refused := leastRefused[c.Holder]; refused && c.Bytes >= least && !thorough {
+		if least, refused := leastRefused[c.Holder]; refused && c.Bytes+c.Later >= least && !thorough {
 			left = append(left, c)
-		} else if taken := r.grant(c.Holder, c.Bytes); taken || c.Gone() || c.Optional && r.isStuck(c.Holder.Party, now) {
-			r.leave(c.Holder.Party, taken, now)
+		} else if taken := r.grant(c.Holder, c.Bytes, c.Later); taken || c.Gone() || c.Optional && r.isStuck(c.Holder.Party, now) {
+			r.leave(c.Holder.Party, taken || c.Ahead && !r.isStuck(c.Holder.Party, now), now)
 			c.Done(taken)
 		} else {
-			left, leastRefused[c.Holder] = append(left, c), c.Bytes
+			left, leastRefused[c.Holder] = append(left, c), c.Bytes+c.Later
 		}
 	}
 	clear(line[len(left):])
@@ -158,11 +186,11 @@ func (r *Room) isStuck(party share.Party, now time.Time) bool {
 	return now.Sub(r.parties[party].grantedAt) >= stuckAfter
 }
 
-func (r *Room) leave(party share.Party, granted bool, now time.Time) {
+func (r *Room) leave(party share.Party, moved bool, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.parties[party]
-	if granted {
+	if moved {
 		p.grantedAt = now
 	}
 	p.claims, p.leftAt = p.claims-1, now

@@ -176,7 +176,11 @@ func (s *Stream) Send(parts ...[]byte) error {
 func (s *Stream) Reply(parts ...[]byte) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	if !s.hold(sizeOf(parts)) {
+	switch size := sizeOf(parts); {
+	case s.hold(size):
+	case s.conn.server.limits.Room.Overdraw(s.holder, size):
+		s.overdrawn = size
+	default:
 		s.end(trailersOf(ErrResponseLost))
 	}
 	if s.reserved = 0; !s.over() {

@@ -73,9 +73,22 @@ func (s *Stream) await(bytes, cost, kept int, optional bool, then func(error)) {
 		}
 		return nil
 	}
-	s.claim(cost, optional, func() bool { return failure() != nil }, func(taken bool) func() {
-		if taken && !s.over() {
+	// Calls that hold large requests could fill the limit and wait for each other, so one at a time may do without.
+	ahead := optional && kept > uncreditedBytes
+	gone := func() bool {
+		if failure() != nil {
+			return true
+		}
+		s.hasPass = s.hasPass || ahead && s.conn.server.limits.Room.pass.CompareAndSwap(false, true)
+		return ahead && s.hasPass
+	}
+	s.claim(Claim{Bytes: cost, Optional: optional, Ahead: ahead}, gone, func(taken bool) func() {
+		switch {
+		case s.over():
+		case taken:
 			s.reserved, s.promised = cost, bytes
+		case s.hasPass:
+			s.promised = bytes
 		}
 		err := failure()
 		return func() { then(err) }
@@ -86,33 +99,33 @@ func (s *Stream) await(bytes, cost, kept int, optional bool, then func(error)) {
 
 // claim waits in the line. Gone and done are called with the connection's mutex. Done must give
 // a use to what has been taken, and may return something to do without the mutex.
-func (s *Stream) claim(cost int, optional bool, gone func() bool, done func(taken bool) (next func())) {
+func (s *Stream) claim(claim Claim, gone func() bool, done func(taken bool) (next func())) {
 	c, awaited := s.conn, !s.conn.closed
 	if awaited {
 		c.server.running.Add(1)
 	}
-	c.server.limits.Room.Wait(Claim{Holder: s.holder, Bytes: cost, Optional: optional,
-		Gone: func() bool {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			return gone()
-		},
-		Done: func(taken bool) {
-			if awaited {
-				defer c.server.running.Done()
-			}
-			c.mu.Lock()
-			if taken {
-				s.charged += cost
-			}
-			next := done(taken)
-			s.settle(0)
-			c.mu.Unlock()
-			if next != nil {
-				next()
-			}
-		},
-	})
+	claim.Holder = s.holder
+	claim.Gone = func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return gone()
+	}
+	claim.Done = func(taken bool) {
+		if awaited {
+			defer c.server.running.Done()
+		}
+		c.mu.Lock()
+		if taken {
+			s.charged += claim.Bytes
+		}
+		next := done(taken)
+		s.settle(0)
+		c.mu.Unlock()
+		if next != nil {
+			next()
+		}
+	}
+	c.server.limits.Room.Wait(claim)
 }
 
 func (s *Stream) hold(bytes int) bool {
@@ -141,7 +154,7 @@ func (s *Stream) awaitRoomFor(bytes int) {
 	}
 	granted, reserved := false, s.reserved
 	cost := s.conn.server.limits.Room.Cost(bytes)
-	s.claim(cost, false, s.over, func(taken bool) func() {
+	s.claim(Claim{Bytes: cost}, s.over, func(taken bool) func() {
 		if granted = true; !s.over() {
 			s.reserved += cost
 		}
@@ -157,7 +170,7 @@ func (s *Stream) awaitRoomFor(bytes int) {
 }
 
 // expectNext gives the client credit for the rest of a request that the stream's window cannot hold, once there is room
-// for the whole. Room for the response is taken with it, so that no call waits for more while it holds much.
+// for the whole. It leaves room for one Promise, so that calls which hold their requests come first.
 // A stranger, or a call in a line that is stuck, gets credit without room. It is charged as it sends, and may be refused.
 func (s *Stream) expectNext() {
 	n, whole := s.nextMessage()
@@ -168,14 +181,14 @@ func (s *Stream) expectNext() {
 	request := s.requests
 	room := s.conn.server.limits.Room
 	size := room.Cost(n)
-	cost := max(size, room.PromiseCost(s.method.ResponseBytes))
+	later := room.PromiseCost(s.method.ResponseBytes)
 	gone := func() bool { return s.over() || s.requests != request } // It may have come without credit.
 	credit := func(taken bool) func() {
 		if gone() {
 			return nil
 		}
 		if taken {
-			s.expected, s.reserved, s.promised = size, s.reserved+cost-size, max(s.promised, s.method.ResponseBytes)
+			s.expected = size
 		}
 		s.conn.control, s.ungranted = appendWords(s.conn.control, http2.FrameWindowUpdate, s.id, uint32(n)), s.ungranted-n
 		s.conn.wakeLocked()
@@ -184,11 +197,11 @@ func (s *Stream) expectNext() {
 	switch {
 	case s.holder.Party == share.Strangers:
 		credit(false)
-	case room.TakeInTurn(s.holder, cost):
-		s.charged += cost
+	case room.takeInTurn(s.holder, size, later):
+		s.charged += size
 		credit(true)
 		s.settle(0)
 	default:
-		s.claim(cost, true, gone, credit)
+		s.claim(Claim{Bytes: size, Later: later, Optional: true}, gone, credit)
 	}
 }
