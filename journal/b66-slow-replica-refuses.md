@@ -13,8 +13,8 @@ etcd's Go client uses every connection that it has, so one with other endpoints 
 it came back. A client whose call was served elsewhere gets GOAWAY, and its next connection waits in the lobby. One whose call came back is left alone, but for a trial now and then. Other languages' clients, and JSON, see no change.
 The conformance suites now run with default flags.
 
-Trials during the fault were not enough for a starved replica. With 5% of a core and 600 clients they took 9.7 s, and 83 calls timed out. So a replica with 200 connections tries each client once while it is well,
-at a random moment: when all five tried at once, a sixth of the calls went right round and came back.
+Trials during the fault were not enough for a starved replica. With 5% of a core and 600 clients they took 9.7 s, and 83 calls timed out. Trying the clients of a crowd beforehand cured that, but failed calls on
+healthy replicas, and was undone ([B126](b126-crowd-fails-calls.md)).
 
 What remains:
 
@@ -23,13 +23,12 @@ What remains:
   after its trial, or are all slow too, or that cancels the very call on trial between two attempts.
 - `/readyz` still has `not_slow`, which is a promise. `?exclude=not_slow` leaves it out.
 
-**Cost.** In a crowd, each Go client has one call bounced by each replica, in good health, and logs a warning. Otherwise a client with other endpoints leaves only after its next call to the slow replica and a quarter of a second. It comes
+**Cost.** A client with other endpoints leaves only after its next call to the slow replica and a quarter of a second. It comes
 back for another trial every 19 s. A client with one endpoint has some calls bounced twice, which takes 50 ms and two round trips: those of its first moment, and then about one a minute. Clients in other languages are no longer moved.
 
-With 600 stock clients and 3,000 writes a second, on a busy machine, recovery from a starved leader took 0.8 s, and 1.25 s before the change, with no failed call (one run each). It has not been measured at full size.
-
-**Test.** `steadyhand.TestASlowReplicaServesThoseWhoKnowNoOther` fails without the fix. `etcdapi.TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse` and `TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway` show both sides.
+**Test.** `steadyhand.TestASlowReplicaServesThoseWhoKnowNoOther` fails without the fix. `etcdapi.TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse` and `TestAStarvedReplicaSendsAwayThoseWhoHaveSomewhereElse` show both sides.
 
 Tests that asserted the old behaviour: `TestAPausedReplicaShedsStockClientsAndAdmitsThemAgain` wanted a plain gRPC watch with one endpoint to be ended. As `TestAPausedReplicaMovesStockClientsAndAdmitsThemAgain` it wants
-etcd's client with three endpoints to hang up, under the same fault. `TestAbandonNamesTheCallsThatWereRead` became `TestAbandoningNamesTheCallsThatWereRead`, for a client that has passed its trial. `TestStarvationFailsNoWrite` no longer wants `Preoccupied`, since nobody has been sent away in it. The table of stances and one case of
+etcd's client with three endpoints to hang up, under the same fault. `TestAbandonNamesTheCallsThatWereRead` became `TestAbandoningNamesTheCallsThatWereRead`, for a client that has passed its trial.
+It lost its check that a call whose request never came gets REFUSED_STREAM, along with the code that sent that. `TestStarvationFailsNoWrite` no longer wants `Preoccupied`, since nobody has been sent away in it. The table of stances and one case of
 `TestWritesAreHeldWhileTheReplicaIsStuck` name the new stances.

@@ -12,11 +12,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -77,34 +79,73 @@ func TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse(t *testing.T) {
 	}
 }
 
-func TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway(t *testing.T) {
+func TestAHealthyReplicaFailsNoCallOfACrowd(t *testing.T) {
+	t.Parallel()
+	const crowd = 220
+	f := start(t)
+	f.answerAll(t, service.Answer{})
+	f.keepAdopting(t, Welcoming)
+	for range crowd {
+		f.dial(t).Connect()
+	}
+	cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, f)
+	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(20 * time.Millisecond) {
+		if _, err := cli.Put(t.Context(), "k", "v"); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func configuredClient(t *testing.T, cfg clientv3.Config, f *fixture) *clientv3.Client {
+	cfg.Endpoints, cfg.Logger = []string{f.address}, zap.NewNop()
+	cli, err := clientv3.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cli.Close() })
+	return cli
+}
+
+func TestAStarvedReplicaSendsAwayThoseWhoHaveSomewhereElse(t *testing.T) {
 	t.Parallel()
 	healthy, starved := start(t), start(t)
-	starved.server.crowd = 1
 	healthy.answerAll(t, service.Answer{})
 	starved.answerAll(t, service.Answer{})
 	both, alone := stockClient(t, healthy, starved), stockClient(t, starved)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for n := 0; starved.inLobby() == 0; {
-		stop := starved.keepAdopting(t, Welcoming)
-		for began := time.Now(); time.Since(began) < time.Second; n++ {
-			_, bothErr := both.Put(ctx, "k", fmt.Sprint(n))
-			_, aloneErr := alone.Put(ctx, "k", fmt.Sprint(n))
-			if err := errors.Join(bothErr, aloneErr); err != nil {
-				t.Fatal(err)
-			}
-		}
-		stop()
-		starved.server.Adopt(Starved)
-		<-starved.server.Goodbyes()
-		for began := time.Now(); starved.inLobby() == 0 && time.Since(began) < 100*time.Millisecond; {
-			time.Sleep(time.Millisecond)
+	starved.keepAdopting(t, Starved)
+	for n := 0; starved.inLobby() == 0; n++ {
+		_, bothErr := both.Put(ctx, "k", fmt.Sprint(n))
+		_, aloneErr := alone.Put(ctx, "k", fmt.Sprint(n))
+		if err := errors.Join(bothErr, aloneErr); err != nil {
+			t.Fatal(err)
 		}
 	}
 	if _, err := alone.Put(ctx, "k", "still served"); err != nil || starved.inLobby() != 1 {
 		t.Errorf("%v, with %d in the lobby", err, starved.inLobby())
 	}
+}
+
+// Reading a call from each of a crowd takes a starved process seconds.
+func TestAStarvedReplicaNeedsNoCallFromAClientToSendItAway(t *testing.T) {
+	t.Parallel()
+	healthy, starved := start(t), start(t)
+	healthy.answerAll(t, service.Answer{})
+	starved.answerAll(t, service.Answer{})
+	both := stockClient(t, healthy, starved)
+	for n := 0; n < 10 || starved.server.Clients() == 0; n++ {
+		if _, err := both.Put(t.Context(), "k", fmt.Sprint(n)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	starved.server.Adopt(Starved)
+	<-starved.server.Goodbyes()
+	var err error
+	if time.Sleep(300 * time.Millisecond); starved.inLobby() == 0 {
+		err = errors.New("a client with another endpoint stays")
+	}
+	knownbug.Expect(t, "B126", err)
 }
 
 func TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt(t *testing.T) {
