@@ -13,6 +13,7 @@ unanimously spaces its heartbeats by the quorum's round trip until its first com
 s if it is the candidate. The slow disk costs 6.8 s in place of 14.1 s, which is between four and five of its syncs.
 
 **Cost.** When a needed voter is slow, a campaign whose messages are lost is repeated later than before: after three of that voter's delays.
+At first that also kept distant members splitting the vote ([B120](b120-far-failover.md)).
 
 **Test.** `sim.TestAUnanimousElectionWaitsForItsSlowestVoter`, whose distant cases never end without the fix, and
 `sim.TestAnElectionBesideTwoWipedDisksTakesFewSlowSyncs`.

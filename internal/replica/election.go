@@ -112,6 +112,9 @@ func (r *Replica) postponeCampaign() {
 // some slow disk or distant voter. Otherwise each campaign would end the last before that vote arrived.
 func (r *Replica) patienceForVotes() time.Duration {
 	if r.election.failures == 0 {
+		if r.role == raft.StateCandidate {
+			return r.distance()
+		}
 		return 0
 	}
 	var confirmed []time.Duration
@@ -130,8 +133,26 @@ func (r *Replica) patienceForVotes() time.Duration {
 	if len(confirmed) >= r.quorum {
 		slices.Sort(confirmed)
 		needed = confirmed[r.quorum-1]
+		if r.campaignsFirst() {
+			needed = max(needed/3, needed-r.distance())
+		}
 	}
 	return min(3*needed, firstPatience<<min(r.election.failures-1, maxPatienceDoublings))
+}
+
+// distance is the part of a quorum's round trip that postponeCampaign does not allow for.
+func (r *Replica) distance() time.Duration {
+	return min(max(0, r.health.UsualReply(r.now)-heartbeatEvery), leaderTimeout)
+}
+
+// campaignsFirst reports whether this replica has the best log of the voters present. It then retries
+// before the others: between distant members, the jitter is too small to keep the vote from splitting.
+func (r *Replica) campaignsFirst() bool {
+	last := r.tail.last()
+	return !slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED &&
+			cmp.Or(cmp.Compare(p.report.LastTerm, last.Term), cmp.Compare(p.report.LastIndex, last.Index), cmp.Compare(r.cfg.ID, p.ID)) > 0
+	})
 }
 
 func (r *Replica) resetElection() {
