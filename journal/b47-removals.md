@@ -11,6 +11,6 @@ member's address was first called by a member that had missed the change. It too
 removed, while it holds no entry and no state and another member has its address, erases its empty log and identity, and joins again.
 Under another name it no longer takes the ID at all ([B6](b06-other-cluster.md)).
 
-**Cost.** The removal of the leader of two waits while the other is unfit to lead.
+**Cost.** The removal of the leader of two waits while the other is unfit to lead. At first it also failed if the other was distant ([B114](b114-far-leader-of-two.md)).
 
 **Test.** `sim.TestTheLastVoterServesThoughTheLeaderGoesOffAtItsRemoval` and `TestANewcomerGivesUpTheIDOfARemovedMember`.

@@ -184,7 +184,10 @@ func (r *Replica) handOverToLastVoter() {
 		return // each attempt holds writes up
 	}
 	for _, id := range r.voters {
-		_ = r.MoveLeader(id, r.now) // the request comes again
+		// If it fails, the request comes again. No write can do without the heir, so there is little to lose by waiting for it.
+		if p := r.peer(id); p != nil && r.MoveLeader(id, r.now) == nil {
+			r.maintenance.handOverUntil += 2 * min(r.health.Reply(id, r.now)+time.Duration(p.report.DiskDelay), leaderTimeout)
+		}
 	}
 }
 

@@ -83,3 +83,38 @@ func TestAnElectionBesideTwoWipedDisksTakesFewSlowSyncs(t *testing.T) {
 	}
 	within(t, c, 8*time.Second, "the election", func() bool { return leader.Status().Serving })
 }
+
+func setDistance(c *Cluster, oneWay time.Duration) {
+	for _, m := range c.Machines {
+		for _, l := range c.Links(m) {
+			l.Delay = oneWay
+		}
+	}
+	c.Run(10 * time.Second)
+}
+
+func TestDistantSurvivorsDoNotKeepSplittingTheVote(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			c := founded(t, Config{Replicas: 3, Seed: seed + 1})
+			setDistance(c, 400*ms)
+			c.Leader().PowerOff()
+			within(t, c, 8*time.Second, "the election", func() bool { return c.Leader() != nil })
+		})
+	}
+}
+
+func TestTheLeaderOfTwoIsRemovedThoughTheOtherIsDistant(t *testing.T) {
+	for _, oneWay := range []time.Duration{150 * ms, 200 * ms, 400 * ms} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			c := founded(t, Config{Replicas: 1, Spares: 1})
+			leader, last := c.Machines[0], c.Machines[1]
+			add(t, c, last, false)
+			last.Start()
+			within(t, c, 5*time.Second, "the promotion", func() bool { return !last.Member().Learner })
+			setDistance(c, oneWay)
+			c.Remove(leader, func(error) {})
+			within(t, c, 10*time.Second, "the removal", func() bool { return len(last.Status().Members) == 1 })
+		})
+	}
+}
