@@ -16,6 +16,7 @@ Two clusters with a member's name and address in common can be told apart only b
 
 **Cost.** The roster has a digest of the token, and one of each member's flags. Older folders have neither, and open as before. The member's is filled in when
 it first runs, and the token's when a founder next leads a change. A newcomer with a wrong token, which used to be ignored, now waits. So does an emptied member under a new name.
+See also [B118](b118-upgrade-lost-disk.md).
 
 **Test.** `TestANewcomerIgnoresAClusterThatStillListsItsAddress`, `TestAnEmptyMemberIgnoresAClusterWithAnotherToken` and
 `TestExistingDoesNotTakeAnotherClustersFolder`. `TestAnAddedMembersFlagsStillWorkWhenAllThatTheyNameAreGone` holds what had to be kept.

@@ -190,6 +190,8 @@ var errNoMemberInCommon = errors.New("--initial-cluster names none of its other 
 func (n *node) checkCaller(c *cluster) error {
 	m := c.member()
 	switch err := n.checkCluster(c); {
+	case errors.Is(err, errNoMemberInCommon) && predatesFlags(c.roster) && m.GetName() == n.cfg.Name && n.isAt(m):
+		return nil
 	case err != nil:
 		return err
 	case m == nil:
@@ -200,6 +202,11 @@ func (n *node) checkCaller(c *cluster) error {
 		return fmt.Errorf("it asks for the member %q at %s", m.Name, strings.Join(m.PeerUrls, ","))
 	}
 	return nil
+}
+
+// predatesFlags reports whether a roster is as an earlier version left it, and so cannot say what flags a member has run with.
+func predatesFlags(roster *wire.Roster) bool {
+	return roster.Token == 0 && !slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.Flags != 0 })
 }
 
 // checkFolder returns an error if the roster in the data folder shows it to be of another cluster than the
