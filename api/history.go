@@ -56,6 +56,10 @@ func (a Ancestry) MaySucceed(other Ancestry) bool {
 	return slices.ContainsFunc(a[1:], func(name uint64) bool { return slices.Contains(other, name) })
 }
 
+// AncestryKey is the gRPC metadata key under which a native client gives its cluster's ancestry, as one
+// hexadecimal value for each name. A cluster that cannot have succeeded that one sends the call elsewhere.
+const AncestryKey = "steadyhand-ancestry"
+
 // ErrUnrelated is why a client or a relay leaves a replica of a cluster that cannot have succeeded its own.
 var ErrUnrelated = errors.New("it is in another cluster, which was not restored from this one; " +
 	"to use that, restart the relay or make a new client")

@@ -58,7 +58,8 @@ type options struct {
 }
 
 func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
-	cfg.DialOptions = slices.Concat([]grpc.DialOption{grpc.WithIdleTimeout(grpcIdle)}, cfg.DialOptions)
+	ancestry := new(grpcAncestry)
+	cfg.DialOptions = slices.Concat([]grpc.DialOption{grpc.WithIdleTimeout(grpcIdle)}, cfg.DialOptions, ancestry.options())
 	user, password, login := cfg.Username, cfg.Password, new(grpcLogin)
 	logsIn := user != "" && password != "" && cfg.Token == ""
 	if logsIn {
@@ -74,6 +75,7 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	_, _ = cli.Watcher.Close(), cli.Lease.Close() // Unused, so they cannot fail.
 
 	r := newRouter(cli, cfg, opts, nil)
+	ancestry.r = r
 	context.AfterFunc(cli.Ctx(), func() {
 		awaitClose(cli.ActiveConnection())
 		r.close()

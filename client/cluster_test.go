@@ -332,3 +332,26 @@ func TestUnknownOutcomeIsSettledOnce(t *testing.T) {
 		t.Errorf("retries were told revisions %v, and the key is %v", revisions, resp.Kvs[0])
 	}
 }
+
+func TestGRPCCallsDoNotGoToAStranger(t *testing.T) {
+	ctx, home, stranger := patience(t), localtest.Start(t, 1), localtest.Start(t, 1)
+	cli := connect(t, home.Endpoints()...)
+	ours, err := cli.Put(ctx, "k", "v")
+	check(t, err)
+	cli.SetEndpoints(home.Endpoints()[0], stranger.Endpoints()[0])
+	for i := range 50 {
+		resp, err := cli.RoleAdd(ctx, fmt.Sprint("role", i))
+		if check(t, err); resp.Header.ClusterId != ours.Header.ClusterId {
+			t.Fatal("a role was added to the stranger")
+		}
+	}
+	_, err = cli.Status(ctx, stranger.Endpoints()[0]) // it is asked by name
+	check(t, err)
+
+	cli = connect(t, home.Endpoints()...)
+	_, err = cli.Put(ctx, "k", "v")
+	check(t, err)
+	cli.SetEndpoints(stranger.Endpoints()...) // wholly new ones are the application's word
+	_, err = cli.RoleAdd(ctx, "meant")
+	check(t, err)
+}

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -83,4 +87,36 @@ func (r *router) changeHistory(to api.History, now time.Time) {
 			c.history, c.session, c.command.Session = api.History{}, nil, 0
 		}
 	}
+}
+
+// A grpcAncestry names the router's cluster in gRPC calls. Those go round all the endpoints, of which some may now be a stranger's.
+type grpcAncestry struct{ r *router }
+
+func (g *grpcAncestry) options() []grpc.DialOption {
+	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(g.call), grpc.WithChainStreamInterceptor(g.open)}
+}
+
+// label leaves alone a call for which the application has named the endpoint, since that has a connection of its own.
+func (g *grpcAncestry) label(ctx context.Context, cc *grpc.ClientConn) context.Context {
+	r := g.r
+	if r == nil || cc != r.cli.ActiveConnection() {
+		return ctx
+	}
+	r.mu.Lock()
+	defer r.unlock()
+	if !slices.Equal(r.cli.Endpoints(), r.names) {
+		r.reroute(time.Now())
+	}
+	for _, name := range r.ancestry {
+		ctx = metadata.AppendToOutgoingContext(ctx, api.AncestryKey, strconv.FormatUint(name, 16))
+	}
+	return ctx
+}
+
+func (g *grpcAncestry) call(ctx context.Context, method string, req, resp any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	return invoke(g.label(ctx, cc), method, req, resp, cc, opts...)
+}
+
+func (g *grpcAncestry) open(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	return open(g.label(ctx, cc), desc, cc, method, opts...)
 }

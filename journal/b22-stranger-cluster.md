@@ -13,6 +13,7 @@ It never goes back to an ancestor. `SetEndpoints` with wholly new endpoints is t
 
 A client takes the first cluster that it hears serving for its own, so one that *starts* with a stranger's address can still be wrong. A copy restored from the
 same backups cannot be told from a successor. Clients built before this change, and any client of older replicas, keep the old rule.
+The native client's gRPC calls were mended later ([B115](b115-grpc-stranger.md)).
 
 **Cost.** A field in the lineage, so 8 bytes for each ancestor on every message between replicas, and one in notices. After a cluster is
 founded afresh or imported again, running relays and native clients must be restarted. Their logs say so.

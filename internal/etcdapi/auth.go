@@ -85,7 +85,7 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 		ctx = pinCredential(ctx)
 		if check := guard(desc.ServiceName, method); check != nil {
 			err := check(ctx, s.backend, credentialOf(ctx))
-			if err != nil && s.usersMayBeOld() {
+			if err != nil && (s.usersMayBeOld() || s.isStrangerTo(ctx)) {
 				return ctx, errTryElsewhere
 			}
 			return ctx, clientError(service.Answer{Err: err, Outcome: service.Refused})

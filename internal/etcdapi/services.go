@@ -2,11 +2,13 @@ package etcdapi
 
 import (
 	"context"
+	"strconv"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -76,13 +78,28 @@ func (g *generation) register() {
 
 // admit decides whether a new call may start.
 func (g *generation) admit(ctx context.Context) error {
-	if g.isRetired() {
+	if g.isRetired() || g.isStrangerTo(ctx) {
 		return errTryElsewhere
 	}
 	if g.leader.isLost() && requiresLeader(ctx) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil
+}
+
+// isStrangerTo reports whether the caller says that it belongs to an unrelated cluster.
+func (s *Server) isStrangerTo(ctx context.Context) bool {
+	var theirs api.Ancestry
+	for _, value := range metadata.ValueFromIncomingContext(ctx, api.AncestryKey) {
+		if name, err := strconv.ParseUint(value, 16, 64); err == nil {
+			theirs = append(theirs, name)
+		}
+	}
+	if len(theirs) == 0 {
+		return false
+	}
+	st, _ := s.backend.Status()
+	return len(st.Ancestry) > 0 && !st.Ancestry.MaySucceed(theirs)
 }
 
 // command describes a unary call that the backend runs.
