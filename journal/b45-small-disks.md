@@ -17,6 +17,7 @@ A copy likewise had to fit beside the old chain.
 | Have had no room for a base for 15 s, since something else took it | Refuses every put. The log then has the room that is left, for deletes and renewals |
 
 A loss of room counts only once it has lasted 15 s. The first version acted at once, and the random seeds showed what that does: a disk that was full for a moment failed writes that used to wait.
+[It also went on refusing](b113-puts-stay-refused.md) after the room had come back.
 On a small disk, segments and the log between checkpoints are smaller too. A base is now estimated by its size on disk, kept results included, and not by the keys' memory, which for small keys is several times more.
 
 A replica whose copy has not fitted for 15 s removes its old checkpoints first, if a quorum is working without it and has committed more than it holds. Each of those then has all that it gives up.

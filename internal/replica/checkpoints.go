@@ -101,7 +101,8 @@ func (r *Replica) checkpointDue() bool {
 	if r.roomShort() {
 		limit = min(limit, r.minLogBytes())
 	}
-	return c.logBytes >= limit && r.applied() > c.latest.Index
+	// One that ran out of room stays due, since only its success shows that the shortage is over.
+	return (c.logBytes >= limit || c.disk.ranOut) && r.applied() > c.latest.Index
 }
 
 // baseDue reports whether the chain should start again: it is long, or an increment, which is about as

@@ -31,7 +31,7 @@ type diskMeasure struct {
 	lower      int // the measurements since it was last reached
 
 	baseMayFit bool
-	ranOut     bool // a file has failed for want of room, and none has been written since
+	ranOut     bool // a file has failed for want of room, none has been written since, and room is still short
 	tight      int  // the measurements since there was room for a base
 }
 
@@ -72,6 +72,7 @@ func (r *Replica) measureDisk() {
 	if c.exporting || len(c.queued) > 0 {
 		needed -= c.file.bytes
 	}
+	d.ranOut = d.ranOut && r.roomShort() // With ample room, puts need not wait for a long file to prove it.
 	if d.baseMayFit = r.cfg.Effects.DiskRoom() >= needed; d.baseMayFit && !d.ranOut {
 		d.tight = 0
 	}

@@ -662,3 +662,25 @@ func TestAFollowerCatchesUpOnADiskThatSufficesForTheOthers(t *testing.T) {
 		t.Errorf("it has %d bytes of %d", got, want)
 	}
 }
+
+// A full disk makes a checkpoint due early. That it failed must be forgotten though no other is due.
+func TestPutsResumeWhenFullDisksHaveRoomAgain(t *testing.T) {
+	for _, room := range []int64{1 << 30, 4 << 20} { // ample, and enough
+		cfg := tight()
+		cfg.Replicas, cfg.Load, cfg.Limits.MinLogBytes, cfg.Limits.MaxLogBytes = 3, Load{}, 16<<20, 16<<20
+		c := founded(t, cfg)
+		put := func(key int) error { return persist(t, c, putOf(key, 1<<10)) }
+		mustPutAll(t, put, 150)
+		for _, m := range c.Machines {
+			m.Disk.SetCapacity(m.Disk.Used())
+		}
+		c.Run(40 * time.Second)
+		for _, m := range c.Machines {
+			m.Disk.SetCapacity(m.Disk.Used() + room)
+		}
+		c.Run(3 * time.Second)
+		if err := put(0); err != nil {
+			t.Errorf("with %d bytes free, a put gave %v", room, err)
+		}
+	}
+}
