@@ -38,7 +38,7 @@ func OS(dir string) (FS, error) {
 		}
 		return nil, fmt.Errorf("lock data folder %s: %w", dir, err)
 	}
-	return &osFS{dir: dir, handle: handle}, nil
+	return &osFS{dir: dir, handle: handle, root: isRoot()}, nil
 }
 
 // makeDir is os.MkdirAll that also syncs the parent of each folder it makes.
@@ -70,6 +70,7 @@ func classify(err error) error {
 
 type osFS struct {
 	dir    string
+	root   bool     // it may use the blocks that are reserved for root
 	handle *os.File // holds the lock
 }
 
@@ -104,7 +105,7 @@ func (o *osFS) Free() int64 {
 	if syscall.Statfs(o.dir, &s) != nil || s.Blocks == 0 { // some file systems have no size
 		return math.MaxInt64
 	}
-	return int64(min(float64(s.Bavail)*float64(s.Bsize), 1<<62))
+	return int64(min(float64(o.usableBlocks(&s))*float64(s.Bsize), 1<<62))
 }
 
 func (o *osFS) Salt() uint64 {
