@@ -12,7 +12,7 @@ there is a leader, which has every acknowledged write, or an election, which nee
 The replica's two unasked writes are gone: the term that marks a lost disk is now part of what `Open` returns, and a checkpoint that is due waits.
 Nothing has to remember the damage meanwhile. The next start finds it again, or finds the folder whole, which is then true.
 
-**Cost.** None. After a repair the folder is as before, with one `damaged-checkpoint` or `damaged-log` kept.
+**Cost.** None. After a repair the folder is as before, with one `damaged-checkpoint` or `damaged-log` kept [while there is room](b127-damaged-file-kept.md).
 
 **Test.** `storage.TestAFileThatIsPutBackAfterAStartLosesNothing`, for every file of a folder, and `sim.TestDamagedDisksAreLeftAloneWhileTheyWaitForAnOperator`.
 `storage.TestDamageSurvivesACrashInRecovery` required that `Open` alone clear the damage, which was the bug. It now makes the first write too, by the log or by a checkpoint, and checks the same.

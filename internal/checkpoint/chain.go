@@ -15,8 +15,8 @@ import (
 const (
 	filePrefix     = "checkpoint-"
 	unfinishedName = "checkpoint-unfinished"
-	// damagedName is the last file found corrupt, kept for the operator.
-	damagedName = "damaged-checkpoint"
+	// DamagedName is the last file found corrupt, kept for the operator.
+	DamagedName = "damaged-checkpoint"
 
 	// syncBytes bounds the dirty pages that a log sync may find in its way, however seldom Flush is called.
 	syncBytes = 32 << 20

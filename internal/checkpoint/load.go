@@ -85,7 +85,7 @@ func (c *Chain) load(numbers []uint64, into Importer) (bad uint64, err error) {
 // not part of the chain. It destroys evidence, so record any damage first.
 func (c *Chain) Tidy() error {
 	if c.evidence != "" {
-		if err := c.fs.Rename(c.evidence, damagedName); err != nil {
+		if err := c.fs.Rename(c.evidence, DamagedName); err != nil {
 			return err
 		}
 		c.evidence = ""

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -58,9 +59,10 @@ type Storage struct {
 	Log         *wal.Log
 	Checkpoints *checkpoint.Chain
 
-	fs     disk.FS
-	mu     sync.Mutex   // held across I/O, by the first of the two to write
-	resume func() error // nil once it has succeeded
+	fs      disk.FS
+	mu      sync.Mutex   // held across I/O, by the first of the two to write
+	resume  func() error // nil once it has succeeded
+	resumed atomic.Bool  // the same, for those who must not wait
 }
 
 // Open recovers a folder, which may be new, into m, which must be empty. Damage
@@ -131,6 +133,7 @@ func (s *Storage) resumeOnce() (err error) {
 	if s.resume != nil {
 		if err = s.resume(); err == nil {
 			s.resume = nil
+			s.resumed.Store(true)
 		}
 	}
 	return err
@@ -212,22 +215,43 @@ func (got *Recovered) noteMissingFiles(label labelState, log *wal.Recovery) {
 
 // Capacity measures the space that entries and checkpoints can take, what they have now included.
 // Any goroutine may call it. If files change meanwhile, it errs on the large side.
+// Damaged files that were set aside are given up here, once their room may be needed.
 func (s *Storage) Capacity() int64 {
 	free := s.fs.Free()
 	if free == math.MaxInt64 {
 		s.Log.Fit(free)
 		return free
 	}
-	var used int64
+	var used, aside int64
+	var damaged []string
 	names, _ := s.fs.List()
 	for _, name := range names {
 		if wal.Owns(name) || checkpoint.Owns(name) {
 			size, _ := disk.SizeOf(s.fs, name)
 			used += size
+		} else if name == wal.DamagedName || name == checkpoint.DamagedName {
+			size, _ := disk.SizeOf(s.fs, name)
+			aside, damaged = aside+size, append(damaged, name)
 		}
+	}
+	// The next base may be as large as all that is in use, or during a repair as the file that it replaces.
+	if len(damaged) > 0 && free < used+aside && s.resumed.Load() {
+		s.remove(damaged)
 	}
 	total := min(max(free, s.fs.Free()), 1<<62) + used
 	return total - s.Log.Fit(total)
+}
+
+// remove frees files in small steps. What fails is left for the next time.
+func (s *Storage) remove(names []string) {
+	for _, name := range names {
+		for left := int64(1); left > 0; {
+			var err error
+			if left, err = disk.Shrink(s.fs, name); err != nil {
+				break
+			}
+		}
+	}
 }
 
 // Close abandons any unfinished checkpoint and closes the log, but not the FS.

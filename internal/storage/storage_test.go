@@ -388,3 +388,32 @@ func TestAnUnreadableSectorIsDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedFilesGiveWayOnASmallDisk(t *testing.T) {
+	const bytes = 5 << 20
+	for name, c := range map[string]struct {
+		free          int64
+		damaged, kept bool
+	}{
+		"ample room":      {free: 4 * bytes, kept: true},
+		"short of room":   {free: bytes},
+		"awaiting repair": {free: bytes, damaged: true, kept: true},
+	} {
+		mem := disk.NewMem()
+		fill(t, mem, ones(5))
+		put(mem, "damaged-checkpoint", make([]byte, bytes))
+		put(mem, "damaged-log", make([]byte, 100))
+		if c.damaged {
+			must(t, mem.Remove(identityName))
+		}
+		mem.SetCapacity(mem.Used() + c.free)
+		s, _, err := Open(mem, self, small, &machine{})
+		must(t, err)
+		capacity := s.Capacity()
+		names, _ := mem.List()
+		if slices.Contains(names, "damaged-checkpoint") != c.kept || slices.Contains(names, "damaged-log") != c.kept || !c.kept && capacity < bytes*3/2 {
+			t.Errorf("%s: the capacity is %d, with files %q", name, capacity, names)
+		}
+		must(t, s.Close())
+	}
+}

@@ -10,8 +10,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/disk"
 )
 
-// damagedName is a copy of the last segment found corrupt, kept for the operator.
-const damagedName = "damaged-log"
+// DamagedName is a copy of the last segment found corrupt, kept for the operator.
+const DamagedName = "damaged-log"
 
 // Damage is the error by which Replay's visitor refuses a record. The log is
 // cut before that record, and the text is reported as the reason.
@@ -307,8 +307,8 @@ func (r *Recovery) reclaimUnopened() error {
 // tidy gives up the files and bytes that are no longer part of the log.
 func (r *Recovery) tidy() error {
 	l := r.log
-	if r.evidence != nil && copyFile(l.fs, r.evidence, damagedName) != nil {
-		_ = l.fs.Remove(damagedName) // the copy is a courtesy, not worth refusing to start for
+	if r.evidence != nil && copyFile(l.fs, r.evidence, DamagedName) != nil {
+		_ = l.fs.Remove(DamagedName) // the copy is a courtesy, not worth refusing to start for
 	}
 	l.poolBytes = maxPoolSegments * l.segmentBytes
 	for _, f := range r.files {
