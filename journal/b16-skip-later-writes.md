@@ -16,9 +16,11 @@ A command that killed every replica from the first leaves no such trace, and is 
 
 Of the same kind: a flag that was left over from before a restore stopped the new cluster, with the advice to empty its folder. A place before the start of its log is now ignored.
 
-**Limits.** A later write that goes another way and still takes one revision, such as a transaction with a put in both branches that compares the skipped key, is not noticed.
-Entries that the older program logged replay as they did, with IDs from the hash and no check.
+A later write can also go another way and shift no revision, as a transaction with a put in both branches does. So with `:revision`, the replica also refuses if a later write compares a key
+that the command may have written, or keeps its value or lease (`store/skipkeys.go`). Entries say whether their leader had already skipped the command, so writes since the repair do not count.
+
+**Limits.** That refusal is cautious: the transaction might have gone the same way. Entries that the older program logged replay as they did, with IDs from the hash and no check of revisions.
 
 **Cost.** About 12 bytes an entry. With `:revision`, one revision has no event.
 
-**Test.** `store.TestASkipKeepsLaterWritesOrIsRefused`, `store.TestASkipInTheOldClusterDoesNotStopARestoredOne`, and `TestASkipOnReplayLosesNoLaterWrite` in `cmd/steadyhand`.
+**Test.** `store.TestASkipKeepsLaterWritesOrIsRefused`, `store.TestASkipThatMayFlipALaterTransactionIsRefused`, `store.TestASkipInTheOldClusterDoesNotStopARestoredOne`, and `TestASkipOnReplayLosesNoLaterWrite` in `cmd/steadyhand`.

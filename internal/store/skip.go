@@ -81,6 +81,12 @@ func (s *Store) Supervise(v Supervision) { s.supervision = v }
 func (s *Store) CheckSkips(unapplied ...*wire.Entry) error {
 	for _, e := range unapplied {
 		s.replay.compare(e)
+		s.replay.leaderSkipped = e.GetLeaderSkipped()
+		for _, b := range e.GetBatches() {
+			for _, c := range b.GetCommands() {
+				s.checkFooting(c)
+			}
+		}
 	}
 	replay := s.replay
 	s.replay, s.supervision.checked = replayCheck{}, true
@@ -104,6 +110,26 @@ type replayCheck struct {
 	revisions []int64 // after each entry since, that no leader has yet spoken of
 	followed  bool    // by other commands
 	altered   error
+
+	undone        []undoneWrite
+	leaderSkipped uint64 // as the present entry says
+}
+
+// An undoneWrite is a skipped command that took a revision when it first ran.
+type undoneWrite struct {
+	place Place
+	keys  []keyRange
+}
+
+// checkFooting notes a command that may have seen a write which is now undone. How it went then is not recorded.
+func (s *Store) checkFooting(c *api.Command) {
+	r := &s.replay
+	for _, u := range r.undone {
+		if r.altered == nil && r.leaderSkipped < u.place.Index && !s.skipped.cover(c) && footingOf(c).restsOn(u.keys) {
+			r.altered = fmt.Errorf("command %v has run before, and a later write looks at a key that it wrote, "+
+				"so may now go another way: add :regardless to accept that", u.place)
+		}
+	}
 }
 
 func (c *replayCheck) skipped(p Place) {
@@ -173,7 +199,7 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 	s.replay.followed = s.replay.followed || s.replay.latest != Place{} && !told
 	if told {
 		s.skipped = append(s.skipped, skip{here, c.GetSession(), c.GetSequence()})
-		s.noteSkip(here)
+		s.noteSkip(here, c)
 	}
 	if told || s.skipped.cover(c) {
 		s.skipping = true
@@ -182,20 +208,24 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 		s.skipping = false
 		return result
 	}
+	s.checkFooting(c)
 	s.observe(s.position, c)
 	result := s.runCommand(c, lent)
 	s.observe(0, nil)
 	return result
 }
 
-func (s *Store) noteSkip(p Place) {
-	if slices.Contains(s.supervision.TakeRevision, p) {
+func (s *Store) noteSkip(p Place, c *api.Command) {
+	wrote := slices.Contains(s.supervision.TakeRevision, p)
+	if wrote {
 		s.rev++
 	}
 	if slices.Contains(s.supervision.Regardless, p) {
-		s.replay = replayCheck{altered: s.replay.altered}
+		s.replay = replayCheck{altered: s.replay.altered, leaderSkipped: s.replay.leaderSkipped}
 	} else if !s.supervision.checked {
-		s.replay.skipped(p)
+		if s.replay.skipped(p); wrote {
+			s.replay.undone = append(s.replay.undone, undoneWrite{p, footingOf(c).writes})
+		}
 	}
 }
 

@@ -126,3 +126,39 @@ func TestASkipInTheOldClusterDoesNotStopARestoredOne(t *testing.T) {
 		}
 	}
 }
+
+// No revision shifts here, since both branches write.
+func TestASkipThatMayFlipALaterTransactionIsRefused(t *testing.T) {
+	either := func(compared []byte) *pb.TxnRequest {
+		txn := swapOf(compared, 2)
+		txn.Success[0].GetRequestPut().Key = keyName(5)
+		txn.Failure = swapOf(keyName(6), 0).Success
+		return txn
+	}
+	for name, c := range map[string]struct {
+		later         proto.Message
+		leaderSkipped uint64
+		refused       bool
+	}{
+		"the skipped key":  {either(keyName(0)), 0, true},
+		"nested":           {&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: either(keyName(0))}}}}, 0, true},
+		"another key":      {either(keyName(1)), 0, false},
+		"only a read":      {&pb.TxnRequest{Compare: either(keyName(0)).Compare}, 0, false},
+		"since the repair": {either(keyName(0)), 1, false},
+	} {
+		first := &recording{Store: newStore(t)}
+		first.run(putOf(keyName(0), 1))
+		later := entryOf(command(c.later))
+		later.LeaderSkipped = c.leaderSkipped
+		first.log(later)
+		for range 2 { // before it is known to be committed, and after
+			if _, err := first.replay(t, "1:1:1:revision"); (err != nil) != c.refused {
+				t.Errorf("%s: the skip gave %v", name, err)
+			}
+			if _, err := first.replay(t, "1:1:1:revision:regardless"); err != nil {
+				t.Errorf("%s, regardless: %v", name, err)
+			}
+			first.log(&wire.Entry{})
+		}
+	}
+}

@@ -51,6 +51,8 @@ type Entry struct {
 	// state, and only show whether a replay that skips a command has gone as the first run did.
 	LeaderApplied  uint64 `protobuf:"varint,80,opt,name=leader_applied,json=leaderApplied,proto3" json:"leader_applied,omitempty"`
 	LeaderRevision int64  `protobuf:"varint,81,opt,name=leader_revision,json=leaderRevision,proto3" json:"leader_revision,omitempty"`
+	// The last entry in which the leader had skipped a command. These commands never saw that one's effect.
+	LeaderSkipped uint64 `protobuf:"varint,130,opt,name=leader_skipped,json=leaderSkipped,proto3" json:"leader_skipped,omitempty"`
 	// The disks have no room for a checkpoint: commands that put anything are refused, as under a NOSPACE alarm.
 	NoPuts        bool `protobuf:"varint,82,opt,name=no_puts,json=noPuts,proto3" json:"no_puts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -167,6 +169,13 @@ func (x *Entry) GetLeaderApplied() uint64 {
 func (x *Entry) GetLeaderRevision() int64 {
 	if x != nil {
 		return x.LeaderRevision
+	}
+	return 0
+}
+
+func (x *Entry) GetLeaderSkipped() uint64 {
+	if x != nil {
+		return x.LeaderSkipped
 	}
 	return 0
 }
@@ -746,7 +755,7 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xdf\x03\n" +
+	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x87\x04\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -759,7 +768,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x11delete_slice_keys\x18= \x01(\x03R\x0fdeleteSliceKeys\x12\x14\n" +
 	"\x05rules\x18> \x01(\rR\x05rules\x12%\n" +
 	"\x0eleader_applied\x18P \x01(\x04R\rleaderApplied\x12'\n" +
-	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\x12\x17\n" +
+	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\x12&\n" +
+	"\x0eleader_skipped\x18\x82\x01 \x01(\x04R\rleaderSkipped\x12\x17\n" +
 	"\ano_puts\x18R \x01(\bR\x06noPuts\"\xb9\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +

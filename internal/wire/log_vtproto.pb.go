@@ -52,6 +52,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderSkipped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderSkipped))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.NoPuts {
 		i--
 		if m.NoPuts {
@@ -735,6 +742,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.NoPuts {
 		n += 3
 	}
+	if m.LeaderSkipped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderSkipped))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1308,6 +1318,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoPuts = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderSkipped", wireType)
+			}
+			m.LeaderSkipped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderSkipped |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
