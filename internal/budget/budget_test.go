@@ -1,8 +1,10 @@
 package budget
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/replica"
 )
 
@@ -50,13 +52,35 @@ func TestEverythingFullFitsTheBudget(t *testing.T) {
 		if l.StateBytes+l.HistoryBytes*5/4+l.Memory.HeldBytes > l.Memory.ArenaBytes {
 			t.Errorf("%d: a full store does not fit its arena: %+v", total, l)
 		}
-		live := l.TailBytes + 4*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.DoorBytes + l.RenewalBytes*3/2 +
-			2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.LoginBytes + l.ResponseBytes +
-			l.Watches.EventBytes + l.Watches.WatcherBytes + p.FrameBytes + p.WatchStreams*streamBytes +
-			fixedBytes - programBytes
+		live := liveBytes(p)
 		limit := p.RuntimeLimit(arena)
 		if int64(live) >= limit || limit+arena+programBytes > total || p.RuntimeLimit(total) < limit/2 {
 			t.Errorf("%d: the heap has %d live under a limit of %d, beside an arena of %d", total, live, limit, arena)
 		}
 	}
+}
+
+func TestWhatLiesBeyondTheQueuesFitsTheBudget(t *testing.T) {
+	p, err := Share(Wishes{Total: 5 << 30, LinkMbit: 1000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := p.Limits
+	beyond := 2*p.UnsentBytes + // writes' results that native clients have not read
+		2*p.UnsentBytes + // others' shares, beside an overdraft
+		l.Watches.WatcherBytes/4 + // replies that wait for full streams
+		l.CatchUpTailBytes - l.TailBytes
+	if limit := p.RuntimeLimit(l.Memory.ArenaBytes + l.Memory.SlackBytes); int64(liveBytes(p)+beyond) >= limit {
+		err = fmt.Errorf("the heap may have %d live and %d more, under a limit of %d", liveBytes(p), beyond, limit)
+	}
+	knownbug.Expect(t, "B129", err)
+}
+
+// liveBytes is the heap with every queue full.
+func liveBytes(p Plan) int {
+	l := p.Limits
+	return l.TailBytes + 4*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.DoorBytes + l.RenewalBytes*3/2 +
+		2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.LoginBytes + l.ResponseBytes +
+		l.Watches.EventBytes + l.Watches.WatcherBytes + p.FrameBytes + p.WatchStreams*streamBytes +
+		fixedBytes - programBytes
 }
