@@ -19,7 +19,7 @@ the end of such a write as a refusal. Of the same kind:
 - `ErrResultDropped` has the code `Aborted`, which Node's client also repeats. Over gRPC and JSON, a write without a
   `steadyhand-request-id` now gets the same text with the code `DataLoss`.
 
-If that room fills all the same, as under a native client's own burst, a result that the cluster has not kept is still lost, and the caller is told that the write ran.
+If that room fills all the same, as under a native client's own burst, a result that the cluster has not kept is still lost, and the caller is told that the write ran. That is still open: `native.TestABurstOfWritesLosesNoLargeResult` is expected to fail.
 
 **Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
 such writes, unless their results are small ([B121](b121-result-window.md)).

@@ -11,7 +11,7 @@ unsent bytes, which left it overdrawn for everybody until the last byte was writ
 **Fix.** A connection is charged no more than its share (`share.Ledger.TakeUpTo`). The rest is an overdraft, which stops only that
 connection. An answer may overdraw only while all unsent bytes together are within the limit, so memory stays bounded.
 
-While one overdraft lasts, another client's answer that is larger than its own share (over a tenth of the limit) still waits for it.
+While one overdraft lasts, another client's answer that is larger than its own share (over a tenth of the limit) still waits for it. That is still open: `TestALargeAnswerDoesNotWaitForAnothersOverdraft` is expected to fail.
 
 **Cost.** Beside an overdraft, the others may now hold their shares: at most twice `UnsentBytes` more than before.
 

@@ -10,7 +10,7 @@
 other end has acknowledged it; elsewhere, until the socket has taken it. A read may be hedged before its answer begins. So a connection with over
 half a second to go on a large answer is closed, if another will bring the same one sooner or its call has ended, unless it owes the answer to a write ([B123](b123-put-after-timeout.md) narrows that).
 
-A relay's hedges towards the replicas are as they were.
+A relay's hedges towards the replicas are as they were. That is still open: `relay.TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled` is expected to fail.
 
 **Cost.** A large call to a replica that freezes during the transfer is hedged 100 to 200 ms later. One that trickles waits until its replica is found slow.
 

@@ -2,6 +2,7 @@ package native
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -267,5 +269,36 @@ func TestStrangersDoNotKeepAnOperatorFromAskingForTheStatus(t *testing.T) {
 		if a := p.answer(); a.Failure != nil || time.Since(began) > 10*time.Millisecond {
 			r.Errorf("after %v it got %v", time.Since(began), a.Failure)
 		}
+	})
+}
+
+func TestABurstOfWritesLosesNoLargeResult(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server.LimitUnsent(16 << 20)
+		p, result := r.connect(), make([]byte, 5<<20)
+		for range 20 {
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Session: 1}}))
+		}
+		for _, call := range r.calls {
+			call.Done(service.Answer{Body: result})
+		}
+		var lost error
+		for range r.calls {
+			lost = cmp.Or(lost, p.answer().Failure.Err())
+		}
+		knownbug.Expect(r.T, "B8", lost)
+	})
+}
+
+func TestALargeAnswerDoesNotWaitForAnothersOverdraft(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server.LimitUnsent(20 << 20)
+		huge := make([]byte, 50<<20)
+		r.connect().request(1)
+		r.calls[0].Done(service.Answer{Body: huge})
+		other := r.connect()
+		other.request(1)
+		r.calls[1].Done(service.Answer{Body: huge[:10<<20]})
+		knownbug.Expect(r.T, "B58", other.answer().Failure.Err())
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -155,4 +156,18 @@ func TestALoginOrAReadOnALostLinkIsRefusedAndNotInDoubt(t *testing.T) {
 		r.fail(l, errSilent)
 		p.expect(service.Refused, api.ErrNotServing)
 	}
+}
+
+// The Go client gives a large transfer 100 ms to show that it moves. A copy sent sooner shares a narrow link with it.
+func TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled(t *testing.T) {
+	p := passWrite(t)
+	p.reply(api.Outcome_OUTCOME_FINAL, nil)
+	body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1e6)})
+	submit(p.Relay, 10, &api.Command{Op: api.Op_OP_PUT, Body: body})
+	p.wait(90 * time.Millisecond)
+	var err error
+	if p.calls[p.lastID].route.Copies() > 1 {
+		err = errors.New("a second megabyte was sent after 90 ms")
+	}
+	knownbug.Expect(t, "B97", err)
 }
