@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wal"
 )
 
@@ -416,4 +418,19 @@ func TestDamagedFilesGiveWayOnASmallDisk(t *testing.T) {
 		}
 		must(t, s.Close())
 	}
+}
+
+// What is left is a log that once was whole. Other replicas can tell, but a cluster of one cannot.
+func TestLosingTheNewestSegmentsIsDamage(t *testing.T) {
+	mem := disk.NewMem()
+	fill(t, mem, ones(5))
+	names, _ := mem.List()
+	for _, n := range disk.Numbers(names, "log-")[2:] {
+		must(t, mem.Remove(disk.NumberedName("log-", n)))
+	}
+	var err error
+	if got := reopen(t, mem); got.State.Whole {
+		err = fmt.Errorf("the folder passes for whole with %d of %d committed entries", got.State.Commit, filled.Commit)
+	}
+	knownbug.Expect(t, "B7", err)
 }
