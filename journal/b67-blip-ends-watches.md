@@ -9,7 +9,8 @@
 **Fix.** A stream that is to move asks for a progress notice, and ends right behind it. If none comes, because a watch lags, the stream stays. The same holds when a client is sent away, and when the replica sheds, though that
 waits only 0.5 s. A replica that stops serving, to catch up, leave or stop, also ended its streams without a word, and now sends the notice to those that are up to date. A cut-off recalls only the Go client's calls.
 
-What remains: a watch is still compacted if the others compact past the cut-off replica's revision before it has resumed.
+What remains: a watch is still compacted if the others compact past the cut-off replica's revision before it has resumed. This is open, and
+`etcdapi.TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed` shows it.
 
 **Cost.** A program may see a progress notice that it did not ask for.
 

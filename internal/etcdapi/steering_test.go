@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -146,6 +148,55 @@ func TestAStarvedReplicaNeedsNoCallFromAClientToSendItAway(t *testing.T) {
 		err = errors.New("a client with another endpoint stays")
 	}
 	knownbug.Expect(t, "B126", err)
+}
+
+// stranded puts a key, and reports if its client is left in the lobby meanwhile.
+func (f *fixture) stranded(t *testing.T, cli *clientv3.Client) error {
+	done := async(func() (any, error) { return cli.Put(t.Context(), "k", "v") })
+	for f.inLobby() == 0 {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return errors.New("the client's only connection waits in the lobby")
+}
+
+func TestAClientThatIsSlowToRepeatACallIsNotSentAway(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.answerAll(t, service.Answer{})
+	f.keepAdopting(t, Slow)
+	knownbug.Expect(t, "B124", f.stranded(t, configuredClient(t, clientv3.Config{BackoffWaitBetween: 30 * time.Second}, f)))
+}
+
+func TestANewcomerDoesNotTakeThePlaceOfOneWhoWasSentAway(t *testing.T) {
+	f := start(t)
+	f.answerAll(t, service.Answer{})
+	f.server.Adopt(Slow)
+	f.server.expectBack(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address)), true)
+	knownbug.Expect(t, "B66", f.stranded(t, stockClient(t, f)))
+}
+
+func TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed(t *testing.T) {
+	t.Parallel()
+	const cutOffAt, compactedAt = 100, 200
+	f := start(t)
+	go stockClient(t, f).Watch(t.Context(), "quiet")
+	w := <-f.watches
+	<-w.requests
+	w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 5}, Created: true}), nil)
+	f.server.Adopt(CutOff)
+	<-w.requests
+	w.sink.Send(encode(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: cutOffAt}, WatchId: -1}), nil)
+	<-w.closed
+	f.keepAdopting(t, Welcoming)
+	var err error
+	if from := (<-(<-f.watches).requests).GetCreateRequest().StartRevision; from < compactedAt {
+		err = fmt.Errorf("the watch resumes from %d, which the others have compacted", from)
+	}
+	knownbug.Expect(t, "B67", err)
 }
 
 func TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt(t *testing.T) {

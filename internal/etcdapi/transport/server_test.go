@@ -279,6 +279,55 @@ func TestAbandoningNamesTheCallsThatWereRead(t *testing.T) {
 	}
 }
 
+func TestATrialWaitsForRequestsThatAreOnTheirWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		then   script
+		mobile bool
+	}{
+		"it was another call": {script{}.frame(http2.FrameData, http2.FlagDataEndStream, 3, make([]byte, messageHeadBytes)), true},
+		"it is never known":   {script{}.cancel(3), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, testLimits, true)
+			client := f.play(t, opening().call(1, "/t/Hold", nil))
+			bounced := <-f.held
+			bounced.MayBounce(7)
+			bounced.Finish(status.Error(codes.Unavailable, "elsewhere"))
+			var pings [][8]byte
+			// readPings reads until the trial has sent so many, and everything written so far has been handled.
+			readPings := func(n int) {
+				_, _ = client.Write(script{}.ping("are you?"))
+				for answered := false; !answered || len(pings) < n; {
+					if ping := next[*http2.PingFrame](t, client); ping.IsAck() {
+						answered = true
+					} else {
+						pings = append(pings, ping.Data)
+					}
+				}
+			}
+			for i, s := range []script{script{}.open(3, "/t/Hold"), nil, c.then} {
+				readPings(i + 1)
+				_, _ = client.Write(s.frame(http2.FramePing, http2.FlagPingAck, 0, pings[i][:]))
+				if readPings(0); bounced.conn.isMobile() != (i == 2 && c.mobile) {
+					t.Fatalf("the wrong finding after %d answers", i+1)
+				}
+			}
+		})
+	}
+}
+
+func TestARequestThatWasSlowToSendIsNotBounced(t *testing.T) {
+	const length = uncreditedBytes
+	f := start(t, testLimits, true)
+	c := f.play(t, opening().open(1, "/t/Hold").frame(http2.FrameData, 0, 1, binary.BigEndian.AppendUint32([]byte{0}, length)).ping("are you?"))
+	next[*http2.PingFrame](t, c)
+	time.Sleep(time.Second)
+	_, _ = c.Write(script{}.frame(http2.FrameData, http2.FlagDataEndStream, 1, make([]byte, length)))
+	if (<-f.held).MayBounce(7) {
+		t.Error("it would have to be sent three times")
+	}
+}
+
 func TestCancelledCallsCountUntilTheyFinish(t *testing.T) {
 	f, s := start(t, testLimits, true), opening()
 	for i := range uint32(testLimits.Streams + 1) {

@@ -46,13 +46,14 @@ type Stream struct {
 	wake              func() // see Poll
 	account
 
-	unread     []byte
-	consumed   int // bytes that have been read from the front of unread's array
-	requests   int // that have been read
-	ungranted  int // of its window
-	halfClosed bool
-	hasLength  bool  // the client gave a content-length,
-	lengthLeft int64 // of which so much has yet to come
+	unread      []byte
+	consumed    int       // bytes that have been read from the front of unread's array
+	requests    int       // that have been read
+	ungranted   int       // of its window
+	uploadBegan time.Time // zero unless its request is large
+	halfClosed  bool
+	hasLength   bool  // the client gave a content-length,
+	lengthLeft  int64 // of which so much has yet to come
 
 	notGRPC, wantsNoBody bool // see explain
 
@@ -263,6 +264,9 @@ func (s *Stream) shut() {
 }
 
 func (s *Stream) interrupt() {
+	if s.mayRepeatTrial() {
+		s.conn.trial.stream = 0 // Nobody will know.
+	}
 	s.unread, s.expected, s.reserved, s.promised = nil, 0, 0, 0
 	s.settle(0)
 	if s.cancel != nil {

@@ -12,7 +12,8 @@ import (
 // client may have no other. If it does not, the client has been served elsewhere.
 //
 // Silence proves nothing by itself, where packets are lost and processes pause. So a PING follows the bounce, and another
-// follows its answer after retryWithin. The second answer comes behind whatever the client sent meanwhile.
+// follows its answer after retryWithin. The second answer comes behind the headers of whatever the client sent meanwhile.
+// It may overtake their requests, so it is repeated until those have come.
 //
 // That takes a starved process seconds, if it has many clients. But none is tried while the server is well, since a client may allow
 // a call only one attempt.
@@ -22,6 +23,8 @@ const (
 	retryWithin = 250 * time.Millisecond
 	// A call with less than leastTimeLeft is not bounced, since that could cost it its deadline.
 	leastTimeLeft = 400 * time.Millisecond
+	// Nor is one whose request took longestUpload to arrive, since it might have to be sent twice more.
+	longestUpload = time.Second
 	// A call may come back by chance, so a client is tried again: after firstRest, and then four times as long each time.
 	firstRest, longestRest = 250 * time.Millisecond, time.Minute
 	// mostDoubts is how many further trials a client must pass, at most, for the calls that have come back.
@@ -43,6 +46,7 @@ type trial struct {
 	round   int64 // see Server.VoidTrials
 	began   time.Time
 	waiting uint64 // the payload of the PING that is unanswered
+	through uint32 // the last stream that may be the call come back, or 0 until the second answer
 }
 
 // MayBounce reports whether a call is worth bouncing, and if so expects that it will be. The name must be the same when it
@@ -64,14 +68,18 @@ func (s *Stream) follow(name uint64) bool {
 	case !s.hasTime(now):
 		c.cameBack(name, now)
 	case t.stream != 0 && t.call == name, t.stream == 0 && !now.Before(t.restEnds) && !s.over():
-		t.call, t.stream, t.began, t.waiting = name, s.id, now, 0
+		t.call, t.stream, t.began, t.waiting, t.through = name, s.id, now, 0, 0
 		return true
 	}
 	return false
 }
 
 func (s *Stream) hasTime(now time.Time) bool {
-	return s.deadline.IsZero() || s.deadline.Sub(now) >= leastTimeLeft
+	var upload time.Duration
+	if !s.uploadBegan.IsZero() {
+		upload = now.Sub(s.uploadBegan)
+	}
+	return upload < longestUpload && (s.deadline.IsZero() || s.deadline.Sub(now) >= leastTimeLeft+2*upload)
 }
 
 // CameBack says that a call is let in because it has been bounced often enough.
@@ -109,8 +117,11 @@ func (c *conn) pingAnswered(payload uint64) {
 		return
 	}
 	stream := t.stream
+	if payload&3 == 2 && t.through == 0 {
+		t.through = c.lastStream
+	}
 	switch t.waiting = 0; {
-	case payload&3 == 1:
+	case payload&3 == 1 || c.awaitsRepetition():
 		time.AfterFunc(retryWithin, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -127,6 +138,22 @@ func (c *conn) pingAnswered(payload uint64) {
 		t.stream, t.mobile = 0, true
 		c.server.anyMobile.Store(true)
 	}
+}
+
+// mayRepeatTrial reports whether a call whose request has not come may be the one on trial. It needs the connection's mutex.
+func (s *Stream) mayRepeatTrial() bool {
+	t := &s.conn.trial
+	return !s.started && t.stream != 0 && s.id > t.stream && (t.through == 0 || s.id <= t.through)
+}
+
+// awaitsRepetition needs c.mu.
+func (c *conn) awaitsRepetition() bool {
+	for _, s := range c.streams {
+		if s.mayRepeatTrial() && !s.over() {
+			return true
+		}
+	}
+	return false
 }
 
 // VoidTrials must be called when bouncing stops or changes its rules, since a call could then come back unnoticed.

@@ -177,7 +177,7 @@ func (s *Stream) expectNext() {
 	if n <= uncreditedBytes || whole || s.expecting || s.over() {
 		return
 	}
-	s.expecting = true
+	s.expecting, s.uploadBegan = true, time.Now()
 	request := s.requests
 	room := s.conn.server.limits.Room
 	size := room.Cost(n)

@@ -1,0 +1,17 @@
+# B124: a slow replica took a client with one endpoint for one with several
+
+**Found by** an independent test of the fix for [B66](b66-slow-replica-refuses.md). db2dd87 stranded such clients too.
+
+**How it showed.** A Go client whose only endpoint stuttered, and which made 2,000 puts of 20 KB at once, had no answer for 19 s. So had one with a `BackoffWaitBetween` of 500 ms. On a narrow link, puts of 1 MB timed out.
+
+**Cause.** A call on trial counted as having come back only once its whole request had. The PING's answer overtook a request that waited for credit, so the client was sent away. On the narrow link, a bounced request was sent three times.
+
+**Fix.** A trial goes on until every call begun during it has its request, and finds nothing if one ends without. A call is not bounced by a slow or accused replica if its request took a second to arrive, or if there is no time to send it twice more.
+
+What remains: a client that waits over 250 ms to repeat a call looks like one that was served elsewhere, and is stranded for 19 s at a time. Any longer wait would only move the boundary, and keep all others
+on a slow replica for longer. `etcdapi.TestAClientThatIsSlowToRepeatACallIsNotSentAway` shows it. `--keep-stock-clients` avoids it.
+
+**Cost.** A client with other endpoints leaves later if its uploads are slow, and not at all if each takes a second.
+
+**Test.** `transport.TestATrialWaitsForRequestsThatAreOnTheirWay` and `TestARequestThatWasSlowToSendIsNotBounced` fail without the fix. In the tester's script the longest silence is now 2.3 s. Many of its puts are refused
+with "too many requests", since 40 MB at once is more than the slow replica takes.
