@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -99,4 +101,20 @@ func TestAStreamLeavesACutOffRelayWhoseVoterIsBehindIt(t *testing.T) {
 	if c.err == nil {
 		t.Error("the stream stays")
 	}
+}
+
+func TestAWatchMayHaveAnyIDThatAVoterAllows(t *testing.T) {
+	b := newBench(t, 0)
+	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), WatchId: -1}}}
+	direct, relayed := new(resumer), new(resumer)
+	b.hub.Open(direct).Request(create)
+	b.OpenWatch(relayed, nil, share.Holder{Party: 10}).Request(create)
+	if b.settle(); len(direct.responses) != 1 || len(relayed.responses) != 1 {
+		t.Fatalf("got %v and %v", direct.responses, relayed.responses)
+	}
+	var err error
+	if direct.responses[0].Canceled != relayed.responses[0].Canceled {
+		err = errors.New("only the relay refuses the ID -1")
+	}
+	knownbug.Expect(t, "B68", err)
 }
