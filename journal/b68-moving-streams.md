@@ -12,4 +12,4 @@ One case still ends a stream: its replica is lost, or the room to hold responses
 
 **Cost.** The relay decodes the responses of all streams. It refuses the watch ID -1, and a refused watch may use up an ID if others were sent behind it.
 
-**Test.** `relay.TestStreamsAndWaitersOutliveTheirVoters`, and `relay.TestAStreamIsUnbrokenHoweverItsFeedMoves`, which runs random requests, stalls and moves against a real hub.
+**Test.** `relay.TestStreamsAndWaitersOutliveTheirVoters`, and `relay.TestAStreamIsUnbrokenHoweverItsFeedMoves`, which runs random requests, stalls and moves against a real hub. `relay.TestAWatchMayHaveAnyIDThatAVoterAllows` shows the refusal of -1, and is expected to fail.

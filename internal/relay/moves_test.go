@@ -21,7 +21,10 @@ type resumer struct {
 	err       error
 }
 
+var _ service.ResumingSink = (*resumer)(nil)
+
 func (c *resumer) Resumes() bool { return true }
+func (c *resumer) Leaving() bool { return false }
 func (c *resumer) End(err error) { c.err = err }
 
 func (c *resumer) Send(head, _ []byte) bool {
