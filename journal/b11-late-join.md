@@ -19,3 +19,4 @@ withdraws it as soon as it knows that its caller has gone. And a request that is
 
 **Test.** `steadyhand.TestALateLockCallDoesNotEvictItsRetry`, and the first two cases of `TestALateCampaignCannotUndoItsRetry`. All fail without the fix.
 `TestAnAbandonedLockCallCannotUndoItsRetry` knew a withdrawal by its having a condition, and now knows it by its delete. Its checks are the same.
+`TestALateLockCallDoesNotReviveAKeyThatWasUnlocked` shows what remains, and is expected to fail.

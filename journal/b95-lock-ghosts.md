@@ -14,4 +14,4 @@ What remains: a replica that stops or leaves cannot withdraw its waiters' keys. 
 
 **Cost.** None.
 
-**Test.** `etcdapi.TestAWaiterThatIsSentAwayLeavesNoKeyBehind`, which fails without the fix.
+**Test.** `etcdapi.TestAWaiterThatIsSentAwayLeavesNoKeyBehind`, which fails without the fix. `etcdapi.TestAServerThatStopsLeavesNoWaitersKeyBehind` shows what remains, and is expected to fail.

@@ -2,17 +2,21 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
 
@@ -129,4 +133,66 @@ func TestALateLockCallDoesNotEvictItsRetry(t *testing.T) {
 	_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
 	must(t, err)
 	must(t, <-retried)
+}
+
+// A lostAnswer lets each transaction that puts a key run, and says that it timed out.
+type lostAnswer struct{ grpc.ClientConnInterface }
+
+func (c lostAnswer) Invoke(ctx context.Context, method string, req, resp any, opts ...grpc.CallOption) error {
+	err := c.ClientConnInterface.Invoke(ctx, method, req, resp, opts...)
+	if txn, ok := req.(*pb.TxnRequest); ok && err == nil && txn.Success[0].GetRequestPut() != nil {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return err
+}
+
+// keyLeftBy returns an error if a call whose write runs, but times out, ends with its key in the line.
+func keyLeftBy(t *testing.T, request func(*testing.T, *clientv3.Client) *v3lockpb.LockRequest) error {
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	if _, err := locks.New(lostAnswer{conn}).Lock(ctx, request(t, cli)); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		t.Fatalf("the call ended with %v", err)
+	}
+	line, err := cli.Get(ctx, "l/", clientv3.WithPrefix())
+	must(t, err)
+	if line.Count > 0 {
+		return fmt.Errorf("a call that failed holds the lock, as %s", line.Kvs[0].Key)
+	}
+	return nil
+}
+
+func TestALockCallWithoutALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
+	must(t, keyLeftBy(t, func(*testing.T, *clientv3.Client) *v3lockpb.LockRequest {
+		return &v3lockpb.LockRequest{Name: []byte("l")}
+	}))
+}
+
+func TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
+	knownbug.Expect(t, "B140", keyLeftBy(t, lockRequest))
+}
+
+func TestALateLockCallDoesNotReviveAKeyThatWasUnlocked(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	service, slow := v3lockpb.NewLockClient(conn), newLateWrite(conn, 0)
+	req, ended := lockRequest(t, cli), make(chan struct{})
+	first, abandon := context.WithCancel(ctx)
+	go func() { _, _ = locks.New(slow).Lock(first, req); close(ended) }()
+	<-slow.arrived
+	abandon()
+	held, err := service.Lock(ctx, req)
+	must(t, err)
+	unlocked, err := service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	must(t, err)
+	close(slow.release)
+	<-ended
+	now, err := cli.Get(ctx, string(held.Key))
+	must(t, err)
+	if now.Count > 0 {
+		t.Error("the late call's key was not withdrawn")
+	}
+	if now.Header.Revision != unlocked.Header.Revision {
+		err = errors.New("the key came back for a moment")
+	}
+	knownbug.Expect(t, "B11", err)
 }

@@ -289,8 +289,8 @@ func TestARangeStreamIsNotBounced(t *testing.T) {
 	}
 }
 
-func TestAWaiterThatIsSentAwayLeavesNoKeyBehind(t *testing.T) {
-	f := start(t)
+// waitForLock returns once a call that brought no lease stands second in a line.
+func (f *fixture) waitForLock(t *testing.T) <-chan error {
 	locked := async(func() (any, error) {
 		return v3lockpb.NewLockClient(f.dial(t)).Lock(t.Context(), new(v3lockpb.LockRequest))
 	})
@@ -304,6 +304,27 @@ func TestAWaiterThatIsSentAwayLeavesNoKeyBehind(t *testing.T) {
 		(<-f.calls).Done(service.Answer{Body: encode(&pb.TxnResponse{Header: &pb.ResponseHeader{Revision: 5}, Succeeded: true, Responses: step})})
 	}
 	<-f.watches
+	return locked
+}
+
+func TestAServerThatStopsLeavesNoWaitersKeyBehind(t *testing.T) {
+	f := start(t)
+	locked := f.waitForLock(t)
+	closed := async(func() (any, error) { f.server.Close(); return nil, <-locked })
+	var outcome error
+	select {
+	case call := <-f.calls:
+		call.Done(service.Answer{})
+		<-closed
+	case <-closed:
+		outcome = errors.New("it stopped without withdrawing the key")
+	}
+	knownbug.Expect(t, "B95", outcome)
+}
+
+func TestAWaiterThatIsSentAwayLeavesNoKeyBehind(t *testing.T) {
+	f := start(t)
+	locked := f.waitForLock(t)
 	f.server.Adopt(Shedding)
 	if err := <-locked; status.Code(err) != codes.Unavailable || errors.Is(err, errTryElsewhere) {
 		t.Errorf("a call whose repetition would have another key ended with %v", err)

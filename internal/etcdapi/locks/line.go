@@ -66,7 +66,13 @@ type place struct {
 	written int64 // the revision of this call's last write to the key
 	// yields says that nobody can have been told of this key's turn before that write.
 	yields bool
+	// ownLease says that the lease was granted for this call alone, and doubted that a write may have run unanswered.
+	ownLease, doubted bool
 }
+
+// revokes reports whether the place is given up by ending its lease, which also stops a write that has yet to run.
+// With a caller's lease nothing can be done about a doubted write, since it looks just like a retry's.
+func (p *place) revokes() bool { return p.ownLease && p.doubted }
 
 // takeTurn joins a line and waits to be at its head. It returns a header from that moment.
 //
@@ -78,8 +84,7 @@ type place struct {
 // may land late, so each depends on the state of the key that the call last saw.
 func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, error) {
 	ctx = context.WithValue(ctx, stepKey{}, true)
-	repeatable := p.lease != 0
-	if !repeatable {
+	if p.ownLease = p.lease == 0; p.ownLease {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
 		if err != nil {
 			return nil, err
@@ -95,13 +100,13 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 	if err == nil && ctx.Err() != nil {
 		err = status.FromContextError(ctx.Err()).Err()
 	}
-	if err == nil || !p.yields || s.withdraw(ctx, p) {
+	if err == nil || !p.yields && !p.revokes() || s.withdraw(ctx, p) {
 		return header, err
 	}
 	if s.Lifetime != nil {
 		go s.keepWithdrawing(ctx, p)
 	}
-	if !repeatable && status.Code(err) == codes.Unavailable {
+	if p.ownLease && p.yields && status.Code(err) == codes.Unavailable {
 		err = errPlaceKept
 	}
 	return header, err
@@ -166,7 +171,7 @@ func (s *Service) writeIf(ctx context.Context, p *place, condition *pb.Compare, 
 		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
 		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key})},
 	})
-	if err != nil || !resp.Succeeded {
+	if p.doubted = unsettled(err); err != nil || !resp.Succeeded {
 		return resp, false, err
 	}
 	if found(resp, 1) == nil {
@@ -208,7 +213,7 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 
 // keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
 func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
-	p = &place{key: p.key, written: p.written}
+	p = &place{key: p.key, lease: p.lease, written: p.written, ownLease: p.ownLease, doubted: p.doubted}
 	for began := time.Now(); time.Since(began) < withdrawFor; {
 		select {
 		case <-s.Lifetime.Done():
@@ -225,11 +230,20 @@ func (s *Service) keepWithdrawing(ctx context.Context, p *place) {
 func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
 	defer cancel()
+	if p.revokes() {
+		_, err := s.leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: p.lease})
+		return !unsettled(err)
+	}
 	_, err := s.kv.Txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{modifiedAt(p.key, p.written)},
 		Success: []*pb.RequestOp{remove(p.key)},
 	})
-	return status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded
+	return !unsettled(err)
+}
+
+// unsettled reports whether an error is for want of an answer from the store.
+func unsettled(err error) bool {
+	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
 }
 
 // watch passes events to more until that returns false. It also returns nil if the history
