@@ -464,7 +464,11 @@ type Notice struct {
 	// With history_id: an Ancestry, by which a client tells its cluster's successor from a stranger.
 	Ancestry []uint64 `protobuf:"fixed64,70,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Callers without a valid credential are strangers, and share a small allowance.
-	AuthEnabled   bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	AuthEnabled bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	// For a relay's probes: there is a leader and yet no write has completed for seconds, and the
+	// types of the alarms that are raised, as etcd numbers them.
+	Stalled       bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Alarms        []int32 `protobuf:"varint,136,rep,packed,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +585,20 @@ func (x *Notice) GetAuthEnabled() bool {
 		return x.AuthEnabled
 	}
 	return false
+}
+
+func (x *Notice) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *Notice) GetAlarms() []int32 {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
 }
 
 type Member struct {
@@ -1088,7 +1106,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\anot_run\x18K \x01(\bR\x06notRun\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xe2\x02\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x96\x03\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1103,7 +1121,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\x06R\thistoryId\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12!\n" +
-	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\"\xed\x01\n" +
+	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\x12\x19\n" +
+	"\astalled\x18\x87\x01 \x01(\bR\astalled\x12\x17\n" +
+	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

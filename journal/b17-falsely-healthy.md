@@ -19,9 +19,9 @@ trouble.
 Of the same kind: `status` called a cluster healthy while an alarm refused its writes. An alarm is a trouble too
 (`replica.TestAnAlarmIsReported`).
 
-A relay's own `/readyz` still goes by a read.
+A relay's probes at first still went by a read. A replica's notices now carry the stall and the types of its alarms, and a relay goes by those of its best informed replica, up to a second late.
 
-**Cost.** One field in the vitals. When a twin first appears, the real member is disbelieved until it has answered one probe.
+**Cost.** One field in the vitals, and two in a notice. When a twin first appears, the real member is disbelieved until it has answered one probe.
 
 **Test.** `replica.TestHungDisksOnAMajorityAreReported`, `replica.TestATwinIsReportedAndNotBelieved`, and new cases in `survey.TestReports`
-and `gateway.TestProbes`. Each fails without the fix.
+and `gateway.TestProbes`. For a relay, `relay.TestARelaysProbesSeeAnAlarm` and `relay.TestARelayIsStalledWhenItsBestInformedVoterIs`. Each fails without the fix.

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -211,7 +212,10 @@ func (r *Relay) publish() {
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice
-		s.AuthEnabled = n.AuthEnabled
+		s.AuthEnabled, s.Stalled = n.AuthEnabled, n.Stalled
+		for _, kind := range n.Alarms {
+			s.Alarms = append(s.Alarms, service.Alarm{Type: pb.AlarmType(kind)})
+		}
 		s.Serving, s.Waiting, s.Leader, s.Term, s.Applied, s.Commit = true, n.Waiting, n.Leader, n.Term, l.applied, l.applied
 	}
 	old := r.published.Load()

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -515,5 +516,25 @@ func TestEtcdsClientLeavesARelayOnTheMinoritysSide(t *testing.T) {
 		}
 		cancel()
 		must(t, ctx.Err())
+	}
+}
+
+func TestARelaysProbesSeeAnAlarm(t *testing.T) {
+	url, _ := startRelay(t, localtest.Start(t, 1))
+	ctx, maintenance := patient(t), pb.NewMaintenanceClient(connect(t, clientv3.New, url, "").ActiveConnection())
+	for _, step := range []struct {
+		action pb.AlarmRequest_AlarmAction
+		want   int
+	}{{pb.AlarmRequest_ACTIVATE, http.StatusServiceUnavailable}, {pb.AlarmRequest_DEACTIVATE, http.StatusOK}} {
+		_, err := maintenance.Alarm(ctx, &pb.AlarmRequest{Action: step.action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+		must(t, err)
+		for got, began := 0, time.Now(); got != step.want; time.Sleep(20 * time.Millisecond) {
+			resp, err := http.Get(url + "/health")
+			must(t, err)
+			resp.Body.Close()
+			if got = resp.StatusCode; time.Since(began) > 30*time.Second {
+				t.Fatalf("after %v, /health gives %d", step.action, got)
+			}
+		}
 	}
 }

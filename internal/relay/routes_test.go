@@ -114,3 +114,15 @@ func TestARelaySaysWhenItIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayIsStalledWhenItsBestInformedVoterIs(t *testing.T) {
+	for _, stalled := range []bool{false, true} {
+		r := unlinked(t, []string{"a:1"}, 0)
+		attach(r, r.voters[0], &api.Notice{MemberId: 8, Serving: true, Leader: 1, Stalled: stalled})
+		r.policy.Plan(0)
+		r.publish()
+		if s, _ := r.Status(); !s.Serving || s.Stalled != stalled {
+			t.Errorf("with a voter that says %t, the status is %+v", stalled, s)
+		}
+	}
+}
