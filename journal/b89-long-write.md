@@ -9,12 +9,17 @@ a leader that was busy sending, and the half-delivered entry began again with th
 
 **Fix.** The transport tells the replica while a frame is arriving, and that counts as a sign of life: against silence, for presence, for a follower's
 election timer, and for the leader's quorum. It holds for a large write on its way *to* the leader too. And while a write of 64 KiB or more is crossing, a verdict on the leader's link must
-have stood for 3 s and be the first in 15 s, unless some link has been seen to do four times better.
+have stood for 3 s, unless some link has been seen to do four times better. One against the next leader, if that is slow from the start, must stand for 1.5 s, so that two sick leaders are gone in 5.
+Only after those is there at most one change in 15 s. At first that wait followed any change, even a death, and so could keep a really slow leader for 15 s.
 
-The put now takes 3.3 s and nobody's calls fail, as with three replicas at 10 Mbit/s and seven at 50. There were up to two changes of leader in five such puts.
-A write that needs more than 3 s to reach the followers still meets a change: five replicas at 10 Mbit/s took 17 s over it (26 before), where the bytes alone need up to 5.6.
+The put now takes 3.3 s as a rule, but one that meets a change of leader takes up to 7. On a busy machine, small calls timed out in three of eight runs of five such puts, as did one large put.
+A run had one to four changes, against 25 before. Some are for the link, and some for a silence of milliseconds near the end of the write. Allowing a longer silence while bytes were arriving did not stop those.
+A write that needs more than 3 s to reach the followers still meets a change, or two, and begins again with each. That is an open bug. Until another link has been tried,
+such a leader cannot be told from one whose link alone is narrow, and to wait for the write would keep that one for over 5 s. The cure is for the followers to test their links.
 
-**Cost.** Three new fields in peers' messages. Under large writes, a leader whose link really is the only narrow one, and is not known to be, stays for up to 3 s, or 15 s after another change.
+**Cost.** Three new fields in peers' messages. Under large writes, a leader whose link really is the only narrow one, and is not known to be, stays for up to 3 s, or for 15 s if it is the third slow leader in a row.
 
 **Test.** The script `long-message-is-a-sign-of-life`, `peer.TestALongFrameIsReportedWhileItArrives`, `failover.TestALargeWriteIsGivenTimeToCross`,
 `health.TestALargeWriteExcusesNoLinkThatIsKnownToBeFarNarrower` and `sim.TestALeaderSaysWhileALargeWriteIsCrossing`.
+`TestALargeWriteIsGivenTimeToCross` used to require 15 s of the second leader, and now requires it of the third and fourth. It and
+`failover.TestLargeWritesKeepNoSlowLeaderForLongAfterAnotherHasDied` fail under the first rule. `failover.TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader` is expected to fail.

@@ -38,7 +38,8 @@ const (
 	refillEvery = 15 * time.Second
 
 	// A change throws away a large write that is part of the way across, and the next leader's link may be no wider.
-	// So a verdict that such a write could explain must stand for longWriteProof, and be the first in refillEvery.
+	// So a verdict that such a write could explain must stand for longWriteProof, or half of that if it follows
+	// straight on another. Two sick leaders are then gone within 5 s. After those, there is one such change in refillEvery.
 	longWriteProof = 3 * time.Second
 
 	// So many leaders in a row may each be sick. If the next is slow as well, it is leading that makes it so.
@@ -166,12 +167,23 @@ func (p *Policy) decide(e Evidence, now time.Duration) Reason {
 		return None
 	case e.Gross:
 		return Slow
-	case e.LongWrite && (e.SlowFor < longWriteProof || p.changedAt != 0 && now < p.changedAt+refillEvery):
+	case e.LongWrite && p.awaitsLongWrite(e, now):
 		return None
 	case p.proven(e, now) && (now >= p.tenureEnd() || maybeSick || p.throughputHalved()):
 		return Slow
 	}
 	return None
+}
+
+// awaitsLongWrite reports whether a large write should be given more time to cross.
+func (p *Policy) awaitsLongWrite(e Evidence, now time.Duration) bool {
+	switch {
+	case p.slowInARow >= mostSick && now < p.changedAt+refillEvery:
+		return true
+	case p.slowInARow > 0 && now-e.SlowFor < p.changedAt+reviewAfter: // The last change brought no relief.
+		return e.SlowFor < longWriteProof/2
+	}
+	return e.SlowFor < longWriteProof
 }
 
 // proven reports whether a verdict is for more than a pause and its backlog.

@@ -1,9 +1,12 @@
 package failover
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 const ms = time.Millisecond
@@ -23,6 +26,15 @@ func (r *run) until(e Evidence) time.Duration {
 	}
 	r.Changed(r.now)
 	return r.now - began
+}
+
+// convicted is until for a verdict that begins now.
+func (r *run) convicted(e Evidence) time.Duration {
+	for e.SlowFor = 0; r.Decide(e, r.now) == None && e.SlowFor < time.Minute; e.SlowFor += ms {
+		r.pass(ms)
+	}
+	r.Changed(r.now)
+	return e.SlowFor
 }
 
 func (r *run) pass(d time.Duration) {
@@ -144,12 +156,43 @@ func TestALargeWriteIsGivenTimeToCross(t *testing.T) {
 	if r.Decide(sending, r.now) != None {
 		t.Error("a leader was replaced a second into a large write")
 	}
-	sending.SlowFor = longWriteProof
-	if first, second := r.until(sending), r.until(sending); first != 0 || second != refillEvery {
-		t.Errorf("leaders that stayed slow lasted %v and %v", first, second)
+	first, second := r.convicted(sending), r.convicted(sending)
+	if first != longWriteProof || second != longWriteProof/2 || first+second >= 5*time.Second {
+		t.Errorf("two leaders that may both be sick lasted %v and %v", first, second)
+	}
+	if third, fourth := r.convicted(sending), r.convicted(sending); third != refillEvery || fourth != refillEvery {
+		t.Errorf("further leaders that stayed slow lasted %v and %v", third, fourth)
 	}
 	sending.Gross = true
 	if lasted := r.until(sending); lasted != 0 {
 		t.Errorf("a grossly slow leader lasted %v", lasted)
 	}
+}
+
+func TestLargeWritesKeepNoSlowLeaderForLongAfterAnotherHasDied(t *testing.T) {
+	r := &run{load: 60}
+	r.pass(time.Second)
+	r.until(Evidence{Silence: grossSilence})
+	if lasted := r.convicted(Evidence{Slow: true, Proven: true, LongWrite: true}); lasted != longWriteProof {
+		t.Errorf("it lasted %v", lasted)
+	}
+}
+
+func TestALaterLargeWriteIsGivenAsLongAsTheFirst(t *testing.T) {
+	r, sending := &run{load: 60}, Evidence{Slow: true, Proven: true, LongWrite: true}
+	r.convicted(sending)
+	r.pass(2 * time.Second)
+	if lasted := r.convicted(sending); lasted != longWriteProof {
+		t.Errorf("the second leader lasted %v", lasted)
+	}
+}
+
+func TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader(t *testing.T) {
+	r := &run{load: 60}
+	r.pass(time.Second)
+	var outcome error
+	if lasted := r.convicted(Evidence{Slow: true, Proven: true, LongWrite: true}); lasted < 4*time.Second {
+		outcome = fmt.Errorf("the leader was replaced after %v", lasted)
+	}
+	knownbug.Expect(t, "B89", outcome)
 }
