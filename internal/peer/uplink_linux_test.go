@@ -17,9 +17,13 @@ func TestUplinkSeesWhatIsDeliveredAndWhatWaits(t *testing.T) {
 				t.Fatalf("%s: the sample is %+v", what, sender.Uplink())
 			}
 			sender.Send(2, wire.Log, m)
-			select {
-			case <-r.delivered:
-			default:
+			// Taking only one for each that is sent would never clear a backlog.
+			for more := true; more; {
+				select {
+				case <-r.delivered:
+				case <-time.After(time.Millisecond):
+					more = false
+				}
 			}
 		}
 	}
