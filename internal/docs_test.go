@@ -2,6 +2,7 @@ package internal_test
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -27,7 +28,7 @@ func TestTheDocumentsNameRealTests(t *testing.T) {
 		t.Fatal(err)
 	}
 	mentioned := regexp.MustCompile("`((?:\\w+\\.)?Test[A-Z]\\w+)`")
-	for _, name := range []string{"docs/architecture.md", "docs/etcd.md", "docs/guarantees.md", "docs/waits.md"} {
+	for _, name := range []string{"README.md", "docs/architecture.md", "docs/etcd.md", "docs/guarantees.md", "docs/waits.md"} {
 		text, err := fs.ReadFile(root, name)
 		mentions := mentioned.FindAllStringSubmatch(string(text), -1)
 		if err != nil || len(mentions) == 0 {
@@ -38,6 +39,28 @@ func TestTheDocumentsNameRealTests(t *testing.T) {
 				t.Errorf("%s names %s, which does not exist", name, m[1])
 			}
 		}
+	}
+}
+
+func TestTheKnownIssuesAreThoseWhoseTestsAreExpectedToFail(t *testing.T) {
+	root, expected, listed := os.DirFS(".."), map[string]bool{}, map[string]bool{}
+	marked := regexp.MustCompile(`"(B\d+)"`) // as knownbug.Expect is given it
+	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, name)
+		for _, m := range marked.FindAllSubmatch(source, -1) {
+			expected[string(m[1])] = true
+		}
+		return err
+	})
+	readme, readErr := fs.ReadFile(root, "README.md")
+	for _, m := range regexp.MustCompile(`(?m)^\| \[(B\d+)\]`).FindAllSubmatch(readme, -1) {
+		listed[string(m[1])] = true
+	}
+	if err != nil || readErr != nil || !maps.Equal(expected, listed) {
+		t.Errorf("tests expect %v, and the README lists %v: %v, %v", expected, listed, err, readErr)
 	}
 }
 

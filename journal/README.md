@@ -210,7 +210,29 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B107](b107-stale-door.md): after a long cut-off, new writes were "too old to be retried".
 - [B108](b108-hedged-refusal.md): through a relay, a bad token could come back as a timeout.
 - [B109](b109-json-writes-at-stop.md): A relay that was told to stop cut off the JSON writes that it had taken.
+- [B110](b110-accept-risk-after-crash.md): after a crash, accept-risk goes by the users from just before it (open).
 - [B111](b111-learner-blocks-accept-risk.md): a learner with newer users blocked `accept-risk`.
 - [B112](b112-login-without-reason.md): with passwords, a replica out of service gave etcd's clients no reason.
+- [B113](b113-puts-stay-refused.md): puts stayed refused after full disks had room again.
+- [B114](b114-far-leader-of-two.md): the leader of two could not be removed if the other was distant.
+- [B115](b115-grpc-stranger.md): the native client's gRPC calls reached a stranger.
+- [B116](b116-kept-old-folder.md): a kept folder from an earlier version blocks a restored majority (open).
 - [B117](b117-removed-host-forges.md): with peer TLS, a removed member's machine could rewrite the roster.
+- [B118](b118-upgrade-lost-disk.md): a member that lost its disk at the upgrade was never let back.
 - [B119](b119-watch-stays-cut-off.md): a watch that was ahead of a cut-off replica stayed there.
+- [B120](b120-far-failover.md): distant survivors kept splitting the vote.
+- [B121](b121-result-window.md): Compare-and-swaps through a relay collapsed.
+- [B122](b122-small-stream-compacted.md): a compaction failed a small `GetStream` with `client.New`.
+- [B123](b123-put-after-timeout.md): on a narrow link, puts waited for all of an abandoned read.
+- [B124](b124-lone-client-stranded.md): a slow replica took a client with one endpoint for one with several.
+- [B125](b125-unused-promises.md): room that was promised and never used failed or stalled other clients' writes.
+- [B126](b126-crowd-fails-calls.md): a healthy replica with 200 connections failed calls of clients with few retries.
+- [B127](b127-damaged-file-kept.md): a damaged file kept a small disk full.
+- [B128](b128-receipts-lapse.md): A receipt let an expired token read for ever.
+- [B129](b129-beyond-the-budget.md): four fixes let a replica hold memory that its budget does not set aside.
+- [B130](b130-refused-watch-hides.md): A refused watch hid at a replica that was cut off.
+- [B131](b131-progress-behind-create.md): A relay dropped a progress request behind a stream's first watch.
+- [B132](b132-future-notice.md): A relay announced a revision that did not exist.
+- [B133](b133-busy-watches-stay.md): Busy watches stayed on a relay that was cut off.
+- [B140](b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line.
+- [B141](b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.

@@ -1,4 +1,4 @@
-# Root's reserved blocks were taken for a full disk
+# B141: root's reserved blocks were taken for a full disk
 
 **Found by** an independent reading of the fix for [B45](b45-small-disks.md).
 
