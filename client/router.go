@@ -144,10 +144,7 @@ func (r *router) drop(l *link) {
 	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
 	if !slices.ContainsFunc(r.links, (*link).ready) {
 		// The cluster that answers next may have been restored to an earlier state.
-		r.born, r.bornAt = 0, time.Time{}
-		if r.history.ID == 0 { // or else changeHistory will know
-			r.revision = 0
-		}
+		r.born, r.bornAt, r.revision = 0, time.Time{}, 0
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -192,38 +194,50 @@ func TestAWatchFromNowIsLaterThanEveryResult(t *testing.T) {
 	})
 }
 
-func TestAWatchFromNowIsLaterThanResultsOnLostConnections(t *testing.T) {
-	for name, restored := range map[string]bool{"in one history": false, "unless the cluster was restored": true} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, c *fakeCluster) {
-				c.update(func(s *service.Status) { s.HistoryID = 1 })
-				cli := c.client()
-				c.follow(answer(service.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 2}})}))
-				put(t, cli, "k", "v")
-				c.follow(nil)
-				for _, r := range c.replicas {
-					r.kill()
-				}
-				synctest.Wait()
-				want := int64(3)
-				if restored {
-					c.update(func(s *service.Status) { s.HistoryID = 2 })
-					want = 1
-				}
-				for _, r := range c.replicas {
-					c.locked(func() { r.down = false })
-				}
-				time.Sleep(time.Minute)
-				watch := cli.Watch(t.Context(), "k")
-				for range 3 {
-					put(t, cli, "k", "v")
-				}
-				if got := pending(watch); len(got) == 0 || len(got[0].Events) == 0 || got[0].Events[0].Kv.ModRevision != want {
-					t.Errorf("the watch showed %v, want revision %d first", got, want)
-				}
-			})
-		})
+// firstEventAfterAnOutage has a client see revision 2 and lose every connection. The replicas return at
+// revision 0, in the given history, and it returns the first revision that a new watch shows.
+func firstEventAfterAnOutage(t *testing.T, history uint64) (revision int64) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		c.update(func(s *service.Status) { s.HistoryID = 1 })
+		cli := c.client()
+		c.follow(answer(service.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: 2}})}))
+		put(t, cli, "k", "v")
+		c.follow(nil)
+		for _, r := range c.replicas {
+			r.kill()
+		}
+		synctest.Wait()
+		c.update(func(s *service.Status) { s.HistoryID = history })
+		for _, r := range c.replicas {
+			c.locked(func() { r.down = false })
+		}
+		time.Sleep(time.Minute)
+		watch := cli.Watch(t.Context(), "k")
+		for range 3 {
+			put(t, cli, "k", "v")
+		}
+		if got := pending(watch); len(got) > 0 && len(got[0].Events) > 0 {
+			revision = got[0].Events[0].Kv.ModRevision
+		}
+	})
+	return revision
+}
+
+func TestAWatchMissesNothingAfterTheClusterHasGoneBack(t *testing.T) {
+	for how, history := range map[string]uint64{"to copies of its folders": 1, "to a backup": 2} {
+		if got := firstEventAfterAnOutage(t, history); got != 1 {
+			t.Errorf("%s: the watch began at revision %d", how, got)
+		}
 	}
+}
+
+// To the client a replica that lags looks like one that has gone back. Only a linearizable read could tell them apart.
+func TestAWatchFromNowIsLaterThanResultsOnLostConnections(t *testing.T) {
+	var err error
+	if got := firstEventAfterAnOutage(t, 1); got != 3 {
+		err = fmt.Errorf("the watch began at revision %d", got)
+	}
+	knownbug.Expect(t, "B24", err)
 }
 
 func TestAWatchGoesWhereThereIsRoom(t *testing.T) {

@@ -9,9 +9,9 @@ revision of the latest result, and results come in any order.
 
 **Fix.** It keeps the highest, and takes none from a history that it has left.
 
-A reading of the code then found that it forgot that revision whenever it had no connection left, in case the cluster had been restored.
-It now forgets it only when the history changes, or if the replicas give the history no name.
+**Still open.** It forgets that revision whenever it has no connection left, in case the cluster has gone back. Keeping it was tried, and was worse: [B143](b143-watch-after-rollback.md).
+What is left to try is to check the kept revision with a linearizable read.
 
 **Cost.** None.
 
-**Test.** `TestAWatchFromNowIsLaterThanEveryResult`, `TestAWatchFromNowIsLaterThanResultsOnLostConnections`.
+**Test.** `TestAWatchFromNowIsLaterThanEveryResult`. `TestAWatchFromNowIsLaterThanResultsOnLostConnections` is expected to fail.
