@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -242,4 +243,23 @@ func TestPromisesLeaveRoomForTheResponseOfAWriteThatHasRun(t *testing.T) {
 
 func TestPromisesCostNoWriteAResponseOfAnySize(t *testing.T) {
 	knownbug.Expect(t, "B125", deleteBesidePromises(t, 3<<20))
+}
+
+func TestSwapsWithLargeRequestsDoNotWaitForEachOther(t *testing.T) {
+	const limit, calls = 16 << 20, 60
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	large := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1<<20)}}}
+	swap := &pb.TxnRequest{Success: []*pb.RequestOp{large}, Failure: []*pb.RequestOp{getConfig}}
+	f.answerInBatches(t, encode(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: rangeOfSize(4_000_000)}}}}))
+	conn := f.dial(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	var burst sync.WaitGroup
+	for range calls {
+		burst.Go(func() { _ = conn.Invoke(ctx, pb.KV_Txn_FullMethodName, swap, new(emptypb.Empty)) })
+	}
+	if burst.Wait(); ctx.Err() != nil {
+		t.Error("some calls were never answered")
+	}
 }

@@ -185,8 +185,13 @@ func (c *remoteCommand) uncount(answered bool) {
 	}
 }
 
+// maxSwapBytes is the largest request that may be held while its call waits for room. Larger ones could fill it, and wait for each other.
+const maxSwapBytes = 16 << 10
+
 // isSwap is false for a command with an identity, which would not run again.
-func (c *remoteCommand) isSwap() bool { return c.shape.swap && !c.named }
+func (c *remoteCommand) isSwap() bool {
+	return c.shape.swap && !c.named && len(c.request.body) <= maxSwapBytes
+}
 
 func (c *remoteCommand) enter() {
 	if c.shape.writes && c.shape.returnsKeys && !c.isSwap() {
