@@ -226,7 +226,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B123](b123-put-after-timeout.md): on a narrow link, puts waited for all of an abandoned read.
 - [B124](b124-lone-client-stranded.md): a slow replica took a client with one endpoint for one with several.
 - [B125](b125-unused-promises.md): room that was promised and never used failed or stalled other clients' writes.
-- [B126](b126-crowd-fails-calls.md): a healthy replica with 200 connections failed calls of clients with few retries.
+- [B126](b126-crowd-fails-calls.md): a healthy replica with 200 connections failed calls of clients with few retries (open).
 - [B127](b127-damaged-file-kept.md): a damaged file kept a small disk full.
 - [B128](b128-receipts-lapse.md): A receipt let an expired token read for ever.
 - [B129](b129-beyond-the-budget.md): four fixes let a replica hold memory that its budget does not set aside.
@@ -236,3 +236,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B133](b133-busy-watches-stay.md): Busy watches stayed on a relay that was cut off.
 - [B140](b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line.
 - [B141](b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.
+- [B142](b142-swaps-wait-for-each-other.md): transactions with large requests waited for each other for good.
+- [B143](b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.

@@ -1,15 +1,13 @@
-# B126: a healthy replica with 200 connections failed calls of clients with few retries
+# B126: a healthy replica with 200 connections failed calls of clients with few retries (open)
 
 **Found by** an independent test of the fix for [B66](b66-slow-replica-refuses.md), which caused it.
 
 **How it showed.** With no fault, each of 220 Go clients with one endpoint and `MaxUnaryRetries` of 1 or 2 had a put fail.
 
-**Cause.** A replica with a crowd bounced a call of each client twice while it was well, to learn whom it could send away if it were starved later.
+**Cause.** A replica with a crowd bounces a call of each client twice while it is well, to learn whom it can send away if it is starved later.
 
-**Fix.** That is undone. Any bounce can fail a call, so a healthy replica makes none.
+**What was tried.** Those trials were taken out. A starved replica then had to read a call from each client before it could send it away. With 3,000 of etcd's clients, 15,000 writes a second and
+a leader with 5% of a core, p99 never recovered, and about 16,000 calls failed, in three runs of three. At `db2dd87` it recovered in 2.4 to 5.7 s, and 0, 0 and 298 failed.
+That is far worse than this bug, which needs a client that has lowered its retries from 100 to 1 or 2. So the trials are back.
 
-**Cost.** A starved replica must again read a call from each client before it can send it away. When that was last measured, with 5% of a core and 600 clients, it took 9.7 s and
-83 calls timed out. Sending everyone away, as before B66, took 1.25 s. This is open, and `etcdapi.TestAStarvedReplicaNeedsNoCallFromAClientToSendItAway` shows it.
-
-**Test.** `etcdapi.TestAHealthyReplicaFailsNoCallOfACrowd` fails without the fix. `TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway` asserted the trials in good health. It became
-the test of the open bug, and `TestAStarvedReplicaSendsAwayThoseWhoHaveSomewhereElse`, which keeps its other checks.
+**Test.** `etcdapi.TestAHealthyReplicaFailsNoCallOfACrowd` is expected to fail. `TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway` holds what the trials are for.

@@ -10,6 +10,6 @@
 
 While it is renewed, a receipt still allows a little more than a stream does: reads, and deleting or rewriting a contender's key, as far as its user may.
 
-**Cost.** Streams and waits whose token has expired end if their relay reaches no replica for about a minute. A receipt is 8 bytes longer.
+**Cost.** Streams and waits whose token has expired end if their relay reaches no serving replica for about a minute. A receipt is 8 bytes longer.
 
 **Test.** `native.TestAReceiptServesOnlyWhatOutlivesAToken` (a lapsed receipt added), `relay.TestAReceiptIsRenewedOnlyWhileItIsNeeded`.

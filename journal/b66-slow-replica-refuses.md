@@ -13,8 +13,8 @@ etcd's Go client uses every connection that it has, so one with other endpoints 
 it came back. A client whose call was served elsewhere gets GOAWAY, and its next connection waits in the lobby. One whose call came back is left alone, but for a trial now and then. Other languages' clients, and JSON, see no change.
 The conformance suites now run with default flags.
 
-Trials during the fault were not enough for a starved replica. With 5% of a core and 600 clients they took 9.7 s, and 83 calls timed out. Trying the clients of a crowd beforehand cured that, but failed calls on
-healthy replicas, and was undone ([B126](b126-crowd-fails-calls.md)).
+Trials during the fault were not enough for a starved replica. With 5% of a core and 600 clients they took 9.7 s, and 83 calls timed out. So a replica with 200 connections tries each client once while it is well,
+at a random moment: when all five tried at once, a sixth of the calls went right round and came back. That has a cost of its own, [B126](b126-crowd-fails-calls.md).
 
 What remains:
 
@@ -24,7 +24,7 @@ What remains:
 - A trial could take a client with one endpoint for one with several, and still does if its back-off is long: see [B124](b124-lone-client-stranded.md).
 - `/readyz` still has `not_slow`, which is a promise. `?exclude=not_slow` leaves it out.
 
-**Cost.** A client with other endpoints leaves only after its next call to the slow replica and a quarter of a second. It comes
+**Cost.** In a crowd, each Go client has one call bounced by each replica, in good health, and logs a warning. Otherwise a client with other endpoints leaves only after its next call to the slow replica and a quarter of a second. It comes
 back for another trial every 19 s. A client with one endpoint has some calls bounced twice, which takes 50 ms and two round trips: those of its first moment, and then about one a minute. Clients in other languages are no longer moved.
 
 **Test.** `steadyhand.TestASlowReplicaServesThoseWhoKnowNoOther` fails without the fix. `etcdapi.TestASlowReplicaSendsAwayOnlyThoseWhoHaveSomewhereElse` and `TestAStarvedReplicaSendsAwayThoseWhoHaveSomewhereElse` show both sides.

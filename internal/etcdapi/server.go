@@ -59,6 +59,7 @@ type Server struct {
 	limits    transport.Limits
 	current   *generation // nil until a client needs one
 	lobby     lobby
+	crowd     int // the constant, but in tests
 	goodbyes  chan struct{}
 	starvedAt time.Time
 }
@@ -71,7 +72,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.limits.Strangers, s.limits.Identify = new(share.Allowance), s.holderOf
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goodbyes = make(chan struct{})
+	s.crowd, s.goodbyes = crowd, make(chan struct{})
 	close(s.goodbyes)
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })

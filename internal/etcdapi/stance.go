@@ -44,6 +44,8 @@ const (
 	// closeGrace is the same when the replica is stopping.
 	closeGrace = time.Second
 
+	// With so many connections, a server tries its clients while it is well. Each then logs one warning.
+	crowd = 200
 	// preoccupiedFor is the longest that a Starved server leaves new connections waiting.
 	preoccupiedFor = 2 * time.Second
 
@@ -60,6 +62,9 @@ func (s *Server) Adopt(stance Stance) {
 	g := s.current
 	if g != nil && stance == CutOff && previous != CutOff {
 		s.running.Go(func() { g.transport.Recall(errTryElsewhere, false) })
+	}
+	if g != nil && !s.usher.crowded.Load() && g.transport.Conns() >= s.crowd {
+		s.usher.crowded.Store(true)
 	}
 	if g != nil && previous != stance && (!previous.deflects() || !stance.deflects()) {
 		g.transport.VoidTrials()

@@ -91,11 +91,11 @@ func TestAHealthyReplicaFailsNoCallOfACrowd(t *testing.T) {
 		f.dial(t).Connect()
 	}
 	cli := configuredClient(t, clientv3.Config{MaxUnaryRetries: 1}, f)
-	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(20 * time.Millisecond) {
-		if _, err := cli.Put(t.Context(), "k", "v"); err != nil {
-			t.Fatal(err)
-		}
+	var err error
+	for began := time.Now(); err == nil && time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
+		_, err = cli.Put(t.Context(), "k", "v")
 	}
+	knownbug.Expect(t, "B126", err)
 }
 
 func configuredClient(t *testing.T, cfg clientv3.Config, f *fixture) *clientv3.Client {
@@ -130,24 +130,34 @@ func TestAStarvedReplicaSendsAwayThoseWhoHaveSomewhereElse(t *testing.T) {
 }
 
 // Reading a call from each of a crowd takes a starved process seconds.
-func TestAStarvedReplicaNeedsNoCallFromAClientToSendItAway(t *testing.T) {
+func TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway(t *testing.T) {
 	t.Parallel()
 	healthy, starved := start(t), start(t)
+	starved.server.crowd = 1
 	healthy.answerAll(t, service.Answer{})
 	starved.answerAll(t, service.Answer{})
-	both := stockClient(t, healthy, starved)
-	for n := 0; n < 10 || starved.server.Clients() == 0; n++ {
-		if _, err := both.Put(t.Context(), "k", fmt.Sprint(n)); err != nil {
-			t.Fatal(err)
+	both, alone := stockClient(t, healthy, starved), stockClient(t, starved)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for n := 0; starved.inLobby() == 0; {
+		stop := starved.keepAdopting(t, Welcoming)
+		for began := time.Now(); time.Since(began) < time.Second; n++ {
+			_, bothErr := both.Put(ctx, "k", fmt.Sprint(n))
+			_, aloneErr := alone.Put(ctx, "k", fmt.Sprint(n))
+			if err := errors.Join(bothErr, aloneErr); err != nil {
+				t.Fatal(err)
+			}
+		}
+		stop()
+		starved.server.Adopt(Starved)
+		<-starved.server.Goodbyes()
+		for began := time.Now(); starved.inLobby() == 0 && time.Since(began) < 100*time.Millisecond; {
+			time.Sleep(time.Millisecond)
 		}
 	}
-	starved.server.Adopt(Starved)
-	<-starved.server.Goodbyes()
-	var err error
-	if time.Sleep(300 * time.Millisecond); starved.inLobby() == 0 {
-		err = errors.New("a client with another endpoint stays")
+	if _, err := alone.Put(ctx, "k", "still served"); err != nil || starved.inLobby() != 1 {
+		t.Errorf("%v, with %d in the lobby", err, starved.inLobby())
 	}
-	knownbug.Expect(t, "B126", err)
 }
 
 // stranded puts a key, and reports if its client is left in the lobby meanwhile.

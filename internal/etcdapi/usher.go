@@ -42,6 +42,7 @@ const (
 type usher struct {
 	current atomic.Int32                  // a Stance
 	cutOff  atomic.Pointer[chan struct{}] // closed while that is CutOff
+	crowded atomic.Bool                   // clients are tried while the server is Welcoming
 	holding chan struct{}                 // signals that held is no longer empty
 	epoch   time.Time
 	seed    maphash.Seed
@@ -134,7 +135,9 @@ func (u *usher) receive(t ticket) {
 	u.mu.Lock()
 	t.since = u.now()
 	r := letIn
-	if len(u.held) < maxHeldCalls && u.heldBytes < maxHeldBytes || u.stance() != CutOff && u.stance() != Welcoming {
+	if u.triesBeforehand(&t) {
+		r = bounce
+	} else if len(u.held) < maxHeldCalls && u.heldBytes < maxHeldBytes || u.stance() != CutOff && u.stance() != Welcoming {
 		// A write does not overtake those held, whose review may be about to find the fault.
 		r = u.rule(&t, t.since, len(u.held) > 0)
 	}
@@ -180,6 +183,23 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 	}
 	b.count, b.last = b.count+1, now
 	return bounce
+}
+
+// triesBeforehand reports whether a call is to be bounced only to learn if its client has other endpoints. It needs u.mu.
+func (u *usher) triesBeforehand(t *ticket) bool {
+	if !t.unary || !u.crowded.Load() || u.stance() != Welcoming || !t.stream.Untried() {
+		return false
+	}
+	b := u.bouncesOf(t, t.since)
+	if b.count >= deflections {
+		t.stream.CameBack(b.hash)
+		return false
+	}
+	if !t.stream.MayTry(b.hash) {
+		return false
+	}
+	b.count, b.last = b.count+1, t.since
+	return true
 }
 
 // mayBounce reports whether the call's client may yet have somewhere else to take it.

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -31,7 +33,9 @@ type conn struct {
 	raw    *poll.Socket  // nil if only blocking calls will do
 	ctx    context.Context
 
-	etcdClient, seenOff atomic.Bool   // see Farewell
+	etcdClient, seenOff atomic.Bool // see Farewell
+	tried               atomic.Bool // its trials have reached a finding
+	settledAt           time.Time
 	dismissed           chan struct{} // closed, under mu, with the first GOAWAY
 
 	reader
@@ -64,6 +68,7 @@ func newConn(s *Server, socket Socket) *conn {
 		c.plain = c.secure.Socket()
 	}
 	c.raw, c.dismissed = poll.NewSocket(c.plain), make(chan struct{})
+	c.settledAt = time.Now().Add(settledAfter + rand.N(settledSpread))
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
 	c.holder = s.limits.Identify(c.ctx)
 	c.preface = http2.ClientPreface

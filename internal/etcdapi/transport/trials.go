@@ -15,8 +15,7 @@ import (
 // follows its answer after retryWithin. The second answer comes behind the headers of whatever the client sent meanwhile.
 // It may overtake their requests, so it is repeated until those have come.
 //
-// That takes a starved process seconds, if it has many clients. But none is tried while the server is well, since a client may allow
-// a call only one attempt.
+// That takes a starved process seconds, if it has many clients. So those of a crowd are tried once beforehand.
 
 const (
 	// retryWithin is ten times as long as etcd's client waits before it repeats a call.
@@ -31,6 +30,9 @@ const (
 	mostDoubts = 2
 	// A trial is given up after trialLasts.
 	trialLasts = 10 * time.Second
+	// A connection is not tried beforehand until it has lasted so long, and its client has had time to make its others. Up to
+	// settledSpread is added, since a call that every replica bounces comes back to the first.
+	settledAfter, settledSpread = time.Second, 3 * time.Second
 )
 
 // A trial is what is known of a client's other endpoints. The connection's mutex guards it.
@@ -56,6 +58,18 @@ func (s *Stream) MayBounce(name uint64) bool {
 	defer s.conn.mu.Unlock()
 	t := &s.conn.trial
 	return t.mobile || s.follow(name) || t.doubts == 0 && s.hasTime(time.Now())
+}
+
+// Untried reports whether the connection has settled, and its trials have not reached a finding.
+func (s *Stream) Untried() bool {
+	return !s.conn.tried.Load() && time.Now().After(s.conn.settledAt)
+}
+
+// MayTry is MayBounce for a server that is well, and so bounces only the call that is on trial.
+func (s *Stream) MayTry(name uint64) bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.follow(name)
 }
 
 // follow reports whether a call is on trial, or is from now on. It needs the connection's mutex.
@@ -101,6 +115,9 @@ func (c *conn) cameBack(name uint64, now time.Time) {
 	if t := &c.trial; t.stream != 0 && t.call == name {
 		t.stream, t.doubts, t.rest = 0, min(t.doubts+1, mostDoubts), min(max(4*t.rest, firstRest), longestRest)
 		t.restEnds = now.Add(t.rest)
+		if t.doubts == mostDoubts {
+			c.tried.Store(true)
+		}
 	}
 }
 
@@ -136,6 +153,7 @@ func (c *conn) pingAnswered(payload uint64) {
 		t.stream, t.doubts = 0, t.doubts-1
 	default:
 		t.stream, t.mobile = 0, true
+		c.tried.Store(true)
 		c.server.anyMobile.Store(true)
 	}
 }
