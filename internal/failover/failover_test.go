@@ -196,3 +196,17 @@ func TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader(t *testing.T) {
 	}
 	knownbug.Expect(t, "B89", outcome)
 }
+
+// This is the rule that is suspected of the bug. That it is the cause in a real cluster has not been shown.
+func TestAnEarlierChangeDoesNotKeepTheSecondSickLeaderUnderLargeWrites(t *testing.T) {
+	r, sending := &run{load: 60}, Evidence{Slow: true, Proven: true, LongWrite: true}
+	r.convicted(sending) // a healthy leader, for a write that was slow to cross
+	r.pass(reviewAfter)
+	r.Review(false, false, r.now)
+	r.pass(time.Second)
+	var outcome error
+	if first, second := r.convicted(sending), r.convicted(sending); first+second >= 5*time.Second {
+		outcome = fmt.Errorf("two sick leaders lasted %v and %v", first, second)
+	}
+	knownbug.Expect(t, "B149", outcome)
+}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -117,5 +118,22 @@ func TestALearnerWithNewerUsersDoesNotBlockAcceptingRisk(t *testing.T) {
 	s.play(t, "run 2s \n heal \n isolate r1 \n wipe r2 \n restart r3 \n run 1s")
 	if !s.acceptsRisk("r3", "root") {
 		t.Error("root was refused")
+	}
+}
+
+func TestALearnerThatAloneSawAuthEnabledDoesNotBlockAcceptingRisk(t *testing.T) {
+	s := newScript(t)
+	s.play(t, "cluster size=3 \n add-member r1 learner \n run 2s")
+	s.asRoot(api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: "root", Options: &authpb.UserAddOptions{NoPassword: true}})
+	s.asRoot(api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"})
+	s.play(t, "run 2s \n isolate r3")
+	s.asRoot(api.Op_OP_AUTH_ENABLE, &pb.AuthEnableRequest{})
+	s.play(t, "run 2s \n heal \n isolate r1 \n wipe r2 \n restart r3 \n run 1s")
+	n := s.node("r3")
+	knownbug.Expect(t, "B147", n.replica.AcceptRisk(api.Vouch("root"), n.now))
+
+	s.play(t, "isolate r4 \n restart r2 r3 \n run 1s")
+	if !s.acceptsRisk("r3", "root") {
+		t.Error("root was refused even by a voter that has not heard the learner")
 	}
 }

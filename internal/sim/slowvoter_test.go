@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 // An election that cannot do without a very slow disk must wait for it, not start again for ever.
@@ -117,4 +118,25 @@ func TestTheLeaderOfTwoIsRemovedThoughTheOtherIsDistant(t *testing.T) {
 			within(t, c, 10*time.Second, "the removal", func() bool { return len(last.Status().Members) == 1 })
 		})
 	}
+}
+
+func TestTheDistantLeaderOfTwoIsRemovedWithinEtcdctlsTimeout(t *testing.T) {
+	const timeout = 5 * time.Second
+	remove := func(oneWay time.Duration) error {
+		c := founded(t, Config{Replicas: 1, Spares: 1})
+		leader, last := c.Machines[0], c.Machines[1]
+		add(t, c, last, false)
+		last.Start()
+		within(t, c, 5*time.Second, "the promotion", func() bool { return !last.Member().Learner })
+		setDistance(c, oneWay)
+		c.Remove(leader, func(error) {})
+		if !c.RunUntil(timeout, func() bool { return len(last.Status().Members) == 1 }) {
+			return fmt.Errorf("with %v each way, the removal took over %v", oneWay, timeout)
+		}
+		return nil
+	}
+	if err := remove(150 * ms); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "B148", remove(400*ms))
 }
