@@ -1,12 +1,18 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -31,4 +37,72 @@ func TestOutdatedUsersDecideNoLogin(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARemovedMemberGivesNoTokenOfItsOwn(t *testing.T) {
+	f := start(t)
+	f.update(func(s *service.Status) { s.Serving = false })
+	f.answerAll(t, tokenAnswer("void"))
+	var outcome error
+	if resp, err := pb.NewAuthClient(f.dial(t)).Authenticate(t.Context(), &pb.AuthenticateRequest{}); err == nil {
+		outcome = fmt.Errorf("got the token %q, want %w", resp.Token, errTryElsewhere)
+	} else if !errors.Is(err, errTryElsewhere) {
+		t.Fatalf("got %v, want %v", err, errTryElsewhere)
+	}
+	knownbug.Expect(t, "B144", outcome)
+}
+
+func TestAWatchWithAPasswordGetsPastARemovedMember(t *testing.T) {
+	healthy, removed := start(t), start(t)
+	removed.update(func(s *service.Status) { s.Serving = false })
+	healthy.answerAll(t, tokenAnswer("healthy"))
+	removed.answerAll(t, tokenAnswer("removed"))
+	cli, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{healthy.address, removed.address}, Username: "u", Password: "p", Logger: zap.NewNop(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cli.Close()
+	// The client deals its calls out in turn, but begins anywhere when a connection comes up. Hence several tries.
+	for try := 0; try < 20 && err == nil; try++ {
+		// Once the removed member has answered after the other, both are connected, and the other is next.
+		for _, awaited := range []string{"healthy", "removed"} {
+			for token := ""; token != awaited; {
+				resp, err := cli.Authenticate(t.Context(), "u", "p")
+				if err != nil {
+					t.Fatal(err)
+				}
+				token = resp.Token
+			}
+		}
+		err = watchPast(t, cli, healthy, removed)
+	}
+	knownbug.Expect(t, "B145", err)
+}
+
+// watchPast begins a watch, and ends its streams at the removed member as a replica does, until one reaches the healthy member.
+func watchPast(t *testing.T, cli *clientv3.Client, healthy, removed *fixture) error {
+	const attempts = 8
+	watcher := clientv3.NewWatcher(cli)
+	defer watcher.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	returned := async(func() (any, error) { return watcher.Watch(ctx, "k"), nil })
+	defer func() {
+		cancel()
+		<-returned
+	}()
+	for range attempts {
+		select {
+		case <-healthy.watches:
+			return nil
+		case w := <-removed.watches:
+			w.sink.End(api.ErrNotServing)
+		}
+	}
+	return fmt.Errorf("%d streams in a row went to the removed member", attempts)
+}
+
+func tokenAnswer(token string) service.Answer {
+	return service.Answer{Body: encode(&pb.AuthenticateResponse{Token: token})}
 }
