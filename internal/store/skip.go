@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -98,6 +99,12 @@ func (s *Store) CheckSkips(unapplied ...*wire.Entry) error {
 				"if the others skipped it, empty this data folder; if not, start without the flag", p.Index, p)
 		}
 	}
+	for _, u := range replay.users {
+		if u.ran && u.followed {
+			return fmt.Errorf("command %v has run before and changes users or roles, so the writes that followed "+
+				"may now be allowed or denied otherwise: add :regardless to accept that", u.place)
+		}
+	}
 	return replay.altered
 }
 
@@ -112,6 +119,7 @@ type replayCheck struct {
 	altered   error
 
 	undone        []undoneWrite
+	users         []undoneUserChange
 	leaderSkipped uint64 // as the present entry says
 }
 
@@ -121,9 +129,20 @@ type undoneWrite struct {
 	keys  []keyRange
 }
 
+// An undoneUserChange is a skipped change of users or roles. It takes no revision, and any later write may rest on it.
+type undoneUserChange struct {
+	place    Place
+	ran      bool // a leader applied it, and did not skip it
+	followed bool // by other commands, before the repair
+}
+
 // checkFooting notes a command that may have seen a write which is now undone. How it went then is not recorded.
 func (s *Store) checkFooting(c *api.Command) {
 	r := &s.replay
+	for i := range r.users {
+		u := &r.users[i]
+		u.followed = u.followed || r.leaderSkipped < u.place.Index && !s.skipped.cover(c)
+	}
 	for _, u := range r.undone {
 		if r.altered == nil && r.leaderSkipped < u.place.Index && !s.skipped.cover(c) && footingOf(c).restsOn(u.keys) {
 			r.altered = fmt.Errorf("command %v has run before, and a later write looks at a key that it wrote, "+
@@ -149,6 +168,10 @@ func (c *replayCheck) applied(e *wire.Entry, rev int64) {
 // compare holds this replay to what an entry says of the first run.
 func (c *replayCheck) compare(e *wire.Entry) {
 	index, then := e.GetLeaderApplied(), e.GetLeaderRevision()
+	for i := range c.users {
+		u := &c.users[i]
+		u.ran = u.ran || index >= u.place.Index && e.GetLeaderSkipped() < u.place.Index
+	}
 	if index < c.from || index-c.from >= uint64(len(c.revisions)) {
 		return
 	}
@@ -158,7 +181,7 @@ func (c *replayCheck) compare(e *wire.Entry) {
 	if now := c.revisions[0]; now != then && c.followed && c.altered == nil {
 		c.altered = fmt.Errorf("command %[1]v has run before, and to skip it alters the writes that followed: entry %d ended at revision %d, "+
 			"and now ends at %d. If the command took a revision, give every replica %[1]v:revision. If this is still refused, "+
-			"later writes depend on it: add :regardless to give them up", c.latest, index, then, now)
+			"later writes depend on it, or on another skipped command: add :regardless to give them up", c.latest, index, then, now)
 	}
 }
 
@@ -220,12 +243,14 @@ func (s *Store) noteSkip(p Place, c *api.Command) {
 	if wrote {
 		s.rev++
 	}
-	if slices.Contains(s.supervision.Regardless, p) {
-		s.replay = replayCheck{altered: s.replay.altered, leaderSkipped: s.replay.leaderSkipped}
-	} else if !s.supervision.checked {
-		if s.replay.skipped(p); wrote {
-			s.replay.undone = append(s.replay.undone, undoneWrite{p, footingOf(c).writes})
-		}
+	if s.supervision.checked || slices.Contains(s.supervision.Regardless, p) {
+		return // The checks of other skips go on.
+	}
+	if s.replay.skipped(p); wrote {
+		s.replay.undone = append(s.replay.undone, undoneWrite{p, footingOf(c).writes})
+	}
+	if op := c.GetOp(); auth.Handles(op) && !auth.IsQuery(op) {
+		s.replay.users = append(s.replay.users, undoneUserChange{place: p})
 	}
 }
 

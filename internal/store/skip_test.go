@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -63,10 +65,12 @@ func (r *recording) log(e *wire.Entry) Result {
 func (r *recording) run(request proto.Message) Result { return r.log(entryOf(command(request))) }
 
 // replay skips a command, and leaves the last entry for after the check, as a commit index that lags does.
-func (r *recording) replay(t *testing.T, skip string) (*Store, error) {
+func (r *recording) replay(t *testing.T, skips ...string) (*Store, error) {
 	var v Supervision
-	if err := v.AddSkip(skip); err != nil {
-		t.Fatal(err)
+	for _, skip := range skips {
+		if err := v.AddSkip(skip); err != nil {
+			t.Fatal(err)
+		}
 	}
 	s, last := newStore(t), len(r.entries)-1
 	s.Supervise(v)
@@ -161,4 +165,66 @@ func TestASkipThatMayFlipALaterTransactionIsRefused(t *testing.T) {
 			first.log(&wire.Entry{})
 		}
 	}
+}
+
+func TestASkipOfAChangeOfUsersIsRefusedIfWritesFollowed(t *testing.T) {
+	body, _ := proto.Marshal(&pb.AuthRoleAddRequest{Name: "r"})
+	put := func() *api.Command { return command(putOf(keyName(0), 1)) }
+	for name, c := range map[string]struct {
+		later   []*wire.Entry
+		refused bool
+	}{
+		"a later write":     {[]*wire.Entry{entryOf(put())}, true},
+		"no later write":    {[]*wire.Entry{{}}, false},
+		"since the repair":  {[]*wire.Entry{{}, {LeaderSkipped: 1, Batches: entryOf(put()).Batches}}, false},
+		"before the repair": {[]*wire.Entry{entryOf(put()), {LeaderSkipped: 1}}, true},
+	} {
+		first := &recording{Store: newStore(t)}
+		first.log(entryOf(&api.Command{Op: api.Op_OP_AUTH_ROLE_ADD, Body: body}))
+		for _, e := range c.later {
+			first.log(e)
+		}
+		if _, err := first.replay(t, "1:1:1"); (err != nil) != c.refused {
+			t.Errorf("%s: the skip gave %v", name, err)
+		}
+		if _, err := first.replay(t, "1:1:1:regardless"); err != nil {
+			t.Errorf("%s, regardless: %v", name, err)
+		}
+		for _, e := range c.later {
+			e.LeaderApplied = 0
+		}
+		if _, err := first.replay(t, "1:1:1"); err != nil {
+			t.Errorf("%s, if no leader survived the command: %v", name, err)
+		}
+	}
+}
+
+// twoPutsAndATxn logs puts of two keys, and a transaction that compares the first and writes in both branches.
+func twoPutsAndATxn(t *testing.T, leaderSkipped uint64) *recording {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	first.run(putOf(keyName(1), 1))
+	txn := swapOf(keyName(0), 2)
+	txn.Failure = swapOf(keyName(6), 0).Success
+	first.log(&wire.Entry{LeaderSkipped: leaderSkipped, Batches: entryOf(command(txn)).Batches})
+	first.log(&wire.Entry{LeaderSkipped: leaderSkipped})
+	return first
+}
+
+func TestRegardlessExcusesOnlyItsOwnSkip(t *testing.T) {
+	first := twoPutsAndATxn(t, 0)
+	for skip, refused := range map[string]bool{"1:1:1": true, "1:1:1:revision": true, "1:1:1:revision:regardless": false} {
+		if _, err := first.replay(t, skip, "2:1:1:revision:regardless"); (err != nil) != refused {
+			t.Errorf("%s gave %v", skip, err)
+		}
+	}
+}
+
+// The transaction ran when the second put had been skipped, and the first had not.
+func TestASkipOfAnEarlierCommandAtALaterStartIsChecked(t *testing.T) {
+	var outcome error
+	if _, err := twoPutsAndATxn(t, 2).replay(t, "1:1:1:revision", "2:1:1:revision"); err == nil {
+		outcome = errors.New("a skip that flips a later transaction was not refused")
+	}
+	knownbug.Expect(t, "B146", outcome)
 }
