@@ -244,3 +244,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B147](b147-learner-saw-auth-enable.md): a learner blocks `accept-risk` if the voters missed `auth enable` (open).
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, times out (open).
 - [B149](b149-second-leader-kept.md): under large writes, the second sick leader is sometimes kept for over 5 s (open).
+- [B150](b150-unread-watch-keeps-room.md): unread watch streams keep the room that others wait for (open).
