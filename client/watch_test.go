@@ -234,7 +234,9 @@ func TestAWatchMissesNothingAfterTheClusterHasGoneBack(t *testing.T) {
 // To the client a replica that lags looks like one that has gone back. Only a linearizable read could tell them apart.
 func TestAWatchFromNowIsLaterThanResultsOnLostConnections(t *testing.T) {
 	var err error
-	if got := firstEventAfterAnOutage(t, 1); got != 3 {
+	if got := firstEventAfterAnOutage(t, 1); got == 0 {
+		t.Fatal("the watch showed nothing")
+	} else if got != 3 {
 		err = fmt.Errorf("the watch began at revision %d", got)
 	}
 	knownbug.Expect(t, "B24", err)

@@ -76,6 +76,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [lab](lab.md): answers are checked against the store's revisions, with porcupine as a second opinion.
 - [lab-clocks](lab-clocks.md): the offsets between machines' clocks are measured from the record, which replaces a fixed allowance.
 - [baseline](baseline.md): the runs against which later versions are measured.
+- [histories-after-the-fixes](histories-after-the-fixes.md): each promise, its check and the result, after most of the bugs below were fixed.
+- [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
@@ -245,3 +247,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, times out (open).
 - [B149](b149-second-leader-kept.md): under large writes, the second sick leader is sometimes kept for over 5 s (open).
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams keep the room that others wait for (open).
+- [B151](b151-watch-after-refounding.md): a watch waits in silence after its cluster is founded afresh (open).
+- [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease loses a later put (open).

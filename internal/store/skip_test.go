@@ -228,3 +228,17 @@ func TestASkipOfAnEarlierCommandAtALaterStartIsChecked(t *testing.T) {
 	}
 	knownbug.Expect(t, "B146", outcome)
 }
+
+func TestASkipOfARevocationIsRefusedIfTheLeaseWasGrantedAgain(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(&pb.LeaseGrantRequest{ID: 7, TTL: 8})
+	first.run(&pb.LeaseRevokeRequest{ID: 7})
+	first.run(&pb.LeaseGrantRequest{ID: 7, TTL: 600})
+	first.run(&pb.PutRequest{Key: keyName(0), Lease: 7})
+	first.log(&wire.Entry{})
+	var lost error
+	if s, refusal := first.replay(t, "2:1:1"); refusal == nil && s.leases.byID[7].ttl != 600 {
+		lost = errors.New("the key is now under the old lease, and nothing was said")
+	}
+	knownbug.Expect(t, "B152", lost)
+}

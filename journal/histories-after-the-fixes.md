@@ -1,0 +1,34 @@
+# Recorded histories: promise, check and result at `d6eee1f`
+
+An independent test ran the unchanged programs as separate processes, on one busy machine, for twenty minutes. No acknowledged write was lost and no answer was wrong. One promise about watches was broken. Numbers in the first column are those of [the guarantees](../docs/guarantees.md). The changes for B126, B142, B143 and B146 came afterwards.
+
+**Soaks.** Seven runs of 40 to 60 s on new seeds (7310641, 7310643 twice, 7310644, 7310645, 7310647, 7310648), with one to seven voters, relays and every kind of client: 384,000 requests, all clean. Each answer is replayed on a model of etcd.
+The faults were kills, power cuts, pauses, partitions, loss, resets, CPU quotas, and slow, full, failing, empty, old and damaged disks. The counts below leave out one of the two runs of 7310643. The checker caught every violation that was planted to test it.
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. Durability | Soaks: 67,761 acknowledged writes are in one history | Held |
+| 2. Linearizable | Soaks: 127,599 reads on the model, 297,044 checks of real-time order | Held |
+| 2. Exactly once | Soaks: each of 72,733 revisions has one cause; 16,120 writes said not to have run. Retries after sessions are forgotten; writes at a replica that was long cut off (B107) | Held |
+| 4. Never wrong; one broken link | The soaks' partitions; 12 broken links, half with two replicas dead | Held |
+| 5. Old, empty and damaged disks | Soaks: 82 recoveries; a majority emptied; unreadable sectors (B103) | Held |
+| 5. Changes of members | Random changes beside 299 faults (seeds 7310642, 7310646); 38 changes in the soaks; the scripts of B5, B6, B33 and B36 | Held |
+| 5. `accept-risk` with intact disks | 47,274 checks for lost writes, and 15 returns (seed 7310649) | Held |
+| Operators' procedures | 118 replacements, moves, rolling restarts, wipes, accepted risks and restores, in random order (seeds 7310651, 7310652) | Held |
+| Backups; clients across a restore | Soaks: 160 backups. Six restores under running native clients and a relay: old watches end with `ErrHistoryChanged`, new ones miss nothing | Held |
+| 6. Leases | Soaks: 881 lasted, 393 abandoned ones ended; restarts with monotonic clocks days apart | Held |
+| Locks and elections | Soaks: 4,247 turns; the scripts of B11, B55 and B68 | Held |
+| 7. Watches | Soaks: 498,581 events, 28,259 notices. 4,393 watches on streams that reuse IDs, at replicas and relays, beside faults | Held |
+| 7. A stream unread for 10 s yields its memory | Three unread gRPC streams hold 18 MB each, at a budget of 1 GiB, and a reader at the same address is due as much | **Broken** ([B150](b150-unread-watch-keeps-room.md)) in 3 runs of 3: silent for 35 s or more, and served after 72 s in the run that waited. With the streams read, 0 of 1. With events of 1 MB no wait passed 20 s |
+| 8. No remedy does harm | 18 clients, most with one endpoint, beside slow disks, pauses, loss and broken links: 56,662 calls; 72 quiet watches and 18 lock waiters outlive their tokens | Held |
+| 8. The same with stops and cut-offs | Three runs; calls may fail | Held without kills and resets (one run). With them, see the first alarm |
+| 9. No one client | The flood of membership requests (B61) | Held once; see the second alarm |
+| Revoked rights; limits on size | Soaks: 433 answers after revocations. Seven refusals; 72 MB in one revision | Held |
+| Not checked | 3 (all timing), capacity, memory, the rest of 9, TLS, import, upgrades, `--skip-command`, status and metrics | |
+
+**Alarms that were not counted as bugs.**
+
+- In two runs (seed 7310662), nine quiet watches of etcd's Go client ended as compacted. Where all were traced, each followed a reset or a kill of its only endpoint, after a client's `Compact`. The client then resumes from its old revision, which the documents say is canceled as in etcd. etcd was not run beside it.
+- The flood of B61 failed 22% of others' puts while it shared five cores with other runs. Its control failed too (6%), and a third run had failures before the flood began. With the other runs ended, none of 20,000 failed.
+
+The known bugs' kinds of request and fault were in the soaks: hedged and relayed writes, late Lock calls, large deletes, compaction beside moving watches, and lost disks beside changes of members. Thirteen earlier scripts were also run again, and only the flood raised an alarm.
