@@ -18,7 +18,8 @@ The ranges overlap, so these runs show no cost.
 | | `d6eee1f` | 0 | 50 | 50 (50 to 100) | 0, 0, 0 |
 | Directly | `db2dd87` | 0 | 3,300 (2,400 to 5,650) | 1,350 | 298, 0, 0 |
 | | `d6eee1f` | 0 (0 to 1,450) | **never** | 1,350 (1,350 to 1,450) | 16,375, 18,042, 15,891 |
+| | `f4dd211` | 0 | 3,900 (2,050 to 4,050) | 1,300 (1,300 to 1,350) | 0, 0, 0 |
 
-That last row is why a replica with a crowd tries its clients beforehand again ([B126](b126-crowd-fails-calls.md)).
+The row of `d6eee1f` is why a replica with a crowd tries its clients beforehand again ([B126](b126-crowd-fails-calls.md)). `f4dd211` has that, and its three runs were made later, by themselves.
 
 The faults were not run with this module's client.
