@@ -18,3 +18,5 @@ Clients that never dialled beyond two connections lost none in one run, but coul
 **Cost.** A client that makes no calls, or gets no prompt answer, can move four times and then once in 30 s. If all its replicas are silent or leaderless it dials every 5 s.
 
 **Test.** `routing.TestAnOverloadOfAllCausesNoStormOfDials`. `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease` shows the rest, with 60,000 writes a second, and is expected to fail.
+
+A later run, on a crowded machine, lost 1,181 leases of 1,500 with our client, and 274 of 300 with etcd's.
