@@ -40,6 +40,11 @@ func (c *cursor) requested() {
 	}
 }
 
+// belowFloor reports whether resp creates a watch from "now" at a revision before the floor.
+func (c *cursor) belowFloor(resp *pb.WatchResponse) bool {
+	return c.next == 0 && resp.Created && !resp.Canceled && resp.GetHeader().GetRevision() < c.floor
+}
+
 // take consumes a response, and returns what the application should see of it, if anything.
 func (c *cursor) take(resp *pb.WatchResponse) (out clientv3.WatchResponse, show bool) {
 	if resp.Header == nil {

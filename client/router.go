@@ -42,7 +42,7 @@ type router struct {
 	history  api.History // zero until a replica has been heard serving
 	born     uint64      // the newest log index heard of
 	bornAt   time.Time   // by the wall clock, which goes on while the machine sleeps
-	revision int64       // the highest in any result
+	revision int64       // the highest in any result of this history
 	session  *session
 	account  account
 
@@ -144,7 +144,7 @@ func (r *router) drop(l *link) {
 	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
 	if !slices.ContainsFunc(r.links, (*link).ready) {
 		// The cluster that answers next may have been restored to an earlier state.
-		r.born, r.bornAt, r.revision = 0, time.Time{}, 0
+		r.born, r.bornAt = 0, time.Time{}
 	}
 }
 

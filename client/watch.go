@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -148,6 +149,11 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 		if resp.CancelReason == api.ReasonOverShare && w.seeksRoom() {
 			continue
 		}
+		if w.cursor.belowFloor(resp) {
+			if err := w.checkFloor(ctx); err != nil {
+				return cancelled(err)
+			}
+		}
 		out, show := w.cursor.take(resp)
 		if out.Canceled {
 			return out
@@ -162,6 +168,29 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 		start()
 	}
 	return clientv3.WatchResponse{}
+}
+
+// checkFloor finds out whether a replica that is short of the floor lags, or the whole cluster has been put back to
+// copies of its folders. Only a linearizable read can tell. It must end before Watch returns, or it could
+// take in a write that the watch has to show.
+func (w *watch) checkFloor(ctx context.Context) error {
+	read := &pb.RangeRequest{Key: w.create.Key, CountOnly: true} // whoever may watch a key may read it
+	if len(read.Key) == 0 {
+		read.Key = []byte{0}
+	}
+	for {
+		resp, err := kvStub{w.r}.Range(ctx, read)
+		switch {
+		case w.history.Differs(w.r.usedHistory()):
+			return ErrHistoryChanged
+		case err == nil:
+			w.cursor.floor = min(w.cursor.floor, resp.GetHeader().GetRevision())
+			return nil
+		case !errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
+			return err
+		}
+		w.wait(ctx, nil, time.After(jitter(reopenDelay)))
+	}
 }
 
 // wait returns after delivering a response, or when anything else happens.

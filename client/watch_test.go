@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -175,6 +173,11 @@ func TestCursor(t *testing.T) {
 	}
 }
 
+// readsAt answers as a cluster that has reached a revision, whatever its watches say.
+func readsAt(revision int64) func(*service.Call) {
+	return answer(service.Answer{Body: encode(&pb.RangeResponse{Header: &pb.ResponseHeader{Revision: revision}})})
+}
+
 func TestAWatchFromNowIsLaterThanEveryResult(t *testing.T) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
 		cli := c.client()
@@ -183,6 +186,7 @@ func TestAWatchFromNowIsLaterThanEveryResult(t *testing.T) {
 			c.follow(answer(service.Answer{Body: encode(&pb.PutResponse{Header: &pb.ResponseHeader{Revision: revision}})}))
 			put(t, cli, "k", "v")
 		}
+		c.follow(readsAt(2))
 		watch := cli.Watch(t.Context(), "k")
 		c.follow(nil)
 		for range 3 {
@@ -195,8 +199,8 @@ func TestAWatchFromNowIsLaterThanEveryResult(t *testing.T) {
 }
 
 // firstEventAfterAnOutage has a client see revision 2 and lose every connection. The replicas return at
-// revision 0, in the given history, and it returns the first revision that a new watch shows.
-func firstEventAfterAnOutage(t *testing.T, history uint64) (revision int64) {
+// revision 0, in the given history, of which so much is committed. It returns the first revision that a new watch shows.
+func firstEventAfterAnOutage(t *testing.T, history uint64, committed int64) (revision int64) {
 	simulate(t, func(t *testing.T, c *fakeCluster) {
 		c.update(func(s *service.Status) { s.HistoryID = 1 })
 		cli := c.client()
@@ -212,7 +216,9 @@ func firstEventAfterAnOutage(t *testing.T, history uint64) (revision int64) {
 			c.locked(func() { r.down = false })
 		}
 		time.Sleep(time.Minute)
+		c.follow(readsAt(committed))
 		watch := cli.Watch(t.Context(), "k")
+		c.follow(nil)
 		for range 3 {
 			put(t, cli, "k", "v")
 		}
@@ -225,21 +231,48 @@ func firstEventAfterAnOutage(t *testing.T, history uint64) (revision int64) {
 
 func TestAWatchMissesNothingAfterTheClusterHasGoneBack(t *testing.T) {
 	for how, history := range map[string]uint64{"to copies of its folders": 1, "to a backup": 2} {
-		if got := firstEventAfterAnOutage(t, history); got != 1 {
+		if got := firstEventAfterAnOutage(t, history, 0); got != 1 {
 			t.Errorf("%s: the watch began at revision %d", how, got)
 		}
 	}
 }
 
-// To the client a replica that lags looks like one that has gone back. Only a linearizable read could tell them apart.
 func TestAWatchFromNowIsLaterThanResultsOnLostConnections(t *testing.T) {
-	var err error
-	if got := firstEventAfterAnOutage(t, 1); got == 0 {
-		t.Fatal("the watch showed nothing")
-	} else if got != 3 {
-		err = fmt.Errorf("the watch began at revision %d", got)
+	if got := firstEventAfterAnOutage(t, 1, 2); got != 3 {
+		t.Errorf("the watch began at revision %d", got)
 	}
-	knownbug.Expect(t, "B24", err)
+}
+
+// A relay keeps its clients' connections while the cluster behind it is put back.
+func TestAWatchMissesNothingIfTheClusterGoesBackUnseen(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		c.follow(readsAt(500))
+		cli.Get(t.Context(), "k")
+		c.follow(nil)
+		watch := cli.Watch(t.Context(), "k")
+		put(t, cli, "k", "v")
+		if got := pending(watch); len(got) != 1 {
+			t.Errorf("the watch showed %v", got)
+		}
+	})
+}
+
+func TestOnlyAWatchAtAReplicaThatIsBehindWaitsForARead(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		put(t, cli, "k", "v")
+		if cli.Watch(t.Context(), "k"); len(c.calls()) != 1 {
+			t.Error("a replica that was up to date was not believed")
+		}
+		c.follow(readsAt(2))
+		cli.Get(t.Context(), "k")
+		c.follow(answer(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused}))
+		time.AfterFunc(time.Minute, func() { c.follow(readsAt(2)) })
+		if resp := <-cli.Watch(within(t, 70*time.Second), "k", clientv3.WithCreatedNotify()); !resp.Created || resp.Header.Revision != 2 {
+			t.Errorf("after an overload: %+v", resp)
+		}
+	})
 }
 
 func TestAWatchGoesWhereThereIsRoom(t *testing.T) {

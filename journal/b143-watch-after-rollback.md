@@ -6,8 +6,8 @@
 
 **Cause.** The client kept its highest revision until the history's name changed, and an old folder has the same name.
 
-**Fix.** That second fix is undone.
+**Fix.** That second fix was undone. The client now checks its revision with a linearizable read, if a replica is behind it.
 
-**Cost.** The rest of B24 is open again. It shows an event too many, where this lost them.
+**Cost.** See B24.
 
 **Test.** `client.TestAWatchMissesNothingAfterTheClusterHasGoneBack`.

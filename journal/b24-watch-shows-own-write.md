@@ -5,13 +5,17 @@
 **How it showed.** Goroutines shared a client, and each put a key and then watched it. About one watch in a thousand showed that put.
 
 **Cause.** The client starts such a watch after the last revision that it has seen, since its replica may lag. It kept the
-revision of the latest result, and results come in any order.
+revision of the latest result, and results come in any order. It also forgot that revision whenever it had no connection left, in case the cluster had gone back.
 
-**Fix.** It keeps the highest, and takes none from a history that it has left.
+**Fix.** It keeps the highest revision of its history, whatever becomes of its connections. Believing that blindly was tried, and lost events ([B143](b143-watch-after-rollback.md)).
+So if a replica creates the watch at an earlier revision, the client makes a linearizable read before `Watch` returns, and starts after the lower of the two.
 
-**Still open.** It forgets that revision whenever it has no connection left, in case the cluster has gone back. Keeping it was tried, and was worse: [B143](b143-watch-after-rollback.md).
-What is left to try is to check the kept revision with a linearizable read.
+That mends another case of B143's kind. A client of a relay keeps its connection while the cluster is put back, so it never forgot its revision, and its new watches missed events.
 
-**Cost.** None.
+**Cost.** One read for a watch from "now" whose replica is behind the client's results. Only such a watch waits for a quorum.
 
-**Test.** `TestAWatchFromNowIsLaterThanEveryResult`. `TestAWatchFromNowIsLaterThanResultsOnLostConnections` is expected to fail.
+**Test.** `client.TestAWatchFromNowIsLaterThanResultsOnLostConnections` and `TestAWatchMissesNothingIfTheClusterGoesBackUnseen` fail without the fix. See also `TestAWatchFromNowIsLaterThanEveryResult` and
+`TestOnlyAWatchAtAReplicaThatIsBehindWaitsForARead`.
+
+The fake replicas of the first and third now answer a read with the revision that the client was given, as a cluster that only lags would. Before, the first had the very inputs of
+`TestAWatchMissesNothingAfterTheClusterHasGoneBack`, and wanted the opposite. What they check is the same.
