@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// strandedAfter is far longer than an election, so a cluster without a leader for this long is broken.
-const strandedAfter = 10 * time.Second
+// StrandedAfter is far longer than an election, so a cluster without a leader for this long is broken.
+const StrandedAfter = 10 * time.Second
 
 // A History names the sequence of writes that a replica serves. Revisions, log indexes and the results of
 // writes have a meaning only within one. A restore begins another, and so does an operator who accepts
@@ -80,5 +80,5 @@ func (r Rival) Replaces(own History) bool {
 	if r.History.Cluster == own.Cluster {
 		return true
 	}
-	return 2*r.Serving > r.Configured || r.Serving > 0 && r.Leaderless >= strandedAfter
+	return 2*r.Serving > r.Configured || r.Serving > 0 && r.Leaderless >= StrandedAfter
 }

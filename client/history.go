@@ -20,8 +20,11 @@ import (
 // ErrHistoryChanged ends a watch, or a write whose outcome is unknown, that began before the cluster was
 // restored from a backup or made to go on at the risk of losing writes. What the client saw before may have
 // been undone, and revisions may be used again, so the application should read afresh whatever it keeps.
+//
+// It also ends a watch once most endpoints lead to an unrelated cluster, such as one founded afresh, and the
+// client's own has been gone for 10 s. Only a new client will use that cluster.
 var ErrHistoryChanged = status.Error(codes.FailedPrecondition, // the code that clientv3 gives any watch's error
-	"steadyhand: the cluster was restored, or went on after accept-risk; "+
+	"steadyhand: the cluster was restored or replaced, or went on after accept-risk; "+
 		"earlier revisions and results may no longer hold")
 
 // A client uses one history at a time, since a write sent to two would be applied in both, and a watch
@@ -31,8 +34,9 @@ var ErrHistoryChanged = status.Error(codes.FailedPrecondition, // the code that 
 // the client's history has been replaced, the client moves to the new one, and dials afresh.
 func (r *router) checkHistory(l *link, n *api.Notice, now time.Time) error {
 	theirs := n.History()
+	unrelated := n.Serving && r.history.Differs(theirs) && !api.Ancestry(n.Ancestry).MaySucceed(r.ancestry)
 	if n.Serving {
-		l.endpoint.history = theirs
+		l.endpoint.history, l.endpoint.stranger = theirs, unrelated && n.Leader != 0
 	}
 	if !r.history.Differs(theirs) {
 		if n.Serving {
@@ -40,7 +44,7 @@ func (r *router) checkHistory(l *link, n *api.Notice, now time.Time) error {
 		}
 		return nil
 	}
-	if n.Serving && !api.Ancestry(n.Ancestry).MaySucceed(r.ancestry) {
+	if unrelated {
 		return api.ErrUnrelated
 	}
 	led := slices.ContainsFunc(r.links, func(other *link) bool { return other != l && other.knowsLeader() })
@@ -50,6 +54,20 @@ func (r *router) checkHistory(l *link, n *api.Notice, now time.Time) error {
 		return nil
 	}
 	return fmt.Errorf("it is in %v, and this client uses %v", theirs, r.history)
+}
+
+// displaced reports whether the client's cluster is gone, and one to which it will not move has most of its endpoints.
+func (r *router) displaced(now time.Time) bool {
+	if now.Sub(r.ledAt) < api.StrandedAfter || slices.ContainsFunc(r.links, (*link).knowsLeader) {
+		return false
+	}
+	strangers := 0
+	for _, e := range r.endpoints {
+		if e.stranger {
+			strangers++
+		}
+	}
+	return 2*strangers > len(r.endpoints) && slices.Equal(r.cli.Endpoints(), r.names)
 }
 
 func (l *link) knowsLeader() bool {

@@ -24,11 +24,12 @@ type route = routing.Endpoint[*endpoint]
 
 // An endpoint is what the client remembers of one configured address.
 type endpoint struct {
-	name    string
-	address address
-	history api.History // that it was last heard serving
-	route   *route
-	link    *link
+	name     string
+	address  address
+	history  api.History // that it was last heard serving
+	stranger bool        // that history is of an unrelated cluster, and had a leader
+	route    *route
+	link     *link
 }
 
 // routes is the part of a router that holds connections. Package routing decides which, so an event need only

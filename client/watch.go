@@ -248,7 +248,7 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 // tend keeps a stream open on a suitable replica, and its place fresh.
 func (w *watch) tend(now time.Time) error {
 	switch {
-	case w.history.Differs(w.r.history):
+	case w.history.Differs(w.r.history), w.r.displaced(now):
 		return ErrHistoryChanged
 	case w.requireLeader && w.r.noLeader:
 		return rpctypes.ErrNoLeader
