@@ -96,6 +96,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
+- [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
 
 ## Bugs
 
@@ -247,5 +248,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, times out (open).
 - [B149](b149-second-leader-kept.md): under large writes, the second sick leader is sometimes kept for over 5 s (open).
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams keep the room that others wait for (open).
-- [B151](b151-watch-after-refounding.md): a watch waits in silence after its cluster is founded afresh (open).
+- [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease loses a later put (open).

@@ -114,6 +114,22 @@ func TestStreamsAndWaitersOutliveTheirVoters(t *testing.T) {
 	}
 }
 
+func TestOnAStrandedRelayAWatchWaitsUnlessItRequiresALeader(t *testing.T) {
+	c, ctx := localtest.Start(t, 1), patient(t)
+	url, _ := startRelay(t, c)
+	conn := dialPlain(t, url)
+	waits, leaves := watchPlain(ctx, t, conn, "k"), watchPlain(clientv3.WithRequireLeader(ctx), t, conn, "k")
+	c.Kill(0)
+	if _, err := leaves.Recv(); rpctypes.Error(err) != rpctypes.ErrNoLeader {
+		t.Errorf("a watch that requires a leader ended with %v", err)
+	}
+	time.Sleep(2 * time.Second) // by when the relay has let go of the clients that resume
+	must(t, c.Restart(0))
+	_, err := connect(t, client.New, url, "").Put(ctx, "k", "")
+	must(t, err)
+	expectEvent(t, waits, 0)
+}
+
 func TestASecondWatchLeavesTheFirstAlone(t *testing.T) {
 	c, ctx := localtest.Start(t, 1), patient(t)
 	url, _ := startRelay(t, c)
