@@ -8,8 +8,10 @@
 
 **Fix.** A feed now knows the ID and the place of each of its watches, and any unanswered requests, so every stream can move. The relay numbers watches as a replica would, and answers cancellations itself. A stream that a replica ends as `Unavailable` moves too. A full stream over its share of held responses leaves its replica, where it used to end. A stream that must end first tells etcd's Go client how far each watch has got.
 
+At first the relay refused the watch ID -1, whose notices look like those of the whole stream. Now such a watch has a random ID at the replica, and its responses are encoded again.
+
 One case still ends a stream: its replica is lost, or the room to hold responses runs out, in the middle of a response in fragments.
 
-**Cost.** The relay decodes the responses of all streams. It refuses the watch ID -1, and a refused watch may use up an ID if others were sent behind it.
+**Cost.** The relay decodes the responses of all streams. A refused watch may use up an ID if others were sent behind it.
 
-**Test.** `relay.TestStreamsAndWaitersOutliveTheirVoters`, and `relay.TestAStreamIsUnbrokenHoweverItsFeedMoves`, which runs random requests, stalls and moves against a real hub. `relay.TestAWatchMayHaveAnyIDThatAVoterAllows` shows the refusal of -1, and is expected to fail.
+**Test.** `relay.TestStreamsAndWaitersOutliveTheirVoters`, and `relay.TestAStreamIsUnbrokenHoweverItsFeedMoves`, which runs random requests, stalls and moves against a real hub. `relay.TestAWatchMayHaveAnyIDThatAVoterAllows` and `TestAWatchWithTheIDOfTheWholeStreamMovesLikeAnyOther` are for the ID -1.

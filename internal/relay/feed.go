@@ -3,6 +3,8 @@ package relay
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -35,6 +37,7 @@ type watches struct {
 	linked   map[uint64]*feed // by stream number
 	shared   map[shape]*feed  // the one that the others like it will join
 	servedAt time.Time        // when there was last a voter to take a feed
+	alias    int64            // see idAtVoter
 
 	watchRoom, requestRoom *share.Limit
 	heldRoom               *share.Ledger
@@ -44,10 +47,19 @@ type watches struct {
 func newWatches(endpoints int) watches {
 	const feedsAVoter, leastVoters = 1 << 14, 3
 	return watches{
-		feeds: map[*feed]struct{}{}, linked: map[uint64]*feed{}, shared: map[shape]*feed{},
+		feeds: map[*feed]struct{}{}, linked: map[uint64]*feed{}, shared: map[shape]*feed{}, alias: math.MinInt64 + rand.Int64N(1<<62),
 		watchRoom: share.NewLimit(watchBytes), requestRoom: share.NewLimit(requestBytes), heldRoom: share.NewLedger(backlogBytes),
 		feedRoom: share.NewLedger(int64(feedsAVoter * max(endpoints, leastVoters))),
 	}
+}
+
+// idAtVoter gives a watch whose client chose the ID -1 another, or its notices would pass for the whole stream's.
+// That one is random, and no client is shown it.
+func (w *watches) idAtVoter(id int64) int64 {
+	if id == wholeStream {
+		return w.alias
+	}
+	return id
 }
 
 // A shape is a digest of all that a feed of one watch is, but for its place.
@@ -211,7 +223,7 @@ func (f *feed) start(q request) {
 		s.owe()
 	case w != nil:
 		if f.forget(w); f.link != nil {
-			f.send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: w.id}}})
+			f.send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: f.relay.idAtVoter(w.id)}}})
 		}
 		s.deliver(f.compose(&pb.WatchResponse{WatchId: w.id, Canceled: true}, f.header.GetRevision()))
 	}
@@ -232,7 +244,7 @@ func (f *feed) freeID() int64 {
 
 func (f *feed) create(w *watch) {
 	create := proto.CloneOf(w.create)
-	if create.WatchId, create.StartRevision = w.id, w.next; w.created {
+	if create.WatchId, create.StartRevision = f.relay.idAtVoter(w.id), w.next; w.created {
 		create.StartRevision = f.place(w)
 	}
 	if w.created || w.resumed {
@@ -342,10 +354,15 @@ func (f *feed) take(encoded []byte) error {
 	if revision >= f.header.GetRevision() {
 		f.header = resp.Header
 	}
+	whole := resp.WatchId == wholeStream
+	if resp.WatchId == f.relay.alias {
+		resp.WatchId = wholeStream
+		encoded, _ = proto.Marshal(resp) // It has just been decoded.
+	}
 	switch w := f.watches[resp.WatchId]; {
 	case resp.Created && len(f.creating) > 0:
 		f.created(takeFirst(&f.creating), resp, encoded)
-	case resp.WatchId == wholeStream:
+	case whole:
 		f.answerProgress(revision, encoded)
 	case w == nil: // Its client has canceled it.
 	case resp.Canceled || resp.CompactRevision != 0:

@@ -1,7 +1,8 @@
 package relay
 
 import (
-	"errors"
+	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -115,9 +115,61 @@ func TestAWatchMayHaveAnyIDThatAVoterAllows(t *testing.T) {
 	if b.settle(); len(direct.responses) != 1 || len(relayed.responses) != 1 {
 		t.Fatalf("got %v and %v", direct.responses, relayed.responses)
 	}
-	var err error
 	if direct.responses[0].Canceled != relayed.responses[0].Canceled {
-		err = errors.New("only the relay refuses the ID -1")
+		t.Error("only the relay refuses the ID -1")
 	}
-	knownbug.Expect(t, "B68", err)
+}
+
+// Its own notices look like those that speak for the whole stream.
+func TestAWatchWithTheIDOfTheWholeStreamMovesLikeAnyOther(t *testing.T) {
+	b, c := newBench(t, 0), recorder{}
+	s := b.OpenWatch(c, nil, share.Holder{Party: 10})
+	for _, id := range []int64{-1, 7, -1} {
+		s.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: fmt.Append(nil, id), WatchId: id}}})
+	}
+	b.settle()
+	b.put("-1")
+	b.settle()
+
+	f := s.(*stream).feed
+	notice, _ := proto.Marshal(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 3}, WatchId: b.idAtVoter(-1)})
+	if err := b.watched(f.link, &api.WatchData{Stream: f.id, Response: notice}); err != nil {
+		t.Fatal(err)
+	}
+	f.part()
+	b.put("7")
+	b.put("-1")
+	b.settle()
+	s.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: -1}}})
+	b.settle()
+	b.put("-1")
+	b.settle()
+
+	want := recorder{-1: {"created", "refused", "revision 2", "notice", "revision 4", "canceled"}, 7: {"created", "revision 3"}}
+	if !reflect.DeepEqual(c, want) {
+		t.Errorf("got %v, want %v", c, want)
+	}
+}
+
+// A recorder is a sink that describes the responses for each ID.
+type recorder map[int64][]string
+
+func (recorder) End(error) {}
+
+func (c recorder) Send(head, _ []byte) bool {
+	resp, what := new(pb.WatchResponse), "notice"
+	switch err := proto.Unmarshal(head, resp); {
+	case err != nil:
+		what = err.Error()
+	case resp.Created && resp.Canceled:
+		what = "refused"
+	case resp.Created:
+		what = "created"
+	case resp.Canceled:
+		what = "canceled"
+	case len(resp.Events) > 0:
+		what = fmt.Sprint("revision ", resp.Events[0].Kv.ModRevision)
+	}
+	c[resp.WatchId] = append(c[resp.WatchId], what)
+	return true
 }

@@ -24,8 +24,6 @@ const (
 	requestBytes = 32 << 20
 	// maxOwed is the most progress requests of one stream that are remembered.
 	maxOwed = 16
-
-	reasonReservedID = "steadyhand: a watch cannot have the ID -1"
 )
 
 // A stream is one client's watch stream. Its watches are on its feed.
@@ -80,8 +78,6 @@ func (s *stream) Request(from *pb.WatchRequest) {
 	case from.GetProgressRequest() != nil:
 	case create == nil:
 		return // As in etcd.
-	case create.WatchId == wholeStream: // Its notices would pass for the whole stream's.
-		q.refusal = reasonReservedID
 	case !r.watchRoom.Take(holder, bytesOf(create)):
 		q.refusal = api.ReasonOverShare
 	default:
