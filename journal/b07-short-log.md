@@ -11,9 +11,12 @@ and synced before it is used, so no crash can shorten it. Its size was just not 
 **Fix.** The header records the size, and a newest segment that is smaller is damage. A segment that is stretched has its header written again after the sync that
 makes the growth durable, beside the mark and at no further sync. Older segments already had their length in the next one's opening, and checkpoints and backups end in a trailer.
 
-It still cannot be told if the newest files are missing altogether, which is an old copy of the folder. A cluster of one, or `--trust-disk`, then loses their writes silently.
-Only a record outside the log could show it, and none has been tried. `storage.TestLosingTheNewestSegmentsIsDamage` is expected to fail.
+The same loss followed if the newest files were missing altogether, since what was left had once been a whole log. Only a record outside the log can show that.
+An empty file, `newest-log-N`, is now renamed after each segment is made and before it is used. A log that ends before N is damage, and so is one without that file.
+The start that finds either leaves a gap in the numbers, so that a crash cannot hide the damage before it is recorded. A whole older copy of the folder still looks as it once did, which nothing in it can change.
 
-**Cost.** The log's format is 2. The size takes the upper half of the segment's number, so format 1 reads as having none recorded: a file that the older program wrote last is unguarded until the first start.
+**Cost.** The log's format is 3. The size takes the upper half of the segment's number, so format 1 reads as having none recorded: a file that the older program wrote last is unguarded until the first start.
+Each new segment costs one more rename and sync of the folder, normally in the background. Deleting the next segment while it is still unused now counts as damage, since nothing says that it was unused.
 
-**Test.** `wal.TestAShortenedSegmentIsDamage` cuts at every byte, and `wal.TestTheFirstFormatIsRead`. `TestNewerFormatIsRefused` now names format 3.
+**Test.** `wal.TestAShortenedSegmentIsDamage` cuts at every byte. `storage.TestLosingTheNewestSegmentsIsDamage`, `wal.TestALostEndStaysDamageUntilItIsRecorded`, `TestTheFirstFormatIsRead` and `TestAnOlderLogNeedsNoPointer`.
+`TestNewerFormatIsRefused` now names format 4, and `TestAFileThatIsPutBackAfterAStartLosesNothing` copes with an empty file.

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wal"
 )
 
@@ -301,7 +299,7 @@ func TestAFileThatIsPutBackAfterAStartLosesNothing(t *testing.T) {
 	for name, good := range contents(t, sound) {
 		for _, spoil := range []func(disk.FS){
 			func(fs disk.FS) { fs.Remove(name) },
-			func(fs disk.FS) { put(fs, name, []byte("rot"+good[3:])) },
+			func(fs disk.FS) { put(fs, name, []byte("rot"+good[min(3, len(good)):])) },
 		} {
 			mem := sound.Clone()
 			spoil(mem)
@@ -420,17 +418,27 @@ func TestDamagedFilesGiveWayOnASmallDisk(t *testing.T) {
 	}
 }
 
-// What is left is a log that once was whole. Other replicas can tell, but a cluster of one cannot.
+// What is left is a log that once was whole, and a cluster of one has nobody to tell it otherwise.
 func TestLosingTheNewestSegmentsIsDamage(t *testing.T) {
-	mem := disk.NewMem()
-	fill(t, mem, ones(5))
-	names, _ := mem.List()
-	for _, n := range disk.Numbers(names, "log-")[2:] {
-		must(t, mem.Remove(disk.NumberedName("log-", n)))
+	for _, alsoLost := range []string{"", "newest-log-"} {
+		for kept := 1; ; kept++ {
+			mem := disk.NewMem()
+			fill(t, mem, ones(5))
+			names, _ := mem.List()
+			segments := disk.Numbers(names, "log-")
+			if kept == len(segments) {
+				break
+			}
+			for _, n := range segments[kept:] {
+				must(t, mem.Remove(disk.NumberedName("log-", n)))
+			}
+			for _, n := range disk.Numbers(names, alsoLost) {
+				must(t, mem.Remove(disk.NumberedName(alsoLost, n)))
+			}
+			if got := reopen(t, mem); got.State.Whole || len(got.Damage) == 0 {
+				t.Errorf("with %d of %d segments and without %q, the folder passes for whole with %d of %d committed entries",
+					kept, len(segments), alsoLost, got.State.Commit, filled.Commit)
+			}
+		}
 	}
-	var err error
-	if got := reopen(t, mem); got.State.Whole {
-		err = fmt.Errorf("the folder passes for whole with %d of %d committed entries", got.State.Commit, filled.Commit)
-	}
-	knownbug.Expect(t, "B7", err)
 }

@@ -9,7 +9,7 @@ import (
 // A format's number goes up with any change that an older program would misread.
 const (
 	Folder     = 4 // which files a data folder has, and what the log's entries may say
-	Log        = 2 // a segment of the log
+	Log        = 3 // a segment of the log
 	Checkpoint = 1 // a checkpoint file
 	State      = 8 // the chunks in checkpoints, catch-ups and backups
 	Backup     = 1 // a backup file

@@ -61,6 +61,7 @@ type header struct {
 	number, salt uint64
 	owner        Owner
 	size         int64
+	format       uint32 // as read
 }
 
 func (h header) encode() []byte {
@@ -76,11 +77,12 @@ func decodeHeader(b []byte) (header, error) {
 	if len(b) < headerBytes || string(b[:8]) != magic || !sealed(b[:headerBytes]) {
 		return header{}, errMalformed
 	}
-	if found := le.Uint32(b[8:]); found < version.OldestLog || found > formatVersion {
+	found := le.Uint32(b[8:])
+	if found < version.OldestLog || found > formatVersion {
 		return header{}, &version.FormatError{What: "it", Found: int(found), Readable: formatVersion}
 	}
 	return header{
-		number: uint64(le.Uint32(b[12:])), size: int64(le.Uint32(b[16:])),
+		number: uint64(le.Uint32(b[12:])), size: int64(le.Uint32(b[16:])), format: found,
 		salt: le.Uint64(b[20:]), owner: Owner{le.Uint64(b[28:]), le.Uint64(b[36:])},
 	}, nil
 }

@@ -6,6 +6,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -102,6 +103,8 @@ type Log struct {
 	resumed    bool
 	nextNumber uint64
 	pool       pool
+	pointer    string // its name, if there is one
+	made       *tip   // the next segment, until the pointer names it
 
 	mu          sync.Mutex // never held across I/O
 	live        []segment  // oldest first, each with a durable opening
@@ -325,8 +328,8 @@ func (l *Log) Close() error {
 		err = l.active.file.Sync() // the last mark
 	}
 	l.mu.Lock()
-	ready := l.ready
-	l.ready, l.failure = nil, ErrClosed
+	ready := cmp.Or(l.ready, l.made)
+	l.ready, l.made, l.failure = nil, nil, ErrClosed
 	l.mu.Unlock()
 	if ready != nil {
 		ready.file.Close()

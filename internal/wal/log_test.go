@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -260,7 +261,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	mem := disk.NewMem()
 	newWriter(t, mem, 4<<10, 10)
 	overwrite(t, mem, 1, 0, func(b []byte) { b[8]++; le.PutUint32(b[44:], checksum(b[:44])) }, headerBytes)
-	if _, err := Inspect(mem, testOwner, 0); err == nil || !strings.Contains(err.Error(), "has format 3") {
+	if _, err := Inspect(mem, testOwner, 0); err == nil || !strings.Contains(err.Error(), "has format 4") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -405,6 +406,49 @@ func TestAnOverwriteMayFindTheDiskFull(t *testing.T) {
 			if _, last, damage := recoverLog(t, crashed, 4<<10, 0); last != w.index || damage != nil {
 				t.Fatalf("full after %d writes: last %d, want %d; damage %q", writes, last, w.index, damage)
 			}
+		}
+	}
+}
+
+// However the start that found it ends, the loss is reported until a durable opening has recorded it.
+func TestALostEndStaysDamageUntilItIsRecorded(t *testing.T) {
+	for _, lost := range []string{segmentPrefix, pointerPrefix} {
+		for crashAt, crashed := 1, true; crashed; crashAt++ {
+			mem := disk.NewMem()
+			w := newWriter(t, mem, 4<<10, 1000)
+			must(t, w.Write([]Record{{State: &State{Whole: true}}}))
+			w.commit(t, 10)
+			must(t, w.Close())
+			names, _ := mem.List()
+			must(t, errors.Join(mem.Remove(disk.NumberedName(lost, slices.Max(disk.Numbers(names, lost)))), mem.SyncDir()))
+
+			start := func() (r *Recovery, seen *Log) {
+				r, err := Inspect(mem, testOwner, 4<<10)
+				must(t, err)
+				seen = &Log{}
+				must(t, r.Replay(0, func(record Record) error { seen.track(record); return nil }))
+				return r, seen
+			}
+			r, seen := start()
+			mem.CrashAt(crashAt)
+			_, _ = r.Resume(Resumption{Last: seen.last})
+			crashed = mem.Crashed()
+			mem.Crash(rand.New(rand.NewPCG(uint64(crashAt), 0)))
+			if again, seen := start(); r.Damage == nil || again.Damage == nil && seen.state.Whole {
+				t.Errorf("without the last %s, and a crash at step %d: damage %q, and then %q", lost, crashAt, r.Damage, again.Damage)
+			}
+		}
+	}
+}
+
+func TestAnOlderLogNeedsNoPointer(t *testing.T) {
+	mem := disk.NewMem()
+	newWriter(t, mem, 4<<10, 10).commit(t, 3)
+	overwrite(t, mem, 1, 0, func(b []byte) { b[8] = pointerFormat - 1; le.PutUint32(b[44:], checksum(b[:44])) }, headerBytes)
+	must(t, mem.Remove(disk.NumberedName(pointerPrefix, 1)))
+	for range 2 {
+		if _, last, damage := recoverLog(t, mem, 4<<10, 0); last != 3 || damage != nil {
+			t.Errorf("last %d, damage %q", last, damage)
 		}
 	}
 }

@@ -184,9 +184,7 @@ func (l *Log) takeReady(size int64, urgent bool) (*tip, error) {
 	return next, nil
 }
 
-// makeReady sees that a segment is ready: the largest spare or else a new file,
-// grown to size if there is room. The file gets a segment's name only once its
-// header is durable, so a bad header is always damage. The caller holds l.filing.
+// makeReady sees that a segment is ready. The caller holds l.filing.
 func (l *Log) makeReady(size int64, urgent bool) error {
 	l.mu.Lock()
 	ready := l.ready != nil
@@ -194,6 +192,24 @@ func (l *Log) makeReady(size int64, urgent bool) error {
 	if ready {
 		return nil
 	}
+	if l.made == nil {
+		if err := l.makeSegment(size, urgent); err != nil {
+			return err
+		}
+	}
+	if err := l.point(l.made.number); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ready, l.made = l.made, nil
+	return nil
+}
+
+// makeSegment makes the next segment from the largest spare or else a new file, grown to size if
+// there is room. The file gets a segment's name only once its header is durable, so a bad header
+// is always damage.
+func (l *Log) makeSegment(size int64, urgent bool) error {
 	file, err := l.openSpare()
 	if err != nil {
 		return err
@@ -215,9 +231,7 @@ func (l *Log) makeReady(size int64, urgent bool) error {
 		file.Close()
 		return err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.ready = t
+	l.made = t
 	return nil
 }
 
@@ -255,7 +269,7 @@ func (t *tip) format(owner Owner, size int64, urgent bool) error {
 // writeHeader may be called again when the file has durably grown. The header lies within one
 // sector, so a crash leaves one or the other.
 func (t *tip) writeHeader(owner Owner) error {
-	_, err := t.file.WriteAt(header{t.number, t.salt, owner, t.size}.encode(), 0)
+	_, err := t.file.WriteAt(header{number: t.number, salt: t.salt, owner: owner, size: t.size}.encode(), 0)
 	if err == nil {
 		t.recorded = t.size
 	}

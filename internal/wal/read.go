@@ -18,6 +18,7 @@ type found struct {
 	segment
 	salt     uint64
 	intact   bool     // the header is
+	format   uint32   // the header's
 	recorded int64    // the size in the header
 	corrupt  bool     // the frame at length is bad, and was not torn
 	opening  *opening // nil if unwritten, torn or corrupt
@@ -56,7 +57,7 @@ func examine(fs disk.FS, number uint64, owner Owner, distrust bool) (*found, err
 		f.salt = le.Uint64(b[headerBytes:]) // the first frame's: good enough to salvage a vote
 		return f, nil
 	}
-	f.salt, f.intact, f.recorded = h.salt, true, h.size
+	f.salt, f.intact, f.format, f.recorded = h.salt, true, h.format, h.size
 	first, err := readFrame(bytes.NewReader(b[headerBytes:]), f.salt, headerBytes, min(f.size, int64(len(b))))
 	if o, err := decodeOpening(first.payload); err == nil {
 		f.opening, f.after = &o, o.last.Index

@@ -27,6 +27,7 @@ type Recovery struct {
 	log      *Log
 	files    []*found // by number
 	head     int      // in files, the newest with an opening; -1 if none
+	newest   uint64   // the segment that the pointer names
 	chain    []*found // what was replayed
 	evidence *found
 	ballot   State // the highest term seen, and the vote in it
@@ -50,6 +51,9 @@ func Inspect(fs disk.FS, owner Owner, segmentBytes int64) (*Recovery, error) {
 	}
 	numbers := disk.Numbers(names, segmentPrefix)
 	r := &Recovery{log: l, files: make([]*found, len(numbers)), head: -1}
+	for _, number := range disk.Numbers(names, pointerPrefix) {
+		r.newest, l.pointer = number, disk.NumberedName(pointerPrefix, number)
+	}
 	for i, number := range slices.Backward(numbers) {
 		if r.files[i], err = examine(fs, number, owner, r.head < 0); err != nil {
 			return nil, fmt.Errorf("log file %s: %w", segmentName(number), err)
@@ -64,7 +68,7 @@ func Inspect(fs disk.FS, owner Owner, segmentBytes int64) (*Recovery, error) {
 // Erase removes all the files of a closed log, durably.
 func Erase(fs disk.FS) error {
 	names, err := fs.List()
-	for _, prefix := range []string{sparePrefix, segmentPrefix} {
+	for _, prefix := range []string{sparePrefix, segmentPrefix, pointerPrefix} {
 		for _, number := range disk.Numbers(names, prefix) {
 			err = errors.Join(err, fs.Remove(disk.NumberedName(prefix, number)))
 		}
@@ -103,6 +107,7 @@ func (r *Recovery) Replay(covered uint64, visit func(Record) error) error {
 	if err := r.checkUnopened(); err != nil {
 		return err
 	}
+	r.checkNewest()
 	r.checkSizes()
 	r.findChain(covered)
 	for i, f := range r.chain {
@@ -277,9 +282,13 @@ func (r *Recovery) beginSegment(how Resumption) error {
 		l.live = append(l.live, f.segment)
 		o.previous, o.previousLength = f.number, f.length
 	}
-	l.nextNumber = 1
-	if n := len(r.files); n > 0 {
-		l.nextNumber = r.files[n-1].number + 1
+	// A missing segment's number is not used again: until the opening is durable, the gap is what shows the damage.
+	r.newest = max(r.newest, r.lastNumber())
+	if l.made == nil {
+		l.nextNumber = r.newest + 1
+		if err := l.point(r.newest); err != nil {
+			return err
+		}
 	}
 	if err := l.makeReady(min(firstSegmentBytes, l.segmentBytes), true); err != nil {
 		return err
@@ -293,6 +302,10 @@ func (r *Recovery) beginSegment(how Resumption) error {
 // to resume. It goes newest first, because a gap would look like damage.
 func (r *Recovery) reclaimUnopened() error {
 	for n := len(r.files) - 1; n > r.head && len(r.Damage) == 0; n-- {
+		r.newest = r.files[n].number - 1
+		if err := r.log.point(r.newest); err != nil {
+			return err
+		}
 		if err := r.log.retire(r.files[n].segment); err != nil {
 			return err
 		}
