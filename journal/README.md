@@ -243,10 +243,11 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B143](b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.
 - [B144](b144-removed-gives-void-token.md): a removed member gives a void token for the right password.
 - [B145](b145-watch-in-step.md): with a password and two endpoints, a watch keeps going to the removed one.
-- [B146](b146-skip-unchecked.md): `--skip-command` still undid later writes, in three ways (one is open).
+- [B146](b146-skip-unchecked.md): `--skip-command` still undid later writes, in three ways.
 - [B147](b147-learner-saw-auth-enable.md): a learner blocks `accept-risk` if the voters missed `auth enable` (open).
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, times out (open).
 - [B149](b149-second-leader-kept.md): under large writes, the second sick leader is sometimes kept for over 5 s (open).
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams keep the room that others wait for (open).
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
-- [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease loses a later put (open).
+- [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
+- [B160](b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.

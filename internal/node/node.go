@@ -206,15 +206,12 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	supervision := n.cfg.SkipCommands
 	supervision.Observe = culprit.observe
 	st.Supervise(supervision)
-	files, recovered, err := n.recoverState(ctx, folder, st)
+	files, recovered, err := n.recoverChecked(ctx, folder, st)
 	if err != nil {
 		return err
 	}
 	n.foundDamage = len(recovered.Damage) > 0
 	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
-	if err := st.CheckSkips(replica.Unapplied(recovered)...); err != nil {
-		return errors.Join(fmt.Errorf("--skip-command: %w", err), files.Close())
-	}
 	n.writer = newWriter(files, n)
 	var seed [32]byte
 	_, _ = crand.Read(seed[:])
@@ -249,6 +246,30 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
 	n.store = st
 	return n.loop(ctx)
+}
+
+// recoverChecked is recoverState, but refuses skips that alter other writes. The commit index reaches the disk late, so
+// entries beyond it may have been acknowledged too. They are tried, and the folder is then loaded again.
+func (n *node) recoverChecked(ctx context.Context, folder disk.FS, st *store.Store) (*storage.Storage, storage.Recovered, error) {
+	files, recovered, err := n.recoverState(ctx, folder, st)
+	if err == nil && st.SkipsNeedCheck() && recovered.Base.Index+uint64(len(recovered.Entries)) > recovered.State.Commit {
+		replica.Rehearse(st, recovered)
+		if err := st.CheckReplay(); err != nil {
+			return nil, recovered, errors.Join(fmt.Errorf("--skip-command: %w", err), files.Close())
+		}
+		if err := files.Close(); err != nil {
+			return nil, recovered, err
+		}
+		st.Reset()
+		files, recovered, err = n.recoverState(ctx, folder, st)
+	}
+	if err != nil {
+		return nil, recovered, err
+	}
+	if err := st.CheckSkips(); err != nil {
+		return nil, recovered, errors.Join(fmt.Errorf("--skip-command: %w", err), files.Close())
+	}
+	return files, recovered, nil
 }
 
 // recoverState loads the data folder into st, waiting for room if the disk is full.

@@ -169,8 +169,8 @@ func (r *Replica) propose(e *wire.Entry) {
 	e.DivideSessions, e.Rules = true, version.Rules
 	if !r.puller.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.store.Revision()
-		e.LeaderSkipped = r.store.LastSkipped()
 	}
+	e.LeaderSkips = r.store.Skips()
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	size := e.SizeVT()

@@ -268,12 +268,12 @@ func (r *Replica) jitter(upTo time.Duration) time.Duration {
 // Machine returns the adapter through which storage.Open recovers into st.
 func Machine(st *store.Store) storage.Machine { return machine{st} }
 
-// Unapplied decodes the entries that storage.Open found and did not apply.
-func Unapplied(from storage.Recovered) (entries []*wire.Entry) {
+// Rehearse applies the entries that storage.Open found and did not apply. They may not be committed,
+// so the store is then good only for seeing what they would do.
+func Rehearse(st *store.Store, from storage.Recovered) {
 	for _, e := range from.Entries[from.State.Commit-from.Base.Index:] {
-		entries = append(entries, decodeEntry(e))
+		machine{st}.ApplyEntry(e)
 	}
-	return entries
 }
 
 type machine struct{ *store.Store }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/auth"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -77,112 +76,36 @@ func (v *Supervision) AddSkip(text string) error {
 // Supervise must be called before the first entry is applied.
 func (s *Store) Supervise(v Supervision) { s.supervision = v }
 
-// CheckSkips returns an error if the store is past a command that it was told to skip, and did not
-// skip it, or if a skip has altered later writes. Unapplied is the rest of the log.
-func (s *Store) CheckSkips(unapplied ...*wire.Entry) error {
-	for _, e := range unapplied {
-		s.replay.compare(e)
-		s.replay.leaderSkipped = e.GetLeaderSkipped()
-		for _, b := range e.GetBatches() {
-			for _, c := range b.GetCommands() {
-				s.checkFooting(c)
-			}
-		}
-	}
-	replay := s.replay
+// CheckSkips ends the replay at a replica's start. It returns an error if the store is past a command that it
+// was told to skip, and did not skip it, or else what CheckReplay does.
+func (s *Store) CheckSkips() error {
+	altered := s.CheckReplay()
 	s.replay, s.supervision.checked = replayCheck{}, true
 	for _, p := range s.supervision.Skip {
 		// A restored cluster's log begins at such a multiple, and a flag left from the old one means nothing to it.
 		sameLog := p.Index/foundingIndex == s.index/foundingIndex
-		if sameLog && p.Index <= s.index && !slices.ContainsFunc(s.skipped, func(k skip) bool { return k.place == p }) {
+		if sameLog && p.Index <= s.index && !s.skipped.has(p) {
 			return fmt.Errorf("this replica has already applied entry %d, and did not skip command %v; "+
 				"if the others skipped it, empty this data folder; if not, start without the flag", p.Index, p)
 		}
 	}
-	for _, u := range replay.users {
-		if u.ran && u.followed {
-			return fmt.Errorf("command %v has run before and changes users or roles, so the writes that followed "+
-				"may now be allowed or denied otherwise: add :regardless to accept that", u.place)
+	return altered
+}
+
+// Skips lists the commands that have been skipped, and those that are still to be.
+func (s *Store) Skips() (places []*wire.Place) {
+	add := func(p Place) {
+		places = append(places, &wire.Place{Index: p.Index, Term: p.Term, Position: p.Position})
+	}
+	for _, k := range s.skipped {
+		add(k.place)
+	}
+	for _, p := range s.supervision.Skip {
+		if !s.skipped.has(p) && (p.Index > s.index || s.partial) {
+			add(p)
 		}
 	}
-	return replay.altered
-}
-
-// A replayCheck finds out whether a skip has shifted the revisions of later commands. It has not if the
-// command killed every replica from the first. But if they ran it, and die only when they replay it, later
-// writes were acknowledged, and those that compare revisions would now go the other way.
-type replayCheck struct {
-	latest    Place   // the skip; zero if there has been none
-	from      uint64  // the entry of the first revision
-	revisions []int64 // after each entry since, that no leader has yet spoken of
-	followed  bool    // by other commands
-	altered   error
-
-	undone        []undoneWrite
-	users         []undoneUserChange
-	leaderSkipped uint64 // as the present entry says
-}
-
-// An undoneWrite is a skipped command that took a revision when it first ran.
-type undoneWrite struct {
-	place Place
-	keys  []keyRange
-}
-
-// An undoneUserChange is a skipped change of users or roles. It takes no revision, and any later write may rest on it.
-type undoneUserChange struct {
-	place    Place
-	ran      bool // a leader applied it, and did not skip it
-	followed bool // by other commands, before the repair
-}
-
-// checkFooting notes a command that may have seen a write which is now undone. How it went then is not recorded.
-func (s *Store) checkFooting(c *api.Command) {
-	r := &s.replay
-	for i := range r.users {
-		u := &r.users[i]
-		u.followed = u.followed || r.leaderSkipped < u.place.Index && !s.skipped.cover(c)
-	}
-	for _, u := range r.undone {
-		if r.altered == nil && r.leaderSkipped < u.place.Index && !s.skipped.cover(c) && footingOf(c).restsOn(u.keys) {
-			r.altered = fmt.Errorf("command %v has run before, and a later write looks at a key that it wrote, "+
-				"so may now go another way: add :regardless to accept that", u.place)
-		}
-	}
-}
-
-func (c *replayCheck) skipped(p Place) {
-	if c.latest == (Place{}) {
-		c.from = p.Index
-	}
-	c.latest = p
-}
-
-func (c *replayCheck) applied(e *wire.Entry, rev int64) {
-	if c.latest != (Place{}) {
-		c.compare(e)
-		c.revisions = append(c.revisions, rev)
-	}
-}
-
-// compare holds this replay to what an entry says of the first run.
-func (c *replayCheck) compare(e *wire.Entry) {
-	index, then := e.GetLeaderApplied(), e.GetLeaderRevision()
-	for i := range c.users {
-		u := &c.users[i]
-		u.ran = u.ran || index >= u.place.Index && e.GetLeaderSkipped() < u.place.Index
-	}
-	if index < c.from || index-c.from >= uint64(len(c.revisions)) {
-		return
-	}
-	c.from, c.revisions = index, c.revisions[index-c.from:]
-	hasCommands := func(b *wire.Batch) bool { return len(b.Commands) > 0 }
-	c.followed = c.followed || slices.ContainsFunc(e.Batches, hasCommands)
-	if now := c.revisions[0]; now != then && c.followed && c.altered == nil {
-		c.altered = fmt.Errorf("command %[1]v has run before, and to skip it alters the writes that followed: entry %d ended at revision %d, "+
-			"and now ends at %d. If the command took a revision, give every replica %[1]v:revision. If this is still refused, "+
-			"later writes depend on it, or on another skipped command: add :regardless to give them up", c.latest, index, then, now)
-	}
+	return places
 }
 
 // LastSkipped is the index of the latest entry in which a command was skipped, or zero.
@@ -219,7 +142,6 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 	s.position++
 	here := Place{s.index, s.term, s.position}
 	told := slices.Contains(s.supervision.Skip, here)
-	s.replay.followed = s.replay.followed || s.replay.latest != Place{} && !told
 	if told {
 		s.skipped = append(s.skipped, skip{here, c.GetSession(), c.GetSequence()})
 		s.noteSkip(here, c)
@@ -231,27 +153,15 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 		s.skipping = false
 		return result
 	}
-	s.checkFooting(c)
 	s.observe(s.position, c)
 	result := s.runCommand(c, lent)
 	s.observe(0, nil)
+	s.noteLaterWrite(c, result)
 	return result
 }
 
-func (s *Store) noteSkip(p Place, c *api.Command) {
-	wrote := slices.Contains(s.supervision.TakeRevision, p)
-	if wrote {
-		s.rev++
-	}
-	if s.supervision.checked || slices.Contains(s.supervision.Regardless, p) {
-		return // The checks of other skips go on.
-	}
-	if s.replay.skipped(p); wrote {
-		s.replay.undone = append(s.replay.undone, undoneWrite{p, footingOf(c).writes})
-	}
-	if op := c.GetOp(); auth.Handles(op) && !auth.IsQuery(op) {
-		s.replay.users = append(s.replay.users, undoneUserChange{place: p})
-	}
+func (ks skips) has(p Place) bool {
+	return slices.ContainsFunc(ks, func(k skip) bool { return k.place == p })
 }
 
 // cover reports whether c is a copy of a command that was skipped.

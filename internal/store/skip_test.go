@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -64,7 +62,6 @@ func (r *recording) log(e *wire.Entry) Result {
 
 func (r *recording) run(request proto.Message) Result { return r.log(entryOf(command(request))) }
 
-// replay skips a command, and leaves the last entry for after the check, as a commit index that lags does.
 func (r *recording) replay(t *testing.T, skips ...string) (*Store, error) {
 	var v Supervision
 	for _, skip := range skips {
@@ -72,14 +69,12 @@ func (r *recording) replay(t *testing.T, skips ...string) (*Store, error) {
 			t.Fatal(err)
 		}
 	}
-	s, last := newStore(t), len(r.entries)-1
+	s := newStore(t)
 	s.Supervise(v)
-	for _, e := range r.entries[:last] {
+	for _, e := range r.entries {
 		apply(s, e)
 	}
-	err := s.CheckSkips(r.entries[last])
-	apply(s, r.entries[last])
-	return s, err
+	return s, s.CheckSkips()
 }
 
 func swapOf(key []byte, modRevision int64) *pb.TxnRequest {
@@ -155,7 +150,7 @@ func TestASkipThatMayFlipALaterTransactionIsRefused(t *testing.T) {
 		later := entryOf(command(c.later))
 		later.LeaderSkipped = c.leaderSkipped
 		first.log(later)
-		for range 2 { // before it is known to be committed, and after
+		for range 2 { // before a leader has spoken of it, and after
 			if _, err := first.replay(t, "1:1:1:revision"); (err != nil) != c.refused {
 				t.Errorf("%s: the skip gave %v", name, err)
 			}
@@ -200,19 +195,19 @@ func TestASkipOfAChangeOfUsersIsRefusedIfWritesFollowed(t *testing.T) {
 }
 
 // twoPutsAndATxn logs puts of two keys, and a transaction that compares the first and writes in both branches.
-func twoPutsAndATxn(t *testing.T, leaderSkipped uint64) *recording {
+func twoPutsAndATxn(t *testing.T, skips ...*wire.Place) *recording {
 	first := &recording{Store: newStore(t)}
 	first.run(putOf(keyName(0), 1))
 	first.run(putOf(keyName(1), 1))
 	txn := swapOf(keyName(0), 2)
 	txn.Failure = swapOf(keyName(6), 0).Success
-	first.log(&wire.Entry{LeaderSkipped: leaderSkipped, Batches: entryOf(command(txn)).Batches})
-	first.log(&wire.Entry{LeaderSkipped: leaderSkipped})
+	first.log(&wire.Entry{LeaderSkips: skips, Batches: entryOf(command(txn)).Batches})
+	first.log(&wire.Entry{LeaderSkips: skips})
 	return first
 }
 
 func TestRegardlessExcusesOnlyItsOwnSkip(t *testing.T) {
-	first := twoPutsAndATxn(t, 0)
+	first := twoPutsAndATxn(t)
 	for skip, refused := range map[string]bool{"1:1:1": true, "1:1:1:revision": true, "1:1:1:revision:regardless": false} {
 		if _, err := first.replay(t, skip, "2:1:1:revision:regardless"); (err != nil) != refused {
 			t.Errorf("%s gave %v", skip, err)
@@ -220,13 +215,16 @@ func TestRegardlessExcusesOnlyItsOwnSkip(t *testing.T) {
 	}
 }
 
+func firstOf(index uint64) *wire.Place { return &wire.Place{Index: index, Term: 1, Position: 1} }
+
 // The transaction ran when the second put had been skipped, and the first had not.
 func TestASkipOfAnEarlierCommandAtALaterStartIsChecked(t *testing.T) {
-	var outcome error
-	if _, err := twoPutsAndATxn(t, 2).replay(t, "1:1:1:revision", "2:1:1:revision"); err == nil {
-		outcome = errors.New("a skip that flips a later transaction was not refused")
+	if _, err := twoPutsAndATxn(t, firstOf(2)).replay(t, "1:1:1:revision", "2:1:1:revision"); err == nil {
+		t.Error("a skip that flips a later transaction was not refused")
 	}
-	knownbug.Expect(t, "B146", outcome)
+	if _, err := twoPutsAndATxn(t, firstOf(1), firstOf(2)).replay(t, "1:1:1:revision", "2:1:1:revision"); err != nil {
+		t.Errorf("if both were skipped before the transaction: %v", err)
+	}
 }
 
 func TestASkipOfARevocationIsRefusedIfTheLeaseWasGrantedAgain(t *testing.T) {
@@ -236,9 +234,73 @@ func TestASkipOfARevocationIsRefusedIfTheLeaseWasGrantedAgain(t *testing.T) {
 	first.run(&pb.LeaseGrantRequest{ID: 7, TTL: 600})
 	first.run(&pb.PutRequest{Key: keyName(0), Lease: 7})
 	first.log(&wire.Entry{})
-	var lost error
 	if s, refusal := first.replay(t, "2:1:1"); refusal == nil && s.leases.byID[7].ttl != 600 {
-		lost = errors.New("the key is now under the old lease, and nothing was said")
+		t.Error("the key is now under the old lease, and nothing was said")
 	}
-	knownbug.Expect(t, "B152", lost)
+}
+
+// In each case the second command is skipped, and no leader's revision differs from the replay's.
+func TestASkipIsRefusedOnlyIfALaterWriteMayNeedIt(t *testing.T) {
+	grant := func(id int64) *wire.Entry { return entryOf(command(&pb.LeaseGrantRequest{ID: id, TTL: 100})) }
+	renew := func(id int64) *wire.Entry { return entryOf(command(&pb.LeaseKeepAliveRequest{ID: id})) }
+	put := func(size int) *wire.Entry { return entryOf(command(putOf(keyName(0), size))) }
+	remove := func() *wire.Entry { return entryOf(command(&pb.DeleteRangeRequest{Key: keyName(0)})) }
+	role, _ := proto.Marshal(&pb.AuthRoleAddRequest{Name: "r"})
+	for name, c := range map[string]struct {
+		log     []*wire.Entry
+		skip    string
+		refused bool
+	}{
+		"a renewal of its lease":     {[]*wire.Entry{grant(1), grant(2), renew(2), {}}, "2:1:1", true},
+		"a renewal of another lease": {[]*wire.Entry{grant(1), grant(2), renew(1), {}}, "2:1:1", false},
+		"a renewal after a new role": {[]*wire.Entry{grant(1), entryOf(&api.Command{Op: api.Op_OP_AUTH_ROLE_ADD, Body: role}), renew(1), {}}, "2:1:1", false},
+		"a grant in the room that it made": {
+			[]*wire.Entry{put(1000), remove(), {Tick: &wire.Tick{QuotaBytes: 500}}, grant(1), {}}, "2:1:1:revision", true},
+		"a delete whose revision is not known": {[]*wire.Entry{grant(1), put(1), remove()}, "2:1:1:revision", true},
+		"a delete that keeps its revision":     {[]*wire.Entry{put(1), put(1), remove(), {}}, "2:1:1:revision", false},
+	} {
+		first := &recording{Store: newStore(t)}
+		for _, e := range c.log {
+			first.log(e)
+		}
+		if _, err := first.replay(t, c.skip); (err != nil) != c.refused {
+			t.Errorf("%s: the skip gave %v", name, err)
+		}
+	}
+}
+
+func TestRevisionsThatOneSkipGivesUpAreNotBlamedOnAnother(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	for i := range 4 {
+		first.run(putOf(keyName(i), 1))
+	}
+	first.log(&wire.Entry{})
+	for skips, refused := range map[[2]string]bool{
+		{"1:1:1:revision", "2:1:1:regardless"}: false, {"1:1:1", "2:1:1:regardless"}: true,
+		{"1:1:1:regardless", "2:1:1:revision"}: false, {"1:1:1:regardless", "2:1:1"}: true,
+	} {
+		if _, err := first.replay(t, skips[:]...); (err != nil) != refused {
+			t.Errorf("%v gave %v", skips, err)
+		}
+	}
+}
+
+func TestALeaderThatHasNotReachedASkipOrIsCopyingStateCountsAsRepaired(t *testing.T) {
+	leader := newStore(t)
+	leader.Supervise(Supervision{Skip: []Place{{1, 1, 1}}})
+	first := twoPutsAndATxn(t, leader.Skips()...)
+	for range 2 {
+		if _, err := first.replay(t, "1:1:1:revision"); err != nil {
+			t.Error(err)
+		}
+		// The transaction's leader has lost its state, and was not told of the skip.
+		txn := first.entries[2]
+		first.entries[1].LeaderSkips, txn.LeaderSkips, txn.LeaderApplied = txn.LeaderSkips, nil, 0
+	}
+}
+
+func TestAReplicaThatRunsWhatTheClusterSkippedIsRefused(t *testing.T) {
+	if _, err := twoPutsAndATxn(t, firstOf(1)).replay(t); err == nil {
+		t.Error("the transaction was replayed on a write that it never saw")
+	}
 }

@@ -13,8 +13,12 @@ import (
 // This file finds the later writes that a skip may alter without shifting any revision, such as a
 // transaction that now takes its other branch. It avoids the store's own parser, which the command may kill.
 
-// A footing is the keys that a command may write, and those on which its writes depend.
-type footing struct{ writes, reads []keyRange }
+// A footing is the keys that a command may write, those of them that it may delete, and those on which its writes depend.
+type footing struct {
+	writes, deletes, reads []keyRange
+	// beyondKeys says that it may change something else, such as a lease or a user.
+	beyondKeys bool
+}
 
 // A keyRange is a key and a range's end, as a request gives them.
 type keyRange struct{ key, end []byte }
@@ -35,13 +39,21 @@ func footingOf(c *api.Command) (f footing) {
 	case op == api.Op_OP_PUT && read(put):
 		f.addPut(put)
 	case op == api.Op_OP_DELETE_RANGE && read(del):
-		f.writes = []keyRange{{del.Key, del.RangeEnd}}
+		f.addDelete(del)
 	case op == api.Op_OP_TXN && read(txn):
 		f.addTxn(txn)
-	default: // such as a revocation
-		f.writes = []keyRange{{nil, []byte{0}}}
+	case op == api.Op_OP_LEASE_REVOKE:
+		f.addDelete(&pb.DeleteRangeRequest{RangeEnd: []byte{0}})
+		fallthrough
+	default:
+		f.beyondKeys = true
 	}
 	return f
+}
+
+func (f *footing) addDelete(del *pb.DeleteRangeRequest) {
+	keys := keyRange{del.Key, del.RangeEnd}
+	f.writes, f.deletes = append(f.writes, keys), append(f.deletes, keys)
 }
 
 func (f *footing) addPut(put *pb.PutRequest) {
@@ -58,13 +70,13 @@ func (f *footing) addTxn(txn *pb.TxnRequest) {
 		if put := o.GetRequestPut(); put != nil {
 			f.addPut(put)
 		} else if del := o.GetRequestDeleteRange(); del != nil {
-			f.writes = append(f.writes, keyRange{del.Key, del.RangeEnd})
+			f.addDelete(del)
 		} else if nested := o.GetRequestTxn(); nested != nil {
 			f.addTxn(nested)
 		}
 	}
 }
 
-func (f footing) restsOn(keys []keyRange) bool {
-	return len(f.writes) > 0 && slices.ContainsFunc(f.reads, func(r keyRange) bool { return slices.ContainsFunc(keys, r.overlaps) })
+func overlap(a, b []keyRange) bool {
+	return slices.ContainsFunc(a, func(r keyRange) bool { return slices.ContainsFunc(b, r.overlaps) })
 }

@@ -173,7 +173,8 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
-	s.noPuts, s.replay.leaderSkipped = e.GetNoPuts(), e.GetLeaderSkipped()
+	s.noPuts = e.GetNoPuts()
+	s.beginReplay(e)
 	s.ration.beginEntry(e)
 	s.sliceKeys = e.GetDeleteSliceKeys()
 	firstSeq, addedBefore := s.nextSeq, s.added

@@ -51,7 +51,9 @@ type Entry struct {
 	// state, and only show whether a replay that skips a command has gone as the first run did.
 	LeaderApplied  uint64 `protobuf:"varint,80,opt,name=leader_applied,json=leaderApplied,proto3" json:"leader_applied,omitempty"`
 	LeaderRevision int64  `protobuf:"varint,81,opt,name=leader_revision,json=leaderRevision,proto3" json:"leader_revision,omitempty"`
-	// The last entry in which the leader had skipped a command. These commands never saw that one's effect.
+	// Every command that the leader had skipped, or was going to. This entry's commands never saw their effects.
+	LeaderSkips []*Place `protobuf:"bytes,140,rep,name=leader_skips,json=leaderSkips,proto3" json:"leader_skips,omitempty"`
+	// Older leaders gave only the last entry in which they had skipped one.
 	LeaderSkipped uint64 `protobuf:"varint,130,opt,name=leader_skipped,json=leaderSkipped,proto3" json:"leader_skipped,omitempty"`
 	// The disks have no room for a checkpoint: commands that put anything are refused, as under a NOSPACE alarm.
 	NoPuts        bool `protobuf:"varint,82,opt,name=no_puts,json=noPuts,proto3" json:"no_puts,omitempty"`
@@ -173,6 +175,13 @@ func (x *Entry) GetLeaderRevision() int64 {
 	return 0
 }
 
+func (x *Entry) GetLeaderSkips() []*Place {
+	if x != nil {
+		return x.LeaderSkips
+	}
+	return nil
+}
+
 func (x *Entry) GetLeaderSkipped() uint64 {
 	if x != nil {
 		return x.LeaderSkipped
@@ -185,6 +194,67 @@ func (x *Entry) GetNoPuts() bool {
 		return x.NoPuts
 	}
 	return false
+}
+
+// A Place is one command in the log. Its position in its entry counts from 1.
+type Place struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_internal_wire_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Place) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Place) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Place) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 // A Roster says who the members are. Only one that has been committed is ever used or passed on.
@@ -202,7 +272,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_wire_log_proto_msgTypes[1]
+	mi := &file_internal_wire_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +284,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[1]
+	mi := &file_internal_wire_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +297,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Roster) GetVersion() uint64 {
@@ -280,7 +350,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +362,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[2]
+	mi := &file_internal_wire_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +375,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lineage) GetOrigin() uint64 {
@@ -362,7 +432,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_wire_log_proto_msgTypes[3]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +444,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[3]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +457,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -428,7 +498,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_wire_log_proto_msgTypes[4]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +510,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[4]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +523,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetId() uint64 {
@@ -521,7 +591,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +603,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +616,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetBatch() *Batch {
@@ -606,7 +676,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +688,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +701,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetBoot() uint64 {
@@ -681,7 +751,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +763,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +776,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tick) GetFromMs() int64 {
@@ -755,7 +825,7 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x87\x04\n" +
+	"\x17internal/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xc3\x04\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -768,9 +838,14 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x11delete_slice_keys\x18= \x01(\x03R\x0fdeleteSliceKeys\x12\x14\n" +
 	"\x05rules\x18> \x01(\rR\x05rules\x12%\n" +
 	"\x0eleader_applied\x18P \x01(\x04R\rleaderApplied\x12'\n" +
-	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\x12&\n" +
+	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\x12:\n" +
+	"\fleader_skips\x18\x8c\x01 \x03(\v2\x16.steadyhand.wire.PlaceR\vleaderSkips\x12&\n" +
 	"\x0eleader_skipped\x18\x82\x01 \x01(\x04R\rleaderSkipped\x12\x17\n" +
-	"\ano_puts\x18R \x01(\bR\x06noPuts\"\xb9\x01\n" +
+	"\ano_puts\x18R \x01(\bR\x06noPuts\"M\n" +
+	"\x05Place\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xb9\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
@@ -833,33 +908,35 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: steadyhand.wire.Entry
-	(*Roster)(nil),      // 1: steadyhand.wire.Roster
-	(*Lineage)(nil),     // 2: steadyhand.wire.Lineage
-	(*Fork)(nil),        // 3: steadyhand.wire.Fork
-	(*Member)(nil),      // 4: steadyhand.wire.Member
-	(*Change)(nil),      // 5: steadyhand.wire.Change
-	(*Batch)(nil),       // 6: steadyhand.wire.Batch
-	(*Tick)(nil),        // 7: steadyhand.wire.Tick
-	(*api.Command)(nil), // 8: steadyhand.api.Command
+	(*Place)(nil),       // 1: steadyhand.wire.Place
+	(*Roster)(nil),      // 2: steadyhand.wire.Roster
+	(*Lineage)(nil),     // 3: steadyhand.wire.Lineage
+	(*Fork)(nil),        // 4: steadyhand.wire.Fork
+	(*Member)(nil),      // 5: steadyhand.wire.Member
+	(*Change)(nil),      // 6: steadyhand.wire.Change
+	(*Batch)(nil),       // 7: steadyhand.wire.Batch
+	(*Tick)(nil),        // 8: steadyhand.wire.Tick
+	(*api.Command)(nil), // 9: steadyhand.api.Command
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
-	6, // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
-	7, // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
-	5, // 2: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
-	4, // 3: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
-	2, // 4: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
-	3, // 5: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
-	6, // 6: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
-	1, // 7: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
-	8, // 8: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
+	8,  // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
+	6,  // 2: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
+	1,  // 3: steadyhand.wire.Entry.leader_skips:type_name -> steadyhand.wire.Place
+	5,  // 4: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
+	3,  // 5: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
+	4,  // 6: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
+	7,  // 7: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
+	2,  // 8: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
+	9,  // 9: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -873,7 +950,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,199 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/wire"
+)
+
+// This file finds out whether a skip alters other writes. It does not if the command killed every replica from
+// the first. But if they ran it, and die only when they replay it, later writes were acknowledged.
+//
+// Such a skip is refused unless each write that saw the command's effect is shown not to need it, and the revisions
+// come out as they did. Entries say which skips they were made under, and what revision their leader had reached.
+
+// A replayCheck follows the entries that are applied before CheckSkips.
+type replayCheck struct {
+	first  uint64 // of those entries
+	undone []undone
+
+	// These are as the latest entry that had news of its leader says.
+	leaderSkips                  []Place
+	leaderSkipped, leaderApplied uint64
+
+	from      uint64  // the entry of the first revision
+	revisions []int64 // after each entry since the first skip, that no leader has yet spoken of
+	drift     int64   // of this replay's revision from the leader's, when they were last compared
+	altered   error
+}
+
+// An undone is a command that this replay has skipped.
+type undone struct {
+	place Place
+	footing
+	tookRevision, regardless bool
+
+	ran      bool   // the operator or a leader says so
+	compared bool   // the revision after it has been, with a leader's
+	followed bool   // by other commands
+	doubted  Place  // the first later write that may have needed it
+	deleted  Place  // the latest write that may have deleted its keys, until a leader has spoken of that one's revision
+	shift    string // how the revisions differ, if it may be the cause
+}
+
+// SkipsNeedCheck reports whether the entries after those applied could show that a skip alters other writes.
+func (s *Store) SkipsNeedCheck() bool {
+	return slices.ContainsFunc(s.supervision.Skip, func(p Place) bool {
+		replayed := slices.ContainsFunc(s.replay.undone, func(u undone) bool { return u.place == p })
+		return (replayed || p.Index > s.index) && !slices.Contains(s.supervision.Regardless, p)
+	})
+}
+
+// CheckReplay returns an error if the entries that have been applied may have gone otherwise when they first ran.
+func (s *Store) CheckReplay() error {
+	r := &s.replay
+	for _, p := range r.leaderSkips {
+		if r.first <= p.Index && p.Index <= r.leaderApplied && !s.skipped.has(p) {
+			return fmt.Errorf("the cluster has skipped command %v, and this replica has just run it: "+
+				"give it the flag that the others had, or empty its data folder", p)
+		}
+	}
+	if r.altered != nil {
+		return r.altered
+	}
+	for _, u := range r.undone {
+		for _, later := range []Place{u.doubted, u.deleted} {
+			if u.ran && later != (Place{}) {
+				return fmt.Errorf("command %v has run before, and the later command %v may depend on what it did, "+
+					"so may now go another way: add :regardless to accept that", u.place, later)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) beginReplay(e *wire.Entry) {
+	if s.supervision.checked {
+		return
+	}
+	r := &s.replay
+	if r.first == 0 {
+		r.first = s.index
+	}
+	// A leader that is copying state knows only the skips that it has been told of.
+	if e.GetLeaderApplied() != 0 || e.GetLeaderSkipped() != 0 {
+		r.leaderSkips, r.leaderSkipped, r.leaderApplied = r.leaderSkips[:0], e.LeaderSkipped, e.LeaderApplied
+	}
+	for _, k := range e.GetLeaderSkips() {
+		if p := (Place{k.GetIndex(), k.GetTerm(), k.GetPosition()}); !slices.Contains(r.leaderSkips, p) {
+			r.leaderSkips = append(r.leaderSkips, p)
+		}
+	}
+}
+
+// repaired reports whether the present entry was made under a skip.
+func (r *replayCheck) repaired(p Place) bool {
+	return slices.Contains(r.leaderSkips, p) || r.leaderSkipped >= p.Index
+}
+
+func (s *Store) noteSkip(p Place, c *api.Command) {
+	wrote := slices.Contains(s.supervision.TakeRevision, p)
+	if wrote {
+		s.rev++
+	}
+	if s.supervision.checked {
+		return
+	}
+	r := &s.replay
+	if len(r.undone) == 0 {
+		r.from = p.Index
+	}
+	u := undone{place: p, tookRevision: wrote, ran: wrote, regardless: slices.Contains(s.supervision.Regardless, p)}
+	if !u.regardless {
+		u.footing = footingOf(c)
+	}
+	r.undone = append(r.undone, u)
+}
+
+// noteLaterWrite is told of each command that has just run. How it went the first time is not recorded.
+func (s *Store) noteLaterWrite(c *api.Command, result Result) {
+	for i := range s.replay.undone {
+		u, here := &s.replay.undone[i], Place{s.index, s.term, s.position}
+		if u.followed = true; u.regardless || u.doubted != (Place{}) || s.replay.repaired(u.place) {
+			continue
+		}
+		if u.beyondKeys && !s.renewed(c, result) {
+			u.doubted = here
+		} else if u.tookRevision {
+			f := footingOf(c)
+			if len(f.writes) > 0 && overlap(f.reads, u.writes) || mayBeOverOtherKeys(result.Err) {
+				u.doubted = here
+			}
+			if overlap(f.deletes, u.writes) {
+				u.deleted = here
+			}
+		}
+	}
+}
+
+// renewed reports whether the command that has just run was a renewal that worked. That loses nothing, however it went before.
+func (s *Store) renewed(c *api.Command, result Result) bool {
+	_, found := s.leases.byID[s.request.first]
+	return c.GetOp() == api.Op_OP_LEASE_RENEW && result.Err == nil && found
+}
+
+// mayBeOverOtherKeys reports whether a write can be refused so because of keys that it does not look at, such as its lease's.
+func mayBeOverOtherKeys(refusal error) bool {
+	return slices.Contains([]error{
+		rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCPermissionDenied, api.ErrLeaseFull, api.ErrTooManyKeys, api.ErrTooCostly,
+	}, refusal)
+}
+
+// applied holds this replay to what an entry says of the first run.
+func (r *replayCheck) applied(e *wire.Entry, rev int64) {
+	if len(r.undone) == 0 {
+		return
+	}
+	if index := e.GetLeaderApplied(); index >= r.from && index-r.from < uint64(len(r.revisions)) {
+		r.from, r.revisions = index, r.revisions[index-r.from:]
+		r.compare(index, e.LeaderRevision, r.revisions[0])
+	}
+	r.revisions = append(r.revisions, rev)
+}
+
+func (r *replayCheck) compare(index uint64, then, now int64) {
+	// After a skip that may alter anything, another answers only for the revision that it takes itself.
+	excused := slices.ContainsFunc(r.undone, func(u undone) bool { return u.regardless && u.place.Index <= index })
+	for i := range slices.Backward(r.undone) {
+		u := &r.undone[i]
+		if u.regardless || u.place.Index > index {
+			continue
+		}
+		if now == then {
+			u.shift = ""
+		} else if !excused || !u.compared && now-then != r.drift {
+			u.shift = fmt.Sprintf("entry %d ended at revision %d, and now ends at %d", index, then, now)
+		}
+		u.compared, u.ran = true, u.ran || !r.repaired(u.place)
+		if u.deleted.Index <= index {
+			u.deleted = Place{}
+		}
+		if u.shift != "" && u.followed && r.altered == nil {
+			r.altered = u.shiftError()
+		}
+	}
+	r.drift = now - then
+}
+
+func (u *undone) shiftError() error {
+	advice := fmt.Sprintf("If the command took a revision, give every replica %v:revision", u.place)
+	if u.tookRevision {
+		advice = "If the command took no revision, leave out :revision"
+	}
+	return fmt.Errorf("command %v has run before, and to skip it alters the writes that followed: %s. %s. If this is still refused, "+
+		"later writes depend on it, or on another skipped command: add :regardless to give them up", u.place, u.shift, advice)
+}
