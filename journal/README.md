@@ -213,7 +213,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B107](b107-stale-door.md): after a long cut-off, new writes were "too old to be retried".
 - [B108](b108-hedged-refusal.md): through a relay, a bad token could come back as a timeout.
 - [B109](b109-json-writes-at-stop.md): A relay that was told to stop cut off the JSON writes that it had taken.
-- [B110](b110-accept-risk-after-crash.md): after a crash, accept-risk goes by the users from just before it (open).
+- [B110](b110-accept-risk-after-crash.md): after a crash, accept-risk went by the users from just before it.
 - [B111](b111-learner-blocks-accept-risk.md): a learner with newer users blocked `accept-risk`.
 - [B112](b112-login-without-reason.md): with passwords, a replica out of service gave etcd's clients no reason.
 - [B113](b113-puts-stay-refused.md): puts stayed refused after full disks had room again.
@@ -244,7 +244,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B144](b144-removed-gives-void-token.md): a removed member gives a void token for the right password.
 - [B145](b145-watch-in-step.md): with a password and two endpoints, a watch keeps going to the removed one.
 - [B146](b146-skip-unchecked.md): `--skip-command` still undid later writes, in three ways.
-- [B147](b147-learner-saw-auth-enable.md): a learner blocks `accept-risk` if the voters missed `auth enable` (open).
+- [B147](b147-learner-saw-auth-enable.md): a learner blocked `accept-risk` if the voters missed `auth enable`.
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, times out (open).
 - [B149](b149-second-leader-kept.md): under large writes, the second sick leader is sometimes kept for over 5 s (open).
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams keep the room that others wait for (open).

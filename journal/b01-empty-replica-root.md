@@ -19,7 +19,7 @@ they will show.
 Two things remain. If nobody present knows the users, as when a majority's disks are empty, anyone may accept the risk. And until an empty
 replica has the users, `steadyhand status` shows a stranger its list of members and their figures.
 
-A change of users just before a crash is missed too ([B110](b110-accept-risk-after-crash.md)).
+A change of users just before a crash was missed too ([B110](b110-accept-risk-after-crash.md)).
 
 **Cost.** One field in reports. With authentication off, a restarted replica that hears no majority refuses a login as not serving. Root may
 be told to ask another replica.

@@ -6,8 +6,8 @@
 
 **Cause.** A replica leaves the decision to any peer that knows the users better, but a learner cannot accept the risk.
 
-**Fix.** It leaves it only to a voter. The voters' users are also the ones with which the cluster goes on, unless a voter's log has newer.
+**Fix.** At first it left it only to a voter, so a user whose deletion only a learner knew of could accept the risk. Since [B147](b147-learner-saw-auth-enable.md) a learner can accept it.
 
-**Cost.** A user whose deletion only a learner still knows of can accept the risk.
+**Cost.** See B147.
 
 **Test.** `replica.TestALearnerWithNewerUsersDoesNotBlockAcceptingRisk`.

@@ -17,7 +17,7 @@ func (n *node) CurrentAuth(ctx context.Context) (*auth.State, error) {
 	var state *auth.State
 	reliable := make(chan bool, 1)
 	read := func(time.Duration) {
-		state = n.replica.Auth()
+		state = n.replica.LatestAuth()
 		reliable <- !n.replica.LacksAuth()
 	}
 	if !n.looping.Load() || !n.backlog.offer(share.Holder{}, task{do: read}, 0) {
@@ -53,7 +53,7 @@ func (n *node) Receipt(token []byte, lapses int64) []byte {
 
 // publishAuth runs on the loop.
 func (n *node) publishAuth() {
-	if state := n.replica.Auth(); state != n.auth.Load() {
+	if state := n.replica.LatestAuth(); state != n.auth.Load() {
 		n.auth.Store(state)
 	}
 }

@@ -1,22 +1,67 @@
 package replica
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // Auth returns the users and roles as of the last entry applied here.
 func (r *Replica) Auth() *auth.State { return r.store.Auth() }
 
+// loggedAuth remembers the users at the end of the log.
+type loggedAuth struct {
+	users *auth.State
+	from  *auth.State // the applied ones
+	last  wal.Position
+}
+
+// LatestAuth returns the users by which this replica judges logins and operators. Those are Auth's, unless the
+// cluster has stopped. A change that was answered just before that is in the log, but not known to be committed.
+func (r *Replica) LatestAuth() *auth.State {
+	last := r.tail.last()
+	if !r.clusterStopped() || r.puller.importing() || last.Index <= r.applied() || r.applied() < r.tail.base.Index {
+		return r.Auth()
+	}
+	if l := &r.loggedAuth; l.from != r.Auth() || l.last != last {
+		var entries []*wire.Entry
+		for i := r.applied() + 1; i <= last.Index; i++ {
+			entries = append(entries, decodeEntry(r.tail.at(i)))
+		}
+		*l = loggedAuth{r.store.AuthAfter(entries), r.Auth(), last}
+	}
+	return r.loggedAuth.users
+}
+
+// clusterStopped reports whether a majority is present, but has no leader, and too few confirmed voters to elect one.
+func (r *Replica) clusterStopped() bool {
+	if r.leader != raft.None || r.reportedLeader() != nil || !r.hearsQuorum() {
+		return false
+	}
+	confirmed := 0
+	if r.votes() && r.standing.confirmed() {
+		confirmed++
+	}
+	for _, p := range r.peers {
+		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
+			confirmed++
+		}
+	}
+	return confirmed < r.quorum
+}
+
 // LacksAuth reports whether authentication may be off here only because the state is old or empty: a
 // peer's report says so, or too few have come to tell. Such a replica must not take everyone for root.
 func (r *Replica) LacksAuth() bool {
-	if r.Auth().Enabled() {
+	if r.LatestAuth().Enabled() {
 		return false
 	}
 	return !r.standing.confirmed() && !r.hearsQuorum() || slices.ContainsFunc(r.peers, r.hasNewerUsers)
@@ -24,7 +69,22 @@ func (r *Replica) LacksAuth() bool {
 
 // hasNewerUsers reports whether p last said that it has authentication on, with later users than this replica's.
 func (r *Replica) hasNewerUsers(p *peer) bool {
-	return p.report.AuthEnabled && p.report.AuthHash != r.Auth().Hash() && (p.report.Applied > r.applied() || r.puller.importing())
+	return p.report.AuthEnabled && p.report.AuthHash != r.LatestAuth().Hash() && (r.compareProgress(p) > 0 || r.puller.importing())
+}
+
+// hasOlderUsers is the converse.
+func (r *Replica) hasOlderUsers(p *peer) bool {
+	users := r.LatestAuth()
+	return users.Enabled() && p.report.AuthHash != users.Hash() && r.compareProgress(p) < 0
+}
+
+// compareProgress is positive if p's LatestAuth is from further on than this replica's.
+func (r *Replica) compareProgress(p *peer) int {
+	byLog := 0
+	if last := r.tail.last(); r.clusterStopped() {
+		byLog = compareLogs(p.report, &wire.Report{LastTerm: last.Term, LastIndex: last.Index})
+	}
+	return cmp.Or(byLog, cmp.Compare(p.report.Applied, r.applied()))
 }
 
 // RequireRoot is the check for what an operator asks of this replica itself, and not of the store.
@@ -33,21 +93,33 @@ func (r *Replica) RequireRoot(credential []byte) error {
 	if r.LacksAuth() {
 		return api.ErrNotServing
 	}
-	user, err := r.Auth().Identify(credential)
+	user, err := r.LatestAuth().Identify(credential)
 	if err == nil && !user.Unlimited() {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return err
 }
 
-// betterJudge returns a voter that is present and knows the users better, if there is one. A learner could not accept the risk.
+// betterJudge returns a member that is present and knows the users better, if there is one. It may be a learner.
 func (r *Replica) betterJudge() *peer {
 	for _, p := range r.peers {
-		if p.attends(r.now) && !p.report.Importing && r.hasNewerUsers(p) {
+		if p.present(r.now) && !p.report.Importing && r.hasNewerUsers(p) {
 			return p
 		}
 	}
 	return nil
+}
+
+// refuseRisk returns why a credential may not accept the risk here, and where else to go.
+func (r *Replica) refuseRisk(credential []byte) error {
+	if p := r.betterJudge(); p != nil {
+		return fmt.Errorf("this replica is not serving, and its users are out of date: ask %s", p.Name)
+	}
+	if i := slices.IndexFunc(r.peers, r.hasNewerUsers); i >= 0 && r.LacksAuth() {
+		return fmt.Errorf("this replica is not serving, and lacks the users that %s has: bring that one back and ask it, "+
+			"or else stop it and restart this one, which then lets anyone accept the risk", r.peers[i].Name)
+	}
+	return r.RequireRoot(credential)
 }
 
 // mayHaveHad notes a forwarded batch, and reports whether it must be dropped as a possible duplicate.

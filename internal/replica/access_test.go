@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -56,6 +56,15 @@ func withUsersAfter(t *testing.T, setUp string) *script {
 func (s *script) acceptsRisk(name, user string) bool {
 	n := s.node(name)
 	return n.replica.AcceptRisk(api.Vouch(user), n.now) == nil
+}
+
+// goesOnForRoot asks members in turn, as the command does, and waits for the first of them to serve.
+func (s *script) goesOnForRoot(t *testing.T, names ...string) {
+	t.Helper()
+	if !slices.ContainsFunc(names, func(name string) bool { return s.acceptsRisk(name, "root") }) {
+		t.Fatal("root was refused")
+	}
+	s.waitFor("a leader", func() bool { return s.node(names[0]).replica.Status().Serving })
 }
 
 func TestAnEmptyReplicaLetsNobodyAcceptRisk(t *testing.T) {
@@ -116,12 +125,22 @@ func TestALearnerWithNewerUsersDoesNotBlockAcceptingRisk(t *testing.T) {
 	s.play(t, "isolate r3")
 	s.asRoot(api.Op_OP_AUTH_USER_DELETE, &pb.AuthUserDeleteRequest{Name: "guest"})
 	s.play(t, "run 2s \n heal \n isolate r1 \n wipe r2 \n restart r3 \n run 1s")
-	if !s.acceptsRisk("r3", "root") {
-		t.Error("root was refused")
-	}
+	s.goesOnForRoot(t, "r3", "r4")
 }
 
-func TestALearnerThatAloneSawAuthEnabledDoesNotBlockAcceptingRisk(t *testing.T) {
+func TestAUserWhoseDeletionOnlyALearnerKnowsCannotAcceptRisk(t *testing.T) {
+	s := withUsersAfter(t, "cluster size=3 \n add-member r1 learner \n run 2s")
+	s.play(t, "isolate r3")
+	s.asRoot(api.Op_OP_AUTH_USER_DELETE, &pb.AuthUserDeleteRequest{Name: "admin"})
+	s.play(t, "run 2s \n heal \n isolate r1 \n wipe r2 \n restart r3 \n run 1s")
+	if s.acceptsRisk("r2", "admin") || s.acceptsRisk("r3", "admin") || s.acceptsRisk("r4", "admin") {
+		t.Error("the risk was accepted by a deleted user")
+	}
+	s.play(t, "isolate r4 \n run 2s")
+	s.goesOnForRoot(t, "r3")
+}
+
+func withUsersOnlyAtALearner(t *testing.T) *script {
 	s := newScript(t)
 	s.play(t, "cluster size=3 \n add-member r1 learner \n run 2s")
 	s.asRoot(api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: "root", Options: &authpb.UserAddOptions{NoPassword: true}})
@@ -129,10 +148,25 @@ func TestALearnerThatAloneSawAuthEnabledDoesNotBlockAcceptingRisk(t *testing.T) 
 	s.play(t, "run 2s \n isolate r3")
 	s.asRoot(api.Op_OP_AUTH_ENABLE, &pb.AuthEnableRequest{})
 	s.play(t, "run 2s \n heal \n isolate r1 \n wipe r2 \n restart r3 \n run 1s")
-	n := s.node("r3")
-	knownbug.Expect(t, "B147", n.replica.AcceptRisk(api.Vouch("root"), n.now))
+	return s
+}
 
-	s.play(t, "isolate r4 \n restart r2 r3 \n run 1s")
+func TestALearnerThatAloneSawAuthEnabledDoesNotBlockAcceptingRisk(t *testing.T) {
+	s := withUsersOnlyAtALearner(t)
+	if s.acceptsRisk("r2", "") || s.acceptsRisk("r3", "") || s.acceptsRisk("r4", "") {
+		t.Error("the risk was accepted by a stranger")
+	}
+	s.goesOnForRoot(t, "r3", "r4")
+}
+
+func TestAVoterThatLacksAnAbsentLearnersUsersNamesTheWayOut(t *testing.T) {
+	s := withUsersOnlyAtALearner(t)
+	s.play(t, "isolate r4 \n run 2s")
+	n := s.node("r3")
+	if err := n.replica.AcceptRisk(nil, n.now); err == nil || !strings.Contains(err.Error(), "restart this one") {
+		t.Errorf("a stranger got %v", err)
+	}
+	s.play(t, "restart r2 r3 \n run 1s")
 	if !s.acceptsRisk("r3", "root") {
 		t.Error("root was refused even by a voter that has not heard the learner")
 	}

@@ -178,7 +178,7 @@ func (r *Replica) campaignNow() {
 // unanimousVoters returns the peers present, if only a unanimous election can give the
 // cluster a leader, and what stands in the way of one.
 func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
-	if r.reportedLeader() != nil || !r.votes() {
+	if r.reportedLeader() != nil || r.self == nil {
 		return nil, ""
 	}
 	voters = []*peer{}
@@ -196,7 +196,9 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		}
 		founding = founding && report.LastIndex == 0 && (report.Whole || report.Term == 0)
 	}
-	count(r.name(r.cfg.ID), r.report())
+	if r.votes() {
+		count(r.name(r.cfg.ID), r.report())
+	}
 	census := r.takeRestoreCensus()
 	for _, p := range r.peers {
 		if p.attends(r.now) {
@@ -214,9 +216,9 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	case founding && len(existing) > 0:
 		obstacle = fmt.Sprintf("waiting to be called by a member that has the data: with --initial-cluster-state existing, %s cannot found a cluster",
 			strings.Join(existing, ", "))
-	case len(voters)+1 < r.quorum:
+	case !r.hearsQuorum():
 		obstacle = fmt.Sprintf("waiting for a majority: %s cannot be reached", strings.Join(missing, ", "))
-	case r.riskDeadline(voters) != 0:
+	case r.riskDeadline() != 0:
 	case len(missing) > 0 && founding:
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
@@ -244,11 +246,8 @@ func (r *Replica) AcceptRisk(credential []byte, now time.Duration) error {
 	case !strings.HasSuffix(obstacle, riskAdvice):
 		return errors.New(obstacle)
 	}
-	if err := r.RequireRoot(credential); err != nil {
+	if err := r.refuseRisk(credential); err != nil {
 		return err
-	}
-	if p := r.betterJudge(); p != nil {
-		return fmt.Errorf("this replica's users are out of date: ask %s", p.Name)
 	}
 	r.election.riskUntil, r.gossip.urgent = now+riskLasts, true
 	r.log.Warn("an operator accepted the risk of losing writes")
@@ -264,9 +263,13 @@ func (r *Replica) riskLeft() time.Duration {
 }
 
 // riskDeadline is when the latest word that an operator gave to any of those present lapses, or 0 if all have.
-func (r *Replica) riskDeadline(voters []*peer) time.Duration {
+// A learner's counts, since it may be the only one that knows the users. That of a member with older users does not.
+func (r *Replica) riskDeadline() time.Duration {
 	until := r.now + r.riskLeft()
-	for _, p := range voters {
+	for _, p := range r.peers {
+		if p.report.RiskUntil == 0 || !p.present(r.now) || r.hasOlderUsers(p) {
+			continue
+		}
 		until = max(until, time.Duration(p.report.RiskUntil))
 	}
 	if until == r.now {
@@ -286,7 +289,7 @@ func (r *Replica) riskIsOver() bool {
 // campaignUnanimously stands for election if no voter has a better log.
 func (r *Replica) campaignUnanimously(voters []*peer) {
 	mine := r.report()
-	term, riskUntil := r.term, r.riskDeadline(voters)
+	term, riskUntil := r.term, r.riskDeadline()
 	for _, p := range voters {
 		if p.report.RosterVersion > r.roster.Version {
 			return // these are no longer the voters, and it is about to say who are

@@ -101,7 +101,7 @@ func (r *Replica) reportedLeader() (leader *peer) {
 
 // report describes this replica, leaving out what depends on the recipient.
 func (r *Replica) report() *wire.Report {
-	last, capacity := r.tail.last(), r.gossip.capacity
+	last, capacity, users := r.tail.last(), r.gossip.capacity, r.LatestAuth()
 	report := &wire.Report{
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
@@ -109,13 +109,13 @@ func (r *Replica) report() *wire.Report {
 		Importing: r.puller.importing(), Unfit: r.unfit(),
 		WantsChange: r.replacement.wantsIn,
 		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
-		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: r.Auth().Enabled(),
+		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
 		Interval: int64(r.gossip.interval), Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
 		DiskHolds: r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.office.diskLimit.noPuts,
-		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait), AuthHash: r.Auth().Hash(),
+		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.door.renewalWait), AuthHash: users.Hash(),
 	}
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
 		report.AwaitsRest = r.term

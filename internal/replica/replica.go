@@ -58,6 +58,7 @@ type Replica struct {
 	journal     journal
 	standing    standing
 	histories   histories
+	loggedAuth  loggedAuth
 	election    election
 	replacement replacement
 	office      office

@@ -2,12 +2,14 @@ package store
 
 import (
 	"math"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/auth"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // Credentials are checked here, against the state that the command itself runs on, so no
@@ -18,6 +20,42 @@ func (s *Store) Auth() *auth.State { return s.auth }
 
 // SetAuth replaces them, in a store that is being prepared to found a cluster.
 func (s *Store) SetAuth(state *auth.State) { s.auth = state }
+
+// AuthAfter returns the users and roles as they will be if these entries are the next to be applied. It
+// changes nothing. A change that will be deferred or forgotten counts too, since root did ask for it.
+func (s *Store) AuthAfter(entries []*wire.Entry) *auth.State {
+	users, seen := s.auth, map[[2]uint64]bool{}
+	for i, e := range entries {
+		var position uint64
+		for _, b := range e.GetBatches() {
+			for _, c := range b.GetCommands() {
+				if position++; !auth.Handles(c.GetOp()) || auth.IsQuery(c.Op) {
+					continue
+				}
+				user, refusal := users.Identify(c.Credential)
+				id := [2]uint64{c.Session, c.Sequence}
+				if refusal != nil || !user.Unlimited() || c.Session != 0 && (seen[id] || s.sessions.isOver(c)) {
+					continue
+				}
+				skipped := func(p Place) bool { return p.Index == s.index+1+uint64(i) && p.Position == position }
+				if seen[id] = true; !slices.ContainsFunc(s.supervision.Skip, skipped) {
+					users, _ = users.Change(c.Op, c.Body, e.Rules)
+				}
+			}
+		}
+	}
+	return users
+}
+
+// isOver reports whether a command's session shows that it has run, or never will.
+func (ss *sessions) isOver(c *api.Command) bool {
+	s := ss.table.find(c.Session)
+	if s == nil {
+		return false
+	}
+	_, ran := s.result(c.Sequence)
+	return ran || c.Sequence < s.lowest || c.Born < s.minBorn
+}
 
 // writeOnce runs a write, unless a copy of it has run. Lent says that its identity is a replica's own.
 // User and refusal are from Identify, and the request has been parsed unless there is a refusal.
