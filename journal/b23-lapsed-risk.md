@@ -16,3 +16,7 @@ An election that is won in time stands, even if the winner is then paused and th
 **Cost.** One field of reports has been replaced. The acceptance lapses sooner, by the age of a report, at the other members.
 
 **Test.** The scripts `lapsed-risk-late-vote`, `lapsed-risk-late-report` and `risk-overtaken-by-return` of `replica.TestScripts`. Each elects a leader that lacks the write without the fix, and has a planted bug.
+
+The run on real processes that showed the late report stopped getting through its set-up after the fix for [B81](b81-deaf-member.md). Its proxy held only the connections made to one member,
+and the others now send on that member's own, so the risk was accepted in time. It was repeated with both ways held, and the same timing and checks. It lost the write
+at db2dd87, and on the present code with the planted bug. It lost nothing on the present code, or at db2dd87 without the `accept-risk` (one run each).
