@@ -66,7 +66,7 @@ func (s *Server) answerError(op api.Op, a service.Answer, named bool) error {
 
 // guard returns the check that comes before a method, if any. Commands and watches need none, since
 // the store checks them. As in etcd the cluster's affairs are for root, but for a few looks at it.
-func guard(serviceName, method string) func(context.Context, service.Backend, []byte) error {
+func guard(serviceName, method string) func(context.Context, service.Backend, []byte) service.Answer {
 	switch {
 	case serviceName != "etcdserverpb.Maintenance" && serviceName != "etcdserverpb.Cluster":
 		return nil
@@ -84,11 +84,11 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	enter := func(ctx context.Context, method string) (context.Context, error) {
 		ctx = pinCredential(ctx)
 		if check := guard(desc.ServiceName, method); check != nil {
-			err := check(ctx, s.backend, credentialOf(ctx))
-			if err != nil && (s.usersMayBeOld() || s.isStrangerTo(ctx)) {
+			a := check(ctx, s.backend, credentialOf(ctx))
+			if a.Err != nil && (s.usersMayBeOld() || s.isStrangerTo(ctx)) {
 				return ctx, errTryElsewhere
 			}
-			return ctx, clientError(service.Answer{Err: err, Outcome: service.Refused})
+			return ctx, clientError(a)
 		}
 		return ctx, nil
 	}

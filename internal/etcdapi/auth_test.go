@@ -39,6 +39,22 @@ func TestOutdatedUsersDecideNoLogin(t *testing.T) {
 	}
 }
 
+func TestADenialWithoutAQuorumSendsTheClientElsewhere(t *testing.T) {
+	for _, denial := range []error{rpctypes.ErrGRPCAuthNotEnabled, rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken} {
+		for outcome, want := range map[service.Outcome]error{service.Final: denial, service.Refused: errTryElsewhere} {
+			f := start(t)
+			f.answerAll(t, service.Answer{Err: denial, Outcome: outcome})
+			auth := pb.NewAuthClient(f.dial(t))
+			if _, err := auth.Authenticate(t.Context(), &pb.AuthenticateRequest{}); !errors.Is(err, want) {
+				t.Errorf("a login got %v, want %v", err, want)
+			}
+			if _, err := auth.UserAdd(t.Context(), &pb.AuthUserAddRequest{}); !errors.Is(err, want) {
+				t.Errorf("a new user got %v, want %v", err, want)
+			}
+		}
+	}
+}
+
 func TestARemovedMemberGivesNoTokenOfItsOwn(t *testing.T) {
 	f := start(t)
 	f.update(func(s *service.Status) { s.Serving = false })

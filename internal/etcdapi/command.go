@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -113,8 +112,8 @@ func (g *generation) runOnce(ctx context.Context, op api.Op, body []byte) ([]byt
 
 // clientError is the error, if any, to report for an answer.
 func clientError(a service.Answer) error {
-	// A password is wrong only if a quorum has confirmed that it is, and the answer is then final.
-	if a.Outcome == service.Refused && (errors.Is(a.Err, api.ErrNotServing) || errors.Is(a.Err, rpctypes.ErrGRPCAuthFailed)) {
+	// A denial stands only if a quorum has confirmed the users that it rests on, and the answer is then final.
+	if a.Outcome == service.Refused && (errors.Is(a.Err, api.ErrNotServing) || service.IsDenial(a.Err)) {
 		return errTryElsewhere
 	}
 	return a.Err

@@ -34,7 +34,7 @@ func (g *generation) servingStatus(ctx context.Context) (*service.Status, error)
 		return nil, status.Errorf(codes.Unavailable, "%s: %s", status.Convert(api.ErrNotServing).Message(), st.Waiting)
 	}
 	if isReplica && st.AuthEnabled { // The call's guard may have run before the replica knew the users.
-		return st, clientError(service.Answer{Err: service.RequireUser(ctx, g.backend, credentialOf(ctx)), Outcome: service.Refused})
+		return st, clientError(service.RequireUser(ctx, g.backend, credentialOf(ctx)))
 	}
 	return st, nil
 }

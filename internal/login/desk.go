@@ -35,10 +35,7 @@ const (
 	refusalRest = 100 * time.Millisecond
 )
 
-var (
-	errMalformed  = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
-	errNoPassword = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")
-)
+var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
 
 // A Replica is what a Desk needs of one.
 type Replica interface {
@@ -232,7 +229,7 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 	case !state.Enabled():
 		err = rpctypes.ErrGRPCAuthNotEnabled
 	case user.HasNoPassword():
-		err = errNoPassword
+		err = service.ErrNoPassword
 	case user.PasswordHash() == nil:
 		err = rpctypes.ErrGRPCAuthFailed
 	default:

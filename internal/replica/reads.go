@@ -64,9 +64,7 @@ type longRead struct {
 }
 
 func (r *Replica) takeRead(c *call, kind store.Kind) {
-	// A credential may be newer than this replica's state, so only a current state refuses it.
-	// The lack of one needs no quorum: that is how probes come.
-	if kind == store.StaleRead && r.knows(c.Command.Credential) {
+	if kind == store.StaleRead {
 		c.stale = true
 		r.reads.ready.Push(c.Holder(), c)
 	} else {
@@ -74,9 +72,17 @@ func (r *Replica) takeRead(c *call, kind store.Kind) {
 	}
 }
 
-func (r *Replica) knows(credential []byte) bool {
-	_, err := r.store.Auth().Identify(credential)
-	return err == nil || err == rpctypes.ErrGRPCUserEmpty
+// catchUp makes the cheapest linearizable read. Cut off, it fails soon, so that the client goes elsewhere, but not in a spin.
+func (r *Replica) catchUp(holder share.Holder, done func(current bool)) {
+	call := &service.Call{
+		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: holder.Party, Client: holder.Client,
+		Done: func(a service.Answer) { done(a.Err == nil) },
+	}
+	if r.cutOff {
+		call.Timeout = nudgeAfter
+	}
+	r.Submit(call, store.Read, r.now)
+	r.again()
 }
 
 func (r *Replica) resendReads() { r.reads.askNow = true }
@@ -219,9 +225,15 @@ func (r *Replica) continueRead(read longRead, budget int) (done bool) {
 		r.deferCall(read.call)
 		return true
 	}
-	if done && read.stale && result.Err == rpctypes.ErrGRPCFutureRev {
-		// The client may have had the revision from another replica, by way of the same relay or
-		// connection pool. So only a current state says that it does not exist yet.
+	denied := done && read.stale && service.IsDenial(result.Err)
+	if denied && r.cutOff {
+		r.answer(read.call, service.Answer{Err: result.Err, Outcome: service.Refused})
+		return true
+	}
+	// The lack of a credential needs no quorum: that is how probes come.
+	if denied && result.Err != rpctypes.ErrGRPCUserEmpty || done && read.stale && result.Err == rpctypes.ErrGRPCFutureRev {
+		// The client may have had the revision, or the right, from another replica, by way of the same
+		// relay or connection pool. So only a current state says that it does not exist yet.
 		read.stale = false
 		r.reads.waiting = append(r.reads.waiting, read.call)
 		r.again()

@@ -2,10 +2,14 @@ package service
 
 import (
 	"context"
+	"errors"
 	"net"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -63,19 +67,32 @@ func (c *Caller) Credential(presented []byte) []byte {
 	return badToken
 }
 
-// RequireRoot returns etcd's error unless authentication is off, or the credential is that of a
-// user with the root role. It needs no quorum. The answer may be out of date as soon as it is given, so
-// it serves to turn callers away early: whatever acts for them must check again.
-func RequireRoot(ctx context.Context, b Backend, credential []byte) error {
+// ErrNoPassword has etcd's code and text.
+var ErrNoPassword = status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user")
+
+var denials = []error{
+	rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
+	rpctypes.ErrGRPCAuthFailed, rpctypes.ErrGRPCAuthNotEnabled, ErrNoPassword,
+}
+
+// IsDenial reports whether an error rests on the users and roles, so that newer ones might not give it.
+func IsDenial(err error) bool {
+	return err != nil && slices.ContainsFunc(denials, func(denial error) bool { return errors.Is(err, denial) })
+}
+
+// RequireRoot answers with etcd's error unless authentication is off, or the credential is that of a
+// user with the root role. It needs no quorum, but without one a denial is not Final. The answer may be out of
+// date as soon as it is given, so it serves to turn callers away early: whatever acts for them must check again.
+func RequireRoot(ctx context.Context, b Backend, credential []byte) Answer {
 	return authorize(ctx, b, credential, "root")
 }
 
 // RequireUser is like RequireRoot, but any user will do.
-func RequireUser(ctx context.Context, b Backend, credential []byte) error {
+func RequireUser(ctx context.Context, b Backend, credential []byte) Answer {
 	return authorize(ctx, b, credential, "")
 }
 
-func authorize(ctx context.Context, b Backend, credential []byte, role string) error {
+func authorize(ctx context.Context, b Backend, credential []byte, role string) Answer {
 	body, _ := proto.Marshal(&pb.AuthUserGetRequest{Name: role}) // The role is valid UTF-8.
 	answer := make(chan Answer, 1)
 	b.Submit(&Call{
@@ -85,8 +102,8 @@ func authorize(ctx context.Context, b Backend, credential []byte, role string) e
 	})
 	select {
 	case a := <-answer:
-		return a.Err
+		return a
 	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
+		return Answer{Err: status.FromContextError(ctx.Err()).Err(), Outcome: Refused}
 	}
 }

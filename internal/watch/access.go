@@ -1,9 +1,13 @@
 package watch
 
 import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // errAccessChanged ends a stream that has a watcher which it could no longer create. It has the
@@ -44,6 +48,51 @@ func (st *Stream) accessRefusal(w *watcher) (reason string) {
 		return err.Error()
 	}
 	return ""
+}
+
+// postpone keeps a request until the store has caught up. Clients take the denial of a watch as final, and the
+// token or the permission may be newer than this replica's users.
+func (st *Stream) postpone(r *pb.WatchRequest) {
+	h := st.hub
+	if len(st.doubted) >= maxWaiting || !h.waitingBytes.Admits(st.holder, doubtedBytes(r)) {
+		st.end(api.ErrNotServing)
+		return
+	}
+	h.waitingBytes.Force(st.holder, doubtedBytes(r))
+	st.doubted = append(st.doubted, r)
+	st.awaitUsers()
+}
+
+// awaitUsers begins a round for the postponed requests, unless one is under way.
+func (st *Stream) awaitUsers() {
+	covered := len(st.doubted) // later requests may rest on later users
+	if covered == 0 || st.catchingUp {
+		return
+	}
+	st.catchingUp = true
+	st.hub.CatchUp(st.holder, func(current bool) {
+		if !current && st.inStreams != nil {
+			st.end(api.ErrNotServing)
+		}
+		for i, r := range st.takeDoubted() {
+			st.request(r, i < covered)
+		}
+		st.catchingUp = false
+		st.awaitUsers()
+	})
+}
+
+func (st *Stream) takeDoubted() (requests []*pb.WatchRequest) {
+	requests, st.doubted = st.doubted, nil
+	for _, r := range requests {
+		st.hub.waitingBytes.Release(st.holder, doubtedBytes(r))
+	}
+	return requests
+}
+
+func doubtedBytes(r *pb.WatchRequest) int64 {
+	const decodedOverhead = 256
+	return int64(service.WatchRequestBytes(r) + decodedOverhead)
 }
 
 // reviewAccess goes through the streams, a slice at a time, after users or roles have changed.

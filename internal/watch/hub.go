@@ -32,6 +32,8 @@ type Hub struct {
 	// ProgressEvery is the interval between notices to idle watchers that asked for them.
 	// Set it before opening streams.
 	ProgressEvery time.Duration
+	// CatchUp, unless nil, calls done once the store has all that was committed before, or that has failed.
+	CatchUp func(_ share.Holder, done func(current bool))
 
 	store  *store.Store
 	header func() (clusterID, memberID, term uint64)

@@ -57,6 +57,8 @@ type Stream struct {
 	credential []byte
 	checked    *auth.State // the last against which its watchers were
 	revoked    bool
+	doubted    []*pb.WatchRequest // a creation that waits for current users, and all that came behind it
+	catchingUp bool
 
 	full    bool
 	waiting [][]byte // responses without events
@@ -97,7 +99,9 @@ type watcher struct {
 }
 
 // Request handles a client's request. Unknown ones are ignored, as in etcd.
-func (st *Stream) Request(r *pb.WatchRequest) {
+func (st *Stream) Request(r *pb.WatchRequest) { st.request(r, st.hub.CatchUp == nil) }
+
+func (st *Stream) request(r *pb.WatchRequest, usersAreCurrent bool) {
 	h := st.hub
 	switch {
 	case st.inStreams == nil:
@@ -108,10 +112,15 @@ func (st *Stream) Request(r *pb.WatchRequest) {
 	case len(st.waiting) >= maxWaiting, len(st.waiting) > freeWaiting && !h.waitingBytes.Admits(st.holder, 1):
 		st.end(errNotReading)
 		return
+	case len(st.doubted) > 0:
+		st.postpone(r)
+		return
 	}
 	switch {
 	case r.GetCreateRequest() != nil:
-		st.create(r.GetCreateRequest())
+		if !st.create(r.GetCreateRequest(), usersAreCurrent) {
+			st.postpone(r)
+		}
 	case r.GetCancelRequest() != nil:
 		st.cancel(r.GetCancelRequest().GetWatchId())
 	case r.GetProgressRequest() != nil:
@@ -180,6 +189,7 @@ func (st *Stream) Close() {
 	for len(st.waiting) > 0 {
 		st.takeWaiting()
 	}
+	st.takeDoubted()
 	st.releaseUnread()
 	h.leave(st)
 }
@@ -223,12 +233,16 @@ func (w *watcher) send(b *batch, fragment bool) {
 	}
 }
 
-func (st *Stream) create(r *pb.WatchCreateRequest) {
+// create reports false, and does nothing, if only users that may be old are in the way.
+func (st *Stream) create(r *pb.WatchCreateRequest, usersAreCurrent bool) (answered bool) {
 	h := st.hub
 	w, revision := newWatcher(st, r), h.store.Revision()
 	if reason := st.refusal(w); reason != "" {
+		if !usersAreCurrent && reason == st.accessRefusal(w) {
+			return false
+		}
 		st.reply(head{rev: revision, id: wholeStream, created: true, canceled: true, reason: reason})
-		return
+		return true
 	}
 	h.join(st)
 	for taken := w.id == 0; taken; st.nextID++ {
@@ -253,6 +267,7 @@ func (st *Stream) create(r *pb.WatchCreateRequest) {
 	} else {
 		st.lane.startLag(w)
 	}
+	return true
 }
 
 func newWatcher(st *Stream, r *pb.WatchCreateRequest) *watcher {

@@ -1,0 +1,81 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+// A visit is a serializable read at r3, and a stream there that creates a watch and cancels it.
+type visit struct {
+	read    *service.Answer
+	replies []string
+}
+
+func (v *visit) End(err error) { v.replies = append(v.replies, err.Error()) }
+
+func (v *visit) Send(head, _ []byte) bool {
+	var resp pb.WatchResponse
+	switch must(proto.Unmarshal(head, &resp)); {
+	case resp.CancelReason != "":
+		v.replies = append(v.replies, resp.CancelReason)
+	case resp.Created:
+		v.replies = append(v.replies, "created")
+	case resp.Canceled:
+		v.replies = append(v.replies, "canceled")
+	}
+	return true
+}
+
+func (s *script) visitAs(user string) *visit {
+	v, n := new(visit), s.node("r3")
+	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k"), Serializable: true})
+	command := &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: api.Vouch(user)}
+	n.replica.Submit(&service.Call{Command: command, Done: func(a service.Answer) { v.read = &a }}, store.StaleRead, n.now)
+	stream := n.replica.OpenWatch(v).As(api.Vouch(user))
+	stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}})
+	stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: new(pb.WatchCancelRequest)}})
+	s.settle()
+	return v
+}
+
+func (v *visit) require(t *testing.T, err error, outcome service.Outcome, replies ...string) {
+	t.Helper()
+	if v.read == nil || v.read.Err != err || v.read.Outcome != outcome {
+		t.Errorf("the read got %+v, want %v with the outcome %v", v.read, err, outcome)
+	}
+	if !slices.Equal(v.replies, replies) {
+		t.Errorf("the stream got %q, want %q", v.replies, replies)
+	}
+}
+
+func withAGrantThatR3Missed(t *testing.T) *script {
+	s := withUsers(t)
+	s.play(t, "isolate r3")
+	s.asRoot(api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: "guest", Role: "root"})
+	return s
+}
+
+func TestAReplicaThatLagsCatchesUpBeforeItDenies(t *testing.T) {
+	s := withAGrantThatR3Missed(t)
+	granted, unknown := s.visitAs("guest"), s.visitAs("nobody")
+	s.play(t, "heal \n run 1s")
+	granted.require(t, nil, service.Final, "created", "canceled")
+	unknown.require(t, rpctypes.ErrGRPCPermissionDenied, service.Final, rpctypes.ErrGRPCPermissionDenied.Error())
+}
+
+func TestAReplicaThatIsCutOffDeniesNothingForGood(t *testing.T) {
+	s := withAGrantThatR3Missed(t)
+	s.play(t, "run 2s")
+	granted, known := s.visitAs("guest"), s.visitAs("root")
+	s.play(t, "run 1s")
+	granted.require(t, rpctypes.ErrGRPCPermissionDenied, service.Refused, api.ErrNotServing.Error())
+	known.require(t, nil, service.Final, "created", "canceled")
+}
