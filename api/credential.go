@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"time"
@@ -55,6 +56,51 @@ func Vouched(credential []byte) (name []byte, ok bool) {
 
 // TokenOfReceipt returns the credential that a Receipt is for.
 func TokenOfReceipt(receipt []byte) []byte { return receipt[:min(len(receipt), tokenBytes/3*4)] }
+
+// A Scope names what a Receipt serves for, besides watches. The zero Scope names nothing.
+type Scope [16]byte
+
+// ScopeOf returns the scope of a wait, given its key NAME/LEASE, or of the observation of a line, given NAME/.
+func ScopeOf(key []byte) Scope {
+	sum := sha256.Sum256(key)
+	return Scope(sum[:])
+}
+
+// ScopeAt returns the scope of a RangeStream, which reads at one revision.
+func ScopeAt(revision int64) (s Scope) {
+	binary.BigEndian.PutUint64(s[8:], uint64(revision))
+	return s
+}
+
+// Revision undoes ScopeAt. It is 0 for any other scope.
+func (s Scope) Revision() int64 {
+	if binary.BigEndian.Uint64(s[:]) != 0 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(s[8:]))
+}
+
+// ParseScope undoes Bytes. Anything else names nothing.
+func ParseScope(b []byte) (s Scope) {
+	if len(b) == len(s) {
+		s = Scope(b)
+	}
+	return s
+}
+
+// Bytes is empty for the zero Scope.
+func (s Scope) Bytes() []byte {
+	if s == (Scope{}) {
+		return nil
+	}
+	return s[:]
+}
+
+// ScopeOfReceipt does not check the seal.
+func ScopeOfReceipt(receipt []byte) Scope {
+	const scopeAt = tokenBytes/3*4 + 8 + len(Token{}.Seal)
+	return ParseScope(receipt[min(len(receipt), scopeAt):])
+}
 
 // ReceiptLife is how long a Receipt serves after it was given, or after its token's expiry if that is later.
 const ReceiptLife = time.Minute

@@ -177,9 +177,10 @@ type Request struct {
 	// From a relay: which of its clients this is, so that an overload is shared out among them, and
 	// does not fall on the relay as on one greedy client. It is ignored from anyone else.
 	Origin uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
-	// See Receipt. Both concern the command's credential.
+	// See Receipt. These concern the command's credential.
 	WantReceipt   bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
 	Receipt       []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	WantedScope   []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +281,13 @@ func (x *Request) GetWantReceipt() bool {
 func (x *Request) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Request) GetWantedScope() []byte {
+	if x != nil {
+		return x.WantedScope
 	}
 	return nil
 }
@@ -876,9 +884,10 @@ type WatchControl struct {
 	// With open; as in Command. Sent alone, it only shows whose connection this is, so that a large frame
 	// which follows need not wait among strangers.
 	Credential []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"`
-	// See Receipt. Both concern the credential.
+	// See Receipt. These concern the credential.
 	WantReceipt   bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
 	Receipt       []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	WantedScope   []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,13 +978,21 @@ func (x *WatchControl) GetReceipt() []byte {
 	return nil
 }
 
+func (x *WatchControl) GetWantedScope() []byte {
+	if x != nil {
+		return x.WantedScope
+	}
+	return nil
+}
+
 // A Receipt shows that a replica saw a token before it expired, and is sent when a frame with such a token asks
 // for it. It lets a relay carry on what a stream or a wait at a replica would: once the token has expired, it
-// serves for watches, reads and the later steps of a wait for a lock. Whatever revokes the token voids it.
-// It lapses after api.ReceiptLife. Until then, a frame that shows it may ask for a new one.
+// serves for watches, and for the later steps of the one lasting call that its scope names (see api.Scope).
+// Whatever revokes the token voids it. It lapses after api.ReceiptLife. Until then, a frame that shows it may ask
+// for a new one, of the same scope.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"` // the token, when it lapses, and a seal
+	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"` // the token, when it lapses, a seal, and the scope if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,7 +1098,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xaa\x02\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xce\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1094,7 +1111,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
-	"\areceipt\x18` \x01(\fR\areceipt\"\x85\x02\n" +
+	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
+	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"\x85\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1153,7 +1171,7 @@ const file_api_frames_proto_rawDesc = "" +
 	" \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\v \x01(\tR\awaiting\x120\n" +
 	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1a\n" +
-	"\breceived\x18+ \x01(\x04R\breceived\"\xdf\x01\n" +
+	"\breceived\x18+ \x01(\x04R\breceived\"\x83\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
@@ -1164,7 +1182,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"credential\x18\a \x01(\fR\n" +
 	"credential\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
-	"\areceipt\x18` \x01(\fR\areceipt\"#\n" +
+	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
+	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"#\n" +
 	"\aReceipt\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\"j\n" +
 	"\tWatchData\x12\x16\n" +

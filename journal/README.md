@@ -252,3 +252,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
 - [B160](b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.
 - [B165](b165-denied-by-old-users.md): a replica with old users denied calls that the cluster would allow.
+- [B166](b166-receipts-too-wide.md): a receipt let an expired token begin new reads.

@@ -8,7 +8,7 @@
 
 **Fix.** A receipt carries, under its seal, the time when it lapses: a minute after it was given, or after its token's expiry if that is later. Only a valid token or a receipt that has not lapsed gets a new one. So, as with an open stream, access ends when its holder goes away. A relay renews every 10 s the receipts that it needs.
 
-While it is renewed, a receipt still allows a little more than a stream does: reads, and deleting or rewriting a contender's key, as far as its user may.
+While it is renewed, a receipt still allowed more than a stream does, until [B166](b166-receipts-too-wide.md).
 
 **Cost.** Streams and waits whose token has expired end if their relay reaches no serving replica for about a minute. A receipt is 8 bytes longer.
 

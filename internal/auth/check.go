@@ -53,16 +53,16 @@ func (s *State) Token(u *User, expires int64) api.Token {
 
 // Receipt returns the api.Receipt for a token, or nil unless that is genuine. Its seal is made from the token's,
 // under a key that differs from the user's, so neither can stand for the other.
-func (s *State) Receipt(credential []byte, lapses int64) []byte {
+func (s *State) Receipt(credential []byte, lapses int64, scope api.Scope) []byte {
 	token, isToken := api.ParseToken(credential)
 	u, _ := s.Identify(credential)
 	if !isToken || u == nil {
 		return nil
 	}
 	when := binary.BigEndian.AppendUint64(nil, uint64(lapses))
-	key := sha256.Sum256(slices.Concat([]byte("receipt"), u.key[:], when))
+	key := sha256.Sum256(slices.Concat([]byte("receipt"), u.key[:], when, scope.Bytes()))
 	sum := hmacSHA256(&key, &token.Seal)
-	return slices.Concat(credential, when, sum[:len(token.Seal)])
+	return slices.Concat(credential, when, sum[:len(token.Seal)], scope.Bytes())
 }
 
 const sealedBytes = 16

@@ -40,6 +40,18 @@ func pinCredential(ctx context.Context) context.Context {
 	return context.WithValue(ctx, credentialKey{}, credentialOf(ctx))
 }
 
+type scopeKey struct{}
+
+// outlast lets the later steps of a call, made with the context that it returns, outlive their token until release
+// is called. At a replica a pinned credential is enough.
+func (s *Server) outlast(ctx context.Context, scope api.Scope) (_ context.Context, release func()) {
+	keeper, ok := s.backend.(service.ReceiptKeeper)
+	if !ok {
+		return ctx, func() {}
+	}
+	return context.WithValue(ctx, scopeKey{}, scope), keeper.KeepReceipt(credentialOf(ctx), scope)
+}
+
 type pinnedStream struct {
 	grpc.ServerStream
 	ctx context.Context

@@ -45,6 +45,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, done func(serv
 		Client:  clientOf(ctx),
 		Done:    done,
 	}
+	call.Scope, _ = ctx.Value(scopeKey{}).(api.Scope)
 	if deadline, ok := ctx.Deadline(); ok {
 		call.Timeout = max(time.Until(deadline), time.Millisecond) // Zero would mean no deadline.
 	}

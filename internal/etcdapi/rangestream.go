@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,16 +33,16 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 		return g.sendWhole(stream, req)
 	}
 	var first *pb.RangeResponse
-	limit, sent := req.Limit, int64(0)
+	ctx, limit, sent := stream.Context(), req.Limit, int64(0)
 	for chunkKeys := int64(firstChunkKeys); ; {
 		req.Limit = chunkKeys
 		if limit > 0 {
 			req.Limit = min(chunkKeys, limit-sent)
 		}
-		page, size, err := g.readPage(stream, req)
+		page, size, err := g.readPage(ctx, req)
 		if first != nil && errors.Is(err, rpctypes.ErrGRPCFutureRev) { // a relay has asked another replica
 			req.Serializable = false
-			page, size, err = g.readPage(stream, req)
+			page, size, err = g.readPage(ctx, req)
 		}
 		if err != nil {
 			// Once a chunk is out, the client must not repeat the call as if none were.
@@ -52,6 +53,12 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 		}
 		if first == nil {
 			first = &pb.RangeResponse{Header: page.Header, Count: page.Count}
+			if req.Revision <= 0 {
+				req.Revision = first.GetHeader().GetRevision()
+			}
+			var release func()
+			ctx, release = g.outlast(ctx, api.ScopeAt(req.Revision))
+			defer release()
 		}
 		n := int64(len(page.Kvs))
 		sent += n
@@ -64,9 +71,6 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 		if err := stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil || last {
 			return err
 		}
-		if req.Revision <= 0 {
-			req.Revision = first.GetHeader().GetRevision()
-		}
 		req.Serializable = true // This replica has the revision now.
 		api.OmitCount(req)
 		req.Key = append(page.Kvs[n-1].Key, 0)
@@ -76,7 +80,7 @@ func (g *generation) rangeStream(stream grpc.ServerStream) error {
 
 // sendWhole answers with one chunk, since only a range in the order of its keys can be read in pages.
 func (g *generation) sendWhole(stream grpc.ServerStream, req *pb.RangeRequest) error {
-	whole, _, err := g.readPage(stream, req)
+	whole, _, err := g.readPage(stream.Context(), req)
 	if err != nil {
 		return err
 	}
@@ -85,12 +89,12 @@ func (g *generation) sendWhole(stream grpc.ServerStream, req *pb.RangeRequest) e
 	return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: whole})
 }
 
-func (g *generation) readPage(stream grpc.ServerStream, req *pb.RangeRequest) (page *pb.RangeResponse, size int64, err error) {
+func (g *generation) readPage(ctx context.Context, req *pb.RangeRequest) (page *pb.RangeResponse, size int64, err error) {
 	body, err := proto.Marshal(req)
 	if err != nil {
 		return nil, 0, err
 	}
-	if body, err = g.run(stream.Context(), api.Op_OP_RANGE, body); err != nil {
+	if body, err = g.run(ctx, api.Op_OP_RANGE, body); err != nil {
 		return nil, 0, err
 	}
 	page = new(pb.RangeResponse)

@@ -71,7 +71,7 @@ func (g *generation) register() {
 	g.add(g.authService(), nil)
 	// These two are made of calls to the others.
 	lines := locks.New(g.local())
-	lines.Lifetime = g.ctx
+	lines.Lifetime, lines.Outlast = g.ctx, g.outlast
 	g.add(&v3lockpb.Lock_ServiceDesc, lines)
 	g.add(&v3electionpb.Election_ServiceDesc, lines)
 }

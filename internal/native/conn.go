@@ -289,7 +289,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		return err
 	}
 	if c.request.WantReceipt {
-		c.sendReceipt(call.command.Credential)
+		c.sendReceipt(call.command.Credential, c.request.Receipt, c.request.WantedScope)
 	}
 	call.class, call.began = hedge.ClassOf(call.command.Op), c.server.clock()
 	waited := time.Duration(c.request.WaitedUs) * time.Microsecond

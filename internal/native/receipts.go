@@ -8,34 +8,43 @@ import (
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
-// credential is Caller.Credential, but a receipt makes up for a token's expiry, unless the command is of a
-// kind that no stream or wait would go on to send. The command is nil for a watch.
+// credential is Caller.Credential, but a receipt makes up for a token's expiry, if the command is a later
+// step of the call that the receipt was given for. The command is nil for a watch.
 func (c *conn) credential(presented, receipt []byte, command *api.Command) []byte {
 	credential := c.caller.Credential(presented)
-	lapses := api.LapseOfReceipt(receipt)
+	lapses, scope := api.LapseOfReceipt(receipt), api.ScopeOfReceipt(receipt)
 	if _, fresh := api.ParseToken(credential); fresh || lapses == 0 || time.Now().Unix() >= lapses {
 		return credential
 	}
-	if subtle.ConstantTimeCompare(receipt, c.server.receiptFor(presented, lapses)) == 1 && (command == nil || service.MayOutlastToken(command)) {
+	genuine := subtle.ConstantTimeCompare(receipt, c.server.receiptFor(presented, lapses, scope)) == 1
+	if genuine && (command == nil || service.MayOutlastToken(command, scope)) {
 		return presented
 	}
 	return credential
 }
 
-// sendReceipt takes a credential that has been believed.
-func (c *conn) sendReceipt(credential []byte) {
+// sendReceipt takes a credential that has been believed, and the receipt that came with it. If there
+// is one, it may be why, so only its own scope is renewed.
+func (c *conn) sendReceipt(credential, shown, wantedScope []byte) {
+	scope := api.ParseScope(wantedScope)
+	if len(shown) > 0 {
+		scope = api.ScopeOfReceipt(shown)
+	}
+	if status, _ := c.server.backend.Status(); scope.Revision() > status.Revision {
+		return // It would show what is written after the token has expired.
+	}
 	token, _ := api.ParseToken(credential)
 	lapses := max(token.Expires, time.Now().Unix()) + int64(api.ReceiptLife/time.Second)
-	if receipt := c.server.receiptFor(credential, lapses); receipt != nil {
+	if receipt := c.server.receiptFor(credential, lapses, scope); receipt != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.enqueue(outgoing{kind: api.Kind_KIND_RECEIPT, body: receipt})
 	}
 }
 
-func (s *Server) receiptFor(token []byte, lapses int64) []byte {
+func (s *Server) receiptFor(token []byte, lapses int64, scope api.Scope) []byte {
 	if issuer, ok := s.backend.(service.ReceiptIssuer); ok {
-		return issuer.Receipt(token, lapses)
+		return issuer.Receipt(token, lapses, scope)
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 		return err
 	}
 	if control.WantReceipt {
-		c.sendReceipt(credential)
+		c.sendReceipt(credential, control.Receipt, control.WantedScope)
 	}
 	request := new(pb.WatchRequest)
 	if err := proto.Unmarshal(control.Request, request); err != nil {

@@ -47,8 +47,8 @@ func (n *node) Party(credential []byte, address share.Party) share.Party {
 }
 
 // Receipt implements service.ReceiptIssuer.
-func (n *node) Receipt(token []byte, lapses int64) []byte {
-	return n.auth.Load().Receipt(token, lapses)
+func (n *node) Receipt(token []byte, lapses int64, scope api.Scope) []byte {
+	return n.auth.Load().Receipt(token, lapses, scope)
 }
 
 // publishAuth runs on the loop.

@@ -217,7 +217,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
 	out.book(c)
-	if r.showReceipt(&r.request); c.lane == largeReadLane {
+	if r.showReceipt(&r.request, c.Scope); c.lane == largeReadLane {
 		out = r.sideOf(out)
 	}
 	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {

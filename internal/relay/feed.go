@@ -287,7 +287,7 @@ func (f *feed) compose(resp *pb.WatchResponse, revision int64) []byte {
 func (f *feed) send(request *pb.WatchRequest) {
 	body, _ := proto.Marshal(request) // It has no strings.
 	if len(f.credential) > 0 && len(body) > api.SmallFrameBytes/2 {
-		f.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: f.credential, Receipt: f.relay.receiptFor(f.credential)})
+		f.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: f.credential, Receipt: f.relay.receiptFor(f.credential, api.Scope{})})
 	}
 	f.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: f.id, Request: body})
 }

@@ -48,7 +48,7 @@ func (f *feed) open() {
 	r.lastID++
 	f.link, f.id, f.freshAt, r.linked[r.lastID] = l, r.lastID, r.now, f
 	l.feeds++
-	l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: f.id, Open: true, Credential: f.credential, Receipt: r.receiptFor(f.credential)})
+	l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: f.id, Open: true, Credential: f.credential, Receipt: r.receiptFor(f.credential, api.Scope{})})
 	for _, w := range f.watches {
 		if !w.ended {
 			f.moving = append(f.moving, w)

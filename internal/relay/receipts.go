@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A call asks for a receipt, or shows one, only within receiptMargin of its token's expiry. A receipt is kept
-	// for as long after its last use, which bridges the steps of a call to Lock or Observe.
+	// A call asks for a receipt, or shows one, only within receiptMargin of its token's expiry. The receipt
+	// for a token's watches is kept for as long after its last use, since another stream is likely to follow.
 	receiptMargin = time.Minute
-	// A stream asks for one up to receiptTries times. It first waits receiptRest, and then twice as long each time.
+	// A stream or a wait asks for one up to receiptTries times. It first waits receiptRest, and then twice as long each time.
 	receiptTries = 5
 	receiptRest  = 200 * time.Millisecond
 	// From receiptMargin before its token's expiry, a receipt is renewed this often, until a voter gives a new one.
@@ -23,74 +23,96 @@ const (
 // so those that come after the token has expired show a receipt for it; see api.Receipt.
 type receipt struct {
 	encoded []byte // nil until a voter has given it
-	streams int
+	keepers int
 	usedAt  time.Time
 	tries   int
 	askAt   time.Time
 }
 
-// receipts are by token. There is one for each that a stream has, or that a voter has lately found genuine.
-type receipts map[string]*receipt
+// A purpose is what a receipt is for: a token's watches, or with a scope one of its calls to Lock, Campaign, Observe or RangeStream.
+type purpose struct {
+	token string
+	scope api.Scope
+}
 
-func (r *Relay) keepReceipt(credential []byte) {
+func (p purpose) forWatches() bool { return p.scope == api.Scope{} }
+
+type receipts map[purpose]*receipt
+
+// KeepReceipt implements service.ReceiptKeeper. Most of those calls also watch.
+func (r *Relay) KeepReceipt(credential []byte, scope api.Scope) (release func()) {
+	if _, ok := api.ParseToken(credential); !ok {
+		return func() {}
+	}
+	both := func(do func([]byte, api.Scope)) {
+		r.inbox.Force(event{do: func() { do(credential, api.Scope{}); do(credential, scope) }})
+	}
+	both(r.keepReceipt)
+	return func() { both(r.dropReceipt) }
+}
+
+func (r *Relay) keepReceipt(credential []byte, scope api.Scope) {
 	if _, ok := api.ParseToken(credential); !ok {
 		return
 	}
-	kept := r.receipts[string(credential)]
+	p := purpose{string(credential), scope}
+	kept := r.receipts[p]
 	if kept == nil {
 		kept = new(receipt)
-		r.receipts[string(credential)] = kept
+		if r.receipts[p] = kept; !p.forWatches() {
+			kept.askAt = r.now.Add(receiptRest) // Most waits are over by then.
+		}
 	}
-	kept.streams++
+	kept.keepers++
 	kept.tries = 0
-	r.askReceipt(string(credential), kept)
+	r.askReceipt(p, kept)
 }
 
-func (r *Relay) dropReceipt(credential []byte) {
-	if kept := r.receipts[string(credential)]; kept != nil {
-		if kept.streams, kept.usedAt = kept.streams-1, r.now; kept.streams == 0 && kept.encoded == nil {
-			delete(r.receipts, string(credential))
+func (r *Relay) dropReceipt(credential []byte, scope api.Scope) {
+	p := purpose{string(credential), scope}
+	if kept := r.receipts[p]; kept != nil {
+		if kept.keepers, kept.usedAt = kept.keepers-1, r.now; kept.keepers == 0 && (kept.encoded == nil || !p.forWatches()) {
+			delete(r.receipts, p)
 		}
 	}
 }
 
-func (r *Relay) askReceipt(token string, kept *receipt) {
+func (r *Relay) askReceipt(p purpose, kept *receipt) {
 	if kept.encoded != nil || kept.tries == receiptTries || r.now.Before(kept.askAt) {
 		return
 	}
 	if l := r.bestInformed(); l != nil {
 		kept.tries, kept.askAt = kept.tries+1, r.now.Add(receiptRest<<kept.tries)
-		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: []byte(token), WantReceipt: true})
+		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: []byte(p.token), WantReceipt: true, WantedScope: p.scope.Bytes()})
 	}
 }
 
 // renewReceipt keeps a receipt from lapsing.
-func (r *Relay) renewReceipt(token string, kept *receipt) {
+func (r *Relay) renewReceipt(p purpose, kept *receipt) {
 	if r.now.Before(kept.askAt) {
 		return
 	}
 	if l := r.bestInformed(); l != nil {
 		kept.askAt = r.now.Add(renewRest)
-		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: []byte(token), Receipt: kept.encoded, WantReceipt: true})
+		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: []byte(p.token), Receipt: kept.encoded, WantReceipt: true})
 	}
 }
 
 func (r *Relay) gotReceipt(encoded []byte) {
-	token := string(api.TokenOfReceipt(encoded))
-	kept := r.receipts[token]
+	token := api.TokenOfReceipt(encoded)
+	kept := r.receipts[purpose{string(token), api.ScopeOfReceipt(encoded)}]
 	if kept == nil {
-		kept = &receipt{usedAt: r.now}
-		r.receipts[token] = kept
+		return
 	}
 	kept.encoded, kept.askAt = bytes.Clone(encoded), r.now.Add(renewAfter)
-	if parsed, _ := api.ParseToken([]byte(token)); parsed.Expiry().Sub(kept.askAt) > receiptMargin {
+	if parsed, _ := api.ParseToken(token); parsed.Expiry().Sub(kept.askAt) > receiptMargin {
 		kept.askAt = parsed.Expiry().Add(-receiptMargin)
 	}
 }
 
 // receiptFor returns nil if there is none.
-func (r *Relay) receiptFor(credential []byte) []byte {
-	kept := r.receipts[string(credential)]
+func (r *Relay) receiptFor(credential []byte, scope api.Scope) []byte {
+	kept := r.receipts[purpose{string(credential), scope}]
 	if kept == nil {
 		return nil
 	}
@@ -98,24 +120,28 @@ func (r *Relay) receiptFor(credential []byte) []byte {
 	return kept.encoded
 }
 
-// showReceipt adds to a request the receipt that it may need, or else asks for one.
-func (r *Relay) showReceipt(request *api.Request) {
+// showReceipt adds to a step of a lasting call the receipt that it may need, or else asks for one.
+func (r *Relay) showReceipt(request *api.Request, scope api.Scope) {
 	credential := request.Command.Credential
+	if scope == (api.Scope{}) {
+		return
+	}
 	if token, ok := api.ParseToken(credential); ok && token.Expiry().Sub(r.now) < receiptMargin {
-		request.Receipt = r.receiptFor(credential)
-		request.WantReceipt = request.Receipt == nil
+		if request.Receipt = r.receiptFor(credential, scope); request.Receipt == nil {
+			request.WantReceipt, request.WantedScope = true, scope.Bytes()
+		}
 	}
 }
 
 func (r *Relay) tendReceipts() {
-	for token, kept := range r.receipts {
+	for p, kept := range r.receipts {
 		switch {
-		case kept.streams == 0 && r.now.Sub(kept.usedAt) > receiptMargin:
-			delete(r.receipts, token)
+		case kept.keepers == 0 && r.now.Sub(kept.usedAt) > receiptMargin:
+			delete(r.receipts, p)
 		case kept.encoded == nil:
-			r.askReceipt(token, kept)
+			r.askReceipt(p, kept)
 		default:
-			r.renewReceipt(token, kept)
+			r.renewReceipt(p, kept)
 		}
 	}
 }

@@ -34,11 +34,11 @@ func TestAReceiptIsRenewedOnlyWhileItIsNeeded(t *testing.T) {
 		}
 		return asked
 	}
-	r.keepReceipt(token)
+	r.keepReceipt(token, api.Scope{})
 	if pass(time.Hour); lapses.Sub(r.now) < api.ReceiptLife/2 {
 		t.Errorf("an open stream's receipt has %v left", lapses.Sub(r.now))
 	}
-	r.dropReceipt(token)
+	r.dropReceipt(token, api.Scope{})
 	if pass(receiptMargin + time.Second); pass(time.Hour) > 0 || len(r.receipts) > 0 {
 		t.Error("a receipt that nothing needs is still renewed")
 	}

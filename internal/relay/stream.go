@@ -55,7 +55,7 @@ type request struct {
 func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
 	s := &stream{relay: r, sink: sink, credential: bytes.Clone(r.credential(credential))}
 	s.holder.Store(&holder)
-	r.inbox.Force(event{do: func() { r.keepReceipt(s.credential) }})
+	r.inbox.Force(event{do: func() { r.keepReceipt(s.credential, api.Scope{}) }})
 	return s
 }
 
@@ -207,7 +207,7 @@ func (s *stream) close() {
 		s.feed.remove(s)
 	}
 	s.release(s.watchBytes, s.requestBytes)
-	s.relay.dropReceipt(s.credential)
+	s.relay.dropReceipt(s.credential, api.Scope{})
 }
 
 // resumes reports whether the client will open another stream by itself, and go on from what it has last heard.

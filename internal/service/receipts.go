@@ -13,32 +13,65 @@ import (
 // A ReceiptIssuer is a Backend that knows the users.
 type ReceiptIssuer interface {
 	// Receipt returns a token's api.Receipt, or nil unless the token is genuine. It does not look at the time, or block.
-	Receipt(token []byte, lapses int64) []byte
+	Receipt(token []byte, lapses int64, scope api.Scope) []byte
 }
 
-// MayOutlastToken reports whether a command is one that a Lock, Campaign or Observe call sends after a wait. That is a read,
-// or a transaction that only deletes a contender's key or writes it again unchanged. It must follow package locks.
-func MayOutlastToken(c *api.Command) bool {
-	if c.Op != api.Op_OP_TXN {
-		return c.Op == api.Op_OP_RANGE
-	}
-	var txn pb.TxnRequest
-	if len(c.Body) > api.SmallFrameBytes || proto.Unmarshal(c.Body, &txn) != nil {
+// A ReceiptKeeper is a Backend whose calls are checked again elsewhere, where a token's expiry counts.
+type ReceiptKeeper interface {
+	// KeepReceipt lets calls with that Scope outlive the credential, until release is called. Neither blocks.
+	KeepReceipt(credential []byte, scope api.Scope) (release func())
+}
+
+// MayOutlastToken reports whether a command is one that the lasting call of a scope goes on to send. RangeStream reads
+// at its revision, and Observe the head of its line. A Lock or Campaign deletes its own key or writes it again
+// unchanged, and reads no value. It must follow package locks.
+func MayOutlastToken(c *api.Command, scope api.Scope) bool {
+	if len(c.Body) > api.SmallFrameBytes {
 		return false
 	}
-	return !slices.ContainsFunc(slices.Concat(txn.Success, txn.Failure), func(op *pb.RequestOp) bool {
-		if put := op.GetRequestPut(); put != nil {
-			return !isContender(put.Key) || !put.IgnoreValue || !put.IgnoreLease
+	var read pb.RangeRequest
+	if c.Op == api.Op_OP_RANGE && proto.Unmarshal(c.Body, &read) == nil {
+		if read.Revision > 0 {
+			return read.Revision == scope.Revision()
 		}
-		if remove := op.GetRequestDeleteRange(); remove != nil {
-			return !isContender(remove.Key) || len(remove.RangeEnd) > 0
-		}
-		return op.GetRequestRange() == nil
-	})
+		return api.ScopeOf(read.Key) == scope && proto.Equal(&read, HeadOfLine(bytes.TrimSuffix(read.Key, slash)))
+	}
+	var txn pb.TxnRequest
+	if c.Op != api.Op_OP_TXN || proto.Unmarshal(c.Body, &txn) != nil || len(txn.Success) == 0 {
+		return false
+	}
+	key := txn.Success[0].GetRequestRange().GetKey()
+	if len(txn.Compare) > 0 {
+		key = txn.Compare[0].Key
+	}
+	lease := len(key) - len(bytes.TrimRight(key, "-0123456789abcdef"))
+	name, inLine := bytes.CutSuffix(key[:len(key)-lease], slash)
+	if lease == 0 || !inLine || api.ScopeOf(key) != scope {
+		return false
+	}
+	foreign := func(c *pb.Compare) bool {
+		return !bytes.Equal(c.Key, key) || len(c.RangeEnd) > 0 || c.Target != pb.Compare_CREATE && c.Target != pb.Compare_MOD
+	}
+	return !slices.ContainsFunc(txn.Compare, foreign) &&
+		!slices.ContainsFunc(slices.Concat(txn.Success, txn.Failure), func(op *pb.RequestOp) bool { return !isContendersStep(op, name, key) })
 }
 
-// isContender reports whether a key is of the form NAME/LEASE.
-func isContender(key []byte) bool {
-	name := bytes.TrimRight(key, "-0123456789abcdef")
-	return len(name) < len(key) && bytes.HasSuffix(name, []byte{'/'})
+func isContendersStep(op *pb.RequestOp, name, key []byte) bool {
+	if read := op.GetRequestRange(); read != nil {
+		neighbour := HeadOfLine(name)
+		neighbour.KeysOnly, neighbour.SortOrder, neighbour.MaxCreateRevision = true, read.SortOrder, read.MaxCreateRevision
+		return proto.Equal(read, neighbour) || proto.Equal(read, &pb.RangeRequest{Key: key, KeysOnly: true})
+	}
+	return proto.Equal(op.GetRequestPut(), &pb.PutRequest{Key: key, IgnoreValue: true, IgnoreLease: true}) ||
+		proto.Equal(op.GetRequestDeleteRange(), &pb.DeleteRangeRequest{Key: key})
+}
+
+var slash = []byte{'/'}
+
+// HeadOfLine asks for the oldest of the keys under NAME/.
+func HeadOfLine(name []byte) *pb.RangeRequest {
+	return &pb.RangeRequest{
+		Key: slices.Concat(name, slash), RangeEnd: slices.Concat(name, []byte{'/' + 1}),
+		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
+	}
 }

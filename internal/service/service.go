@@ -66,6 +66,8 @@ type Call struct {
 	Client uint64
 	// Repeat says that an earlier copy of the command may have run.
 	Repeat bool
+	// Scope, unless zero, has been given to KeepReceipt, and this is one of the calls that it was kept for.
+	Scope api.Scope
 	// Timeout is how long the client will wait. Zero, or more than the replica's own
 	// limit, means that limit.
 	Timeout time.Duration

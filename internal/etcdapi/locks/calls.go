@@ -9,6 +9,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // Clients know these by etcd's codes and texts.
@@ -85,7 +88,7 @@ func (s *Service) whileLeading(ctx context.Context, leader *v3electionpb.LeaderK
 
 // Leader returns the present leader's key and value.
 func (s *Service) Leader(ctx context.Context, req *v3electionpb.LeaderRequest) (*v3electionpb.LeaderResponse, error) {
-	resp, err := s.kv.Range(ctx, oldestIn(req.Name))
+	resp, err := s.kv.Range(ctx, service.HeadOfLine(req.Name))
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +101,9 @@ func (s *Service) Leader(ctx context.Context, req *v3electionpb.LeaderRequest) (
 // Observe sends the present leader's value, and then each new value or leader. As in etcd, a
 // leader that has come and gone before its predecessor's end is noticed is skipped.
 func (s *Service) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
-	ctx, line := stream.Context(), oldestIn(req.Name)
+	line := service.HeadOfLine(req.Name)
+	ctx, release := s.Outlast(stream.Context(), api.ScopeOf(line.Key))
+	defer release()
 	var sent int64 // the mod revision of the last value
 	send := func(header *pb.ResponseHeader, kv *mvccpb.KeyValue) bool {
 		if kv.ModRevision == sent {

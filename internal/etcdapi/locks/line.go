@@ -19,6 +19,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 const (
@@ -46,6 +49,9 @@ type Service struct {
 
 	// Lifetime, unless nil, is how long the service may go on withdrawing keys after their calls have ended.
 	Lifetime context.Context
+	// Outlast lets the later steps of a call outlive its token, until release is called. They must be made with the
+	// context that it returns, and be as service.MayOutlastToken says.
+	Outlast func(context.Context, api.Scope) (_ context.Context, release func())
 
 	kv      pb.KVClient
 	leases  pb.LeaseClient
@@ -92,6 +98,8 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		p.lease = granted.ID
 	}
 	p.key = fmt.Appendf(nil, "%s/%x", p.name, p.lease)
+	ctx, release := s.Outlast(ctx, api.ScopeOf(p.key))
+	defer release()
 
 	header, first, err := s.join(ctx, p)
 	for err == nil && !first {
@@ -104,7 +112,8 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		return header, err
 	}
 	if s.Lifetime != nil {
-		go s.keepWithdrawing(ctx, p)
+		_, release := s.Outlast(ctx, api.ScopeOf(p.key))
+		go func() { defer release(); s.keepWithdrawing(ctx, p) }()
 	}
 	if p.ownLease && p.yields && status.Code(err) == codes.Unavailable {
 		err = errPlaceKept
@@ -164,12 +173,12 @@ func (s *Service) writeIf(ctx context.Context, p *place, condition *pb.Compare, 
 	// A write abandoned half-way could leave a key that nobody knows to withdraw.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
 	defer cancel()
-	head := oldestIn(p.name)
+	head := service.HeadOfLine(p.name)
 	head.KeysOnly = true
 	resp, err := s.txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{condition},
 		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
-		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key})},
+		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
 	})
 	if p.doubted = unsettled(err); err != nil || !resp.Succeeded {
 		return resp, false, err
@@ -185,7 +194,7 @@ func (s *Service) writeIf(ctx context.Context, p *place, condition *pb.Compare, 
 
 // advance reports that the key is first, or else waits until that may have changed.
 func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, first bool, _ error) {
-	before := oldestIn(p.name)
+	before := service.HeadOfLine(p.name)
 	before.SortOrder, before.MaxCreateRevision, before.KeysOnly = pb.RangeRequest_DESCEND, p.created-1, true
 	resp, err := s.txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{
 		get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(before),
@@ -272,14 +281,6 @@ func (s *Service) watch(ctx context.Context, more func(*pb.ResponseHeader, *mvcc
 		case slices.ContainsFunc(resp.Events, func(e *mvccpb.Event) bool { return !more(resp.Header, e) }):
 			return nil
 		}
-	}
-}
-
-// oldestIn asks for the head of a line.
-func oldestIn(name []byte) *pb.RangeRequest {
-	return &pb.RangeRequest{
-		Key: slices.Concat(name, []byte{'/'}), RangeEnd: slices.Concat(name, []byte{'/' + 1}),
-		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
 	}
 }
 

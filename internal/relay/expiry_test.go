@@ -1,0 +1,87 @@
+package relay_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+)
+
+func TestAnExpiredTokenFinishesARangeStreamAndBeginsNoRead(t *testing.T) {
+	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4", "--auth-token-ttl", "5"), patient(t)
+	url, _ := startRelay(t, c)
+	check := func(_ any, err error) { t.Helper(); must(t, err) }
+	admin := connect(t, clientv3.New, url, "")
+	const keys = 100
+	for i := range keys {
+		check(admin.Put(ctx, fmt.Sprint("k", i), strings.Repeat("v", 100<<10)))
+	}
+	check(admin.UserAdd(ctx, "root", "root"))
+	check(admin.UserGrantRole(ctx, "root", "root"))
+	check(admin.AuthEnable(ctx))
+	// A small window keeps the stream from running ahead of its reader.
+	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	must(t, err)
+	defer conn.Close()
+	login, err := connect(t, client.New, url, "root").Authenticate(ctx, "root", "root")
+	must(t, err)
+	stream, err := pb.NewKVClient(conn).RangeStream(metadata.AppendToOutgoingContext(ctx, "token", login.Token), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+	must(t, err)
+
+	thief, err := net.Dial("tcp", strings.TrimPrefix(c.Endpoints()[0], "http://"))
+	must(t, err)
+	defer thief.Close()
+	frames := api.NewFrameReader(thief, api.MaxServerFrameBytes)
+	exchange := func(kind api.Kind, request *api.Request, into proto.Message) {
+		check(thief.Write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, request)))
+		for {
+			got, message, err := frames.Next()
+			if must(t, err); got == kind {
+				must(t, proto.Unmarshal(message, into))
+				return
+			}
+		}
+	}
+	check(thief.Write([]byte(api.Preface)))
+	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k0"), CountOnly: true})
+	read := &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: []byte(login.Token)}
+	var given api.Receipt
+	var answer api.Answer
+	exchange(api.Kind_KIND_RECEIPT, &api.Request{Id: 1, Command: read, WantReceipt: true}, &given)
+	token, _ := api.ParseToken(read.Credential)
+	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
+	for answer.Id != 2 {
+		exchange(api.Kind_KIND_ANSWER, &api.Request{Id: 2, Command: read, Receipt: given.Receipt}, &answer)
+	}
+	if err := answer.Failure.Err(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Errorf("a new read with the expired token and a receipt got %v", err)
+	}
+
+	got := 0
+	for {
+		chunk, err := stream.Recv()
+		if err == io.EOF {
+			break
+		}
+		must(t, err)
+		got += len(chunk.RangeResponse.Kvs)
+	}
+	if got != keys {
+		t.Errorf("the stream had %d keys", got)
+	}
+}
