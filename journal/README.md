@@ -241,8 +241,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B141](b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.
 - [B142](b142-swaps-wait-for-each-other.md): transactions with large requests waited for each other for good.
 - [B143](b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.
-- [B144](b144-removed-gives-void-token.md): a removed member gives a void token for the right password.
-- [B145](b145-watch-in-step.md): with a password and two endpoints, a watch keeps going to the removed one.
+- [B144](b144-removed-gives-void-token.md): a removed member gave a void token for the right password.
+- [B145](b145-watch-in-step.md): with a password and two endpoints, a watch kept going to the removed one.
 - [B146](b146-skip-unchecked.md): `--skip-command` still undid later writes, in three ways.
 - [B147](b147-learner-saw-auth-enable.md): a learner blocked `accept-risk` if the voters missed `auth enable`.
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, times out (open).

@@ -1,16 +1,16 @@
-# B145: with a password and two endpoints, a watch keeps going to the removed one
+# B145: with a password and two endpoints, a watch kept going to the removed one
 
 **Found by** an independent test of the fix for [B112](b112-login-without-reason.md). The bug is older than that fix.
 
 **How it showed.** New Go clients of etcd's had a password and two endpoints, a healthy member and a removed one that stayed up, and only watched.
-23 of 40 watches got no event and no error in 20 s. None was silent without users, with three endpoints, or with a member that was cut off rather than removed.
+23 of 40 watches got no event and no error in 20 s.
 
-**Cause.** Each attempt is two calls, a login and the stream, which the client deals out in turn. So every login can reach the healthy member, and every stream the removed one,
-which ends it with `Unavailable` and keeps the connection.
+**Cause.** Each attempt is two calls, a login and the stream, which the client deals out in turn. So every login can reach the healthy member, and every stream the removed one.
 
-**Fix.** None: the bug is open, as there was no time to test one. The removed member might send GOAWAY after it has ended a watch, which has not been tried.
-Until then, stop a removed member, or take it out of the clients' endpoints.
+**Fix.** A replica that is out of service refuses every other such call on a connection with HTTP/2's `REFUSED_STREAM`. gRPC repeats that one by itself on its next connection,
+with no login in between, which puts the client out of step. A client with no other endpoint comes straight back, and is answered. Logins and streams of renewals can fall into step
+in the same way, and are treated alike.
 
-**Cost.** None, as nothing has changed.
+**Cost.** One more round trip for half of those calls, at such a replica only.
 
-**Test.** `etcdapi.TestAWatchWithAPasswordGetsPastARemovedMember` is expected to fail. It gives etcd's client two servers with fake backends, and sees eight streams in a row go to the one that is out of service.
+**Test.** `etcdapi.TestAWatchWithAPasswordGetsPastARemovedMember`, which fails without the fix.

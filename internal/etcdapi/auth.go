@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -23,14 +25,18 @@ func credentialOf(ctx context.Context) []byte {
 	if p, ok := peer.FromContext(ctx); ok {
 		caller = service.CallerAt(p.Addr)
 	}
+	return caller.Credential([]byte(tokenOf(ctx)))
+}
+
+func tokenOf(ctx context.Context) string {
 	tokens := metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)
 	if len(tokens) == 0 {
 		tokens = metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameSwagger)
 	}
 	if len(tokens) == 0 {
-		return caller.Credential(nil)
+		return ""
 	}
-	return caller.Credential([]byte(strings.TrimPrefix(tokens[0], "Bearer ")))
+	return strings.TrimPrefix(tokens[0], "Bearer ")
 }
 
 type credentialKey struct{}
@@ -67,13 +73,39 @@ func (s *Server) usersMayBeOld() bool {
 	return isReplica && !st.Serving
 }
 
-// answerError is commandError, but a replica that is out of service refuses no login for good. It does give a
-// token, which etcd's clients want before the call that would tell them why it does not serve.
-func (s *Server) answerError(op api.Op, a service.Answer, named bool) error {
-	if op == api.Op_OP_AUTHENTICATE && a.Err != nil && s.usersMayBeOld() {
+// etcd's Go client logs in before each stream and after each refused token, and deals its calls out in turn. So every login, or
+// every stream, can reach the same replica. One that is out of service passes half of these on, which puts the client out of step.
+var alternating = []string{pb.Auth_Authenticate_FullMethodName, pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName}
+
+// response is what a caller gets for a command's answer. A replica that is out of service refuses no login for good. It gives a
+// token only to etcd's Go client, which wants one before the call that would tell it why the replica does not serve.
+func (s *Server) response(op api.Op, a service.Answer, named, etcdClient bool) ([]byte, error) {
+	if op != api.Op_OP_AUTHENTICATE {
+		return a.Body, commandError(a, named)
+	}
+	st, _ := s.backend.Status()
+	var login pb.AuthenticateResponse
+	switch outOfService := s.usersMayBeOld(); {
+	case outOfService && a.Err != nil:
+		return nil, errTryElsewhere
+	case outOfService && !etcdClient:
+		return nil, notServing(st)
+	case a.Err != nil || !etcdClient || !outOfService && st.Leader != 0 || unmarshal(a.Body, &login) != nil:
+		return a.Body, clientError(a)
+	}
+	if _, ok := api.ParseToken([]byte(login.Token)); ok {
+		login.Token += service.Unconfirmed
+	}
+	return proto.Marshal(&login)
+}
+
+// vetToken sends etcd's Go client back to log in, if its watch stream comes with a token that was given without a quorum and
+// is void. It would take the refusal of a watch as final.
+func (s *Server) vetToken(ctx context.Context) error {
+	if movable(ctx) && strings.HasSuffix(tokenOf(ctx), service.Unconfirmed) && service.RequireUser(ctx, s.backend, credentialOf(ctx)).Err != nil {
 		return errTryElsewhere
 	}
-	return commandError(a, named)
+	return nil
 }
 
 // guard returns the check that comes before a method, if any. Commands and watches need none, since

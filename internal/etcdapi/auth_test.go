@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -22,11 +24,10 @@ func TestOutdatedUsersDecideNoLogin(t *testing.T) {
 		answer  service.Answer
 		want    error
 	}{
-		"a wrong password":           {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed}, rpctypes.ErrGRPCAuthFailed},
-		"the same, without a quorum": {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed, Outcome: service.Refused}, errTryElsewhere},
-		"a new one, after a removal": {false, service.Answer{Err: rpctypes.ErrGRPCAuthFailed, Outcome: service.Refused}, errTryElsewhere},
-		"one that it knows, so that it can say why it does not serve": {false, service.Answer{}, nil},
-		"users turned on, after removal":                              {false, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled, Outcome: service.Refused}, errTryElsewhere},
+		"a wrong password":               {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed}, rpctypes.ErrGRPCAuthFailed},
+		"the same, without a quorum":     {true, service.Answer{Err: rpctypes.ErrGRPCAuthFailed, Outcome: service.Refused}, errTryElsewhere},
+		"a new one, after a removal":     {false, service.Answer{Err: rpctypes.ErrGRPCAuthFailed, Outcome: service.Refused}, errTryElsewhere},
+		"users turned on, after removal": {false, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled, Outcome: service.Refused}, errTryElsewhere},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t)
@@ -57,15 +58,24 @@ func TestADenialWithoutAQuorumSendsTheClientElsewhere(t *testing.T) {
 
 func TestARemovedMemberGivesNoTokenOfItsOwn(t *testing.T) {
 	f := start(t)
-	f.update(func(s *service.Status) { s.Serving = false })
+	f.update(func(s *service.Status) { s.Serving, s.Waiting = false, "removed" })
 	f.answerAll(t, tokenAnswer("void"))
-	var outcome error
-	if resp, err := pb.NewAuthClient(f.dial(t)).Authenticate(t.Context(), &pb.AuthenticateRequest{}); err == nil {
-		outcome = fmt.Errorf("got the token %q, want %w", resp.Token, errTryElsewhere)
-	} else if !errors.Is(err, errTryElsewhere) {
-		t.Fatalf("got %v, want %v", err, errTryElsewhere)
+	resp, err := pb.NewAuthClient(f.dial(t)).Authenticate(t.Context(), &pb.AuthenticateRequest{})
+	if status.Code(err) != codes.Unavailable || !strings.HasSuffix(err.Error(), "removed") {
+		t.Errorf("got %v and %v, want the reason", resp, err)
 	}
-	knownbug.Expect(t, "B144", outcome)
+}
+
+func TestEtcdsClientLogsInToHearWhyAReplicaDoesNotServe(t *testing.T) {
+	f := start(t)
+	f.update(func(s *service.Status) { s.Serving = false })
+	f.answerAll(t, tokenAnswer("known"))
+	cli := stockClient(t, f)
+	for range 3 {
+		if resp, err := cli.Authenticate(t.Context(), "u", "p"); err != nil || resp.Token != "known" {
+			t.Errorf("got %v and %v", resp, err)
+		}
+	}
 }
 
 func TestAWatchWithAPasswordGetsPastARemovedMember(t *testing.T) {
@@ -94,7 +104,9 @@ func TestAWatchWithAPasswordGetsPastARemovedMember(t *testing.T) {
 		}
 		err = watchPast(t, cli, healthy, removed)
 	}
-	knownbug.Expect(t, "B145", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // watchPast begins a watch, and ends its streams at the removed member as a replica does, until one reaches the healthy member.

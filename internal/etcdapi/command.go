@@ -103,7 +103,7 @@ func (g *generation) runOnce(ctx context.Context, op api.Op, body []byte) ([]byt
 	}
 	select {
 	case a := <-g.submit(ctx, command):
-		return a.Body, g.answerError(op, a, named)
+		return g.response(op, a, named, false)
 	case <-abandon:
 		return nil, errTryElsewhere
 	case <-ctx.Done():

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,7 +48,11 @@ func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 	add := func(name string, m method) {
 		m.server = g.Server
 		name = "/" + desc.ServiceName + "/" + name
-		g.methods[name], g.remote[name] = m, g.offer(name, m)
+		remote := g.offer(name, m)
+		if slices.Contains(alternating, name) {
+			remote.PassOn = g.usersMayBeOld
+		}
+		g.methods[name], g.remote[name] = m, remote
 	}
 	for _, m := range desc.Methods {
 		add(m.MethodName, method{service: service, unary: m.Handler})

@@ -237,8 +237,8 @@ func (c *remoteCommand) done(a service.Answer) {
 	if c.awaitRoom(a) {
 		return
 	}
-	if a.Err != nil {
-		c.stream.Finish(c.generation.answerError(c.command.Op, a, c.named))
+	if a.Body, a.Err = c.generation.response(c.command.Op, a, c.named, c.stream.EtcdClient()); a.Err != nil {
+		c.stream.Finish(a.Err)
 		return
 	}
 	onlyRead := !c.shape.writes || c.isSwap() && txnFailed(a.Body)

@@ -31,12 +31,16 @@ func (g *generation) servingStatus(ctx context.Context) (*service.Status, error)
 		st = replica.FreshStatus(ctx)
 	}
 	if !st.Serving {
-		return nil, status.Errorf(codes.Unavailable, "%s: %s", status.Convert(api.ErrNotServing).Message(), st.Waiting)
+		return nil, notServing(st)
 	}
 	if isReplica && st.AuthEnabled { // The call's guard may have run before the replica knew the users.
 		return st, clientError(service.RequireUser(ctx, g.backend, credentialOf(ctx)))
 	}
 	return st, nil
+}
+
+func notServing(st *service.Status) error {
+	return status.Errorf(codes.Unavailable, "%s: %s", status.Convert(api.ErrNotServing).Message(), st.Waiting)
 }
 
 // statusWithRevision is servingStatus for a response that has a revision. A relay has none of its

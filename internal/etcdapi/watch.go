@@ -33,6 +33,9 @@ const (
 
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
+	if err := g.vetToken(ctx); err != nil {
+		return err
+	}
 	leaderLost := g.leader.lostFor(ctx)
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
 	defer sink.close()

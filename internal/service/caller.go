@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -22,6 +23,9 @@ const maxNameBytes = 1 << 10
 // badToken is a credential that no state accepts. Whether that matters is for the state to say:
 // with authentication off it does not.
 var badToken = []byte("-")
+
+// Unconfirmed may follow a token that was given by users which no quorum had confirmed. It is no part of the token.
+const Unconfirmed = "~"
 
 // A Caller is what a connection's certificate says of its client. It is nil without one.
 type Caller struct {
@@ -61,6 +65,7 @@ func (c *Caller) Credential(presented []byte) []byte {
 	if name, ok := api.Vouched(presented); ok && (len(name) == 0 || c != nil && c.Proxy && len(name) <= maxNameBytes) {
 		return presented
 	}
+	presented = bytes.TrimSuffix(presented, []byte(Unconfirmed))
 	if token, ok := api.ParseToken(presented); ok && time.Now().Before(token.Expiry()) {
 		return presented
 	}

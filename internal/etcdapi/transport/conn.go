@@ -51,7 +51,8 @@ type conn struct {
 	wasted         int // bytes that a stranger has sent for calls that were refused
 	controlAccount controlAccount
 	trial          trial
-	freeBytesUsed  int // see freeCallBytes
+	passedOn       bool // the latest call that Method.PassOn applied to
+	freeBytesUsed  int  // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn

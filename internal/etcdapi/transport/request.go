@@ -62,6 +62,15 @@ func (c *conn) applyHeaders(r *request) (started *Stream, violation http2.ErrCod
 	return started, violation
 }
 
+// passesOn needs c.mu.
+func (c *conn) passesOn(s *Stream) bool {
+	if !s.etcdClient || s.method.PassOn == nil || !s.method.PassOn() {
+		return false
+	}
+	c.passedOn = !c.passedOn
+	return c.passedOn
+}
+
 // open begins a call, and returns it if it is ready to start. It needs c.mu.
 func (c *conn) open(r *request) (started *Stream) {
 	c.lastStream, c.visits = r.stream, c.visits+visitsPerCall
@@ -81,7 +90,7 @@ func (c *conn) open(r *request) (started *Stream) {
 		s.deadline = time.Now().Add(timeout)
 	}
 	s.hasLength, s.lengthLeft = r.hasLength, r.length
-	if !c.admit(s, r.decoded) {
+	if c.passesOn(s) || !c.admit(s, r.decoded) {
 		c.reset(s.id, http2.ErrCodeRefusedStream)
 		return nil
 	}

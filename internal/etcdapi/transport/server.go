@@ -34,6 +34,9 @@ type Method struct {
 	Renews bool
 	// ResponseBytes is the room that Stream.Promise sets aside.
 	ResponseBytes int
+	// PassOn, unless nil, says whether every other such call of etcd's Go client is refused unread. gRPC repeats that
+	// once, by itself, on the client's next connection, or on this one if it has no other. It must not block.
+	PassOn func() bool
 }
 
 // Limits bound what clients can cost.
