@@ -219,7 +219,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B113](b113-puts-stay-refused.md): puts stayed refused after full disks had room again.
 - [B114](b114-far-leader-of-two.md): the leader of two could not be removed if the other was distant.
 - [B115](b115-grpc-stranger.md): the native client's gRPC calls reached a stranger.
-- [B116](b116-kept-old-folder.md): a kept folder from an earlier version blocks a restored majority (open).
+- [B116](b116-kept-old-folder.md): a kept folder from an earlier version blocked a restored majority.
 - [B117](b117-removed-host-forges.md): with peer TLS, a removed member's machine could rewrite the roster.
 - [B118](b118-upgrade-lost-disk.md): a member that lost its disk at the upgrade was never let back.
 - [B119](b119-watch-stays-cut-off.md): a watch that was ahead of a cut-off replica stayed there.

@@ -14,7 +14,7 @@ silent member: it may hold the only copy of a write, if one of their own disks h
 cluster waits for `accept-risk`, which then loses nothing. Counting a member with a later term as started would end that wait. But its vote may have been in a second restore's election, and a
 forgotten member's history would then replace the restore unasked. Telling the two apart needs the candidate's run to be kept with the vote, in the log's format.
 
-A folder that records no token, as earlier versions wrote it, is not recognised with `existing` ([B116](b116-kept-old-folder.md)).
+A folder that records no token, as earlier versions wrote it, was not recognised with `existing` ([B116](b116-kept-old-folder.md)).
 
 **Cost.** The refusal of another cluster's folder comes 2 s later, unless the flags name one member.
 

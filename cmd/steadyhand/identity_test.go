@@ -329,6 +329,25 @@ func TestARestoredMajorityGoesOnBesideAKeptFolder(t *testing.T) {
 	requireValue(t, c, "v", 2)
 }
 
+// Flags that give no token cannot refute a folder's, just as none can refute a folder that records none.
+func TestARestoredMajorityGoesOnBesideAFolderThatTheFlagsDoNotRefute(t *testing.T) {
+	c, file := localtest.Start(t, 3, "--initial-cluster-token", "old"), filepath.Join(t.TempDir(), "backup")
+	putValue(t, c, 0, "v")
+	snapshotJSON(t, "save", file, endpointsFlag(c))
+	founders := fmt.Sprintf("r1=%s,r2=%s,r3=%s", c.PeerURL(0), c.PeerURL(1), c.PeerURL(2))
+	for i := range 2 {
+		must(t, c.Wipe(i))
+		snapshotJSON(t, "restore", file, "--name", c.Name(i), "--data-dir", c.DataDir(i), "--initial-cluster", founders, "--initial-cluster-token", "etcd-cluster")
+	}
+	c.Kill(2)
+	must(t, c.RestartWith(2, "--initial-cluster-token", "etcd-cluster", "--initial-cluster-state", "existing"))
+	for i := range 2 {
+		must(t, c.RestartWith(i, "--initial-cluster-token", "etcd-cluster"))
+	}
+	requireValue(t, c, "v", 0, 1)
+	awaitRefusal(t, c, 2, "belongs to another cluster")
+}
+
 // addElsewhere adds a voter to a secured cluster. Its host, and its certificate, are not the founders'.
 func addElsewhere(t *testing.T, s *secured) int {
 	t.Helper()

@@ -1,10 +1,12 @@
 package node
 
 import (
-	"errors"
+	"slices"
 	"testing"
+	"time"
 
-	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/internal/queue"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -49,9 +51,23 @@ func TestAnOlderFolderIsRefusedUnderAnotherToken(t *testing.T) {
 	for _, m := range stored.Members {
 		m.Flags = 0
 	}
-	var err error
-	if n.checkFolder(stored) == nil {
-		err = errors.New("it starts as a member of the old cluster")
+	if err := n.checkFolder(stored); err != nil {
+		t.Errorf("a member whose token an earlier version ignored cannot be upgraded: %v", err)
 	}
-	knownbug.Expect(t, "B116", err)
+	n.inbox, n.restoredCalls = queue.New[event](1<<20), map[uint64]time.Duration{}
+	n.status.Store(&publishedStatus{Status: new(service.Status)})
+	call := func(from string, restored bool, now time.Duration) bool {
+		id := n.flags.roster.Members[slices.IndexFunc(n.flags.roster.Members, func(m *wire.Member) bool { return m.Name == from })].Id
+		n.noteForeignCall(&wire.Hello{ClusterId: n.flags.id, From: id, To: n.flags.self, Restored: restored})
+		for _, e := range n.inbox.Take(nil) {
+			e.do(now)
+		}
+		return n.superseded(now)
+	}
+	if call("a", false, 0) || call("c", false, 0) || call("a", true, 0) || call("a", true, 0) || call("c", true, time.Minute) {
+		t.Error("it stops without a restored majority")
+	}
+	if !call("a", true, time.Minute) {
+		t.Error("it goes on as a member of the old cluster")
+	}
 }

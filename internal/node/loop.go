@@ -67,6 +67,9 @@ func (n *node) loop(ctx context.Context) error {
 		if n.mistookIdentity() {
 			return errMistakenIdentity
 		}
+		if n.superseded(now) {
+			return n.errSuperseded()
+		}
 		if stop == nil && (n.replica.Idle() || now >= stopBy) {
 			return nil
 		}

@@ -75,13 +75,15 @@ type node struct {
 
 	readiness    *readiness
 	endorsements endorsements
+	restored     bool // as in wire.Hello; it is set before any peer is called
 
 	// The loop's alone.
 	replica       *replica.Replica
 	store         *store.Store
-	statusWaiters []chan struct{} // see FreshStatus
-	foundDamage   bool            // in the data folder, which may then hold more than was recovered
-	foundsAlone   bool            // its flags would, on an empty disk, and it has not warned of that
+	statusWaiters []chan struct{}          // see FreshStatus
+	restoredCalls map[uint64]time.Duration // see noteForeignCall
+	foundDamage   bool                     // in the data folder, which may then hold more than was recovered
+	foundsAlone   bool                     // its flags would, on an empty disk, and it has not warned of that
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early, with the
@@ -125,7 +127,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
-	n.readiness = newReadiness(n.log)
+	n.readiness, n.restoredCalls = newReadiness(n.log), map[uint64]time.Duration{}
 	n.endorsements.bySigner, n.endorsements.changed = map[uint64]endorsed{}, make(chan struct{}, 1)
 	closeAll = func() {
 		ports.CloseAll(slices.Concat(n.clientListeners, n.peerListeners))
@@ -168,7 +170,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder disk.FS) error {
 func (n *node) connect() {
 	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
-		Secure: n.keys.dialPeer, Greet: n.endorse, Greeted: n.endorsements.note,
+		Secure: n.keys.dialPeer, Greet: n.greet, Greeted: n.endorsements.note, Foreign: n.noteForeignCall,
 		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
 			n.hedges.Heard(from, n.now())
@@ -210,7 +212,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	if err != nil {
 		return err
 	}
-	n.foundDamage = len(recovered.Damage) > 0
+	n.foundDamage, n.restored = len(recovered.Damage) > 0, st.Lineage().JustRestored()
 	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
 	n.writer = newWriter(files, n)
 	var seed [32]byte

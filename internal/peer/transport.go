@@ -51,6 +51,8 @@ type Config struct {
 
 	// Greet, if not nil, adds to each outgoing greeting. Greeted is shown each incoming one that is accepted.
 	Greet, Greeted func(*wire.Hello)
+	// Foreign, if not nil, is shown each incoming greeting from another cluster.
+	Foreign func(*wire.Hello)
 
 	// Deliver takes a message of the given size. It may block, which slows that one connection.
 	Deliver func(from uint64, m *wire.Message, bytes int)
@@ -143,6 +145,8 @@ func (t *Transport) answer(l *link) error {
 	from, answer := t.route(hello.From), &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID}
 	if answer.Refusal = t.refusal(hello, from); hello.ClusterId == t.cfg.ClusterID {
 		answer.Roster, answer.ClientUrls = t.peers.Load().roster, t.cfg.ClientURLs
+	} else if t.cfg.Foreign != nil {
+		t.cfg.Foreign(hello)
 	}
 	if err := writeHello(l, answer); err != nil {
 		return err

@@ -140,6 +140,7 @@ type Hello struct {
 	Lane          uint32                 `protobuf:"varint,100,opt,name=lane,proto3" json:"lane,omitempty"`               // that the connection is for
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`             // the sender's, so that news also passes between those who are not yet, or no longer, peers
 	Endorsements  []*Endorsement         `protobuf:"bytes,70,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // from a caller with TLS: its own, and the latest that it has of others'
+	Restored      bool                   `protobuf:"varint,150,opt,name=restored,proto3" json:"restored,omitempty"`       // the caller started on a restored state, with nothing logged after it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +229,13 @@ func (x *Hello) GetEndorsements() []*Endorsement {
 		return x.Endorsements
 	}
 	return nil
+}
+
+func (x *Hello) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // An Endorsement is a member's signed word for a roster, which anyone may pass on.
@@ -1839,7 +1847,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\x8c\x02\n" +
+	"\x18internal/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x17internal/wire/log.proto\"\xa9\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1850,7 +1858,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x12\n" +
 	"\x04lane\x18d \x01(\rR\x04lane\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12@\n" +
-	"\fendorsements\x18F \x03(\v2\x1c.steadyhand.wire.EndorsementR\fendorsements\"m\n" +
+	"\fendorsements\x18F \x03(\v2\x1c.steadyhand.wire.EndorsementR\fendorsements\x12\x1b\n" +
+	"\brestored\x18\x96\x01 \x01(\bR\brestored\"m\n" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
