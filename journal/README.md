@@ -157,7 +157,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B53](b53-config-context.md): the end of `Config.Context` closed the client.
 - [B54](b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
 - [B55](b55-receipts.md): Through a relay, waits and watches died with their token.
-- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock (partly open).
+- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock.
 - [B57](b57-starved-overload.md): an overload of starved replicas costs leases (still open).
 - [B58](b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
 - [B59](b59-idle-watchers.md): idle watchers slowed every write.

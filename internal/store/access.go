@@ -112,7 +112,7 @@ func (s *Store) runAs(user *auth.User, c *api.Command) (result Result) {
 		return Result{Err: err}
 	}
 	if c.Op < api.Op_OP_AUTH_STATUS || !auth.Handles(c.Op) {
-		return s.write(c.Op, &s.request)
+		return s.write(user.ID(), c.Op, &s.request)
 	}
 	// A change to users or roles is never too costly, or a large role could not be taken apart. It is
 	// rationed like any other command.

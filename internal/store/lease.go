@@ -1,6 +1,9 @@
 package store
 
 import (
+	"math"
+	"slices"
+
 	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
@@ -16,17 +19,25 @@ const (
 	maxExpiriesPerTick = 750
 	// leaseBytes is what a lease counts as when a grant is checked against the quota.
 	leaseBytes = 32
+	// An export puts a lease's owner above the ttlBits of its TTL, where older formats have zeros.
+	ttlBits = 34
 )
 
-type lease struct{ id, ttl, deadline int64 }
+type lease struct {
+	id, ttl, deadline int64
+	owner             uint32 // the user who granted it, or 0
+}
 
-func (l lease) hash() uint64 { return mix(uint64(l.id), uint64(l.ttl), uint64(l.deadline)) }
+func (l lease) hash() uint64 {
+	return mix(uint64(l.id), uint64(l.ttl), uint64(l.deadline)) + uint64(l.owner)*uint64(l.id)
+}
 
 // leases is the set of leases. Their keys are in table.attached.
 type leases struct {
 	byID        map[int64]lease
 	byDeadline  *btree.BTreeG[lease]
 	withKeys    *btree.BTreeG[lease] // those of them that are in table.attached
+	byOwner     *btree.BTreeG[lease] // those that have one, and then by deadline
 	hash        uint64
 	grantedHash uint64 // the same without deadlines
 }
@@ -40,6 +51,8 @@ func (ls *leases) reset() {
 	sooner := func(a, b lease) bool { return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id }
 	ls.byDeadline = btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true})
 	ls.withKeys = btree.NewBTreeGOptions(sooner, btree.Options{NoLocks: true})
+	owners := func(a, b lease) bool { return a.owner < b.owner || a.owner == b.owner && sooner(a, b) }
+	ls.byOwner = btree.NewBTreeGOptions(owners, btree.Options{NoLocks: true})
 }
 
 // noteKeys is told that a lease has gained its first key, or lost its last. In an import it may not exist yet.
@@ -58,6 +71,9 @@ func (t *table) addLease(l lease) {
 	if t.attached[l.id].keys > 0 {
 		ls.withKeys.Load(l)
 	}
+	if l.owner != 0 {
+		ls.byOwner.Load(l)
+	}
 	ls.hash += l.hash()
 	ls.grantedHash += mix(uint64(l.id), uint64(l.ttl))
 }
@@ -66,6 +82,9 @@ func (ls *leases) remove(l lease) {
 	delete(ls.byID, l.id)
 	ls.byDeadline.Delete(l)
 	ls.withKeys.Delete(l)
+	if l.owner != 0 {
+		ls.byOwner.Delete(l)
+	}
 	ls.hash -= l.hash()
 	ls.grantedHash -= mix(uint64(l.id), uint64(l.ttl))
 }
@@ -84,11 +103,13 @@ func (s *Store) leaseExpired(by int64) bool {
 	return ok && first.deadline <= by
 }
 
-func (s *Store) startLease(id, ttl int64) {
-	s.addLease(lease{id: id, ttl: ttl, deadline: s.clock + ttl*1000 + leaseSlackMillis})
+func (s *Store) startLease(id, ttl int64) { s.startLeaseOf(0, id, ttl) }
+
+func (s *Store) startLeaseOf(owner uint32, id, ttl int64) {
+	s.addLease(lease{id: id, ttl: ttl, owner: owner, deadline: s.clock + ttl*1000 + leaseSlackMillis})
 }
 
-func (w *writer) grant(id, ttl int64) error {
+func (w *writer) grant(owner uint32, id, ttl int64) error {
 	_, taken := w.leases.byID[id]
 	switch {
 	case ttl > maxLeaseSeconds:
@@ -105,7 +126,10 @@ func (w *writer) grant(id, ttl int64) error {
 		_, taken = w.leases.byID[id]
 	}
 	ttl = max(ttl, minLeaseSeconds)
-	w.startLease(id, ttl)
+	if w.rules < 2 {
+		owner = 0
+	}
+	w.startLeaseOf(owner, id, ttl)
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
 	return nil
 }
@@ -123,7 +147,7 @@ func (w *writer) renew(id int64) {
 	l, ok := w.leases.byID[id]
 	if ok {
 		w.leases.remove(l)
-		w.startLease(id, l.ttl)
+		w.startLeaseOf(l.owner, id, l.ttl)
 	}
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, l.ttl)
 }
@@ -146,11 +170,61 @@ func (s *Store) endLease(l lease) {
 	s.deleteEntries(entries)
 }
 
+// expireLeases ends those that had run out by a time. When they are too many for that to be prompt, the usual order
+// takes turns with the latest lease of each owner. So a crowd delays no other user, and no lease that runs out after it.
 func (s *Store) expireLeases(by int64) {
-	lastSeq := s.nextSeq + maxExpiriesPerTick
-	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.leaseExpired(by); n++ {
-		s.endLease(s.nextToExpire(by))
+	var owners []uint32
+	if s.rules >= 2 && s.leases.crowded(by) {
+		owners = s.leases.ownersDue(by)
 	}
+	turn := int(mix(s.index) >> 33) // One large lease may use up the tick, so nobody is always first.
+	lastSeq := s.nextSeq + maxExpiriesPerTick
+	for n := 0; n < maxExpiriesPerTick && s.nextSeq < lastSeq && s.leaseExpired(by); {
+		if turn %= len(owners) + 1; turn == len(owners) {
+			s.endLease(s.nextToExpire(by))
+		} else if l, ok := s.leases.latestDue(owners[turn], by); ok {
+			s.endLease(l)
+		} else {
+			owners = slices.Delete(owners, turn, turn+1)
+			continue
+		}
+		n, turn = n+1, turn+1
+	}
+}
+
+// crowded reports whether more leases have run out than a tick can end, or one has long been waiting.
+func (ls *leases) crowded(by int64) bool {
+	first, some := ls.byDeadline.Min()
+	beyond, many := ls.byDeadline.GetAt(maxExpiriesPerTick)
+	return many && beyond.deadline <= by || some && first.deadline <= by-leaseSlackMillis
+}
+
+// ownersDue lists the owners of the leases that had run out by a time, after 0, which stands for anyone.
+func (ls *leases) ownersDue(by int64) []uint32 {
+	owners := []uint32{0}
+	for next, more := uint32(1), true; more; {
+		more = false
+		ls.byOwner.Ascend(lease{owner: next, deadline: math.MinInt64}, func(l lease) bool {
+			if next, more = l.owner+1, true; l.deadline <= by {
+				owners = append(owners, l.owner)
+			}
+			return false
+		})
+	}
+	return owners
+}
+
+// latestDue returns the last of an owner's leases to have run out by a time.
+func (ls *leases) latestDue(owner uint32, by int64) (latest lease, ok bool) {
+	among := ls.byOwner
+	if owner == 0 {
+		among = ls.byDeadline
+	}
+	among.Descend(lease{owner: owner, deadline: by, id: math.MaxInt64}, func(l lease) bool {
+		latest, ok = l, owner == 0 || l.owner == owner
+		return false
+	})
+	return latest, ok
 }
 
 // nextToExpire picks one of the leases that have run out. Those with keys go first, since anyone can

@@ -1,13 +1,12 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/api"
 )
 
 // ticksToFreeALock counts the ticks that a lock outlasts its lease, when a crowd of other leases ran out just before.
@@ -45,9 +44,48 @@ func TestLeasesWithoutKeysDoNotDelayTheEndOfALock(t *testing.T) {
 }
 
 func TestLeasesWithKeysDoNotDelayTheEndOfALock(t *testing.T) {
-	var outcome error
 	if few, many := ticksToFreeALock(t, 10*maxExpiriesPerTick, true), ticksToFreeALock(t, 40*maxExpiriesPerTick, true); many > 2*few {
-		outcome = fmt.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
+		t.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
 	}
-	knownbug.Expect(t, "B56", outcome)
+}
+
+// The crowd runs out both before the lock and after it.
+func TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock(t *testing.T) {
+	for name, c := range map[string]struct{ leases, keysEach int }{"small": {15 * maxExpiriesPerTick, 1}, "large": {40, maxExpiriesPerTick}} {
+		s, id, keys := newStore(t), int64(0), 0
+		s.SetAuth(twoRoots())
+		as := func(user string, request proto.Message) {
+			c := command(request)
+			c.Credential = api.Vouch(user)
+			if result := apply(s, entryOf(c)); result.Err != nil {
+				t.Fatal(result.Err)
+			}
+		}
+		hold := func(user string, leases, keysEach int) int64 {
+			for range leases {
+				id++
+				as(user, &pb.LeaseGrantRequest{ID: id, TTL: 2})
+				for range keysEach {
+					keys++
+					as(user, &pb.PutRequest{Key: keyName(keys), Lease: id})
+				}
+				as(user, &pb.LeaseKeepAliveRequest{ID: id})
+			}
+			return id
+		}
+		hold("root", c.leases, c.keysEach)
+		lock := hold("other", 1, 1)
+		hold("root", c.leases, c.keysEach)
+		copied := newStore(t)
+		transfer(t, s, copied, nil, 0)
+		elapse(s, 2000+2*leaseSlackMillis)
+		elapse(copied, 2000+2*leaseSlackMillis)
+		for range 10 {
+			instantTick(s)
+			instantTick(copied)
+		}
+		if _, held := s.leases.byID[lock]; held || !s.Overdue() || s.Hash() != copied.Hash() {
+			t.Errorf("%s leases: the lock is held: %v; %d leases are left, and %d in a copy", name, held, s.Leases(), copied.Leases())
+		}
+	}
 }

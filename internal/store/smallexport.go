@@ -122,7 +122,7 @@ func leasesStage(leases *btree.BTreeG[lease]) func([]byte, int) ([]byte, bool) {
 		done = true
 		leases.Ascend(next, func(l lease) bool {
 			if next, done = l, len(b) < limit; done {
-				b = appendNumbers(b, l.id, l.ttl, l.deadline)
+				b = appendNumbers(b, l.id, int64(l.owner)<<ttlBits|l.ttl, l.deadline)
 			}
 			return done
 		})

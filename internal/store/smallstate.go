@@ -46,7 +46,8 @@ func (s *Store) importSmallState(data []byte, format uint8) error {
 
 	s.leases.reset()
 	for n := d.count(); n > 0 && !d.short; n-- {
-		s.addLease(lease{id: d.int(), ttl: d.int(), deadline: d.int()})
+		id, ttl := d.int(), d.int()
+		s.addLease(lease{id: id, ttl: ttl & (1<<ttlBits - 1), owner: newOwnerID(uint32(ttl >> ttlBits)).party(), deadline: d.int()})
 	}
 	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)

@@ -27,7 +27,7 @@ type writer struct {
 }
 
 // write runs a valid command. A command that fails changes nothing.
-func (s *Store) write(op api.Op, r *request) Result {
+func (s *Store) write(user uint32, op api.Op, r *request) Result {
 	if len(s.alarms.raised) > 0 {
 		if err := s.alarms.refusal(op, r); err != nil {
 			return Result{Err: err}
@@ -51,7 +51,7 @@ func (s *Store) write(op api.Op, r *request) Result {
 		err = s.compact(r.first)
 		w.out = appendHeader(w.out, s.rev)
 	case api.Op_OP_LEASE_GRANT:
-		err = w.grant(r.second, r.first)
+		err = w.grant(user, r.second, r.first)
 	case api.Op_OP_LEASE_REVOKE:
 		err = s.revoke(r.first)
 		w.out = appendHeader(w.out, s.rev)

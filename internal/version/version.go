@@ -8,16 +8,16 @@ import (
 
 // A format's number goes up with any change that an older program would misread.
 const (
-	Folder     = 4 // which files a data folder has, and what the log's entries may say
+	Folder     = 5 // which files a data folder has, and what the log's entries may say
 	Log        = 3 // a segment of the log
 	Checkpoint = 1 // a checkpoint file
-	State      = 8 // the chunks in checkpoints, catch-ups and backups
+	State      = 9 // the chunks in checkpoints, catch-ups and backups
 	Backup     = 1 // a backup file
-	Peer       = 7 // the protocol between replicas, and what the log's entries may say
+	Peer       = 8 // the protocol between replicas, and what the log's entries may say
 
 	// Rules is the edition of what commands do. Each entry names its own, so that one which was
 	// logged by an older program replays as it first ran. Entries that name none have edition 0.
-	Rules = 1
+	Rules = 2
 
 	// OldestFolder is the oldest that can still be read. It is marked as Folder when it is opened.
 	OldestFolder = 1
