@@ -12,11 +12,13 @@ If the key has changed and the caller still waits, the call tries again, but kee
 
 Withdrawing only a key that the call created was rejected: a retry that timed out in its turn would then block the line for as long as its lease lived.
 
-What remains: a deleted key leaves nothing to compare with. If a write is held up after its call's read, until the retry has both locked and unlocked, it creates the key again. The call
-withdraws it as soon as it knows that its caller has gone. And a request that is itself delayed, while its caller seems to wait, cannot be told from a new one.
+A deleted key leaves etcd's comparisons nothing to go by, so a write that was held up until the retry had both locked and unlocked created the key again. The store now has a comparison for that, `api.UnchangedSince`,
+which looks at the history. If that has been compacted since the call's read, it fails, and the call reads again. After four such writes the call does without it, so that a very short history cannot keep everyone from a lock.
 
-**Cost.** One more linearizable read for each Lock and Campaign.
+A request that is itself delayed, while its caller seems to wait, cannot be told from a new one. etcd's own Lock has no guard against a late write.
+
+**Cost.** One more linearizable read for each Lock and Campaign. The comparison holds only for entries of edition 2 (`version.Rules`), and a relay must be upgraded to use it.
 
 **Test.** `steadyhand.TestALateLockCallDoesNotEvictItsRetry`, and the first two cases of `TestALateCampaignCannotUndoItsRetry`. All fail without the fix.
 `TestAnAbandonedLockCallCannotUndoItsRetry` knew a withdrawal by its having a condition, and now knows it by its delete. Its checks are the same.
-`TestALateLockCallDoesNotReviveAKeyThatWasUnlocked` shows what remains, and is expected to fail.
+`TestALateLockCallDoesNotReviveAKeyThatWasUnlocked` fails without the new comparison, which `store.TestUnchangedSinceSeesEveryDeletionInTheHistory` checks.

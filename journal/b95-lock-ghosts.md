@@ -10,8 +10,10 @@ endpoint timed out, and its key later took the lock for good.
 **Fix.** A slow replica no longer ends a waiting call ([B66](b66-slow-replica-refuses.md)). One that is catching up still must, and cannot write. It now keeps trying to withdraw the key, for five minutes. A call that brought no lease, and whose key
 is still there, gets an `Unavailable` that the client does not repeat.
 
-What remains: a replica that stops or leaves cannot withdraw its waiters' keys. They go with their leases, or with a retry.
+A replica or relay that is told to stop first ends these calls, and withdraws their keys while it still takes writes. A caller who brought a lease has 250 ms to ask again elsewhere, and so keep its place.
 
-**Cost.** None.
+One that is killed, or has lost its quorum or its membership, cannot withdraw anything. Those keys go with their leases, or with a retry. No other replica can know that their callers have left.
 
-**Test.** `etcdapi.TestAWaiterThatIsSentAwayLeavesNoKeyBehind`, which fails without the fix. `etcdapi.TestAServerThatStopsLeavesNoWaitersKeyBehind` shows what remains, and is expected to fail.
+**Cost.** With waiters, stopping takes 250 ms longer, and up to 2 s without a quorum. A waiter that asks again later than that goes to the back of the line.
+
+**Test.** `etcdapi.TestAWaiterThatIsSentAwayLeavesNoKeyBehind`, `etcdapi.TestAServerThatStopsLeavesNoWaitersKeyBehind` and `steadyhand.TestAReplicaThatStopsWithdrawsOnlyTheWaitersWhoDoNotAskAgain`. All fail without the fix.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/knownbug"
@@ -192,7 +195,30 @@ func TestALateLockCallDoesNotReviveAKeyThatWasUnlocked(t *testing.T) {
 		t.Error("the late call's key was not withdrawn")
 	}
 	if now.Header.Revision != unlocked.Header.Revision {
-		err = errors.New("the key came back for a moment")
+		t.Error("the key came back for a moment")
 	}
-	knownbug.Expect(t, "B11", err)
+}
+
+func TestAReplicaThatStopsWithdrawsOnlyTheWaitersWhoDoNotAskAgain(t *testing.T) {
+	c := localtest.Start(t, 3)
+	ctx, cli := patient(t), connect(t, c.Endpoints()[1:]...)
+	stopping, other := v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[0])), v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[1]))
+	_, err := other.Lock(ctx, lockRequest(t, cli))
+	must(t, err)
+	again, ended := lockRequest(t, cli), make(chan error, 3)
+	for i, req := range []*v3lockpb.LockRequest{again, lockRequest(t, cli), {Name: []byte("l")}} {
+		go func() { _, err := stopping.Lock(ctx, req); ended <- err }()
+		awaitContenders(t, cli, int64(2+i))
+	}
+	go func() { _, _ = other.Lock(ctx, again) }()
+	awaitWrites(t, cli, again.Lease, 2)
+	must(t, syscall.Kill(c.PID(0), syscall.SIGTERM))
+	for range 3 {
+		if err := <-ended; status.Code(err) != codes.Unavailable {
+			t.Errorf("a waiter got %v", err)
+		}
+	}
+	awaitContenders(t, cli, 2)
+	awaitWrites(t, cli, again.Lease, 2)
+	must(t, c.Restart(0)) // or its end would count as a crash
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
@@ -30,6 +31,7 @@ const (
 	maxStreamsPerConn = 16384
 	callStall         = time.Minute
 	writeStall        = 30 * time.Second
+	withdrawGrace     = 2 * time.Second
 )
 
 // errTryElsewhere has the one text on which etcd's Go client repeats a write. It may answer
@@ -42,6 +44,8 @@ type Server struct {
 	log     *slog.Logger
 	leader  *leaderMonitor
 	usher   *usher
+	lines   *locks.Service
+	ended   sync.Once // the waits in lines
 	// inquiries never retires, and has no connections. It answers a local call for the status.
 	inquiries *generation
 
@@ -74,6 +78,8 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.crowd, s.goodbyes = crowd, make(chan struct{})
 	close(s.goodbyes)
+	s.lines = locks.New(s.local())
+	s.lines.Lifetime, s.lines.Outlast = s.ctx, s.outlast
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	s.running.Go(func() { s.usher.run(s.ctx) })
@@ -122,8 +128,20 @@ func (s *Server) Clients() int {
 	return s.current.transport.Conns()
 }
 
+// EndWaits sends away the calls that wait for a lock or an election, and any that come later. It gives them
+// withdrawGrace to withdraw their keys, for which the backend must still be serving.
+func (s *Server) EndWaits() {
+	s.ended.Do(func() {
+		select {
+		case <-s.lines.Stop(errTryElsewhere):
+		case <-time.After(withdrawGrace):
+		}
+	})
+}
+
 // Close sends all clients away as Shedding does, and waits until they are gone.
 func (s *Server) Close() {
+	s.EndWaits()
 	s.Adopt(Shedding)
 	s.mu.Lock()
 	s.cancel()

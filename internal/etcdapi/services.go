@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 )
 
 // register lists every call that is implemented. The generated service descriptions are of
@@ -70,10 +69,8 @@ func (g *generation) register() {
 	}
 	g.add(g.authService(), nil)
 	// These two are made of calls to the others.
-	lines := locks.New(g.local())
-	lines.Lifetime, lines.Outlast = g.ctx, g.outlast
-	g.add(&v3lockpb.Lock_ServiceDesc, lines)
-	g.add(&v3electionpb.Election_ServiceDesc, lines)
+	g.add(&v3lockpb.Lock_ServiceDesc, g.lines)
+	g.add(&v3electionpb.Election_ServiceDesc, g.lines)
 }
 
 // admit decides whether a new call may start.

@@ -321,15 +321,13 @@ func TestAServerThatStopsLeavesNoWaitersKeyBehind(t *testing.T) {
 	f := start(t)
 	locked := f.waitForLock(t)
 	closed := async(func() (any, error) { f.server.Close(); return nil, <-locked })
-	var outcome error
 	select {
 	case call := <-f.calls:
 		call.Done(service.Answer{})
 		<-closed
 	case <-closed:
-		outcome = errors.New("it stopped without withdrawing the key")
+		t.Error("it stopped without withdrawing the key")
 	}
-	knownbug.Expect(t, "B95", outcome)
 }
 
 func TestAWaiterThatIsSentAwayLeavesNoKeyBehind(t *testing.T) {

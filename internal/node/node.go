@@ -247,7 +247,16 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	})
 	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
 	n.store = st
-	return n.loop(ctx)
+	// A replica that is stopping takes no writes, so those who wait for locks leave first.
+	serving, stopServing := context.WithCancel(context.Background())
+	defer stopServing()
+	defer context.AfterFunc(ctx, func() {
+		if servers := n.monitor.servers.Load(); servers != nil {
+			servers.etcd.EndWaits()
+		}
+		stopServing()
+	})()
+	return n.loop(serving)
 }
 
 // recoverChecked is recoverState, but refuses skips that alter other writes. The commit index reaches the disk late, so

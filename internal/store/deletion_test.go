@@ -321,3 +321,31 @@ func TestADeletionDoesNotVisitKeysThatWereDeletedBefore(t *testing.T) {
 	}
 	audit(t, s)
 }
+
+// Stores differ in which markers they have written, and in which they have forgotten.
+func TestUnchangedSinceSeesEveryDeletionInTheHistory(t *testing.T) {
+	for _, sliceKeys := range []int64{0, 1} {
+		s := newStore(t)
+		apply(s, &wire.Entry{DeleteSliceKeys: sliceKeys})
+		for i := range 3 {
+			must[proto.Message](t, s, putOf(keyName(i), 1))
+		}
+		must[proto.Message](t, s, deleteKeys(0, 2)) // at revision 5
+		check := func(key int, since int64, want bool) {
+			t.Helper()
+			txn := swapOf(keyName(key), since)
+			txn.Compare[0].Result, txn.Success = api.UnchangedSince, nil
+			if got, _ := decode(t, apply(s, entryOf(command(txn))), new(pb.TxnResponse)); got.(*pb.TxnResponse).Succeeded != want {
+				t.Errorf("slices of %d: key %d, since %d, gave %v", sliceKeys, key, since, got)
+			}
+		}
+		check(1, 4, false)
+		check(1, 5, true)
+		check(2, 3, false)
+		check(2, 4, true)
+		check(9, 1, true)
+		must[proto.Message](t, s, &pb.CompactionRequest{Revision: 5})
+		check(9, 4, false)
+		check(1, 5, true)
+	}
+}

@@ -296,6 +296,9 @@ func (s *Store) holds(c *comparison, m *meter) bool {
 	if !m.charge(searchCost(c.key, c.end)) {
 		return false
 	}
+	if c.result == api.UnchangedSince && s.rules >= 2 {
+		return s.unchangedSince(c.key, c.number)
+	}
 	found, holds := false, true
 	s.eachLive(c.key, c.end, func(e ref) bool {
 		found = true
@@ -306,6 +309,20 @@ func (s *Store) holds(c *comparison, m *meter) bool {
 		return c.target != pb.Compare_VALUE && c.holdsFor(&absent)
 	}
 	return holds
+}
+
+// unchangedSince reports whether the history shows that a key has been neither written nor deleted after a revision.
+// Replicas differ in the older deletions that they remember.
+func (s *Store) unchangedSince(key []byte, rev int64) bool {
+	e := s.find(key)
+	if rev < s.compacted || e == 0 || s.entry(e).head == 0 {
+		return rev >= s.compacted
+	}
+	newest := s.record(s.entry(e).head)
+	if d := s.hiddenBy(newest, latest); d != nil {
+		return d.rev <= rev
+	}
+	return newest.rev <= rev
 }
 
 var absent record

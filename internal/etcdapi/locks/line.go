@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,6 +32,10 @@ const (
 	writeTimeout = 10 * time.Second
 	// A withdrawal that finds the server unavailable is made again at every withdrawEvery, for withdrawFor.
 	withdrawEvery, withdrawFor = 500 * time.Millisecond, 5 * time.Minute
+	// retryGrace is how long a service that stops leaves a key for its caller to ask again elsewhere, and so keep its place.
+	retryGrace = 250 * time.Millisecond
+	// strictJoins is how many of a call's writes depend on the history, which may be shorter than a write takes.
+	strictJoins = 4
 )
 
 // errPlaceLost has etcd's code and text.
@@ -56,11 +61,43 @@ type Service struct {
 	kv      pb.KVClient
 	leases  pb.LeaseClient
 	watches pb.WatchClient
+
+	mu       sync.Mutex      // orders the start of a call with stop
+	stopping context.Context // its cause is the calls' error
+	stop     context.CancelCauseFunc
+	calls    sync.WaitGroup // those that may have a key to withdraw
 }
 
 // New returns a service whose calls to conn carry the contexts of its own callers.
 func New(conn grpc.ClientConnInterface) *Service {
-	return &Service{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), watches: pb.NewWatchClient(conn)}
+	s := &Service{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), watches: pb.NewWatchClient(conn)}
+	s.Outlast = func(ctx context.Context, _ api.Scope) (context.Context, func()) { return ctx, func() {} }
+	s.stopping, s.stop = context.WithCancelCause(context.Background())
+	return s
+}
+
+// Stop ends every wait for a turn with an error, and refuses new ones with it. The channel is closed once their keys have been dealt with.
+func (s *Service) Stop(cause error) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stop(cause)
+	done := make(chan struct{})
+	go func() {
+		s.calls.Wait()
+		close(done)
+	}()
+	return done
+}
+
+// begin counts a call, unless the service has stopped.
+func (s *Service) begin() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := context.Cause(s.stopping)
+	if err == nil {
+		s.calls.Add(1)
+	}
+	return err
 }
 
 // A place is one call's key in a line.
@@ -89,11 +126,18 @@ func (p *place) revokes() bool { return p.ownLease && p.doubted }
 // Nor may a call that its client has given up undo what the retry has done since. Any of its writes
 // may land late, so each depends on the state of the key that the call last saw.
 func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, error) {
-	ctx = context.WithValue(ctx, stepKey{}, true)
+	if err := s.begin(); err != nil {
+		return nil, err
+	}
+	defer s.calls.Done()
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, stepKey{}, true))
+	defer cancel()
+	defer context.AfterFunc(s.stopping, cancel)()
+
 	if p.ownLease = p.lease == 0; p.ownLease {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTL})
 		if err != nil {
-			return nil, err
+			return nil, s.causeOf(err)
 		}
 		p.lease = granted.ID
 	}
@@ -108,17 +152,42 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 	if err == nil && ctx.Err() != nil {
 		err = status.FromContextError(ctx.Err()).Err()
 	}
-	if err == nil || !p.yields && !p.revokes() || s.withdraw(ctx, p) {
+	switch err = s.causeOf(err); {
+	case err == nil || !p.yields && !p.revokes():
 		return header, err
+	case s.stopping.Err() != nil && !p.ownLease:
+		s.calls.Go(s.afterCall(ctx, p, func() {
+			time.Sleep(retryGrace)
+			s.withdraw(ctx, p)
+		}))
+		return nil, err
+	case s.withdraw(ctx, p):
+		return nil, err
 	}
 	if s.Lifetime != nil {
-		_, release := s.Outlast(ctx, api.ScopeOf(p.key))
-		go func() { defer release(); s.keepWithdrawing(ctx, p) }()
+		go s.afterCall(ctx, p, func() { s.keepWithdrawing(ctx, p) })()
 	}
 	if p.ownLease && p.yields && status.Code(err) == codes.Unavailable {
 		err = errPlaceKept
 	}
-	return header, err
+	return nil, err
+}
+
+// causeOf gives a call that Stop has cancelled its error.
+func (s *Service) causeOf(err error) error {
+	if status.Code(err) == codes.Canceled && s.stopping.Err() != nil {
+		return context.Cause(s.stopping)
+	}
+	return err
+}
+
+// afterCall returns work, which may use the call's credential when the call has ended, and must be run.
+func (s *Service) afterCall(ctx context.Context, p *place, work func()) func() {
+	_, release := s.Outlast(ctx, api.ScopeOf(p.key))
+	return func() {
+		defer release()
+		work()
+	}
 }
 
 type stepKey struct{}
@@ -156,12 +225,16 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 		return nil, false, err
 	}
 	atFirst := found(resp, 0)
-	for ctx.Err() == nil {
+	for tries := 0; ctx.Err() == nil; tries++ {
 		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
 		if own.GetVersion() > 1 && (atFirst == nil || !bytes.Equal(own.Value, atFirst.Value)) {
 			write.Value, write.IgnoreValue = nil, true // It has been given a newer value than this call's.
 		}
-		if resp, first, err = s.writeIf(ctx, p, modifiedAt(p.key, own.GetModRevision()), write); err != nil || resp.Succeeded {
+		conditions := []*pb.Compare{modifiedAt(p.key, own.GetModRevision())}
+		if own == nil && tries < strictJoins {
+			conditions = append(conditions, unchangedSince(p.key, resp.Header.Revision)) // A retry may lock, and unlock.
+		}
+		if resp, first, err = s.writeIf(ctx, p, write, conditions...); err != nil || resp.Succeeded {
 			return resp.GetHeader(), first, err
 		}
 	}
@@ -169,14 +242,14 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 }
 
 // writeIf writes the key and reports whether it is first, or else reads it.
-func (s *Service) writeIf(ctx context.Context, p *place, condition *pb.Compare, write *pb.PutRequest) (_ *pb.TxnResponse, first bool, _ error) {
+func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, conditions ...*pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
 	// A write abandoned half-way could leave a key that nobody knows to withdraw.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
 	defer cancel()
 	head := service.HeadOfLine(p.name)
 	head.KeysOnly = true
 	resp, err := s.txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{condition},
+		Compare: conditions,
 		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
 		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
 	})
@@ -214,7 +287,7 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 		return nil, false, s.watch(ctx, func(*pb.ResponseHeader, *mvccpb.Event) bool { return false }, deletion(ahead.Key), deletion(p.key))
 	case own.ModRevision != p.written:
 		// This changes neither the value, which may have been proclaimed, nor a key that has been unlocked.
-		resp, first, err = s.writeIf(ctx, p, createdAt(p.key, p.created), &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true})
+		resp, first, err = s.writeIf(ctx, p, &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true}, createdAt(p.key, p.created))
 		return resp.GetHeader(), first, err
 	}
 	return resp.Header, true, nil
@@ -298,6 +371,12 @@ func createdAt(key []byte, revision int64) *pb.Compare {
 
 func modifiedAt(key []byte, revision int64) *pb.Compare {
 	return &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
+}
+
+func unchangedSince(key []byte, revision int64) *pb.Compare {
+	c := modifiedAt(key, revision)
+	c.Result = api.UnchangedSince
+	return c
 }
 
 func get(r *pb.RangeRequest) *pb.RequestOp {
