@@ -247,7 +247,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B147](b147-learner-saw-auth-enable.md): a learner blocked `accept-risk` if the voters missed `auth enable`.
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, times out (open).
 - [B149](b149-second-leader-kept.md): under large writes, the second sick leader is sometimes kept for over 5 s (open).
-- [B150](b150-unread-watch-keeps-room.md): unread watch streams keep the room that others wait for (open).
+- [B150](b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
 - [B160](b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.

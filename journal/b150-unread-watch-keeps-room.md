@@ -1,16 +1,22 @@
-# B150: unread watch streams keep the room that others wait for (open)
+# B150: unread watch streams kept the room that others waited for
 
 **Found by** an independent test of clients' histories.
 
 **How it showed.** At a budget of 1 GiB, three gRPC watch streams each left a response of 18 MB unread. Another client at the same address, which read its stream, was due as large an event, and
 heard nothing: it was given up at 35 and 40 s, and once served after 72 s. [overload.md](../docs/overload.md#watches) promises that such streams end after 10 s. Small events passed, and none was lost or wrong.
 
-**Cause.** `transport.Stream.Send` returns once a response is queued, so the hub drops its charge, and `Hub.endUnread` sees nobody unread or starved. The bytes are by then in `transport.Room`, where
-since [B21's fix](b21-response-bursts.md) a stream's next message waits with no limit. Only `countStall` frees them, after 60 to 75 s, and only if the response is huge. It is probably a regression from that fix; the case was not run on older code.
+**Cause.** `transport.Stream.Send` returns once a response is queued, so the hub dropped its charge, and `Hub.endUnread` saw nobody unread or starved. The bytes were by then in `transport.Room`, where
+since [B21's fix](b21-response-bursts.md) a stream's next message waited with no limit. Only `countStall` freed them, after 60 to 75 s, and only if the response was huge.
 
-**Fix.** None. A shorter patience in `countStall`, while anybody waits for room, was considered and not built. It resets the stream with CANCEL, after which etcd's Go client gives its watches up, and
-the trailers that carry `Unavailable` follow the half-sent response. Also, 10 s without a byte taken does not tell an unread stream from one that is read slowly, or that waits for its connection's window.
+**Fix.** A watch's response no longer waits for that room. Where there is none it is sent all the same, and stays on the hub's account until the client has taken it (`Stream.Lend`), so the hub's rule applies.
+A full stream that the hub ends is cut off a second later. It used to keep its backlog, on nobody's account.
 
-**Cost.** None.
+Of the same kind: an unread range, `RangeStream` or `Observe` kept its room too, and so did a stalled reader of JSON, which could hold half of it for a minute. While anybody has waited for a quarter of a second,
+these now end once their client has taken nothing for 10 s. A stream that only waits for its turn on a busy connection does not count as unread. Writes' responses, and backups over gRPC, are left alone.
 
-**Test.** `etcdapi.TestAnUnreadWatchGivesWayToOneThatIsRead` is expected to fail. It has the transport but no hub. With a first response of 4 MiB that is read, the second stream gets its event.
+Trailers cannot follow half a message. So a stream is ended with `REFUSED_STREAM`, the one reset that gRPC reports as `Unavailable`, and only if it is harmless to repeat.
+
+**Cost.** A reader that pauses for 10 s while room is short loses its stream or its response, with no text to say why. Stalled readers of JSON or `RangeStream` that are ahead in the line each have their 10 s.
+
+**Test.** `etcdapi.TestAnUnreadWatchGivesWayToOneThatIsRead`, `TestAnEventWithoutRoomStaysOnTheBackendsAccount`, `transport.TestAnUnreadStreamGivesWayOnlyWhenItsRoomIsWanted` and
+`gateway.TestAStalledReaderGivesWay`. In the tester's script the reader now waits 8.5 s at most.

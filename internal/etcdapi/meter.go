@@ -29,6 +29,7 @@ type Meter struct {
 	mu                  sync.Mutex
 	request, response   int // charged
 	released, overdrawn bool
+	wrote               bool
 }
 
 // NewMeter takes the caller from a context like those that Local's calls have. It returns the context for
@@ -127,6 +128,9 @@ func (m *Meter) await(more int, optional bool, gone func() bool) bool {
 // write runs a write that returns keys, once there is room for its response. It then waits for room to encode that. Such
 // writes could fill the limit and wait for each other, so one at a time may do without.
 func (m *Meter) write(ctx context.Context, run func() ([]byte, error)) ([]byte, error) {
+	m.mu.Lock()
+	m.wrote = true
+	m.mu.Unlock()
 	room := m.server.limits.Room
 	held := room.PromiseCost(promisedBytes)
 	promised := m.await(held, true, func() bool { return ctx.Err() != nil })
@@ -160,6 +164,16 @@ func (m *Meter) overdraw() bool {
 	m.overdrawn = !m.released && m.server.overdraft.CompareAndSwap(false, true)
 	return m.overdrawn
 }
+
+// MayGiveWay reports whether the call holds room for a response that its client can ask for again.
+func (m *Meter) MayGiveWay() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.response > 0 && !m.wrote
+}
+
+// RoomIsWanted is transport.Room.Wanted.
+func (m *Meter) RoomIsWanted() bool { return m.server.limits.Room.Wanted() }
 
 // IsStranger reports whether authentication is on, and the caller has no valid credential.
 func (m *Meter) IsStranger() bool { return m.holder.Party == share.Strangers }

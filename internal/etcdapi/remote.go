@@ -54,26 +54,35 @@ func (g *generation) offer(name string, m method) transport.Method {
 	if _, ok := m.service.(*locks.Service); ok {
 		cost = lockHandlerBytes
 	}
-	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Start: func(s *transport.Stream) {
+	few := name == pb.Maintenance_Snapshot_FullMethodName
+	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Few: few, Start: func(s *transport.Stream) {
 		go func() {
 			defer g.contain(s.Finish)
 			ctx := withRoom(s.NewContext(), streamRoom{s})
-			if resumed && s.EtcdClient() {
-				ctx = context.WithValue(ctx, movableKey{}, s)
+			if resumed {
+				ctx = context.WithValue(ctx, watchStreamKey{}, s)
 			}
 			s.Finish(serve(remoteStream{s, ctx}))
 		}()
 	}}
 }
 
-type movableKey struct{}
+type watchStreamKey struct{}
+
+// watchStreamOf is nil unless the call is a stream of watches that came through the transport.
+func watchStreamOf(ctx context.Context) *transport.Stream {
+	s, _ := ctx.Value(watchStreamKey{}).(*transport.Stream)
+	return s
+}
 
 // movable reports whether a call's client is known to go on elsewhere after errTryElsewhere.
 func movable(ctx context.Context) bool { return movableStream(ctx) != nil }
 
 func movableStream(ctx context.Context) *transport.Stream {
-	s, _ := ctx.Value(movableKey{}).(*transport.Stream)
-	return s
+	if s := watchStreamOf(ctx); s != nil && s.EtcdClient() {
+		return s
+	}
+	return nil
 }
 
 // A remoteStream is a call as gRPC's handlers expect it.

@@ -29,6 +29,8 @@ const (
 	responseOverheadBytes = 64
 	// noticeWait is how long a server that sheds waits to tell a stream how far it has got.
 	noticeWait = closeGrace / 2
+	// endWait is how long a full stream that has been ended may go on sending its backlog, which the backend no longer counts.
+	endWait = time.Second
 )
 
 func (g *generation) watch(stream grpc.ServerStream) error {
@@ -38,6 +40,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	}
 	leaderLost := g.leader.lostFor(ctx)
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
+	sink.remote = watchStreamOf(ctx)
 	defer sink.close()
 	g.sinks.Store(sink, nil)
 	defer g.sinks.Delete(sink)
@@ -76,7 +79,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		}
 		batch, end := sink.take()
 		for _, r := range batch {
-			if err := stream.SendMsg(g.withHeader(r.head, r.events)); err != nil {
+			if err := sink.deliver(stream, g.withHeader(r.head, r.events)); err != nil {
 				return err
 			}
 			if leaving.asked && r.isProgress() {
@@ -176,6 +179,7 @@ type watchSink struct {
 	wake    chan struct{}
 	limit   *share.Limit
 	holder  share.Holder
+	remote  *transport.Stream // may be nil
 	resumes bool
 	leaving atomic.Bool
 
@@ -210,10 +214,21 @@ func (s *watchSink) Send(head, events []byte) (room bool) {
 func (s *watchSink) End(err error) {
 	s.mu.Lock()
 	if s.end == nil {
-		s.end = err
+		if s.end = err; s.full != nil && s.remote != nil {
+			time.AfterFunc(endWait, func() { s.remote.Interrupt(err) })
+		}
 	}
 	s.mu.Unlock()
 	signal(s.wake)
+}
+
+// deliver sends a response that has been taken. Until its release it counts against the backlogs or, if it
+// filled the sink, against the backend's limit on events, which ends streams that are not read.
+func (s *watchSink) deliver(stream grpc.ServerStream, response encoded) error {
+	if s.remote != nil {
+		return s.remote.Lend(response...)
+	}
+	return stream.SendMsg(response)
 }
 
 // settle charges the backlog to the holder, and reports whether there was room. It needs s.mu.

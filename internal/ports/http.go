@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
@@ -38,7 +39,7 @@ func NewHTTPServer(handler http.Handler) *http.Server {
 
 // ServeHTTP gives server a connection that has been accepted already. It does not wait for it to end.
 func ServeHTTP(server *http.Server, conn net.Conn) {
-	_ = server.Serve(&oneConn{conn: &lineCounter{impatientConn: impatientConn{conn}}, address: conn.LocalAddr()})
+	_ = server.Serve(&oneConn{conn: &lineCounter{impatientConn: impatientConn{Conn: conn}}, address: conn.LocalAddr()})
 }
 
 // CloseHTTP lets the requests under way be answered, for a short while, and then closes every connection.
@@ -67,13 +68,20 @@ func (l *oneConn) Close() error   { return nil }
 func (l *oneConn) Addr() net.Addr { return l.address }
 
 // An impatientConn fails a write that makes no progress. A limit on a whole response would end streams.
-type impatientConn struct{ net.Conn }
+type impatientConn struct {
+	net.Conn
+	written atomic.Int64
+}
 
-func (c impatientConn) Write(p []byte) (written int, err error) {
+// Written tells the gateway whether a long write is making progress.
+func (c *impatientConn) Written() int64 { return c.written.Load() }
+
+func (c *impatientConn) Write(p []byte) (written int, err error) {
 	for piece := range slices.Chunk(p, writeBytes) {
 		_ = c.SetWriteDeadline(time.Now().Add(httpStall))
 		n, err := c.Conn.Write(piece)
 		written += n
+		c.written.Add(int64(n))
 		if err != nil {
 			return written, err
 		}
@@ -81,7 +89,7 @@ func (c impatientConn) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
-func (c impatientConn) CloseWrite() error {
+func (c *impatientConn) CloseWrite() error {
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 

@@ -101,7 +101,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 			}
 		}
 		r.Body = body
-		calls.ServeHTTP(w, r)
+		calls.ServeHTTP(meteredWriter{w, ctx, meter}, r)
 	}
 	mux.HandleFunc("/v3/", serve)
 	mux.HandleFunc("/v3beta/", serve)
@@ -174,6 +174,7 @@ func callerOf(r *http.Request) context.Context {
 // carries the client's certificate.
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	ctx = context.WithValue(ctx, strangersRequestsKey{}, new(int))
+	ctx = context.WithValue(ctx, progressKey{}, conn)
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
 }
 

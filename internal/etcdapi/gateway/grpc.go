@@ -84,7 +84,7 @@ func (c *grpcCall) serve(server *etcdapi.Server, r *http.Request) error {
 	}
 	c.meter, c.ctx = server.NewMeter(ctx)
 	defer c.meter.Release()
-	c.headers = costOfHeaders(r)
+	c.w, c.headers = meteredWriter{c.w, ctx, c.meter}, costOfHeaders(r)
 	if err := c.meter.Hold(c.headers); err != nil {
 		return err
 	}
@@ -156,5 +156,5 @@ func (c *grpcCall) Send(parts [][]byte) error {
 	for _, part := range parts {
 		_, _ = c.w.Write(part)
 	}
-	return c.control.Flush()
+	return http.NewResponseController(c.w).Flush()
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 )
 
 const (
@@ -151,5 +152,68 @@ func (b *meteredBody) setDeadline() {
 		b.timed = true
 	default:
 		_ = b.stream.SetReadDeadline(time.Time{})
+	}
+}
+
+// A progressing connection says how much it has taken. ConnContext keeps it under progressKey.
+type (
+	progressing interface{ Written() int64 }
+	progressKey struct{}
+)
+
+// A meteredWriter hangs up on a client that takes nothing for transport.UnreadPatience, while others want its response's room.
+type meteredWriter struct {
+	http.ResponseWriter
+	ctx   context.Context
+	meter *etcdapi.Meter
+}
+
+func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w meteredWriter) Write(p []byte) (int, error) {
+	if w.meter.MayGiveWay() {
+		defer w.watch()()
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// FlushError is for http.ResponseController.
+func (w meteredWriter) FlushError() error {
+	if w.meter.MayGiveWay() {
+		defer w.watch()()
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w meteredWriter) written() int64 {
+	if conn, ok := w.ctx.Value(progressKey{}).(progressing); ok {
+		return conn.Written()
+	}
+	return 0
+}
+
+// watch looks at a write every second, and fails it if it must give way.
+func (w meteredWriter) watch() (stop func()) {
+	stopped, watched := make(chan struct{}), make(chan struct{})
+	begin := time.AfterFunc(time.Second, func() {
+		defer close(watched)
+		for written, since := w.written(), time.Now(); ; {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(time.Second):
+			}
+			if n := w.written(); n != written {
+				written, since = n, time.Now()
+			} else if time.Since(since) >= transport.UnreadPatience && w.meter.RoomIsWanted() {
+				_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now())
+				return
+			}
+		}
+	})
+	return func() {
+		if close(stopped); !begin.Stop() {
+			<-watched // The writer must not be used once its handler has returned.
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -141,4 +142,40 @@ func TestHeadersAreChargedToo(t *testing.T) {
 	f.etcd.LimitMemory(128<<10, 16<<20)
 	f.expect(http.StatusOK, "header", "/v3/auth/authenticate", "{}", "Authorization: expired")
 	f.expect(http.StatusUnauthorized, "invalid auth token", "/v3/auth/authenticate", "{}", "Authorization: expired", "A: "+strings.Repeat("a", 15<<10))
+}
+
+// A stalledReader is a client that takes nothing, until its deadline is set.
+type stalledReader struct {
+	*httptest.ResponseRecorder
+	begun, expired chan struct{}
+}
+
+func (w stalledReader) Write([]byte) (int, error) {
+	close(w.begun)
+	<-w.expired
+	return 0, os.ErrDeadlineExceeded
+}
+
+func (w stalledReader) SetWriteDeadline(time.Time) error {
+	close(w.expired)
+	return nil
+}
+
+func TestAStalledReaderGivesWay(t *testing.T) {
+	f := start(t, Config{Enabled: true})
+	f.etcd.LimitMemory(16<<20, 16<<20)
+	answer, _ := proto.Marshal(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 2<<20)}}})
+	f.answer.Store(&service.Answer{Body: answer})
+	get := func(w http.ResponseWriter) {
+		ctx, cancel := context.WithTimeout(ConnContext(t.Context(), certifiedConn{fromLoopback{}}), 30*time.Second)
+		defer cancel()
+		f.http.Config.Handler.ServeHTTP(w, httptest.NewRequestWithContext(ctx, "POST", "/v3/kv/range", strings.NewReader("{}")))
+	}
+	stalled, other := stalledReader{httptest.NewRecorder(), make(chan struct{}), make(chan struct{})}, httptest.NewRecorder()
+	go get(stalled)
+	<-stalled.begun
+	if get(other); other.Code != http.StatusOK {
+		t.Errorf("a client that reads got %d %s", other.Code, other.Body)
+		close(stalled.expired)
+	}
 }

@@ -34,6 +34,8 @@ type account struct {
 	kept    int          // for the latest request that the handler has read
 	charged int          // to Limits.Bytes
 	stalls  int          // see expireStalled
+	takenAt int64        // when it last sent data, or began to have some, in Server.seconds
+	held    bool         // its response was charged by Hold, so its client can ask for it again
 
 	borrowed  int  // from Limits.Calls; see settleRequests
 	expecting bool // the next request is large, and has its credit or waits for it
@@ -41,6 +43,7 @@ type account struct {
 	reserved  int  // for a response that is not yet queued
 	promised  int  // the size that that may have
 	overdrawn int  // for a response that is queued; see Room.Overdraw
+	lent      int  // the last of the unsent bytes; see Lend
 	hasPass   bool // Room.pass
 }
 
@@ -114,7 +117,8 @@ func (s *Stream) settleAt(requests, more int) bool {
 		limits.Room.Repay(s.holder, s.overdrawn-s.unsentBytes)
 		s.overdrawn = s.unsentBytes
 	}
-	held := max(requests-s.borrowed, s.expected) + s.reserved + s.unsentBytes - s.overdrawn + more
+	s.lent = min(s.lent, s.unsentBytes)
+	held := max(requests-s.borrowed, s.expected) + s.reserved + s.unsentBytes - s.overdrawn - s.lent + more
 	if held <= smallMessageBytes {
 		held = 0
 	}
@@ -174,26 +178,53 @@ func (s *Stream) refuse(why string) {
 }
 
 // expireStalled ends the calls whose clients have, for Limits.CallStall, neither completed a request that
-// they began nor taken any of a final or huge response. Looking now and then spares every call a timer.
+// they began nor taken any of a final or huge response; and those that must give way. Looking now and then spares every call a timer.
 func (s *Server) expireStalled(ctx context.Context) {
 	const looks = 4
-	ticker := time.NewTicker(s.limits.CallStall / looks)
-	defer ticker.Stop()
+	stalls, seconds := time.NewTicker(s.limits.CallStall/looks), time.NewTicker(time.Second)
+	defer stalls.Stop()
+	defer seconds.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
-		}
-		for _, c := range s.list(false) {
-			c.mu.Lock()
-			for _, stream := range c.streams {
-				stream.countStall(looks)
+		case <-stalls.C:
+			s.visit(func(stream *Stream) { stream.countStall(looks) })
+		case <-seconds.C:
+			if s.seconds.Add(1); s.limits.Room.Wanted() {
+				s.visit((*Stream).giveWay)
 			}
-			c.mu.Unlock()
 		}
 	}
 }
+
+// visit calls f for every stream, with its connection's mutex.
+func (s *Server) visit(f func(*Stream)) {
+	for _, c := range s.list(false) {
+		c.mu.Lock()
+		for _, stream := range c.streams {
+			f(stream)
+		}
+		c.mu.Unlock()
+	}
+}
+
+// giveWay drops a response that has gone unread for UnreadPatience, unless it is a write's. One that only waits for its
+// turn on a connection that is being read is not unread. It needs the connection's mutex.
+func (s *Stream) giveWay() {
+	takenAt := s.takenAt
+	if s.window > 0 {
+		takenAt = max(takenAt, s.conn.takenAt)
+	}
+	unread := s.unsentBytes > 0 && time.Duration(s.conn.server.seconds.Load()-takenAt)*time.Second > UnreadPatience
+	if unread && s.charged > 0 && (s.method.Streaming || s.held) && !s.method.Few {
+		s.drop()
+	}
+}
+
+// drop ends a call that is harmless to repeat, amid a response. Trailers cannot follow half a message, and this is the one
+// reset that gRPC reports as Unavailable, after which clients resume. It needs the connection's mutex.
+func (s *Stream) drop() { s.reset(http2.ErrCodeRefusedStream) }
 
 // countStall needs the connection's mutex.
 func (s *Stream) countStall(most int) {

@@ -285,3 +285,32 @@ func TestUnreadAcknowledgementsShareALimit(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnreadStreamGivesWayOnlyWhenItsRoomIsWanted(t *testing.T) {
+	const length = 12 << 10
+	limits := testLimits
+	limits.Bytes = share.NewLimit(4 << 20)
+	limits.Room, limits.CallStall = NewRoom(limits.Bytes), time.Hour
+	bubbled(t, limits, func(t *testing.T, f *fixture) {
+		s := script(appendSettings(opening(), http2.Setting{ID: http2.SettingInitialWindowSize}))
+		s = s.open(1, "/t/Chat").frame(http2.FrameData, 0, 1, append(binary.BigEndian.AppendUint32([]byte{0}, length), make([]byte, length)...))
+		s = s.open(3, "/t/Chat").open(5, "/t/Echo").send(5, length, length) // The last stands for a write.
+		c, began := f.pipe(s), time.Now()
+		wantedAt, end := began.Add(time.Minute), began.Add(2*time.Minute)
+		time.AfterFunc(time.Minute, func() {
+			limits.Room.Wait(Claim{Bytes: 4 << 20, Gone: func() bool { return time.Since(wantedAt) > 5*time.Second }, Done: func(bool) {}})
+		})
+		must(t, c.SetReadDeadline(end))
+		var ended []uint32
+		for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
+			if reset, ok := frame.(*http2.RSTStreamFrame); ok {
+				if ended = append(ended, reset.StreamID); time.Now().Before(wantedAt) || reset.ErrCode != http2.ErrCodeRefusedStream {
+					t.Errorf("a stream ended after %v with %v", time.Since(began), reset.ErrCode)
+				}
+			}
+		}
+		if !slices.Equal(ended, []uint32{1}) {
+			t.Errorf("the streams that gave way are %v", ended)
+		}
+	})
+}

@@ -59,6 +59,7 @@ type conn struct {
 	ending       []*Stream // those with only trailers to send, which need no window
 	window       int       // what the client lets us send in all
 	streamWindow int       // and on a new stream
+	takenAt      int64     // when any stream last sent data, in Server.seconds
 	flushing     bool      // a writer will look at control and ready
 	sentHeaders  bool
 }

@@ -23,7 +23,12 @@ const (
 	thoroughEvery = 32
 	// A party's line is stuck if none of its claims has been granted for so long.
 	stuckAfter = 3 * time.Second
+	// Room is wanted once a claim has waited for wantedAfter, and for wantedFor afterwards.
+	wantedAfter, wantedFor = 250 * time.Millisecond, 2 * time.Second
 )
+
+// UnreadPatience is how long a response that its client can ask for again may go unread, while its room is wanted.
+const UnreadPatience = 10 * time.Second
 
 // A Room is a limit on messages, and the line of those who wait for some of it. Its methods are safe
 // for concurrent use, and do not block.
@@ -36,9 +41,10 @@ type Room struct {
 	pass   atomic.Bool
 	length atomic.Int64
 
-	mu      sync.Mutex
-	joined  []Claim // since the last look
-	parties map[share.Party]*waitingParty
+	mu       sync.Mutex
+	joined   []Claim // since the last look
+	parties  map[share.Party]*waitingParty
+	wantedAt time.Time
 }
 
 type waitingParty struct {
@@ -65,6 +71,8 @@ type Claim struct {
 	Gone func() bool
 	// Done is called once. If the bytes were taken, the claimant must release them from the limit.
 	Done func(taken bool)
+
+	since time.Time
 }
 
 // NewRoom returns a room in which nobody waits.
@@ -126,14 +134,21 @@ func (r *Room) takeInTurn(h share.Holder, bytes, later int) bool {
 func (r *Room) Wait(c Claim) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now := time.Now(); r.parties[c.Holder.Party] == nil || r.parties[c.Holder.Party].forgotten(now) {
-		r.parties[c.Holder.Party] = &waitingParty{grantedAt: now}
+	if c.since = time.Now(); r.parties[c.Holder.Party] == nil || r.parties[c.Holder.Party].forgotten(c.since) {
+		r.parties[c.Holder.Party] = &waitingParty{grantedAt: c.since}
 	}
 	r.parties[c.Holder.Party].claims++
 	r.joined = append(r.joined, c)
 	if r.length.Add(1) == 1 {
 		go r.serve()
 	}
+}
+
+// Wanted reports whether somebody has lately had to wait for more than a moment.
+func (r *Room) Wanted() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.wantedAt) < wantedFor
 }
 
 // serve runs while anybody waits. Looking now and then spares every release a look at the line.
@@ -149,7 +164,9 @@ func (r *Room) serve() {
 				line = append(line, c)
 			}
 		}
-		r.joined = nil
+		if r.joined = nil; len(line) > 0 && began.Sub(line[0].since) >= wantedAfter {
+			r.wantedAt = began
+		}
 		maps.DeleteFunc(r.parties, func(_ share.Party, p *waitingParty) bool { return p.forgotten(began) })
 		r.mu.Unlock()
 		before := len(ahead) + len(line)

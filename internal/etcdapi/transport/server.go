@@ -32,6 +32,8 @@ type Method struct {
 	HandlerBytes int
 	// Renews says that its calls keep leases alive.
 	Renews bool
+	// Few says that the method allows so few calls, each with small responses, that none need give way when it is unread.
+	Few bool
 	// ResponseBytes is the room that Stream.Promise sets aside.
 	ResponseBytes int
 	// PassOn, unless nil, says whether every other such call of etcd's Go client is refused unread. gRPC repeats that
@@ -96,7 +98,8 @@ type Server struct {
 	flushed    chan struct{} // signals that the flusher has come to a nil
 	reading    sync.RWMutex  // held by the poller, unless AbandonMobile has it
 	trialRound atomic.Int64
-	anyMobile  atomic.Bool // since DismissMobile last looked
+	anyMobile  atomic.Bool  // since DismissMobile last looked
+	seconds    atomic.Int64 // since it began, roughly; see expireStalled
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}

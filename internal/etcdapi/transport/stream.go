@@ -173,6 +173,40 @@ func (s *Stream) Send(parts ...[]byte) error {
 	return nil
 }
 
+// Lend is Send for a response that counts against some other limit until Lend returns. So it never waits for
+// room: where there is none, it waits until the client has taken the response.
+func (s *Stream) Lend(parts ...[]byte) error {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	for s.unsentBytes >= sendAheadBytes && !s.over() {
+		s.changed.Wait()
+	}
+	if s.over() {
+		return errEnded
+	}
+	if size := sizeOf(parts); !s.settle(size) {
+		s.lent = size
+	}
+	for s.queue(parts); s.lent > 0 && !s.over(); {
+		s.changed.Wait()
+	}
+	if s.lent > 0 {
+		s.drop()
+	}
+	if s.over() {
+		return errEnded
+	}
+	return nil
+}
+
+// Interrupt ends a call with err, and so any wait of its method's, which must still call Finish.
+func (s *Stream) Interrupt(err error) {
+	trailers := trailersOf(err)
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.end(trailers)
+}
+
 // Reply is Send and then Finish(nil), but never waits. If there is no room, the call ends with ErrResponseLost.
 func (s *Stream) Reply(parts ...[]byte) {
 	s.conn.mu.Lock()
@@ -380,6 +414,9 @@ func sizeOf(parts [][]byte) int {
 // queue adds a response for which room has been made.
 func (s *Stream) queue(parts [][]byte) {
 	length := sizeOf(parts) - messageHeadBytes
+	if s.unsentBytes == 0 {
+		s.takenAt = s.conn.server.seconds.Load()
+	}
 	var head []byte
 	if !s.headersSent && s.unsent == nil {
 		head, s.unsent = s.firstHead[:0], s.firstParts[:0]

@@ -21,10 +21,12 @@ var ErrResponseLost = status.Error(codes.DataLoss,
 
 // Hold charges the call for a response of so many bytes, and whatever the method makes it from, in place
 // of any earlier one. It reports whether there was room. The method may then send so much without waiting.
+// The call must be harmless to repeat, since it gives way if it is left unread.
 func (s *Stream) Hold(bytes int) bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	return s.hold(bytes)
+	s.held = s.hold(bytes)
+	return s.held
 }
 
 // Await calls then, which must not block, once the call holds so many bytes. It is for a method that has dropped a
@@ -54,7 +56,7 @@ func (s *Stream) Promise(kept int, then func(error)) {
 func (s *Stream) await(bytes, cost, kept int, optional bool, then func(error)) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	s.reserved, s.promised = 0, 0
+	s.reserved, s.promised, s.held = 0, 0, false
 	if s.method.HandlerBytes == 0 {
 		s.kept, s.expected = kept, 0
 	}

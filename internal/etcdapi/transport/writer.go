@@ -159,7 +159,8 @@ func (s *Stream) takeTurn(b []byte) []byte {
 func (s *Stream) appendData(b []byte, n int) []byte {
 	c := s.conn
 	s.window, c.window, s.unsentBytes = s.window-n, c.window-n, s.unsentBytes-n
-	s.stalls = 0
+	c.takenAt = c.server.seconds.Load()
+	s.stalls, s.takenAt = 0, c.takenAt
 	s.settle(0)
 	for n > 0 {
 		part := s.unsent[0]
