@@ -263,3 +263,35 @@ func TestSwapsWithLargeRequestsDoNotWaitForEachOther(t *testing.T) {
 		t.Error("some calls were never answered")
 	}
 }
+
+// reserve asks for room as a replica does, before it runs a costly write.
+func reserve(t *testing.T, call *service.Call, bytes int) {
+	t.Helper()
+	for began := time.Now(); call.Room != nil && !call.Room.Reserve(bytes); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("there is never room")
+		}
+	}
+}
+
+func TestCostlyWritesTakeTurnsAtRoomThatIsAllPromised(t *testing.T) {
+	const limit, calls, length = 8 << 20, 22, 3 << 20
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	kv, result := pb.NewKVClient(f.dial(t)), encode(&pb.DeleteRangeResponse{PrevKvs: rangeOfSize(length).Kvs})
+	var outcomes []<-chan error
+	var submitted []*service.Call
+	for range calls {
+		outcomes = append(outcomes, async(func() (any, error) { return kv.DeleteRange(t.Context(), &pb.DeleteRangeRequest{PrevKv: true}) }))
+		submitted = append(submitted, <-f.calls)
+	}
+	for _, call := range submitted {
+		reserve(t, call, len(result))
+		call.Done(service.Answer{Body: result})
+	}
+	for _, done := range outcomes {
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -46,6 +46,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, done func(serv
 		Done:    done,
 	}
 	call.Scope, _ = ctx.Value(scopeKey{}).(api.Scope)
+	call.Room, _ = ctx.Value(reservationKey{}).(service.ResultRoom)
 	if deadline, ok := ctx.Deadline(); ok {
 		call.Timeout = max(time.Until(deadline), time.Millisecond) // Zero would mean no deadline.
 	}
@@ -74,7 +75,7 @@ func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, e
 	case locks.IsStep(ctx) || !shape.returnsKeys:
 		return g.runOnce(ctx, op, body)
 	case shape.writes && metered:
-		return meter.write(ctx, func() ([]byte, error) { return g.runOnce(ctx, op, body) })
+		return meter.write(ctx, func(ctx context.Context) ([]byte, error) { return g.runOnce(ctx, op, body) })
 	case shape.writes: // No handler makes such a write for a gRPC call.
 		return g.runOnce(ctx, op, body)
 	}

@@ -125,9 +125,12 @@ func (m *Meter) await(more int, optional bool, gone func() bool) bool {
 	return true
 }
 
+// reservationKey holds the service.ResultRoom for the command that is started with a context.
+type reservationKey struct{}
+
 // write runs a write that returns keys, once there is room for its response. It then waits for room to encode that. Such
 // writes could fill the limit and wait for each other, so one at a time may do without.
-func (m *Meter) write(ctx context.Context, run func() ([]byte, error)) ([]byte, error) {
+func (m *Meter) write(ctx context.Context, run func(context.Context) ([]byte, error)) ([]byte, error) {
 	m.mu.Lock()
 	m.wrote = true
 	m.mu.Unlock()
@@ -137,13 +140,18 @@ func (m *Meter) write(ctx context.Context, run func() ([]byte, error)) ([]byte, 
 	if ctx.Err() != nil {
 		return nil, contextError(ctx)
 	}
-	response, err := run()
+	reservation := &transport.Reservation{Room: room, Holder: m.holder}
+	if promised {
+		reservation.Promised = promisedBytes
+	}
+	response, err := run(context.WithValue(ctx, reservationKey{}, reservation))
+	reserved := reservation.Close()
 	if err != nil || m.tryHold(len(response)) {
 		return response, err
 	}
 	if !promised || len(response) > promisedBytes {
 		if held = room.Cost(len(response)); !m.charge(held) {
-			if !room.Overdraw(m.holder, len(response)) {
+			if !room.Overdraw(m.holder, len(response), reserved) {
 				return nil, transport.ErrResponseLost
 			}
 			defer room.Repay(m.holder, len(response))

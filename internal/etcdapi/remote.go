@@ -120,14 +120,15 @@ func (s remoteStream) RecvMsg(m any) error {
 // A remoteCommand gathers what one everyday command needs into a single allocation.
 type remoteCommand struct {
 	service.Call
-	request    remoteRequest
-	command    api.Command // which the backend may change
-	generation *generation
-	stream     *transport.Stream
-	write      bool
-	shape      shape
-	named      bool        // its client gave it an identity
-	counted    atomic.Bool // the usher has been told that the write began, and not yet that it ended
+	request     remoteRequest
+	command     api.Command // which the backend may change
+	generation  *generation
+	stream      *transport.Stream
+	write       bool
+	shape       shape
+	reservation *transport.Reservation // nil unless it is a write that returns keys
+	named       bool                   // its client gave it an identity
+	counted     atomic.Bool            // the usher has been told that the write began, and not yet that it ended
 }
 
 // A remoteRequest is what lasts from one attempt at a command to the next.
@@ -202,8 +203,13 @@ func (c *remoteCommand) isSwap() bool {
 	return c.shape.swap && !c.named && len(c.request.body) <= maxSwapBytes
 }
 
+// needsRoomFirst reports whether the command may have a large response, and cannot be run again for it.
+func (c *remoteCommand) needsRoomFirst() bool {
+	return c.shape.writes && c.shape.returnsKeys && !c.isSwap()
+}
+
 func (c *remoteCommand) enter() {
-	if c.shape.writes && c.shape.returnsKeys && !c.isSwap() {
+	if c.needsRoomFirst() {
 		c.stream.Promise(len(c.request.body), c.submit)
 	} else {
 		c.submit(nil)
@@ -236,6 +242,10 @@ func (c *remoteCommand) submit(err error) {
 		c.generation.usher.writeBegan()
 		c.counted.Store(true)
 	}
+	if c.needsRoomFirst() {
+		c.reservation = c.stream.NewReservation()
+		c.Room = c.reservation
+	}
 	c.generation.backend.Submit(&c.Call)
 }
 
@@ -243,6 +253,7 @@ func (c *remoteCommand) submit(err error) {
 func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
 	c.uncount(a.Outcome == service.Final)
+	reserved := c.reservation != nil && c.reservation.Close()
 	if c.awaitRoom(a) {
 		return
 	}
@@ -265,7 +276,11 @@ func (c *remoteCommand) done(a service.Answer) {
 	}
 	st, _ := c.generation.backend.Status()
 	head, rest := replaceHeader(make([]byte, 0, maxHeaderBytes), st, a.Body)
-	c.stream.Reply(head, rest)
+	if reserved {
+		c.stream.ReplyReserved(head, rest)
+	} else {
+		c.stream.Reply(head, rest)
+	}
 }
 
 // needsNoQuorum reports whether a command is made only of serializable reads. It runs on the poller, so it

@@ -266,12 +266,13 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 // A call gathers what one request needs into a single allocation.
 type call struct {
 	service.Call
-	command api.Command
-	conn    *conn
-	id      uint64
-	bytes   int
-	class   hedge.Class
-	began   time.Duration
+	command  api.Command
+	conn     *conn
+	id       uint64
+	bytes    int
+	class    hedge.Class
+	began    time.Duration
+	reserved int // see Reserve; the connection's mutex guards it
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
@@ -311,6 +312,9 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		Done:    call.done,
 	}
+	if op := call.command.Op; op == api.Op_OP_PUT || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_TXN {
+		call.Room = call
+	}
 	c.mu.Lock()
 	c.calls++
 	c.callBytes += call.bytes
@@ -347,6 +351,30 @@ func (c *conn) clientFor(origin uint32) uint64 {
 	return c.number + uint64(origin)<<32
 }
 
+// Reserve sets aside some of the room that only writes' results may use. It leaves a quarter for those that never ask.
+func (call *call) Reserve(bytes int) bool {
+	c, room := call.conn, call.conn.server.spareRoom
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call.unreserve()
+	if bytes = min(bytes, int(room.Capacity()/3)); bytes == 0 || c.closed {
+		return true
+	}
+	if room.TakeLeaving(c.spareHolder(), int64(bytes), room.Capacity()/4) {
+		call.reserved = bytes
+	}
+	return call.reserved > 0
+}
+
+// unreserve needs the connection's mutex.
+func (call *call) unreserve() (had bool) {
+	if had = call.reserved > 0; had {
+		call.conn.server.spareRoom.Release(call.conn.spareHolder(), int64(call.reserved))
+		call.reserved = 0
+	}
+	return had
+}
+
 // done runs on the replica's loop. The reader, if it waits, is woken by the writer.
 func (call *call) done(a service.Answer) {
 	c := call.conn
@@ -355,9 +383,9 @@ func (call *call) done(a service.Answer) {
 	defer c.mu.Unlock()
 	c.calls--
 	c.callBytes -= call.bytes
-	fits := c.canHold(len(a.Body))
+	fits, reserved := c.canHold(len(a.Body)), call.unreserve()
 	// A read can be run again, but this may be the only copy of a write's result.
-	spared := !fits && call.command.Session != 0 && c.spare(len(a.Body))
+	spared := !fits && call.command.Session != 0 && c.spare(len(a.Body), reserved)
 	if !fits && !spared {
 		a = service.Answer{Err: api.ErrNoRoom, Outcome: service.Unknown, Index: a.Index}
 	}
@@ -382,8 +410,8 @@ func (c *conn) canHold(bodyBytes int) bool {
 }
 
 // spare takes room that only writes' results may use, and reports whether there was any. It needs c.mu.
-func (c *conn) spare(bodyBytes int) bool {
-	if c.closed || c.server.sparedBytes.Load() >= c.server.unsentRoom.Capacity() {
+func (c *conn) spare(bodyBytes int, reserved bool) bool {
+	if room := c.server.spareRoom; c.closed || !reserved && room.Total() >= room.Capacity() {
 		return false
 	}
 	c.addSpared(bodyBytes)
@@ -393,8 +421,11 @@ func (c *conn) spare(bodyBytes int) bool {
 // addSpared needs c.mu.
 func (c *conn) addSpared(n int) {
 	c.sparedBytes += n
-	c.server.sparedBytes.Add(int64(n))
+	c.server.spareRoom.Force(c.spareHolder(), int64(n))
 }
+
+// spareHolder, unlike holder, never changes.
+func (c *conn) spareHolder() share.Holder { return share.Holder{Party: c.address, Client: c.number} }
 
 // administer answers a request that has no command to run: an operator's, or a ping.
 func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {

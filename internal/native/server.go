@@ -73,9 +73,9 @@ type Server struct {
 	relays                         []net.IPNet
 	allowances                     allowances
 	unsentRoom, frameRoom, streams *share.Limit
+	spareRoom                      *share.Limit // see conn.spare
 
 	unsentBytes    atomic.Int64           // over all connections
-	sparedBytes    atomic.Int64           // likewise
 	latest         atomic.Pointer[[]byte] // the newest notice
 	verdictChanges atomic.Uint64          // raised after latest has the change
 
@@ -111,8 +111,10 @@ func (s *Server) GateHedges(gate *hedge.Gate, clock func() time.Duration) {
 	s.hedges, s.clock = gate, clock
 }
 
-// LimitUnsent lets up to twice bytes wait for all clients together. Call it before ServeConn.
-func (s *Server) LimitUnsent(bytes int) { s.unsentRoom = share.NewLimit(2 * int64(bytes)) }
+// LimitUnsent lets up to twice bytes wait for all clients together, and as much again of writes' results. Call it before ServeConn.
+func (s *Server) LimitUnsent(bytes int) {
+	s.unsentRoom, s.spareRoom = share.NewLimit(2*int64(bytes)), share.NewLimit(2*int64(bytes))
+}
 
 // LimitFrames sets how much of large frames may be arriving at once. Call it before ServeConn.
 func (s *Server) LimitFrames(bytes int) { s.frameRoom = share.NewLimit(int64(bytes)) }

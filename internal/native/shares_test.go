@@ -302,3 +302,37 @@ func TestALargeAnswerDoesNotWaitForAnothersOverdraft(t *testing.T) {
 		knownbug.Expect(r.T, "B58", other.answer().Failure.Err())
 	})
 }
+
+func TestWritesWaitForRoomForTheirResults(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server.LimitUnsent(16 << 20)
+		p, result := r.connect(), make([]byte, 5<<20)
+		request := api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Op: api.Op_OP_TXN, Session: 1}})
+		p.write(bytes.Repeat(request, 20))
+		for waiting := r.calls; len(waiting) > 0; {
+			ran := 0
+			for ; ran < len(waiting) && (waiting[ran].Room == nil || waiting[ran].Room.Reserve(8<<20)); ran++ {
+				waiting[ran].Done(service.Answer{Body: result})
+			}
+			if held := r.server.unsentBytes.Load(); ran == 0 || held > 64<<20 {
+				r.Fatalf("%d writes ran, and %d bytes are held", ran, held)
+			}
+			r.connect().write(request)
+			other := r.calls[len(r.calls)-1]
+			if other.Room != nil && !other.Room.Reserve(service.MaxRequestBytes) {
+				r.Error("another client has no room for one value")
+			}
+			other.Done(service.Answer{})
+			for range ran {
+				if a := p.answer(); len(a.Body) != len(result) {
+					r.Fatal(a.Failure)
+				}
+			}
+			synctest.Wait()
+			waiting = waiting[ran:]
+		}
+		if held := r.server.spareRoom.Total(); held != 0 {
+			r.Errorf("%d bytes are left", held)
+		}
+	})
+}

@@ -22,6 +22,8 @@ const (
 	clientPace  = 4 * time.Nanosecond
 	// A command is expected to cost what its client's last did, but at least one part in leastPart of the most.
 	leastPart = 32
+	// A postponed client waits for leastDelay, or delayAClient for each that waits, so that asking again costs little.
+	leastDelay, delayAClient = 2 * time.Millisecond, 500 * time.Microsecond
 	// forgetAfter is how long the record of an idle client is kept.
 	forgetAfter = 10 * time.Second
 )
@@ -114,6 +116,18 @@ func (q *Queue[T]) first() (index int, at time.Duration) {
 		}
 	}
 	return index, at
+}
+
+// Peek returns the command that Pop would.
+func (q *Queue[T]) Peek() T {
+	i, _ := q.first()
+	return q.waiting[i].items[0]
+}
+
+// Postpone makes that command, and the rest of its client's, wait a little longer.
+func (q *Queue[T]) Postpone(now time.Duration) {
+	i, _ := q.first()
+	q.waiting[i].debt = debt(now + max(leastDelay, time.Duration(len(q.waiting))*delayAClient))
 }
 
 // Pop removes the command whose turn has come, and charges what it is expected to cost.

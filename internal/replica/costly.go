@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/pace"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -67,6 +69,11 @@ func (r *Replica) noteCost(c *call, excess int64) {
 func (r *Replica) deferCall(c *call) {
 	if !c.deferred {
 		c.deferred = true
+		for t := c; t != nil; t = t.twin {
+			if t.Room != nil {
+				t.Room.Reserve(0)
+			}
+		}
 		r.door.costly.Push(c.Holder(), c)
 		r.again()
 	}
@@ -80,6 +87,11 @@ func (r *Replica) stepCostly() {
 		return
 	}
 	r.again()
+	allowance := r.reserveResult(d.costly.Peek())
+	if allowance == 0 {
+		d.costly.Postpone(r.now)
+		return
+	}
 	c, turn := d.costly.Pop(r.now)
 	c.deferred, c.turn = false, turn
 	switch {
@@ -89,7 +101,23 @@ func (r *Replica) stepCostly() {
 		r.noteCost(c, 0)
 	default:
 		d.number++
-		batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: []*api.Command{c.Command}, CostAllowance: math.MaxInt64}
+		batch := &wire.Batch{Boot: r.boot, Number: d.number, Commands: []*api.Command{c.Command}, CostAllowance: allowance}
 		r.sendBatch(batch, []*call{c}, admission.Bytes{admission.Ordinary: callBytes(c.Call)})
 	}
+}
+
+// reserveResult returns the allowance for a call's turn, or zero if it must wait. A write that has run cannot run again, and
+// its result may be as large as its cost. So it is allowed no more than its server has room for: any cost, or that of one value.
+func (r *Replica) reserveResult(c *call) (allowance int64) {
+	latest := cmp.Or(c.twin, c) // whose connection is the likeliest to be open
+	switch {
+	case answered(c) || !c.write || latest.Room == nil:
+		return math.MaxInt64
+	case latest.Room.Reserve(int(cmp.Or(r.limits.MaxCost, store.DefaultMaxCost))):
+		return math.MaxInt64
+	case !c.triedOneValue && latest.Room.Reserve(service.MaxRequestBytes):
+		c.triedOneValue = true
+		return service.MaxRequestBytes
+	}
+	return 0
 }

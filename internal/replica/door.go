@@ -83,8 +83,9 @@ type call struct {
 	rebirths      uint8
 	twin          *call // a later copy of the same write, which waits for the same result
 
-	deferred bool      // it is in door.costly
-	turn     pace.Turn // from there, until it has run
+	deferred      bool      // it is in door.costly
+	turn          pace.Turn // from there, until it has run
+	triedOneValue bool      // see reserveResult
 }
 
 func answered(c *call) bool { return c.Call == nil }

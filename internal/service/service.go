@@ -71,8 +71,17 @@ type Call struct {
 	// Timeout is how long the client will wait. Zero, or more than the replica's own
 	// limit, means that limit.
 	Timeout time.Duration
+	// Room, unless nil, is asked before a write runs that may have a large result.
+	Room ResultRoom
 	// Done usually runs on the replica's loop. It must not block, and should be brief.
 	Done func(Answer)
+}
+
+// A ResultRoom is where a write's result will wait for its client.
+type ResultRoom interface {
+	// Reserve sets aside so many bytes until the call is done, in place of any that were, and reports whether it could.
+	// It is called as Done is, and never after that.
+	Reserve(bytes int) bool
 }
 
 // Holder returns whom the call counts against.

@@ -94,8 +94,12 @@ func (r *Room) Take(h share.Holder, bytes int) bool {
 }
 
 // Overdraw is for the response of a write that has run and finds no room, which may all be promised to others. It takes
-// the bytes from an overdraft that is never promised, and reports whether that had so many.
-func (r *Room) Overdraw(h share.Holder, bytes int) bool {
+// the bytes from an overdraft that is never promised, and reports whether that had so many. It has if they were reserved.
+func (r *Room) Overdraw(h share.Holder, bytes int, reserved bool) bool {
+	if reserved {
+		r.overdraft.Force(h, int64(bytes))
+		return true
+	}
 	return r.overdraft.Total()+int64(bytes) <= r.overdraft.Capacity() && r.overdraft.Take(h, int64(bytes))
 }
 

@@ -208,12 +208,17 @@ func (s *Stream) Interrupt(err error) {
 }
 
 // Reply is Send and then Finish(nil), but never waits. If there is no room, the call ends with ErrResponseLost.
-func (s *Stream) Reply(parts ...[]byte) {
+func (s *Stream) Reply(parts ...[]byte) { s.reply(parts, false) }
+
+// ReplyReserved is Reply for a response that had a Reservation, and so has room.
+func (s *Stream) ReplyReserved(parts ...[]byte) { s.reply(parts, true) }
+
+func (s *Stream) reply(parts [][]byte, reserved bool) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	switch size := sizeOf(parts); {
 	case s.hold(size):
-	case s.conn.server.limits.Room.Overdraw(s.holder, size):
+	case s.conn.server.limits.Room.Overdraw(s.holder, size, reserved):
 		s.overdrawn = size
 	default:
 		s.end(trailersOf(ErrResponseLost))

@@ -1,0 +1,52 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
+)
+
+type resultRoom struct{ free, reserved int }
+
+func (r *resultRoom) Reserve(bytes int) bool {
+	if r.reserved = 0; bytes <= r.free {
+		r.reserved = bytes
+	}
+	return r.reserved == bytes
+}
+
+func TestAWriteDoesNotRunUntilItsResultHasRoom(t *testing.T) {
+	const valueBytes = 1 << 20
+	s := newScript(t)
+	s.limits.MaxCost = store.DefaultMaxCost
+	s.play(t, "cluster size=3")
+	write := func(client uint64, room *resultRoom, op api.Op, request proto.Message) (answered func() bool) {
+		body, _ := proto.Marshal(request)
+		n, done := s.node("r2"), false
+		n.replica.Submit(&service.Call{Command: &api.Command{Op: op, Body: body}, Client: client, Room: room, Done: func(a service.Answer) {
+			if done = true; a.Err != nil || len(a.Body) > room.reserved+valueBytes/2 {
+				t.Errorf("with room for %d bytes, a write got %d and %v", room.reserved, len(a.Body), a.Err)
+			}
+		}}, store.Write, n.now)
+		return func() bool { return done }
+	}
+	for i := range 5 {
+		s.waitFor("a put", write(1, new(resultRoom), api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, i), Value: make([]byte, valueBytes)}))
+	}
+	room := &resultRoom{free: 2 * valueBytes}
+	large := write(1, room, api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("4"), PrevKv: true})
+	if s.runUntil(time.Second, large) || room.reserved > 0 {
+		t.Fatalf("a write without room has run, or keeps %d bytes", room.reserved)
+	}
+	s.waitFor("another client's write, with room for one value",
+		write(2, &resultRoom{free: 2 * valueBytes}, api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("4"), PrevKv: true}))
+	room.free = store.DefaultMaxCost
+	s.waitFor("the write that has room now", large)
+}
