@@ -136,7 +136,7 @@ type remoteRequest struct {
 	op          api.Op
 	body        []byte
 	resubmitted bool
-	refuseAt    time.Time // when it stops waiting for room; zero until it has begun, or without a deadline
+	refuseAt    time.Time // when it stops waiting for room; zero until it has begun, or if it never will
 }
 
 // startCommand does not block.

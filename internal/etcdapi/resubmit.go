@@ -7,36 +7,42 @@ import (
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
-// A replica limits its unanswered calls in bytes, so a handful of large writes can fill it for a moment
+// A replica limits its unanswered calls in bytes, so a burst of writes can fill it for a moment
 // without any overload. etcd would serve them all, and its clients do not retry a refusal. So such a
-// write waits here, charged to its caller's share, and is submitted again.
+// call waits here, charged to its caller's share, and is submitted again.
 
 const (
-	// largeWriteBytes is the least that is treated so. It takes many smaller writes to fill a replica.
+	// A write of largeWriteBytes waits even if it was refused for overload, since a handful are more than a client's share.
 	largeWriteBytes = 64 << 10
-	// resubmitEvery spaces all of a server's further attempts, however many writes wait.
-	resubmitEvery = 2 * time.Millisecond
+	// All of a server's further attempts are spaced by their size, however many writes wait.
+	resubmitAByte             = 8 * time.Nanosecond
+	leastSpacing, mostSpacing = 50 * time.Microsecond, 2 * time.Millisecond
 	// A write waits for one part in waitingPart of its timeout, so that a refusal still reaches its client.
 	waitingPart = 4
 )
 
 // awaitRoom reports whether a command that got an answer will be submitted again. It does not block.
 func (c *remoteCommand) awaitRoom(a service.Answer) bool {
-	if a.Outcome != service.Refused || a.RetryAfter == 0 || !c.write || len(c.request.body) < largeWriteBytes {
+	large := c.write && len(c.request.body) >= largeWriteBytes
+	if a.Outcome != service.Refused || a.RetryAfter == 0 || !large && !a.Full {
 		return false
 	}
 	request, g, stream := c.request, c.generation, c.stream
 	longest := time.Duration(math.MaxInt64)
-	if deadline := stream.Deadline(); !deadline.IsZero() {
-		if request.refuseAt.IsZero() {
-			request.refuseAt = time.Now().Add(time.Until(deadline) / waitingPart)
-		}
+	switch deadline := stream.Deadline(); {
+	case !request.refuseAt.IsZero():
+	case !deadline.IsZero():
+		request.refuseAt = time.Now().Add(time.Until(deadline) / waitingPart)
+	case !large:
+		request.refuseAt = time.Now().Add(callStall / waitingPart)
+	}
+	if !request.refuseAt.IsZero() {
 		longest = time.Until(request.refuseAt)
 	}
 	if !stream.Keep(len(request.body)) {
 		return false
 	}
-	wait, reserved := g.reserveTurn(longest)
+	wait, reserved := g.reserveTurn(len(request.body), longest)
 	if !reserved {
 		return false
 	}
@@ -52,10 +58,11 @@ func (c *remoteCommand) awaitRoom(a service.Answer) bool {
 }
 
 // reserveTurn returns how long to wait before the next attempt, unless that would be too long.
-func (s *Server) reserveTurn(longest time.Duration) (wait time.Duration, reserved bool) {
+func (s *Server) reserveTurn(bytes int, longest time.Duration) (wait time.Duration, reserved bool) {
+	spacing := min(max(time.Duration(bytes)*resubmitAByte, leastSpacing), mostSpacing)
 	for {
 		now, last := s.usher.now(), s.resubmitAt.Load()
-		at := max(now, time.Duration(last)) + resubmitEvery
+		at := max(now, time.Duration(last)) + spacing
 		if at-now > longest {
 			return 0, false
 		}

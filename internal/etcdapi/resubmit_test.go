@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -92,4 +93,49 @@ func TestAWriteWhoseTurnWouldComeTooLateIsRefused(t *testing.T) {
 	if err := <-done; !errors.Is(err, noRoom.Err) {
 		t.Error(err)
 	}
+}
+
+func TestABurstThatFillsTheDoorIsWaitedOut(t *testing.T) {
+	const writes = 500
+	f := start(t)
+	kv, full := pb.NewKVClient(f.dial(t)), noRoom
+	full.Full = true
+	var outcomes []<-chan error
+	for i := range writes {
+		outcomes = append(outcomes, putOfSize(t.Context(), kv, []int{100, 16_000, 20_000}[i%3]))
+	}
+	for refused := 0; refused < writes; {
+		if call := <-f.calls; call.Repeat {
+			call.Done(service.Answer{})
+		} else {
+			call.Done(full)
+			refused++
+		}
+	}
+	f.answerAll(t, service.Answer{})
+	for _, done := range outcomes {
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestABurstBeyondTheLimitOnMessagesIsWaitedOut(t *testing.T) {
+	const limit, writes = 4 << 20, 1000
+	f := start(t)
+	f.server.LimitMemory(limit, limit/3)
+	kv, outcomes := pb.NewKVClient(f.dial(t)), make(chan error, writes)
+	for range writes {
+		go func() { outcomes <- <-putOfSize(t.Context(), kv, 20_000) }()
+	}
+	var refusal error
+	select {
+	case refusal = <-outcomes: // Nothing has been answered yet.
+	case <-time.After(30 * time.Second):
+	}
+	f.answerAll(t, service.Answer{})
+	for range writes - 1 {
+		<-outcomes
+	}
+	knownbug.Expect(t, "B170", refusal)
 }

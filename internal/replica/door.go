@@ -103,7 +103,8 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	if refusal := r.admit(request); refusal != nil {
 		r.tally.refused++
 		r.traffic.Refused++
-		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: admission.RetryAfter, Index: r.applied()})
+		full := r.serving && !r.door.admission.Overloaded(r.now)
+		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: admission.RetryAfter, Full: full, Index: r.applied()})
 		return
 	}
 	timeout := r.limits.CallTimeout

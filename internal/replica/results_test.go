@@ -50,3 +50,20 @@ func TestAWriteDoesNotRunUntilItsResultHasRoom(t *testing.T) {
 	room.free = store.DefaultMaxCost
 	s.waitFor("the write that has room now", large)
 }
+
+func TestAFullDoorSaysThatItIsNotOverloaded(t *testing.T) {
+	s := newScript(t)
+	s.limits.DoorBytes = 64 << 10
+	s.play(t, "cluster size=3")
+	var refusal service.Answer
+	for range 10 {
+		s.submitAs("", 0, api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 20_000)}, func(a service.Answer) {
+			if a.Outcome == service.Refused {
+				refusal = a
+			}
+		})
+	}
+	if !refusal.Full {
+		t.Errorf("the refusal is %+v", refusal)
+	}
+}

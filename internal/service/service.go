@@ -112,6 +112,8 @@ type Answer struct {
 	Outcome Outcome
 	// RetryAfter, on a refusal, is how long the client should stay away from this replica.
 	RetryAfter time.Duration
+	// Full, on a refusal, says that a queue had no memory left for a moment, and not that the replica is overloaded.
+	Full bool
 	// Index is the replica's applied index: a source for api.Command.Born.
 	Index uint64
 	// Congested says that the write had to queue for the log, so its sender should keep fewer in flight.
