@@ -295,3 +295,33 @@ func TestCostlyWritesTakeTurnsAtRoomThatIsAllPromised(t *testing.T) {
 		}
 	}
 }
+
+func TestANestedTransactionThatOnlyReadsIsRunAgain(t *testing.T) {
+	const limit = 8 << 20
+	nested := func(op *pb.RequestOp) *pb.TxnRequest {
+		return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Failure: []*pb.RequestOp{op, getConfig}}}}}}
+	}
+	for name, c := range map[string]struct {
+		request *pb.TxnRequest
+		again   bool
+	}{"reads": {nested(getConfig), true}, "writes": {nested(putOwnKey), false}} {
+		f := start(t)
+		f.server.LimitMemory(limit, defaultCallBytes)
+		kv, hog := pb.NewKVClient(f.dial(t)), share.Holder{Party: 1}
+		done := async(func() (any, error) { return kv.Txn(t.Context(), c.request) })
+		call := <-f.calls
+		f.server.limits.Bytes.Force(hog, limit)
+		call.Done(service.Answer{Body: txnOfSize(3 << 20)})
+		f.server.limits.Bytes.Release(hog, limit)
+		again := false
+		select {
+		case call := <-f.calls:
+			again = true
+			call.Done(service.Answer{})
+		case <-done:
+		}
+		if again != c.again {
+			t.Errorf("one that %s was run again: %v", name, again)
+		}
+	}
+}

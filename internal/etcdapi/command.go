@@ -69,7 +69,7 @@ func repeatable(c *api.Command) bool { return isRead(c.Op) || c.Session != 0 }
 
 // run submits a command and waits for its response, for which its caller is charged.
 func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, error) {
-	room, shape := roomOf(ctx), shapeOf(op, body)
+	room, shape := roomOf(ctx), shapeOfCall(ctx, op, body)
 	meter, metered := room.(*Meter)
 	switch {
 	case locks.IsStep(ctx) || !shape.returnsKeys:

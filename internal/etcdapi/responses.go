@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -29,13 +30,24 @@ const (
 type shape struct {
 	writes, returnsKeys bool
 	unknown             bool // and so taken to do both
+	nested              bool // a transaction with another in it, which the replica logs even if it only reads
 	swap                bool // a transaction that writes only if it succeeds, and returns keys only if it fails
 }
 
 // WriteReturnsKeys reports whether a command may be a write whose response is not small.
 func WriteReturnsKeys(op api.Op, body []byte) bool {
 	s := shapeOf(op, body)
-	return s.writes && s.returnsKeys
+	return (s.writes || s.nested) && s.returnsKeys
+}
+
+// shapeOfCall is shapeOf, but takes a nested transaction for a write if it cannot be run again: under an identity
+// it would only get its first result, and a large one must not wait for room (see maxSwapBytes).
+func shapeOfCall(ctx context.Context, op api.Op, body []byte) shape {
+	s := shapeOf(op, body)
+	if s.nested && (len(body) > maxSwapBytes || len(metadata.ValueFromIncomingContext(ctx, api.RequestIDKey)) > 0) {
+		s.unknown, s.writes = s.unknown || !s.writes, true
+	}
+	return s
 }
 
 // shapeOf runs on the poller, so it looks at maxFields at most.
@@ -47,45 +59,54 @@ func shapeOf(op api.Op, body []byte) shape {
 	case api.Op_OP_DELETE_RANGE:
 		return shape{writes: true, returnsKeys: mayHave(body, deletePrevKV)}
 	case api.Op_OP_TXN:
-		return shapeOfTxn(body)
+		return shapeOfTxn(body, new(2*maxFields), new(0))
 	}
 	return shape{writes: !isRead(op), returnsKeys: isRead(op)}
 }
 
-func shapeOfTxn(body []byte) shape {
+// shapeOfTxn looks at no more fields than are left, and adds its operations to ops.
+func shapeOfTxn(body []byte, fieldsLeft, ops *int) shape {
 	const success, failure = 2, 3
-	const rangeOp, putOp, deleteOp = 1, 2, 3
+	const rangeOp, putOp, deleteOp, txnOp = 1, 2, 3, 4
 	unknown := shape{writes: true, returnsKeys: true, unknown: true}
 	var ifSuccess, ifFailure shape
-	for fields, ops := 0, 0; len(body) > 0; fields++ {
+	for len(body) > 0 {
 		number, op, rest := cutField(body)
-		if body = rest; number == 0 || fields > 2*maxFields {
+		if body, *fieldsLeft = rest, *fieldsLeft-1; number == 0 || *fieldsLeft < 0 {
 			return unknown
 		}
 		if number != success && number != failure {
 			continue
 		}
-		ops++
-		s := &ifSuccess
-		if number == failure {
-			s = &ifFailure
-		}
+		*ops++
+		var one shape
 		switch kind, request, more := cutField(op); {
 		case len(more) > 0:
 			return unknown
 		case kind == rangeOp:
-			s.returnsKeys = true
+			one.returnsKeys = true
 		case kind == putOp:
-			*s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_PUT, request).returnsKeys}
+			one = shapeOf(api.Op_OP_PUT, request)
 		case kind == deleteOp:
-			*s = shape{writes: true, returnsKeys: s.returnsKeys || ops > plainOps || shapeOf(api.Op_OP_DELETE_RANGE, request).returnsKeys}
+			one = shapeOf(api.Op_OP_DELETE_RANGE, request)
+		case kind == txnOp:
+			if one = shapeOfTxn(request, fieldsLeft, ops); one.unknown {
+				return unknown
+			}
+			one.nested = true
 		default:
 			return unknown
 		}
+		s := &ifSuccess
+		if number == failure {
+			s = &ifFailure
+		}
+		*s = shape{writes: s.writes || one.writes, returnsKeys: s.returnsKeys || one.returnsKeys || *ops > plainOps, nested: s.nested || one.nested}
 	}
 	return shape{
 		writes:      ifSuccess.writes || ifFailure.writes,
 		returnsKeys: ifSuccess.returnsKeys || ifFailure.returnsKeys,
+		nested:      ifSuccess.nested || ifFailure.nested,
 		swap:        !ifSuccess.returnsKeys && !ifFailure.writes,
 	}
 }
