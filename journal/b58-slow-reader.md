@@ -11,8 +11,9 @@ unsent bytes, which left it overdrawn for everybody until the last byte was writ
 **Fix.** A connection is charged no more than its share (`share.Ledger.TakeUpTo`). The rest is an overdraft, which stops only that
 connection. An answer may overdraw only while all unsent bytes together are within the limit, so memory stays bounded.
 
-While one overdraft lasts, another client's answer that is larger than its own share (over a tenth of the limit) still waits for it. That is still open: `TestALargeAnswerDoesNotWaitForAnothersOverdraft` is expected to fail.
+At first the slow reader still held its whole share, which left others a tenth of the limit, and their larger answers waited. So an answer of 1 MiB or more that passes the share is now all overdraft, and takes none of it.
+Beside it, another client has a whole share: three quarters of the limit, or 150 MiB at 5 GiB. A second answer that is larger than that still waits for the first, since memory must stay bounded.
 
 **Cost.** Beside an overdraft, the others may now hold their shares: at most twice `UnsentBytes` more than before.
 
-**Test.** `TestOneSlowReaderCannotOverdrawTheLimitForOthers`.
+**Test.** `TestOneSlowReaderCannotOverdrawTheLimitForOthers` and `TestALargeAnswerDoesNotWaitForAnothersOverdraft`.

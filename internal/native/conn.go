@@ -61,6 +61,7 @@ type conn struct {
 	queue            []outgoing
 	unsentBytes      int   // in queue, or with the writer
 	sparedBytes      int   // of those; see spare
+	overdrawnBytes   int   // of those, in answers that are all overdraft
 	chargedBytes     int64 // of those, to its share
 	// Only the newest notice matters, so notices replace each other instead of queueing.
 	fullNotice, briefNotice []byte
@@ -152,6 +153,7 @@ func (c *conn) close() {
 func (c *conn) release() {
 	c.mu.Lock()
 	streams := c.streams
+	c.overdrawnBytes = 0
 	c.addUnsent(-c.unsentBytes)
 	c.addSpared(-c.sparedBytes)
 	c.streams, c.stalled, c.queue = nil, nil, nil
@@ -389,8 +391,10 @@ func (call *call) done(a service.Answer) {
 	if !fits && !spared {
 		a = service.Answer{Err: api.ErrNoRoom, Outcome: service.Unknown, Index: a.Index}
 	}
+	// One that passes the share takes none of it, or little would be left for others while it is read.
+	overdraws := len(a.Body) >= c.server.limits.congestedBytes && int64(len(a.Body)) > c.server.unsentRoom.Room(c.holder())
 	c.enqueue(outgoing{
-		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared,
+		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws,
 		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun,
 	})
 }

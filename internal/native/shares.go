@@ -111,12 +111,14 @@ func (c *conn) addUnsent(n int) {
 	}
 }
 
-// overdraft needs c.mu.
-func (c *conn) overdraft() int64 { return int64(c.unsentBytes/unsentUnit*unsentUnit) - c.chargedBytes }
+// overdraft leaves out overdrawnBytes, which are never charged. It needs c.mu.
+func (c *conn) overdraft() int64 {
+	return int64(max(c.unsentBytes-c.overdrawnBytes, 0)/unsentUnit*unsentUnit) - c.chargedBytes
+}
 
 // withinShare reports whether the connection may have more unsent. It needs c.mu.
 func (c *conn) withinShare(moreBytes int) bool {
-	return c.overdraft() == 0 && c.server.unsentRoom.Admits(c.holder(), int64(moreBytes))
+	return c.overdrawnBytes == 0 && c.overdraft() == 0 && c.server.unsentRoom.Admits(c.holder(), int64(moreBytes))
 }
 
 // pace holds back a stranger's frame until the strangers' allowance has paid for it.

@@ -299,7 +299,9 @@ func TestALargeAnswerDoesNotWaitForAnothersOverdraft(t *testing.T) {
 		other := r.connect()
 		other.request(1)
 		r.calls[1].Done(service.Answer{Body: huge[:10<<20]})
-		knownbug.Expect(r.T, "B58", other.answer().Failure.Err())
+		if err := other.answer().Failure.Err(); err != nil {
+			r.Error(err)
+		}
 	})
 }
 

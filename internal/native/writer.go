@@ -35,6 +35,7 @@ type outgoing struct {
 	congested  bool
 	notRun     bool
 	spared     bool // see conn.spare
+	overdraws  bool // its body is larger than what was left of its connection's share
 }
 
 func (o *outgoing) cost() int { return overheadBytes + len(o.body) + len(o.tail) }
@@ -44,7 +45,9 @@ func (c *conn) enqueue(o outgoing) {
 	if c.closed {
 		return
 	}
-	c.queue = append(c.queue, o)
+	if c.queue = append(c.queue, o); o.overdraws {
+		c.overdrawnBytes += len(o.body)
+	}
 	c.addUnsent(o.cost())
 	c.addHint()
 	if o.kind == api.Kind_KIND_WATCH_DATA {
@@ -150,10 +153,13 @@ func (c *conn) drain(rest []byte, frames []outgoing) {
 
 // sent frees a batch's share of the limits, and wakes whoever waited for it.
 func (c *conn) sent(frames []outgoing) {
-	bytes, spared := 0, 0
+	bytes, spared, overdrawn := 0, 0, 0
 	for i := range frames {
 		if bytes += frames[i].cost(); frames[i].spared {
 			spared += len(frames[i].body)
+		}
+		if frames[i].overdraws {
+			overdrawn += len(frames[i].body)
 		}
 	}
 	clear(frames)
@@ -165,6 +171,7 @@ func (c *conn) sent(frames []outgoing) {
 	if c.queue == nil && cap(frames) <= keptFrames {
 		c.queue = frames[:0]
 	}
+	c.overdrawnBytes -= overdrawn
 	if c.addUnsent(-bytes); spared > 0 {
 		c.addSpared(-spared)
 	}
