@@ -307,7 +307,9 @@ type Answer struct {
 	Congested bool `protobuf:"varint,7,opt,name=congested,proto3" json:"congested,omitempty"`
 	// With ErrForgotten: no copy was applied between this one's arrival and its refusal. If the sender's other
 	// copies all end so too, or are refused, then the command never ran, and may be sent with a later born.
-	NotRun        bool `protobuf:"varint,75,opt,name=not_run,json=notRun,proto3" json:"not_run,omitempty"`
+	NotRun bool `protobuf:"varint,75,opt,name=not_run,json=notRun,proto3" json:"not_run,omitempty"`
+	// With a refusal for load: a queue had no memory left for a moment, and the replica is not overloaded.
+	Full          bool `protobuf:"varint,160,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *Answer) GetCongested() bool {
 func (x *Answer) GetNotRun() bool {
 	if x != nil {
 		return x.NotRun
+	}
+	return false
+}
+
+func (x *Answer) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -1112,7 +1121,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
-	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"\x85\x02\n" +
+	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"\x9a\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1121,7 +1130,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1c\n" +
 	"\tcongested\x18\a \x01(\bR\tcongested\x12\x17\n" +
-	"\anot_run\x18K \x01(\bR\x06notRun\"7\n" +
+	"\anot_run\x18K \x01(\bR\x06notRun\x12\x13\n" +
+	"\x04full\x18\xa0\x01 \x01(\bR\x04full\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\x96\x03\n" +

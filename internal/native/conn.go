@@ -395,7 +395,7 @@ func (call *call) done(a service.Answer) {
 	overdraws := len(a.Body) >= c.server.limits.congestedBytes && int64(len(a.Body)) > c.server.unsentRoom.Room(c.holder())
 	c.enqueue(outgoing{
 		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws,
-		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun,
+		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun, full: a.Full,
 	})
 }
 

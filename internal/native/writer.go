@@ -34,6 +34,7 @@ type outgoing struct {
 	index      uint64
 	congested  bool
 	notRun     bool
+	full       bool
 	spared     bool // see conn.spare
 	overdraws  bool // its body is larger than what was left of its connection's share
 }
@@ -230,7 +231,7 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	switch o.kind {
 	case api.Kind_KIND_ANSWER:
 		e.answer = api.Answer{
-			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested, NotRun: o.notRun,
+			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested, NotRun: o.notRun, Full: o.full,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
 		}
 		m = &e.answer

@@ -268,7 +268,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 
 func answerOf(a *api.Answer) service.Answer {
 	answer := service.Answer{
-		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun,
+		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun, Full: a.Full,
 		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond,
 	}
 	switch a.Outcome {

@@ -171,3 +171,9 @@ func TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled(t *testing
 	}
 	knownbug.Expect(t, "B97", err)
 }
+
+func TestAVotersRefusalStillSaysThatItWasOnlyFull(t *testing.T) {
+	if a := answerOf(&api.Answer{Outcome: api.Outcome_OUTCOME_REFUSED, Full: true}); !a.Full {
+		t.Errorf("it became %+v", a)
+	}
+}

@@ -195,7 +195,7 @@ func (r *Relay) handle(events []event) []event {
 	return events
 }
 
-var tooBusy = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: refusalRest}
+var tooBusy = service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: refusalRest, Full: true}
 
 // Status implements service.Backend. It names no members and no verdicts: the relay's clients
 // should neither leave it for the voters, nor all be told of a fault that it hides from them.
