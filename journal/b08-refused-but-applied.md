@@ -19,10 +19,16 @@ the end of such a write as a refusal. Of the same kind:
 - `ErrResultDropped` has the code `Aborted`, which Node's client also repeats. Over gRPC and JSON, a write without a
   `steadyhand-request-id` now gets the same text with the code `DataLoss`.
 
-If that room fills all the same, as under a native client's own burst, a result that the cluster has not kept is still lost, and the caller is told that the write ran. That is still open: `native.TestABurstOfWritesLosesNoLargeResult` is expected to fail.
+A native client's own burst could still fill that room: of 50 transactions that each returned 6 MB, over a link of 60 MB/s at 1 GiB, 37 ran and lost their results. But a write with a large result is costly, and so is
+[deferred](../docs/cost.md#many-commands) before it does anything. The door now gives it its turn only once its server has set room aside (`service.ResultRoom`): for the most that a command may cost, or failing that for one value,
+in which case it is allowed no greater cost. Clients share that room. All 50 now get their results, at 512 MiB too.
+
+**Still open:** a result that nobody asked room for is dropped if that room is full, and its caller is told that the write ran. That is so at a relay, whose voters set room aside only on their own links, once its clients leave
+256 MiB of results unread. And it is so of a write that is not deferred, whose result is at most 528 KiB and four times its request. A relay could set aside 8 MiB before it sends each write, but that is [B121](b121-result-window.md) again.
+`native.TestABurstOfWritesLosesNoLargeResult`, whose backend asks for no room, is expected to fail.
 
 **Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
-such writes, unless their results are small ([B121](b121-result-window.md)).
+such writes, unless their results are small ([B121](b121-result-window.md)). While room is short, a costly write may cross the log once more, and times out if it gets no turn in 7 s; the native client then sends it again.
 
 **Test.** `TestAWriteThatRanIsAskedForAgain` and `TestWritesWithLargeResultsWaitBeforeTheyRun` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
-`TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi).
+`TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi); `replica.TestAWriteDoesNotRunUntilItsResultHasRoom` and `native.TestWritesWaitForRoomForTheirResults`.

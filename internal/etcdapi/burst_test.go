@@ -241,6 +241,7 @@ func TestPromisesLeaveRoomForTheResponseOfAWriteThatHasRun(t *testing.T) {
 	}
 }
 
+// The backend asks for no room beforehand, as a relay does not.
 func TestPromisesCostNoWriteAResponseOfAnySize(t *testing.T) {
 	knownbug.Expect(t, "B125", deleteBesidePromises(t, 3<<20))
 }

@@ -272,6 +272,7 @@ func TestStrangersDoNotKeepAnOperatorFromAskingForTheStatus(t *testing.T) {
 	})
 }
 
+// The backend asks for no room beforehand, as a relay does not.
 func TestABurstOfWritesLosesNoLargeResult(t *testing.T) {
 	simulate(t, func(r rig) {
 		r.server.LimitUnsent(16 << 20)
