@@ -12,3 +12,5 @@ func newEagerWriter(net.Conn) *eagerWriter { return nil }
 func (*eagerWriter) write([]byte) int { return 0 }
 
 func (*eagerWriter) hasInput() bool { return false }
+
+func (*eagerWriter) unackedBytes() int { return 0 }

@@ -5,6 +5,8 @@ package client
 import (
 	"net"
 	"syscall"
+
+	"github.com/quarrystone/steadyhand/api/dial"
 )
 
 // An eagerWriter writes as much as a socket takes at once. That lets a caller send its own
@@ -57,4 +59,11 @@ func (w *eagerWriter) hasInput() bool {
 		n, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
 	})
 	return n > 0
+}
+
+func (w *eagerWriter) unackedBytes() int {
+	if w == nil {
+		return 0
+	}
+	return dial.UnackedBytes(w.raw)
 }

@@ -60,6 +60,7 @@ type call struct {
 	mayRun          bool // an earlier copy got no answer
 	requeued        bool // it has begun, and waits its turn for another copy
 	rebirths        int
+	upload          upload
 
 	restUntil    time.Duration   // no further copy before this
 	inconclusive *service.Answer // what to say if the copies that are out do no better
@@ -168,8 +169,12 @@ func (r *Relay) forward(c *call) {
 		}
 		return
 	}
-	if r.clock() < c.restUntil && r.policy.Primary() != nil {
-		c.lookAt, r.lookAt = c.restUntil, min(r.lookAt, c.restUntil)
+	restUntil := c.restUntil
+	if !r.policy.NeedsCopy(&c.route) {
+		restUntil = max(restUntil, r.inTransit(c))
+	}
+	if r.clock() < restUntil && r.policy.Primary() != nil {
+		c.lookAt, r.lookAt = restUntil, min(r.lookAt, restUntil)
 		return
 	}
 	var to *route
@@ -223,7 +228,9 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {
 		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
 	}
-	out.enqueue(api.Kind_KIND_REQUEST, &r.request)
+	if out.enqueue(api.Kind_KIND_REQUEST, &r.request); len(c.Command.Body) > largeBytes {
+		c.upload = upload{link: out, end: out.queued, delivered: -1}
+	}
 }
 
 func (r *Relay) answered(l *link, a *api.Answer) {

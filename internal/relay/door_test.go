@@ -3,8 +3,10 @@ package relay
 import (
 	"errors"
 	"log/slog"
+	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -165,9 +167,69 @@ func TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled(t *testing
 	body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1e6)})
 	submit(p.Relay, 10, &api.Command{Op: api.Op_OP_PUT, Body: body})
 	p.wait(90 * time.Millisecond)
-	var err error
 	if p.calls[p.lastID].route.Copies() > 1 {
-		err = errors.New("a second megabyte was sent after 90 ms")
+		t.Error("a second megabyte was sent after 90 ms")
+	}
+}
+
+// A narrowLink is a voter at the end of a link that carries a piece whenever the test says so.
+type narrowLink struct {
+	net.Conn
+	turn chan struct{}
+}
+
+func (c narrowLink) Write(p []byte) (int, error) {
+	for range slices.Chunk(p, largeBytes) {
+		<-c.turn
+	}
+	return len(p), nil
+}
+
+func TestARelayHedgesALargeCallOnlyOnceItsTransferStops(t *testing.T) {
+	for name, size := range map[string]int{"request": 1e6, "answer": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			p := passWrite(t)
+			p.reply(api.Outcome_OUTCOME_FINAL, nil)
+			body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), Value: make([]byte, size)})
+			submit(p.Relay, 10, &api.Command{Op: api.Op_OP_PUT, Body: body})
+			p.call, p.answers = p.calls[p.lastID], nil
+			l, conn := p.holder(), narrowLink{turn: make(chan struct{})}
+			defer close(conn.turn)
+			move := func() { l.arriving.Store(p.call.id); l.heard.Store(int64(p.clock())) }
+			if size > 0 {
+				go l.writeBatches(conn, net.Buffers{l.out})
+				move = func() { conn.turn <- struct{}{}; synctest.Wait() }
+			}
+			for range 10 {
+				move()
+				p.wait(50 * time.Millisecond)
+			}
+			if p.call.route.Copies() != 1 {
+				t.Errorf("it was hedged while its %s moved", name)
+			}
+			p.wait(stalledAfter)
+			if p.wait(stalledAfter); p.call.route.Copies() != 2 {
+				t.Errorf("it was not hedged after its %s had stopped", name)
+			}
+		})
+	}
+}
+
+func TestALargeAnswerCrossesARelaysLinkOnce(t *testing.T) {
+	p := passWrite(t)
+	p.wait(50 * time.Millisecond) // with no sign of an answer
+	for range 10 {
+		for _, v := range p.voters {
+			if p.call.route.Awaits(v.route) {
+				v.link.arriving.Store(p.call.id)
+				v.link.heard.Store(int64(p.clock()))
+			}
+		}
+		p.wait(stalledAfter / 2)
+	}
+	var err error
+	if p.call.route.Copies() > 1 {
+		err = errors.New("after half a second, two copies of one answer are still arriving")
 	}
 	knownbug.Expect(t, "B97", err)
 }

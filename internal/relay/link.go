@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -64,6 +66,11 @@ type link struct {
 	remote atomic.Pointer[string] // the address that it reached, so that its side link needs no look-up
 	main   *link                  // nil unless this is its side link
 
+	// For following large transfers.
+	socket   atomic.Pointer[syscall.RawConn]
+	written  atomic.Int64  // bytes
+	arriving atomic.Uint64 // the ID of the large answer that is being read, or was the last frame
+
 	// The loop's.
 	side     *link // see sideOf
 	closed   bool
@@ -73,11 +80,14 @@ type link struct {
 	windows  [laneCount]*share.Ledger // see window
 	bookings map[uint64]booking       // by the ID of a call
 	out      []byte                   // frames of this pass of the loop
+	queued   int64                    // all the bytes that have ever been
 }
 
 func (l *link) enqueue(kind api.Kind, m api.Message) {
 	if !l.closed {
+		before := len(l.out)
 		l.out = api.AppendFrame(l.out, kind, m)
+		l.queued += int64(len(l.out) - before)
 	}
 }
 
@@ -110,6 +120,9 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	l.remote.Store(new(socket.RemoteAddr().String()))
+	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
+		l.socket.Store(&raw)
+	}
 	conn := socket
 	if l.voter.tls != nil {
 		conn = tls.Client(socket, l.voter.tls)
@@ -122,6 +135,11 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 		l.write(ctx, conn)
 	})
 	for frames := api.NewFrameReader(listener{conn, r.epoch, &l.heard}, api.MaxServerFrameBytes); ; {
+		var arriving uint64
+		if size, _ := frames.NextSize(); size > largeBytes { // Next reports any error.
+			arriving = frames.NextAnswerID()
+		}
+		l.arriving.Store(arriving)
 		kind, message, err := frames.Next()
 		if err != nil {
 			return err
@@ -166,10 +184,28 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 		case <-l.outbox.Ready():
 		}
 		batches = l.outbox.Take(batches)
-		if _, err := (*net.Buffers)(new(batches)).WriteTo(conn); err != nil {
+		if l.writeBatches(conn, batches) != nil {
 			return
 		}
 	}
+}
+
+// writeBatches writes a large batch in pieces, so that it is seen to move.
+func (l *link) writeBatches(conn net.Conn, batches net.Buffers) error {
+	if !slices.ContainsFunc(batches, func(batch []byte) bool { return len(batch) > largeBytes }) {
+		n, err := batches.WriteTo(conn)
+		l.written.Add(n)
+		return err
+	}
+	for _, batch := range batches {
+		for piece := range slices.Chunk(batch, largeBytes) {
+			if _, err := conn.Write(piece); err != nil {
+				return err
+			}
+			l.written.Add(int64(len(piece)))
+		}
+	}
+	return nil
 }
 
 // receive handles a frame, whose memory it keeps.
