@@ -68,8 +68,9 @@ type call struct {
 	nudged   bool
 
 	upload       upload
-	arrivesOn    *link // which is bringing its large answer, so that no further copy is wanted
-	inconclusive error // how it ends if the copies that are out do no better; see api.Inconclusive
+	arrivesOn    *link   // which is bringing its large answer, so that no further copy is wanted
+	asideOn      []*link // may yet bring its only result; see setAside
+	inconclusive error   // how it ends if the copies that are out do no better; see api.Inconclusive
 
 	stopped error // why it ended without an answer
 	done    bool

@@ -82,7 +82,7 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		c.mayRun, c.paid = true, c.route.Copies() == 0
 	}
 	if c.inconclusive != nil && !r.bearAgain(c) {
-		if c.route.Copies() == 0 {
+		if c.route.Copies() == 0 && len(c.asideOn) == 0 {
 			c.done, c.err = true, c.inconclusive
 			signal(c.wake)
 		}
@@ -243,7 +243,8 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	r.mu.Lock()
 	defer r.unlock()
 	if l.closed {
-		return // Its calls have been, or are about to be, sent elsewhere.
+		r.answeredAside(l, a, frames) // Its calls have been, or are about to be, sent elsewhere.
+		return
 	}
 	now := time.Now()
 	if l.owedSince = (time.Time{}); l.out != nil {

@@ -128,7 +128,7 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 	c.mayRun = c.mayRun || c.route.Copies() > 0
 	delete(r.calls, c.id)
 	r.lastID++
-	c.id = r.lastID
+	c.id, c.asideOn = r.lastID, nil
 	r.beginRouting(c)
 	r.calls[c.id] = c
 	if err := r.awaitLogin(ctx, c.logins); err != nil {

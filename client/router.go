@@ -130,7 +130,7 @@ func (r *router) close() {
 
 // connect starts dialling e.
 func (r *router) connect(e *endpoint) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(r.ctx)
 	l := &link{router: r, endpoint: e, cancel: cancel}
 	e.link = l
 	r.links = append(r.links, l)
@@ -140,6 +140,11 @@ func (r *router) connect(e *endpoint) {
 // drop closes a link that the policy knows to be gone. The next reroute tells the calls and watches that were using it.
 func (r *router) drop(l *link) {
 	l.cancel()
+	r.unlist(l)
+}
+
+// unlist is drop, but leaves the connection to be read.
+func (r *router) unlist(l *link) {
 	l.closed, l.endpoint.link = true, nil
 	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
 	if !slices.ContainsFunc(r.links, (*link).ready) {

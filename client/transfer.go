@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -22,6 +23,8 @@ const (
 	// worth its connection if it has under shortRest to go.
 	reviewEvery = 200 * time.Millisecond
 	shortRest   = 500 * time.Millisecond
+	// A link that has been set aside is given up after asideSilence.
+	asideSilence = 5 * time.Second
 )
 
 // An upload is a call's latest copy, if that is large.
@@ -90,16 +93,7 @@ func (r *router) owesWrite(l *link) bool {
 	return false
 }
 
-// owesKeys reports whether l owes a write's result that the cluster may be unable to keep for a retry.
-func (r *router) owesKeys(l *link) bool {
-	for _, c := range r.calls {
-		if c.class == write && c.route.Awaits(l.endpoint.route) && mayReturnKeys(&c.command) {
-			return true
-		}
-	}
-	return false
-}
-
+// mayReturnKeys reports whether the cluster may be unable to keep a write's result for a retry.
 func mayReturnKeys(c *api.Command) bool {
 	const putPrevKV, deletePrevKV = 4, 3
 	switch c.Op {
@@ -149,7 +143,7 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 			sooner = other
 		}
 	}
-	if c != nil && (sooner == nil || r.owesWrite(l)) || l.timeLeft(now) < shortRest.Seconds() || r.owesKeys(l) {
+	if c != nil && (sooner == nil || r.owesWrite(l)) || l.timeLeft(now) < shortRest.Seconds() {
 		time.AfterFunc(reviewEvery, func() { r.reviewArrival(l, a) })
 		return
 	}
@@ -157,6 +151,64 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 		c.arrivesOn = sooner
 		r.policy.Keep(sooner.endpoint.route, true)
 	}
-	r.reset(l)
+	r.setAside(l)
 	r.reroute(now)
+}
+
+// setAside is reset for a link that may have a write's only result behind an unwanted answer. Its calls are sent
+// again on another, but it is read for as long as such a write waits.
+func (r *router) setAside(l *link) {
+	for _, c := range r.calls {
+		if c.class == write && c.route.Awaits(l.endpoint.route) && mayReturnKeys(&c.command) {
+			c.asideOn = append(c.asideOn, l)
+		}
+	}
+	l.release() // They may have been gathered.
+	r.policy.Reset(l.endpoint.route)
+	r.unlist(l)
+	r.reviewAside(l)
+}
+
+// reviewAside closes l once no write waits for it, or it has fallen silent.
+func (r *router) reviewAside(l *link) {
+	now := r.clock(time.Now())
+	_, unread := l.unreadFor(now)
+	alive := unread || now-time.Duration(l.heard.Load()) < asideSilence
+	awaited := false
+	for _, c := range r.calls {
+		if !alive {
+			r.stopAwaiting(c, l)
+		}
+		awaited = awaited || slices.Contains(c.asideOn, l)
+	}
+	if !awaited {
+		l.cancel()
+		return
+	}
+	time.AfterFunc(reviewEvery, func() {
+		r.mu.Lock()
+		defer r.unlock()
+		r.reviewAside(l)
+	})
+}
+
+// stopAwaiting reports whether c was waiting for l, which has been set aside.
+func (r *router) stopAwaiting(c *call, l *link) bool {
+	i := slices.Index(c.asideOn, l)
+	if i >= 0 {
+		c.asideOn = slices.Delete(c.asideOn, i, i+1)
+		r.nudge(c)
+	}
+	return i >= 0
+}
+
+// answeredAside takes a final answer from a link that has been set aside. Any other is left to the call's later copies.
+func (r *router) answeredAside(l *link, a *api.Answer, frames *api.FrameReader) {
+	c := r.calls[a.Id]
+	if c == nil || c.done || !r.stopAwaiting(c, l) || l.notice.History().Differs(r.history) {
+		return
+	}
+	if a.Outcome == api.Outcome_OUTCOME_FINAL && !inconclusive(a) {
+		r.finish(c, l, a, frames, time.Now())
+	}
 }

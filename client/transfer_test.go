@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,12 +108,11 @@ func TestAWriteDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
 	for name, test := range map[string]struct {
 		after time.Duration // the read is abandoned after 1.1 s
 		op    clientv3.Op
-		open  bool
 	}{
-		"a put before":         {time.Second, clientv3.OpPut("k", "v"), false},
-		"a put after":          {1101 * time.Millisecond, clientv3.OpPut("k", "v"), false},
-		"a transaction after":  {1101 * time.Millisecond, txn, false},
-		"a transaction before": {time.Second, txn, true},
+		"a put before":         {time.Second, clientv3.OpPut("k", "v")},
+		"a put after":          {1101 * time.Millisecond, clientv3.OpPut("k", "v")},
+		"a transaction after":  {1101 * time.Millisecond, txn},
+		"a transaction before": {time.Second, txn},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -125,12 +127,60 @@ func TestAWriteDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
 				})
 				go cli.Get(within(t, 1100*time.Millisecond), "k")
 				time.Sleep(test.after)
-				if _, err := cli.Do(within(t, time.Second), test.op); test.open {
-					knownbug.Expect(t, "B123", err)
-				} else if err != nil {
+				if _, err := cli.Do(within(t, time.Second), test.op); err != nil {
 					t.Error(err)
 				}
 			})
 		})
 	}
+}
+
+// deleteBehindAnAbandonedAnswer makes a write whose result the cluster does not keep, behind 20 s of answer. It calls then after 5 s.
+func deleteBehindAnAbandonedAnswer(t *testing.T, then func(*fakeCluster, *clientv3.Client)) (took time.Duration, err error) {
+	large := encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 20e6)}}})
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t, 1)
+		cli := c.client(sharing)
+		var ran atomic.Bool
+		c.follow(func(call *service.Call) {
+			switch {
+			case call.Command.Op == api.Op_OP_RANGE: // It is answered once the write has been read.
+			case ran.Swap(true):
+				call.Done(service.Answer{Err: api.ErrResultDropped})
+			default:
+				c.calls()[0].Done(service.Answer{Body: large})
+				call.Done(service.Answer{})
+			}
+		})
+		go cli.Get(within(t, 300*time.Millisecond), "k")
+		time.Sleep(100 * time.Millisecond)
+		time.AfterFunc(5*time.Second, func() { then(c, cli) })
+		began := time.Now()
+		_, err = cli.Delete(t.Context(), "k", clientv3.WithPrevKV())
+		took = time.Since(began)
+	})
+	return took, err
+}
+
+func TestAResultBehindAnAbandonedAnswerIsAwaitedWhileItMayCome(t *testing.T) {
+	for name, test := range map[string]struct {
+		then func(*fakeCluster, *clientv3.Client)
+		want error
+	}{
+		"it arrives":            {func(*fakeCluster, *clientv3.Client) {}, nil},
+		"its connection breaks": {func(c *fakeCluster, _ *clientv3.Client) { c.replicas[0].kill() }, api.ErrResultDropped},
+		"the client is closed":  {func(_ *fakeCluster, cli *clientv3.Client) { cli.Close() }, api.ErrResultDropped},
+	} {
+		if _, err := deleteBehindAnAbandonedAnswer(t, test.then); !errors.Is(err, test.want) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAResultThatIsNotKeptDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
+	took, err := deleteBehindAnAbandonedAnswer(t, func(*fakeCluster, *clientv3.Client) {})
+	if err == nil && took > 5*time.Second {
+		err = fmt.Errorf("the write took %v", took)
+	}
+	knownbug.Expect(t, "B123", err)
 }

@@ -6,11 +6,13 @@
 
 **Cause.** The client closes a connection that is bringing an unwanted answer, unless it owes a write's result. The next put was on it before the client looked.
 
-**Fix.** A new write waits for such a connection to be closed, or goes elsewhere. Of the writes already on it, only those that may return keys keep it open,
-since the cluster may not keep their results: transactions, and puts and deletes with `prev_kv`. Others are sent again under their identity.
+**Fix.** A new write waits for such a connection to be closed, or goes elsewhere. Those already on it are sent again under their identity, on a new one.
 
-**Cost.** Such a write waits up to 200 ms and a dial.
+The cluster may not keep the result of a write that returns keys: a transaction, or a put or delete with `prev_kv`. At first such a write kept the connection, and so still waited. Now it is sent again too, and the
+old connection is *set aside*: it takes no calls, but is read until the write has its answer from either. With one endpoint, 2 MB/s and 3 s each, 7 of 8 transactions sent during a read timed out before, and none after.
 
-**Still open.** A write that may return keys, and was sent before the read was abandoned or in its answer's first 200 ms, still waits behind that answer and may time out. Closing the connection could lose its only result.
+**Cost.** Such a write waits up to 200 ms and a dial. For that time, or while its result arrives, the unwanted answer still shares the link.
 
-**Test.** `client.TestAWriteDoesNotWaitForAnAbandonedAnswer`, whose last case is expected to fail.
+**Still open.** If the write has run and its result was too large to keep, the only copy lies behind the unwanted answer, and the write waits for that. Only a protocol that can cancel an answer part of the way would mend it.
+
+**Test.** `client.TestAWriteDoesNotWaitForAnAbandonedAnswer`, and `TestAResultBehindAnAbandonedAnswerIsAwaitedWhileItMayCome`. `TestAResultThatIsNotKeptDoesNotWaitForAnAbandonedAnswer` is expected to fail.
