@@ -10,6 +10,7 @@
 
 What remains: a client that waits over 250 ms to repeat a call looks like one that was served elsewhere, and is stranded for 19 s at a time. Any longer wait would only move the boundary, and keep all others
 on a slow replica for longer. `etcdapi.TestAClientThatIsSlowToRepeatACallIsNotSentAway` shows it. `--keep-stock-clients` avoids it.
+A bounce with `REFUSED_STREAM` has no back-off, but two of them fail a write ([B126](b126-crowd-fails-calls.md)), and two replicas may be slow.
 
 **Cost.** A client with other endpoints leaves later if its uploads are slow, and not at all if each takes a second.
 

@@ -10,4 +10,8 @@
 a leader with 5% of a core, p99 never recovered, and about 16,000 calls failed, in three runs of three. At `db2dd87` it recovered in 2.4 to 5.7 s, and 0, 0 and 298 failed.
 That is far worse than this bug, which needs a client that has lowered its retries from 100 to 1 or 2. So the trials are back.
 
+A client with one attempt fails on any error, and says nothing of its settings. The one bounce that costs no attempt is `REFUSED_STREAM`, which gRPC repeats by itself. That was tried with etcd's client against two
+stand-in servers. gRPC repeats a call only once, and the second copy bears no mark. When both refused, a put failed at once, with the default 100 attempts. Two replicas often try an idle client on the same call, so that would
+fail calls of every client in a crowd.
+
 **Test.** `etcdapi.TestAHealthyReplicaFailsNoCallOfACrowd` is expected to fail. `TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway` holds what the trials are for.

@@ -12,6 +12,10 @@ waits only 0.5 s. A replica that stops serving, to catch up, leave or stop, also
 What remains: a watch is still compacted if the others compact past the cut-off replica's revision before it has resumed. This is open, and
 `etcdapi.TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed` shows it.
 
+The cut-off replica can announce no later revision, since it does not know what it has missed. That leaves two ways, and neither was taken. It could keep the stream, as etcd does, but then the watch is silent for as long as the fault lasts,
+and we promise that it moves. Or the next replica could excuse the compaction, as it does for a watch that our client or a relay has moved. But etcd's client resumes with the very request that begins a new watch, which must end as compacted.
+The watch does end with an error that says why, and it takes a compaction to a revision newer than the cut-off, in the moment before the watch resumes.
+
 **Cost.** A program may see a progress notice that it did not ask for.
 
 **Test.** `watch.TestAClientThatWillResumeIsToldHowFarItHasGot`, `etcdapi.TestAWatchThatIsMovedResumesFromWhereItHadGot` and `TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt` fail without the fix.
