@@ -12,6 +12,8 @@ So if a replica creates the watch at an earlier revision, the client makes a lin
 
 That mends another case of B143's kind. A client of a relay keeps its connection while the cluster is put back, so it never forgot its revision, and its new watches missed events.
 
+On real processes, a watch at a follower that was cut off for a moment showed the earlier put 5 times in 5 before, and never after. Through a relay, after a rollback, a watch got 0 of 20 events before, and all after.
+
 **Cost.** One read for a watch from "now" whose replica is behind the client's results. Only such a watch waits for a quorum.
 
 **Test.** `client.TestAWatchFromNowIsLaterThanResultsOnLostConnections` and `TestAWatchMissesNothingIfTheClusterGoesBackUnseen` fail without the fix. See also `TestAWatchFromNowIsLaterThanEveryResult` and
