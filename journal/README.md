@@ -237,7 +237,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B131](b131-progress-behind-create.md): A relay dropped a progress request behind a stream's first watch.
 - [B132](b132-future-notice.md): A relay announced a revision that did not exist.
 - [B133](b133-busy-watches-stay.md): Busy watches stayed on a relay that was cut off.
-- [B140](b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line.
+- [B140](b140-unanswered-join.md): a Lock whose write ran, but timed out, left its key in the line (partly open).
 - [B141](b141-reserved-blocks.md): root's reserved blocks were taken for a full disk.
 - [B142](b142-swaps-wait-for-each-other.md): transactions with large requests waited for each other for good.
 - [B143](b143-watch-after-rollback.md): after every folder was put back from a copy, new watches missed events.
@@ -251,6 +251,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
 - [B160](b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.
+- [B161](b161-withdrawal-refused.md): a Lock's withdrawal that was refused for overload was not made again.
 - [B165](b165-denied-by-old-users.md): a replica with old users denied calls that the cluster would allow.
 - [B166](b166-receipts-too-wide.md): a receipt let an expired token begin new reads.
 - [B170](b170-bursts-refused.md): a burst of middling writes from etcd's client was refused (partly open).

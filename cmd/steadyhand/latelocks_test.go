@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -172,6 +174,35 @@ func TestALockCallWithoutALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
 
 func TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
 	knownbug.Expect(t, "B140", keyLeftBy(t, lockRequest))
+}
+
+// The outage outlasts both a replica's limit on a call and the service's on a write. It catches some of the calls between their reads and their writes.
+func TestLockCallsThatFailInAnOutageLeaveNoKeys(t *testing.T) {
+	c := localtest.Start(t, 3)
+	ctx, cli := patient(t), connect(t, c.Endpoints()...)
+	leader, err := c.Leader(ctx)
+	must(t, err)
+	service, lease := v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[leader])), lockRequest(t, cli).Lease
+	var names, held atomic.Int64
+	var callers sync.WaitGroup
+	var paused atomic.Bool
+	for range 64 {
+		callers.Go(func() {
+			for !paused.Load() && ctx.Err() == nil {
+				if _, err := service.Lock(ctx, &v3lockpb.LockRequest{Name: fmt.Append(nil, "l/", names.Add(1)), Lease: lease}); err == nil {
+					held.Add(1)
+				}
+			}
+		})
+	}
+	for held.Load() < 200 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	must(t, errors.Join(c.Pause((leader+1)%3), c.Pause((leader+2)%3)))
+	paused.Store(true)
+	callers.Wait()
+	must(t, errors.Join(c.Resume((leader+1)%3), c.Resume((leader+2)%3), c.WaitServing(ctx)))
+	awaitContenders(t, cli, held.Load())
 }
 
 func TestALateLockCallDoesNotReviveAKeyThatWasUnlocked(t *testing.T) {

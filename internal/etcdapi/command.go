@@ -44,6 +44,7 @@ func (s *Server) start(ctx context.Context, command *api.Command, done func(serv
 		Party:   service.PartyOf(s.backend, command, AddressOf(ctx)),
 		Client:  clientOf(ctx),
 		Done:    done,
+		Lasting: locks.NeedsOutcome(ctx),
 	}
 	call.Scope, _ = ctx.Value(scopeKey{}).(api.Scope)
 	call.Room, _ = ctx.Value(reservationKey{}).(service.ResultRoom)

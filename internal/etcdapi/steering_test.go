@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.uber.org/zap"
@@ -347,5 +348,20 @@ func TestAWaiterThatIsSentAwayLeavesNoKeyBehind(t *testing.T) {
 		call.Done(service.Answer{})
 	case <-time.After(20 * time.Second):
 		t.Error("its key is never withdrawn")
+	}
+}
+
+func TestAWithdrawalThatFindsNoRoomIsMadeAgain(t *testing.T) {
+	f := start(t)
+	locked := f.waitForLock(t)
+	f.server.Adopt(Shedding)
+	<-locked
+	f.server.Adopt(Welcoming)
+	(<-f.calls).Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused})
+	select {
+	case call := <-f.calls:
+		call.Done(service.Answer{})
+	case <-time.After(20 * time.Second):
+		t.Error("the key stays in the line")
 	}
 }

@@ -292,7 +292,11 @@ func answerOf(a *api.Answer) service.Answer {
 // it only under a new identity, so the relay does that for it.
 func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	c.mayRun = c.mayRun || a.Outcome == service.Unknown && !c.isRead
-	again := errors.Is(a.Err, api.ErrNoRoom) || saysNotApplied(a) && c.mayRun && !c.isRead
+	again := errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.mayRun && !c.isRead
+	patience := cmp.Or(c.Timeout, againFor)
+	if c.Lasting && a.Outcome == service.Final {
+		patience = min(patience, againFor) // such as a token that has expired, which no waiting mends
+	}
 	switch {
 	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
 		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
@@ -301,7 +305,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	case c.inconclusive != nil:
 	case c.route.Copies() > 0:
 		return // The other copy may do better.
-	case again && r.now.Sub(c.takenAt) < cmp.Or(c.Timeout, againFor):
+	case again && r.now.Sub(c.takenAt) < patience:
 		c.restUntil = r.clock() + max(a.RetryAfter, againRest)
 	default:
 		r.answer(c, a)

@@ -496,7 +496,7 @@ func (r *Replica) expireWrite(c *call) bool {
 		r.answerCopy(twin, unknown)
 		r.tally.timedOut++
 	}
-	if r.now < c.deadline {
+	if r.now < c.deadline || c.Lasting && c.forwarded && !r.stopping && r.now < c.takenAt+c.Timeout {
 		return false
 	}
 	r.tally.timedOut++

@@ -8,6 +8,7 @@ package locks
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
@@ -28,9 +30,10 @@ import (
 const (
 	// defaultTTL, in seconds, is that of the lease granted to a contender that brings none.
 	defaultTTL = 60
-	// writeTimeout bounds the writes that are seen through after their caller has left.
+	// writeTimeout is how long a call waits for one of its writes, even if its caller has left.
 	writeTimeout = 10 * time.Second
 	// A withdrawal that finds the server unavailable is made again at every withdrawEvery, for withdrawFor.
+	// The outcome of a write that may need one is awaited for as long.
 	withdrawEvery, withdrawFor = 500 * time.Millisecond, 5 * time.Minute
 	// retryGrace is how long a service that stops leaves a key for its caller to ask again elsewhere, and so keep its place.
 	retryGrace = 250 * time.Millisecond
@@ -111,10 +114,17 @@ type place struct {
 	yields bool
 	// ownLease says that the lease was granted for this call alone, and doubted that a write may have run unanswered.
 	ownLease, doubted bool
+	// late brings the outcome of a write that the call has stopped waiting for.
+	late chan outcome
+}
+
+type outcome struct {
+	resp *pb.TxnResponse
+	err  error
 }
 
 // revokes reports whether the place is given up by ending its lease, which also stops a write that has yet to run.
-// With a caller's lease nothing can be done about a doubted write, since it looks just like a retry's.
+// With a caller's lease nothing can be done about a write until its outcome is known, since it looks just like a retry's.
 func (p *place) revokes() bool { return p.ownLease && p.doubted }
 
 // takeTurn joins a line and waits to be at its head. It returns a header from that moment.
@@ -153,6 +163,13 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		err = status.FromContextError(ctx.Err()).Err()
 	}
 	switch err = s.causeOf(err); {
+	case p.late != nil && !p.ownLease:
+		s.calls.Go(s.afterCall(ctx, p, func() {
+			if _, _, _ = p.note(<-p.late); p.yields && !s.withdraw(ctx, p) && s.Lifetime != nil {
+				s.keepWithdrawing(ctx, p)
+			}
+		}))
+		return nil, err
 	case err == nil || !p.yields && !p.revokes():
 		return header, err
 	case s.stopping.Err() != nil && !p.ownLease:
@@ -196,6 +213,11 @@ type stepKey struct{}
 // caller's request identity, which can name only one write. The lease already makes taking a turn
 // safe to repeat. The mark is not in the metadata, so no header can remove it or get round it.
 func IsStep(ctx context.Context) bool { return ctx.Value(stepKey{}) != nil }
+
+type outcomeKey struct{}
+
+// NeedsOutcome reports whether a call is a write that may put a key in a line, which must be withdrawn if it does.
+func NeedsOutcome(ctx context.Context) bool { return ctx.Value(outcomeKey{}) != nil }
 
 // txn runs a transaction, and checks that the response answers it. That is not a given: under a request
 // identity the store returns a kept result, and the caller chooses the identity.
@@ -243,16 +265,33 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 
 // writeIf writes the key and reports whether it is first, or else reads it.
 func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, conditions ...*pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
-	// A write abandoned half-way could leave a key that nobody knows to withdraw.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
-	defer cancel()
 	head := service.HeadOfLine(p.name)
 	head.KeysOnly = true
-	resp, err := s.txn(ctx, &pb.TxnRequest{
+	req := &pb.TxnRequest{
 		Compare: conditions,
 		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
 		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
-	})
+	}
+	answered := make(chan outcome, 1)
+	go func() {
+		// A write abandoned half-way could leave a key that nobody knows to withdraw.
+		ctx, cancel := context.WithTimeout(context.WithValue(context.WithoutCancel(ctx), outcomeKey{}, true), withdrawFor)
+		defer cancel()
+		resp, err := s.txn(ctx, req)
+		answered <- outcome{resp, err}
+	}()
+	select {
+	case o := <-answered:
+		return p.note(o)
+	case <-time.After(writeTimeout):
+		p.late = answered
+		return p.note(outcome{err: rpctypes.ErrGRPCTimeout})
+	}
+}
+
+// note is told the outcome of writeIf's transaction.
+func (p *place) note(o outcome) (_ *pb.TxnResponse, first bool, _ error) {
+	resp, err := o.resp, o.err
 	if p.doubted = unsettled(err); err != nil || !resp.Succeeded {
 		return resp, false, err
 	}
@@ -314,13 +353,17 @@ func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
 	defer cancel()
 	if p.revokes() {
 		_, err := s.leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: p.lease})
-		return !unsettled(err)
+		return !worthRepeating(err)
 	}
 	_, err := s.kv.Txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{modifiedAt(p.key, p.written)},
 		Success: []*pb.RequestOp{remove(p.key)},
 	})
-	return !unsettled(err)
+	return !worthRepeating(err)
+}
+
+func worthRepeating(err error) bool {
+	return unsettled(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
 // unsettled reports whether an error is for want of an answer from the store.
