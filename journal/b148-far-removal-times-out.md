@@ -1,15 +1,19 @@
-# B148: removing the leader of two, 800 ms apart, times out (open)
+# B148: removing the leader of two, 800 ms apart, timed out
 
-**Found by** an independent test of the fix for [B114](b114-far-leader-of-two.md), which does not cover it.
+**Found by** an independent test of the fix for [B114](b114-far-leader-of-two.md), which did not cover it.
 
-**How it showed.** With a round trip of 800 ms, `etcdctl member remove` failed at the first try, 7 times of 7. Given 20 s it still timed out, but the removal then took effect.
-Before the fix for [B47](b47-removals.md) it succeeded 6 times of 6, in under 5 s, so this is a regression. At 400 ms `member replace` works. At 1.4 s four tries in a row failed, each with
-an election, but the earlier version was unreliable there too.
+**How it showed.** With a round trip of 800 ms, `etcdctl member remove` failed at the first try, 7 times of 7. Before the fix for [B47](b47-removals.md) it took 3.8 to 4.8 s.
+At 1.4 s four tries in a row failed, each with an election.
 
-**Cause.** By reading, and not proved: the drain, the hand-over, the election and the resent request together outlast `etcdctl`'s 5 s, and the 7 s for which a call is kept.
+**Cause.** Each step waited for the last, and most for the door to send the request again: the leader's roll call, the hand-over, the heir's first commit, its own roll call, the drain and the commit.
+And with a round trip of a second or more, Raft deposed the heir before any answer could reach it.
 
-**Fix.** None yet, and none was tried. After a timeout, look at `member list` before trying again.
+**Fix.** Where there are two voters, a removal needs no roll call, since both must commit it. The leader begins to drain as it hands over. A new leader keeps the latest request that comes before
+its first commit, and decides it then. The leader of two waits for its first answers as one that was elected unanimously does.
 
-**Cost.** None.
+`etcdctl` now takes 4.1 to 4.3 s at 800 ms, through either member (four runs), and at 1.4 s it succeeded at the first try with a longer timeout (three runs).
+It needs five round trips, so its default of 5 s is too short from about 950 ms. At 1.4 s, which is over `leaderTimeout`, the simulated hand-over still needed further elections on four seeds of six.
 
-**Test.** `sim.TestTheDistantLeaderOfTwoIsRemovedWithinEtcdctlsTimeout` is expected to fail. It shows that the removal takes over 5 s, and that at 300 ms it does not. It does not test the limit of 7 s.
+**Cost.** If the hand-over fails, the leader has turned its clients away for nothing, until half a second after it gave up.
+
+**Test.** `sim.TestTheDistantLeaderOfTwoIsRemovedWithinEtcdctlsTimeout` and `TestTheLeaderOfTwoIsRemovedInFiveRoundTripsThroughEitherDoor`, which fail without the fix.

@@ -35,9 +35,11 @@ const (
 
 // changes is the leader's part in membership. It logs one change at a time, and only once it
 // has applied an entry of its own term, so that each is decided on the roster before it.
-// It queues nothing: a command that cannot be decided now is dropped, and its door sends it again.
+// A command that cannot be decided now is dropped, and its door sends it again. That takes two round trips,
+// so a new leader keeps one, which may be the very request that its predecessor handed over for.
 type changes struct {
-	index     uint64 // of the latest proposed
+	index     uint64      // of the latest proposed
+	early     *wire.Batch // came before the term's first commit
 	tendAt    time.Duration
 	leavers   []leaver
 	rollCalls []rollCall // the oldest first
@@ -94,6 +96,9 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 	if !slices.ContainsFunc(b.Commands, isChange) {
 		return b
 	}
+	if !r.committedInTerm() {
+		r.office.changes.early = b
+	}
 	for _, c := range b.Commands {
 		if isChange(c) && r.mayChange() {
 			r.decide(c, b.Boot)
@@ -106,7 +111,9 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 func (r *Replica) decide(c *api.Command, door uint64) {
 	view := r.view()
 	// A promotion needs no roll call: those who commit it, with a learner that is in step, are a quorum.
-	if inTouch := view.Active; c.Op != api.Op_OP_MEMBER_PROMOTE {
+	// Nor does a removal where there are two voters, since both commit it.
+	proved := c.Op == api.Op_OP_MEMBER_PROMOTE || c.Op == api.Op_OP_MEMBER_REMOVE && len(r.voters) == 2
+	if inTouch := view.Active; !proved {
 		view.Active = func(id uint64) bool { return r.acknowledged(id, r.rollCallFor(c).index) && inTouch(id) }
 	}
 	d, err := members.Decide(r.roster, c.Op, c.Body, view)
@@ -187,6 +194,8 @@ func (r *Replica) handOverToLastVoter() {
 		// If it fails, the request comes again. No write can do without the heir, so there is little to lose by waiting for it.
 		if p := r.peer(id); p != nil && r.MoveLeader(id, r.now) == nil {
 			r.maintenance.handOverUntil += 2 * min(r.health.Reply(id, r.now)+time.Duration(p.report.DiskDelay), leaderTimeout)
+			r.leave() // now, so that the heir need not ask and wait
+			r.leavingUntil = r.maintenance.handOverUntil + leavingLasts
 		}
 	}
 }
@@ -199,6 +208,10 @@ func (r *Replica) asksToLeave(id uint64) bool {
 // newcomers find them in the state; records names and client URLs; and promotes one learner.
 func (r *Replica) tendRoster() {
 	c := &r.office.changes
+	if c.early != nil && r.mayChange() {
+		r.takeChanges(c.early)
+		c.early = nil
+	}
 	if r.now < c.tendAt || !r.mayChange() {
 		return
 	}

@@ -134,10 +134,10 @@ func (r *Replica) stepOffice() {
 	}
 }
 
-// heartbeatInterval is longer for a distant leader that was elected unanimously, until its first commit.
-// Raft deposes a leader that has had no answers in twenty heartbeats, and nobody else could be elected.
+// heartbeatInterval is longer for a distant leader that was elected unanimously, as one of two always is, until its
+// first commit. Raft deposes a leader that has had no answers in twenty heartbeats, and nobody else could be elected.
 func (r *Replica) heartbeatInterval() time.Duration {
-	if r.electors() == nil || r.committedInTerm() {
+	if r.electors() == nil && len(r.voters) > 2 || r.committedInTerm() {
 		return heartbeatEvery
 	}
 	return min(max(heartbeatEvery, r.health.UsualReply(r.now)/8), leaderTimeout/2)

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // An election that cannot do without a very slow disk must wait for it, not start again for ever.
@@ -138,5 +141,28 @@ func TestTheDistantLeaderOfTwoIsRemovedWithinEtcdctlsTimeout(t *testing.T) {
 	if err := remove(150 * ms); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "B148", remove(400*ms))
+	if err := remove(400 * ms); err != nil {
+		t.Error(err)
+	}
+}
+
+// With the round trip in which its caller is checked, that is within etcdctl's timeout at 800 ms.
+func TestTheLeaderOfTwoIsRemovedInFiveRoundTripsThroughEitherDoor(t *testing.T) {
+	for _, oneWay := range []time.Duration{400 * ms, 550 * ms} {
+		for door := range 2 {
+			t.Run(fmt.Sprint(oneWay, " through ", door), func(t *testing.T) {
+				c := founded(t, Config{Replicas: 1, Spares: 1})
+				leader, last := c.Machines[0], c.Machines[1]
+				add(t, c, last, false)
+				last.Start()
+				within(t, c, 5*time.Second, "the promotion", func() bool { return !last.Member().Learner })
+				setDistance(c, oneWay)
+				request := command(api.Op_OP_MEMBER_REMOVE, &pb.MemberRemoveRequest{ID: leader.id})
+				removal := offer(c, c.Machines[door], service.Call{Command: request})
+				if within(t, c, 10*oneWay, "the removal", func() bool { return removal.done }); removal.Err != nil {
+					t.Error(removal.Err)
+				}
+			})
+		}
+	}
 }
