@@ -246,7 +246,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B146](b146-skip-unchecked.md): `--skip-command` still undid later writes, in three ways.
 - [B147](b147-learner-saw-auth-enable.md): a learner blocked `accept-risk` if the voters missed `auth enable`.
 - [B148](b148-far-removal-times-out.md): removing the leader of two, 800 ms apart, timed out.
-- [B149](b149-second-leader-kept.md): under large writes, the second sick leader is sometimes kept for over 5 s (open).
+- [B149](b149-second-leader-kept.md): under large writes, the second sick leader was sometimes kept for over 5 s.
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.

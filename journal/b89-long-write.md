@@ -12,14 +12,18 @@ election timer, and for the leader's quorum. It holds for a large write on its w
 have stood for 3 s, unless some link has been seen to do four times better. One against the next leader, if that is slow from the start, must stand for 1.5 s, so that two sick leaders are gone in 5.
 Only after those is there at most one change in 15 s. At first that wait followed any change, even a death, and so could keep a really slow leader for 15 s.
 
-The put now takes 3.3 s as a rule, but one that meets a change of leader takes up to 7. On a busy machine, small calls timed out in three of eight runs of five such puts, as did one large put.
-A run had one to four changes, against 25 before. Some are for the link, and some for a silence of milliseconds near the end of the write. Allowing a longer silence while bytes were arriving did not stop those.
-A write that needs more than 3 s to reach the followers still meets a change, or two, and begins again with each. That is an open bug. Until another link has been tried,
-such a leader cannot be told from one whose link alone is narrow, and to wait for the write would keep that one for over 5 s. The cure is for the followers to test their links.
+A write that needed over 3 s still met a change, since its leader could not be told from one whose link alone is narrow. So now, if that link is full at under 32 Mbit/s, the followers test theirs meanwhile, one at a time.
+Once a quorum's have been full at under twice its rate, and none has ever carried as much, the leader stays. The 3 s count from the write, and not from a verdict that an earlier one left, and the news of a write leaves ahead of it.
+
+At 20 Mbit/s, five puts then met no change, and no call failed. At 16 the put needs 4.2 s, and fifteen met two changes, on a crowded machine. One failed, and 75 of about 5,300 small calls timed out behind those that took over 5 s.
+
+**Still open.** In the one change that was traced, two followers had not yet had the news and a third had heard nothing for 150 ms, since the first packets of the write filled the leader's queue.
+And where the kernel does not show a full link, as behind a proxy or off Linux, no test can settle anything, so a write of over 3 s still meets a change or two. To wait there would keep a sick leader for over 5 s.
 
 **Cost.** Three new fields in peers' messages. Under large writes, a leader whose link really is the only narrow one, and is not known to be, stays for up to 3 s, or for 15 s if it is the third slow leader in a row.
+Each follower may fill its own link once, for up to 250 ms. A leader whose link is under 32 Mbit/s, but over half as wide as the others', stays while large writes fill it.
 
 **Test.** The script `long-message-is-a-sign-of-life`, `peer.TestALongFrameIsReportedWhileItArrives`, `failover.TestALargeWriteIsGivenTimeToCross`,
-`health.TestALargeWriteExcusesNoLinkThatIsKnownToBeFarNarrower` and `sim.TestALeaderSaysWhileALargeWriteIsCrossing`.
+`TestALargeWriteIsGivenTimeThoughAnEarlierVerdictStands`, `health.TestLinksAreAllNarrowOnceAQuorumsHaveBeenFull`, `TestALargeWriteExcusesNoLinkThatIsKnownToBeFarNarrower` and `sim.TestALeaderSaysWhileALargeWriteIsCrossing`.
 `TestALargeWriteIsGivenTimeToCross` used to require 15 s of the second leader, and now requires it of the third and fourth. It and
 `failover.TestLargeWritesKeepNoSlowLeaderForLongAfterAnotherHasDied` fail under the first rule. `failover.TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader` is expected to fail.

@@ -48,6 +48,9 @@ const (
 	sickTenure = time.Second
 	// A leader that goes for wellFor without a verdict ends the row.
 	wellFor = 5 * time.Second
+	// Some loads draw a mild verdict on every leader, which must not hide those that are sick. So one whose replies
+	// take grossSilence is not in a row with those whose replies are under that, and this many times as quick.
+	likeFactor = 4
 
 	// reviewAfter is when a change is judged. A passing pause is no longer held against anyone by then.
 	reviewAfter = time.Second
@@ -82,7 +85,8 @@ type Evidence struct {
 	// Proven says that no pause could explain the verdict, so it need not outlast one.
 	Proven bool
 	// LongWrite says that it is sending a large write, over a link that may be as good as any.
-	LongWrite bool
+	// NoLongWrite says that it is sending none at all.
+	LongWrite, NoLongWrite bool
 	// Starved says that it has used up a smaller CPU quota than its peers have, so waiting would prove nothing.
 	Starved bool
 	// Reply is how long it now takes to answer a probe.
@@ -111,8 +115,12 @@ type Policy struct {
 	reviewDue bool
 
 	slowInARow int           // leaders replaced for a verdict
-	verdictAt  time.Duration // when the leader last had one
-	reason     Reason        // for which a leader was last to go
+	verdictAt  time.Duration // when the leader last had one like theirs
+	wasSlow    bool          // that is why this one was last to go
+	// The worst replies of the last leader in the row, and of this one.
+	rowReply, worstReply time.Duration
+
+	noLongWriteAt time.Duration
 
 	commands  [rateWindows]int // applied in each window, in a ring
 	window    int
@@ -146,16 +154,31 @@ func (p *Policy) SilenceLimit(e Evidence) time.Duration {
 // Decide returns why the leader should go now, if it should.
 func (p *Policy) Decide(e Evidence, now time.Duration) Reason {
 	p.advance(now)
-	if e.SlowFor > 0 {
-		p.verdictAt = now
-	} else if now >= max(p.verdictAt, p.changedAt)+wellFor {
-		p.slowInARow = 0
+	p.followRow(e, now)
+	if e.NoLongWrite {
+		p.noLongWriteAt = now
 	}
 	reason := p.decide(e, now)
 	if reason != None {
-		p.reason = reason
+		p.wasSlow = reason == Slow || e.Slow && e.LongWrite // A full link also makes for silences.
 	}
 	return reason
+}
+
+// followRow ends the row of slow leaders if this one is not slow in the same way.
+func (p *Policy) followRow(e Evidence, now time.Duration) {
+	farWorse := func(a, b time.Duration) bool { return a >= grossSilence && a > likeFactor*b }
+	if e.SlowFor > 0 && !farWorse(p.rowReply, e.Reply) {
+		p.verdictAt = now
+	}
+	if now >= max(p.verdictAt, p.changedAt)+wellFor {
+		p.slowInARow, p.rowReply, p.worstReply = 0, 0, 0
+	}
+	relieved := e.LongWrite && e.SlowFor > 0 && now-e.SlowFor >= p.changedAt+reviewAfter
+	if relieved || e.Slow && p.rowReply < grossSilence && farWorse(e.Reply, p.rowReply) {
+		p.slowInARow = 0
+	}
+	p.worstReply = max(p.worstReply, e.Reply)
 }
 
 func (p *Policy) decide(e Evidence, now time.Duration) Reason {
@@ -177,13 +200,14 @@ func (p *Policy) decide(e Evidence, now time.Duration) Reason {
 
 // awaitsLongWrite reports whether a large write should be given more time to cross.
 func (p *Policy) awaitsLongWrite(e Evidence, now time.Duration) bool {
+	waited := min(e.SlowFor, now-p.noLongWriteAt) // The verdict may be left over from an earlier write.
 	switch {
 	case p.slowInARow >= mostSick && now < p.changedAt+refillEvery:
 		return true
 	case p.slowInARow > 0 && now-e.SlowFor < p.changedAt+reviewAfter: // The last change brought no relief.
-		return e.SlowFor < longWriteProof/2
+		return waited < longWriteProof/2
 	}
-	return e.SlowFor < longWriteProof
+	return waited < longWriteProof
 }
 
 // proven reports whether a verdict is for more than a pause and its backlog.
@@ -221,9 +245,10 @@ func (p *Policy) Changed(now time.Duration) {
 		p.refillAt = now + refillEvery
 	}
 	p.spent = min(p.spent+1, maxSpent)
-	if p.reason == Slow {
-		p.slowInARow++
+	if p.wasSlow {
+		p.slowInARow, p.rowReply = p.slowInARow+1, p.worstReply
 	}
+	p.wasSlow, p.worstReply = false, 0
 	p.changedAt = now
 	p.reviewDue = true
 }

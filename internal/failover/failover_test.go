@@ -187,6 +187,7 @@ func TestALaterLargeWriteIsGivenAsLongAsTheFirst(t *testing.T) {
 	}
 }
 
+// This is all that is left to go by where the kernel does not show that a link is full.
 func TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader(t *testing.T) {
 	r := &run{load: 60}
 	r.pass(time.Second)
@@ -197,16 +198,55 @@ func TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader(t *testing.T) {
 	knownbug.Expect(t, "B89", outcome)
 }
 
-// This is the rule that is suspected of the bug. That it is the cause in a real cluster has not been shown.
 func TestAnEarlierChangeDoesNotKeepTheSecondSickLeaderUnderLargeWrites(t *testing.T) {
 	r, sending := &run{load: 60}, Evidence{Slow: true, Proven: true, LongWrite: true}
 	r.convicted(sending) // a healthy leader, for a write that was slow to cross
 	r.pass(reviewAfter)
 	r.Review(false, false, r.now)
 	r.pass(time.Second)
-	var outcome error
 	if first, second := r.convicted(sending), r.convicted(sending); first+second >= 5*time.Second {
-		outcome = fmt.Errorf("two sick leaders lasted %v and %v", first, second)
+		t.Errorf("two sick leaders lasted %v and %v", first, second)
 	}
-	knownbug.Expect(t, "B149", outcome)
+}
+
+// Large writes on modest links keep a mild verdict standing against whoever leads.
+func TestAVerdictOnEveryLeaderHidesNoSickOne(t *testing.T) {
+	mild := Evidence{Slow: true, Proven: true, LongWrite: true, Reply: 50 * ms}
+	sick := mild
+	sick.Reply = time.Second
+	r := &run{load: 60}
+	for range 3 {
+		r.convicted(mild)
+	}
+	for round := range 4 {
+		for mild.SlowFor = ms; mild.SlowFor < 7*time.Second; mild.SlowFor += ms {
+			if r.pass(ms); r.Decide(mild, r.now) != None {
+				r.Changed(r.now)
+			}
+		}
+		if first, second := r.convicted(sick), r.convicted(sick); first+second >= 5*time.Second {
+			t.Errorf("in round %d, two sick leaders lasted %v and %v", round, first, second)
+		}
+	}
+	if third := r.convicted(sick); third != refillEvery {
+		t.Errorf("a third that was as slow lasted %v", third)
+	}
+}
+
+func TestAChangeOnTheOthersEvidenceIsNotPutDownToAnEarlierVerdict(t *testing.T) {
+	r, sending := &run{load: 60}, Evidence{Slow: true, Proven: true, LongWrite: true}
+	r.convicted(sending)
+	r.Changed(r.now)
+	if lasted := r.convicted(sending); lasted != longWriteProof/2 {
+		t.Errorf("the second slow leader lasted %v", lasted)
+	}
+}
+
+func TestALargeWriteIsGivenTimeThoughAnEarlierVerdictStands(t *testing.T) {
+	r := &run{load: 60}
+	r.pass(10 * time.Second)
+	r.Decide(Evidence{SlowFor: 6 * time.Second, NoLongWrite: true}, r.now)
+	if lasted := r.until(Evidence{Slow: true, LongWrite: true, SlowFor: 6 * time.Second}); lasted != longWriteProof {
+		t.Errorf("it lasted %v", lasted)
+	}
 }

@@ -18,6 +18,10 @@ const (
 	servingShare = 2.0 / 3
 	// A full link that delivers under this share of what it just did has become narrower.
 	narrowedShare = 0.6
+	// A slow link's rate is measured so roughly that another must deliver this many times as much to count as wider.
+	roughFactor = 2
+	// slowLink, in bytes a second, is the rate below which one write can need seconds to reach the followers.
+	slowLink = 4e6
 	// fullLasts outlasts what a full link was accused of.
 	fullLasts = time.Second
 )
@@ -53,6 +57,29 @@ func (d *Detector) MayBeAnyLink(id uint64) bool {
 		return false
 	}
 	return link.Full == 0 || !slices.ContainsFunc(d.members, func(other *member) bool { return other.testimony.Link.Best > farBetter*link.Full })
+}
+
+// RoughRateToBeat is what another link must deliver to count as wider than id's, even at such rates.
+func (d *Detector) RoughRateToBeat(id uint64) int64 {
+	return roughFactor * d.member(id).testimony.Link.Recent
+}
+
+// MayAllBeNarrow reports whether id's link has just been full at a slow rate, and no link here has ever done clearly better.
+func (d *Detector) MayAllBeNarrow(id uint64) bool {
+	toBeat := d.RoughRateToBeat(id)
+	return d.updated < d.member(id).fullUntil && toBeat < roughFactor*slowLink &&
+		!slices.ContainsFunc(d.members, func(m *member) bool { return m.testimony.Link.Best >= toBeat })
+}
+
+// AllNarrow reports whether, besides, more links have been full at no better rate than can be sick.
+func (d *Detector) AllNarrow(id uint64) bool {
+	narrow := 0
+	for _, m := range d.members {
+		if limit := m.testimony.Link.Limit; m.id == id || limit > 0 && limit < d.RoughRateToBeat(id) {
+			narrow++
+		}
+	}
+	return narrow >= d.quorum && d.MayAllBeNarrow(id)
 }
 
 // sharedLimit returns the rate at which a link other than m's was full, unless some link has done clearly

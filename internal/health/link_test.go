@@ -87,3 +87,30 @@ func TestASharedLimitExcusesNoOtherFault(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksAreAllNarrowOnceAQuorumsHaveBeenFull(t *testing.T) {
+	narrow, wide := uplink.Figures{Best: 2.4e6, Limit: 3e6}, uplink.Figures{Best: 6e6}
+	full := uplink.Figures{Recent: 2e6, Best: 2e6, Full: 1e6, Limit: 3e6}
+	for name, c := range map[string]struct {
+		links    []uplink.Figures // the leader's first
+		may, all bool
+	}{
+		"no other was tried":      {[]uplink.Figures{full}, true, false},
+		"two may be sick":         {[]uplink.Figures{full, narrow}, true, false},
+		"three cannot":            {[]uplink.Figures{full, narrow, narrow}, true, true},
+		"one was full in a burst": {[]uplink.Figures{full, narrow, {Best: 3e6, Limit: 6e6}}, true, false},
+		"one has done better":     {[]uplink.Figures{full, narrow, narrow, wide}, false, false},
+		"no write needs long":     {[]uplink.Figures{{Recent: 5e6, Full: 5e6, Limit: 5e6}, narrow, narrow}, false, false},
+		"its own is not full":     {[]uplink.Figures{{Recent: 2e6, Limit: 3e6}, narrow, narrow}, false, false},
+		"its own has got narrow":  {[]uplink.Figures{{Recent: 1e6, Best: 2e6, Full: 1e6, Limit: 3e6}, narrow, narrow}, false, false},
+	} {
+		w := newWorld(fast)
+		for i, link := range c.links {
+			w.machines[4-i].capacity.Link = link
+		}
+		w.run(time.Second)
+		if d := w.detectors[0]; d.MayAllBeNarrow(4) != c.may || d.AllNarrow(4) != c.all {
+			t.Errorf("%s: they may be is %v, and they are is %v", name, d.MayAllBeNarrow(4), d.AllNarrow(4))
+		}
+	}
+}

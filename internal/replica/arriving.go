@@ -23,18 +23,20 @@ const (
 	longWriteLingers = time.Second
 )
 
-// noteLongWrite is shown the batches that the leader has just proposed. The followers must hear of a long write
-// before they judge the delay that it causes.
+// noteLongWrite is shown the batches that the leader is about to propose. The followers must hear of a long write
+// before they judge the delay that it causes, so the news leaves ahead of it.
 func (r *Replica) noteLongWrite(batches []*wire.Batch) {
 	long := func(c *api.Command) bool { return len(c.Body) >= longWriteBytes }
 	if !slices.ContainsFunc(batches, func(b *wire.Batch) bool { return slices.ContainsFunc(b.Commands, long) }) {
 		return
 	}
-	o := &r.office
-	r.gossip.urgent = r.gossip.urgent || r.now >= o.longWriteUntil
-	o.longWriteUntil = r.now + longWriteLingers
 	r.drainRaft()
-	o.longWriteIndex = r.tail.last().Index
+	o := &r.office
+	news := r.now >= o.longWriteUntil
+	o.longWriteIndex, o.longWriteUntil = r.tail.last().Index+1, r.now+longWriteLingers
+	if news {
+		r.broadcast(wire.Control)
+	}
 }
 
 // noteArriving is told that more of a long message has come from that run of p, which may be nil.
@@ -57,4 +59,15 @@ func (r *Replica) countActive(p *peer) {
 	if r.role == raft.StateLeader {
 		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &p.ID, Term: new(r.term), Reject: new(true)})
 	}
+}
+
+// leaderSendsLongWrite reports whether another replica that leads says so.
+func (r *Replica) leaderSendsLongWrite() bool {
+	leader := r.peer(r.leader)
+	return leader != nil && leader.report.LongWrite
+}
+
+// longWriteMayExplain reports whether the verdict on it may be for that alone.
+func (r *Replica) longWriteMayExplain() bool {
+	return r.leaderSendsLongWrite() && r.health.MayBeAnyLink(r.leader)
 }

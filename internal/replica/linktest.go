@@ -21,7 +21,8 @@ const (
 // A linkTest tells two narrow links from links that are all narrow, without another change of leader.
 // When a leader is kept because its link is as full as a former one's was, one follower sends the others
 // padding at a higher rate. Its meter and its reports do the rest: if the link carries that, the limit
-// is no longer a shared one, and the leader is replaced.
+// is no longer a shared one, and the leader is replaced. A long write has links tested in the same way,
+// until one proves wider or a quorum's are known to be narrow.
 type linkTest struct {
 	term    uint64 // a replica makes at most one in each
 	began   time.Duration
@@ -32,8 +33,8 @@ type linkTest struct {
 
 func (r *Replica) stepLinkTest() {
 	t := &r.gossip.linkTest
-	if t.term != r.term && r.shouldTestLink() {
-		*t = linkTest{term: r.term, began: r.now, toBeat: r.health.RateToBeat(r.leader)}
+	if toBeat := r.rateInDoubt(); toBeat > 0 && t.term != r.term && r.isNextToTestLink() {
+		*t = linkTest{term: r.term, began: r.now, toBeat: toBeat}
 		t.padding = &wire.Padding{Data: make([]byte, paddingBytes)}
 		r.log.Info("testing whether this link is wider than the leader's", "leader", r.name(r.leader))
 	}
@@ -58,11 +59,20 @@ func (r *Replica) stepLinkTest() {
 	r.due(r.now + assessEvery)
 }
 
-// shouldTestLink picks one follower at a time, so that a quorum's links stay free.
-func (r *Replica) shouldTestLink() bool {
-	if r.leader == raft.None || r.role != raft.StateFollower || !r.health.Accused(r.leader) || !r.health.AtSharedLimit(r.leader) {
-		return false
+// rateInDoubt returns the rate that a follower's link must beat, if the leader's place depends on whether one can.
+func (r *Replica) rateInDoubt() int64 {
+	switch {
+	case r.leader == raft.None || r.role != raft.StateFollower || !r.health.Accused(r.leader):
+	case r.health.AtSharedLimit(r.leader):
+		return r.health.RateToBeat(r.leader)
+	case r.longWriteMayExplain() && r.health.MayAllBeNarrow(r.leader) && !r.health.AllNarrow(r.leader):
+		return r.health.RoughRateToBeat(r.leader)
 	}
+	return 0
+}
+
+// isNextToTestLink picks one follower at a time, so that a quorum's links stay free.
+func (r *Replica) isNextToTestLink() bool {
 	for _, p := range r.peers {
 		if p.ID != r.leader && r.couldSucceed(p) && r.health.Untried(p.ID) && r.seniority(p.ID) > r.seniority(r.cfg.ID) {
 			return false

@@ -155,8 +155,8 @@ func (r *Replica) proposeBatches() {
 	for size := 0; n < len(o.batches) && size < batchesAnEntry*r.limits.BatchBytes; n++ {
 		size += o.batches[n].SizeVT()
 	}
-	r.propose(&wire.Entry{Batches: o.batches[:n]})
 	r.noteLongWrite(o.batches[:n])
+	r.propose(&wire.Entry{Batches: o.batches[:n]})
 	if o.batches = slices.Delete(o.batches, 0, n); len(o.batches) == 0 {
 		o.batchBytes = 0
 	}

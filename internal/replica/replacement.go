@@ -98,8 +98,10 @@ func (r *Replica) judgeLeader() failover.Reason {
 		// The verdict still moves clients off its link, but the next leader's would be as full.
 		evidence.Slow = false
 	}
-	if leader := r.peer(r.leader); leader != nil && leader.report.LongWrite {
-		evidence.LongWrite = r.health.MayBeAnyLink(r.leader)
+	evidence.LongWrite, evidence.NoLongWrite = r.longWriteMayExplain(), !r.leaderSendsLongWrite()
+	if evidence.LongWrite && r.health.AllNarrow(r.leader) {
+		// The write would only begin again, and take as long. Packets to the followers take turns meanwhile.
+		evidence.Slow, evidence.Noise = false, max(evidence.Noise, health.Freshness)
 	}
 	if r.role != raft.StateLeader && !r.health.SyncsPromptly(r.cfg.ID, r.now) {
 		// An election that needs this replica's vote would wait for its disk, and that for longer than most pauses.
