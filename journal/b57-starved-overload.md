@@ -3,20 +3,28 @@
 **Found by** an independent test of the admitted limits.
 
 **How it showed.** Five replicas with 0.1 core each were offered 15,000 writes a second. Of 1,500 clients that only renewed, 821 to 1,500 lost their leases (four runs).
-With etcd's client and three replicas, 0 to 207 of 300 did. etcd loses them all.
+With etcd's client and three replicas, up to 292 of 300 did. etcd loses them all. After one TTL without an answer, KeepAlive gives up.
 
-**Cause.** There are two. Every client found its replicas slow and dialled others, 68,000 times or more in 40 s, and connections took about a third of the replicas' CPU.
-And reading and refusing clients' requests competes on equal terms with the loop and the peers' connections, so the renewals' own room, which is behind all that, does not help.
-After one TTL without an answer, KeepAlive gives up.
+**Cause.** There were five.
 
-**Fix.** Of the first only: a Go client pays for further dials with prompt answers ([routing.md](../docs/routing.md)). There are now about 20,000 connections, and 25 to 386 leases were lost (three runs).
-Most go in the first ten seconds, while 1,500 new writers connect. It does nothing for etcd's client.
+1. Every client found its replicas slow and dialled others, 68,000 times or more in 40 s.
+2. So little was answered that admission took the overload for a stall, and refused nothing. Nor could equal shares help, with more clients than answers. So no client was told to stop.
+3. A crowd of new connections took all the processor time.
+4. A renewal over gRPC waited while 64 KiB was read from each of hundreds of writers, which by arithmetic took 20 s.
+5. Equally starved replicas convicted each other by turns, and sent etcd's clients away each time.
 
-Also tried, and left out: saving three dials instead of four (572 lost), and accepting only 60 connections a second while the quota is used up (279 lost).
-Clients that never dialled beyond two connections lost none in one run, but could not leave two slow replicas. What remains is to limit the share of CPU that goes to reading clients.
+**Fix.** A Go client pays for further dials with prompt answers ([routing.md](../docs/routing.md)). With only that, 25 to 1,370 leases were lost.
+Now a door whose renewals are late while most replicas are saturated is [swamped](../docs/overload.md#more-load-than-the-cluster-can-answer): it refuses nearly all else, asks for 3 s of quiet, and keeps etcd's clients.
+A replica whose quota is used up accepts connections slowly. The gRPC server reads less from each connection when a round is slow.
+
+Our client then lost 0, 0, 0 and 1 of 1,500, on a crowded machine. etcd's lost none of 300 in two runs. The refusals alone left 67 and 292.
+
+**Still open.** Refusals come from the door, so they cannot help once clients send more than a replica can read: the door then sees no queue. In the simulator, where the same clients write and renew,
+that is so at 25,000 writes a second (90 leases lost, against 230 before) and at 60,000 (nearly all). Reading such connections less would hold up their own renewals, and a relay's.
 
 **Cost.** A client that makes no calls, or gets no prompt answer, can move four times and then once in 30 s. If all its replicas are silent or leaderless it dials every 5 s.
+A swamped cluster answers fewer writes than one that just copes (3,300 a second against 4,650, of 8,000 offered in the simulator), and refused clients stay away for up to 4.5 s after the overload has ended.
+A new connection to a replica whose quota is used up may wait, a probe's too.
 
-**Test.** `routing.TestAnOverloadOfAllCausesNoStormOfDials`. `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease` shows the rest, with 60,000 writes a second, and is expected to fail.
-
-A later run, on a crowded machine, lost 1,181 leases of 1,500 with our client, and 274 of 300 with etcd's.
+**Test.** `routing.TestAnOverloadOfAllCausesNoStormOfDials`, `scenario.TestStarvedReplicasGoOnAnsweringUnderOverload`, `admission.TestASwampedDoorTakesRenewalsAndLittleElse`, `poll.TestASlowPollerTakesLessFromEachSocket`,
+`node.TestConnectionsWaitOnlyWhileAQuotaIsUsedUp`, and a case in `TestTheRemedyFitsTheTrouble`. `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease` shows the rest, and is expected to fail.

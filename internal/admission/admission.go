@@ -30,6 +30,11 @@ const (
 
 	// RetryAfter is how long a refused client is asked to stay away.
 	RetryAfter = 100 * time.Millisecond
+	// swampedLasts is that time instead while the cluster is swamped, when refusals are much of its load.
+	// It is also how long that state outlasts its last sign.
+	swampedLasts = 3 * time.Second
+	// A swamped replica holds ordinary calls of only one part in swampedPart of a batch.
+	swampedPart = 16
 )
 
 // A Class is a kind of call that has limits of its own.
@@ -52,7 +57,8 @@ type Controller struct {
 	held   [Classes]*share.Ledger // calls admitted and not yet released
 	window window
 
-	saturated bool
+	saturated    bool
+	swampedUntil time.Duration
 
 	endsAt     time.Duration // of the present interval
 	heldBefore int64         // at its start, less what has been dropped since
@@ -79,6 +85,9 @@ func New(room Bytes, batchBytes int) *Controller {
 // Admit reports whether a call may be taken. If so it is counted against its holder until Release.
 func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Duration) bool {
 	c.advance(now)
+	if class == Ordinary && c.Swamped(now) && c.Held(Ordinary) > c.window.batchBytes/swampedPart {
+		return false
+	}
 	if class == Ordinary && c.overloaded && c.held[Ordinary].OverShare(h, c.limit) {
 		c.refused = true
 		return false
@@ -112,6 +121,21 @@ func (c *Controller) Held(class Class) int { return int(c.held[class].Total()) }
 func (c *Controller) Overloaded(now time.Duration) bool {
 	c.advance(now)
 	return c.overloaded
+}
+
+// Swamp is told that renewals are late for want of processors. That looks like a stall, since next to nothing is
+// answered, but only refusals will end it. Nor would equal shares help, with more clients than answers.
+func (c *Controller) Swamp(now time.Duration) { c.swampedUntil = now + swampedLasts }
+
+// Swamped reports whether all but a trickle of ordinary calls are being refused.
+func (c *Controller) Swamped(now time.Duration) bool { return now < c.swampedUntil }
+
+// StayAway returns how long a client that has just been refused should send no call of that class.
+func (c *Controller) StayAway(class Class, now time.Duration) time.Duration {
+	if class == Ordinary && c.Swamped(now) {
+		return swampedLasts
+	}
+	return RetryAfter
 }
 
 // advance judges the interval that has ended, if one has.

@@ -302,3 +302,25 @@ func TestDelayIsCongestionOnlyBeyondTheUsualUnlessProcessorsAreSaturated(t *test
 		t.Error("waiting for slow disks was taken for congestion")
 	}
 }
+
+func TestASwampedDoorTakesRenewalsAndLittleElse(t *testing.T) {
+	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+	admitted := func(class Class, now time.Duration) (n int) {
+		for client := range uint64(100) {
+			if c.Admit(class, share.Holder{Client: client}, callBytes, now) {
+				n++
+			}
+		}
+		return n
+	}
+	c.Swamp(0)
+	if calls, renewals := admitted(Ordinary, 0), admitted(Renewal, 0); calls == 0 || calls > 5 || renewals != 100 {
+		t.Errorf("it took %d calls and %d renewals, of a hundred each", calls, renewals)
+	}
+	if c.StayAway(Ordinary, 0) != swampedLasts || c.StayAway(Renewal, 0) != RetryAfter {
+		t.Error("the wrong clients are to stay away")
+	}
+	if calls := admitted(Ordinary, swampedLasts); calls != 100 {
+		t.Errorf("afterwards it took %d", calls)
+	}
+}

@@ -74,9 +74,22 @@ func (d *Detector) lesserQuota(id uint64) bool {
 }
 
 // Saturated reports whether a member says that it uses nearly all the processor time that it may.
-func (d *Detector) Saturated(id uint64) bool {
-	p := d.member(id).testimony.Processor
+func (d *Detector) Saturated(id uint64) bool { return d.member(id).testimony.Saturated() }
+
+// Saturated reports whether the process uses nearly all the processor time that it may.
+func (p Processor) Saturated() bool {
 	return p.Limit > 0 && p.Used >= saturatedShare*p.Limit || p.Cores > 0 && p.Used >= saturatedShare*p.Cores
+}
+
+// MostSaturated reports whether a quorum is, with this replica among it.
+func (d *Detector) MostSaturated() bool {
+	saturated := 0
+	for _, m := range d.members {
+		if d.Saturated(m.id) {
+			saturated++
+		}
+	}
+	return saturated >= d.quorum && d.Saturated(d.self.id)
 }
 
 // usualCapacity returns the quota, the cores and the cost that a quorum has, or betters.

@@ -77,6 +77,8 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 	switch {
 	case latelyLed && !s.Serving:
 		return etcdapi.Shedding
+	case s.Swamped: // The others are no better off, and clients that move only add to the load.
+		return etcdapi.Welcoming
 	case hunger == starved:
 		return etcdapi.Starved
 	case latelyLed && self.Lasting:

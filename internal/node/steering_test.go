@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -13,6 +14,7 @@ func TestTheRemedyFitsTheTrouble(t *testing.T) {
 		self                      service.Member
 		hunger                    hunger
 		catchingUp, cutOff, unled bool
+		swamped                   bool
 		want                      etcdapi.Stance
 	}{
 		"well":                    {want: etcdapi.Welcoming},
@@ -25,11 +27,30 @@ func TestTheRemedyFitsTheTrouble(t *testing.T) {
 		"dropped out":             {self: service.Member{Slow: "disk", Lasting: true}, catchingUp: true, want: etcdapi.Shedding},
 		"paused":                  {hunger: paused, want: etcdapi.Deflecting},
 		"starved":                 {hunger: starved, cutOff: true, want: etcdapi.Starved},
+		"starved like its peers":  {hunger: starved, swamped: true, want: etcdapi.Welcoming},
 		"cut off":                 {cutOff: true, unled: true, want: etcdapi.CutOff},
 		"waiting for an election": {catchingUp: true, unled: true, want: etcdapi.Welcoming},
 	} {
 		status := &service.Status{Serving: !c.catchingUp, CutOff: c.cutOff, Members: []service.Member{c.self, {ID: 1, Slow: "cpu", Lasting: true}}}
+		status.Swamped = c.swamped
 		if got := stanceFor(status, c.hunger, !c.unled); got != c.want {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestConnectionsWaitOnlyWhileAQuotaIsUsedUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		processor health.Processor
+		swamped   bool
+		want      time.Duration
+	}{
+		"no quota":             {health.Processor{Cores: 2, Used: 2}, true, 0},
+		"some to spare":        {health.Processor{Limit: 0.5, Used: 0.4}, false, 0},
+		"used up":              {health.Processor{Limit: 0.5, Used: 0.5}, false, 2 * time.Millisecond},
+		"a lull while swamped": {health.Processor{Limit: 0.5, Used: 0.4}, true, 2 * time.Millisecond},
+	} {
+		if got := acceptRest(c.processor, c.swamped); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +15,9 @@ import (
 const (
 	// readBytes is how much is taken from one socket before turning to the next.
 	readBytes = 64 << 10
+	// A poller that takes slowRound over one system call's sockets may read less, down to leastReadBytes.
+	slowRound      = 200 * time.Millisecond
+	leastReadBytes = 1 << 10
 	// maxReady is how many sockets one system call can report.
 	maxReady = 128
 )
@@ -25,6 +29,7 @@ type Poller[C any] struct {
 	file    *os.File // the epoll instance, on which the runtime's own poller waits
 	control syscall.RawConn
 	closed  atomic.Bool
+	elastic bool
 
 	mu      sync.Mutex
 	entries map[int32]entry[C] // by descriptor
@@ -46,6 +51,14 @@ func New[C any](receive func(C, Input)) *Poller[C] {
 	p := &Poller[C]{receive: receive, file: os.NewFile(uintptr(fd), "epoll"), entries: map[int32]entry[C]{}}
 	p.control, _ = p.file.SyscallConn() // It fails only for a nil file.
 	return p
+}
+
+// ReadLessWhenSlow has a poller that is short of processor time take less from each socket, so that one with little
+// to say does not wait for many seconds behind those with a backlog. It must come before Run.
+func (p *Poller[C]) ReadLessWhenSlow() {
+	if p != nil {
+		p.elastic = true
+	}
 }
 
 // Add makes the poller the reader of s, if it can be. The socket must stay open until Remove.
@@ -94,7 +107,10 @@ func (p *Poller[C]) Run() {
 			} else if errno != 0 || n == 0 {
 				return false
 			}
-			p.serve(events[:n], r)
+			began := time.Now()
+			if p.serve(events[:n], r); p.elastic {
+				r.resize(time.Since(began))
+			}
 		}
 		return true
 	})
@@ -136,6 +152,15 @@ func newReader() *reader {
 	r := &reader{buffer: make([]byte, readBytes)}
 	r.attempt = func(fd uintptr) { r.n, r.errno = transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
 	return r
+}
+
+// resize is told how long the latest reads took, with their handling.
+func (r *reader) resize(took time.Duration) {
+	if took >= slowRound {
+		r.buffer = r.buffer[:max(len(r.buffer)/int(2*took/slowRound), leastReadBytes)]
+	} else if took < slowRound/8 {
+		r.buffer = r.buffer[:min(2*len(r.buffer), readBytes)]
+	}
 }
 
 // read reports false if there was nothing to read after all.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 )
 
 // connect returns the two ends of a TCP connection.
@@ -78,5 +79,42 @@ func TestTryWriteStopsAtAFullSocket(t *testing.T) {
 	far.Close()
 	if got, err := io.Copy(io.Discard, near); got != int64(sent) || sent == 0 {
 		t.Errorf("%d bytes were taken, and %d arrived: %v", sent, got, err)
+	}
+}
+
+func TestASlowPollerTakesLessFromEachSocket(t *testing.T) {
+	near, far := connect(t)
+	var p *Poller[*Socket]
+	var sizes []int
+	done := make(chan struct{})
+	p = New(func(s *Socket, in Input) {
+		if sizes = append(sizes, len(in.Data)); len(sizes) == 1 {
+			_, _ = near.Write(make([]byte, readBytes))
+			time.Sleep(2 * slowRound)
+		} else {
+			p.Remove(s)
+			close(done)
+		}
+	})
+	p.ReadLessWhenSlow()
+	var running sync.WaitGroup
+	running.Go(p.Run)
+	defer running.Wait()
+	defer p.Close()
+	near.Write([]byte("a"))
+	p.Add(far, far)
+	if <-done; sizes[1] > readBytes/4 {
+		t.Errorf("it read %d bytes at once", sizes[1])
+	}
+
+	r := newReader()
+	if r.resize(time.Hour); len(r.buffer) != leastReadBytes {
+		t.Errorf("at worst it reads %d bytes", len(r.buffer))
+	}
+	for range 6 {
+		r.resize(time.Millisecond)
+	}
+	if len(r.buffer) != readBytes {
+		t.Errorf("once it is quick again it reads %d bytes", len(r.buffer))
 	}
 }

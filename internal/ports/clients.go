@@ -16,10 +16,13 @@ import (
 const http2Preface = "PRI * HT"
 
 // AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
-func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
+// Rest, unless nil, says how long to leave between two.
+func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, rest func() time.Duration,
+	nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server,
+) {
 	clients := &headcount{limit: limit, native: nativeServer}
 	all := clientRoom(limit)
-	all.busy = etcdServer.Preoccupied
+	all.busy, all.rest = etcdServer.Preoccupied, rest
 	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {
 		leave, room := clients.enter()
 		if !room {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/admission"
+	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/pace"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -26,6 +27,8 @@ const (
 	// an empty batch, whose arrival in the log shows that earlier ones were lost.
 	nudgeAfter = 100 * time.Millisecond
 	sweepEvery = 50 * time.Millisecond
+	// starvedRenewalWait is longer than the few periods of a CPU quota that a write needs when replicas are merely busy.
+	starvedRenewalWait = 3 * health.QuotaPeriod
 	// changePause is the time between two rounds of the changes of membership that the leader has dropped.
 	changePause = 10 * time.Millisecond
 	// remeasureEvery is how much logged time passes between two chances for the doors to drain the log's
@@ -103,8 +106,9 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	if refusal := r.admit(request); refusal != nil {
 		r.tally.refused++
 		r.traffic.Refused++
-		full := r.serving && !r.door.admission.Overloaded(r.now)
-		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: admission.RetryAfter, Full: full, Index: r.applied()})
+		a := r.door.admission
+		full, away := r.serving && !a.Overloaded(r.now) && !a.Swamped(r.now), a.StayAway(classOf(request), r.now)
+		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: away, Full: full, Index: r.applied()})
 		return
 	}
 	timeout := r.limits.CallTimeout
@@ -374,6 +378,9 @@ func (r *Replica) stepDoor() {
 		d.renewalWait = d.oldestRenewal(r.now)
 		d.admission.SetSyncTime(r.quorumSyncTime(), r.now)
 		d.admission.SetSaturated(r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.leader))
+		if r.renewalsAreStarved() {
+			d.admission.Swamp(r.now)
+		}
 	}
 	r.stepCostly()
 	r.resumeChanges()
@@ -388,6 +395,21 @@ func (r *Replica) stepDoor() {
 	case len(d.calls) > 0 && r.due(d.sentAt+nudgeAfter):
 		r.forward()
 	}
+}
+
+// renewalsAreStarved reports whether renewals are late because other work has used up most replicas' processors.
+// If their own window is full, it is they that are the load.
+func (r *Replica) renewalsAreStarved() bool {
+	d := &r.door
+	return d.renewalWait > starvedRenewalWait && d.admission.Room(admission.Renewal) > 0 && r.health.MostSaturated()
+}
+
+// swampedLikeItsPeers reports whether this replica is swamped, and has no fault that would make another a better door.
+// Replicas that are all short of processor time find each other behind, or slow to sync, by turns.
+func (r *Replica) swampedLikeItsPeers() bool {
+	fault := r.health.Verdict(r.cfg.ID).Resource
+	return r.door.admission.Swamped(r.now) && !r.health.Lesser(r.cfg.ID) &&
+		fault != health.Network && fault != health.Narrowed && fault != health.Cores
 }
 
 // latestApplied dates a write that was lent its identity. This replica's own state may be older than

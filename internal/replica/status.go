@@ -108,7 +108,7 @@ func (r *Replica) Status() *service.Status {
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff,
 	}
-	s.Troubles, s.Stalled = r.troubles(), r.stalled()
+	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
 	}

@@ -195,6 +195,8 @@ type Status struct {
 	Troubles []string
 	// Stalled says that there is a leader, and yet no write has completed for seconds. It is among the troubles.
 	Stalled bool
+	// Swamped says that it refuses nearly all but renewals for want of processor time, and that its peers are no better off.
+	Swamped bool
 	// AuthEnabled says that callers without a valid credential are strangers.
 	AuthEnabled bool
 

@@ -116,6 +116,7 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 		methods: methods, limits: limits, poller: poll.New((*conn).polled), unflushed: queue.New[*conn](0),
 		conns: map[*conn]struct{}{}, flushed: make(chan struct{}, 1), drained: make(chan struct{}),
 	}
+	s.poller.ReadLessWhenSlow()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)
 	s.running.Go(func() { s.expireStalled(ctx) })

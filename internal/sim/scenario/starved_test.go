@@ -7,28 +7,39 @@ import (
 	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
-// Every replica has a tenth of a core. That is enough for the renewals, and far too little for the writes.
+// allStarved gives every replica a tenth of a core. That is enough for the renewals, and for few writes.
+func allStarved(writes float64) Scenario {
+	const renewals = 560
+	s := Scenario{Name: fmt.Sprint("all-starved-", writes), Lasts: 20 * second, Machines: Quiet(), Load: Writes(writes + renewals)}
+	s.Load.Renewals, s.Load.LeaseTTL = renewals/s.Load.Rate, 8*second
+	for _, target := range []Target{Leader, Follower, Follower, Follower, Follower} {
+		s.Faults = append(s.Faults, Fault{At: second, For: 19 * second, Target: target, Kind: Quota, Amount: 0.1})
+	}
+	return s
+}
+
+func TestStarvedReplicasGoOnAnsweringUnderOverload(t *testing.T) {
+	t.Parallel()
+	play(t, allStarved(15_000), func(t *testing.T, r *Result) {
+		if answered := r.Goodput(10*second, r.Lasts); r.LeasesLost > 0 || answered < 1000 {
+			t.Errorf("%d leases were lost, and %.0f commands were answered a second", r.LeasesLost, answered)
+		}
+	})
+}
+
+// The replicas cannot even read this many writes, and the renewals share their connections.
 func TestAnOverloadOfStarvedReplicasCostsNoLease(t *testing.T) {
 	t.Parallel()
-	beside := func(writes float64) Scenario {
-		const renewals = 560
-		s := Scenario{Name: fmt.Sprint("all-starved-", writes), Lasts: 20 * second, Machines: Quiet(), Load: Writes(writes + renewals)}
-		s.Load.Renewals, s.Load.LeaseTTL = renewals/s.Load.Rate, 8*second
-		for _, target := range []Target{Leader, Follower, Follower, Follower, Follower} {
-			s.Faults = append(s.Faults, Fault{At: second, For: 19 * second, Target: target, Kind: Quota, Amount: 0.1})
-		}
-		return s
-	}
 	lost := func(r *Result) error {
 		if r.LeasesLost > 0 {
 			return fmt.Errorf("%d leases were lost", r.LeasesLost)
 		}
 		return nil
 	}
-	play(t, beside(150), func(t *testing.T, r *Result) {
+	play(t, allStarved(150), func(t *testing.T, r *Result) {
 		if err := lost(r); err != nil {
 			t.Error(err)
 		}
 	})
-	play(t, beside(60_000), func(t *testing.T, r *Result) { knownbug.Expect(t, "B57", lost(r)) })
+	play(t, allStarved(60_000), func(t *testing.T, r *Result) { knownbug.Expect(t, "B57", lost(r)) })
 }
