@@ -185,7 +185,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B80](b80-false-is-refused.md): `auto-tls: False` stopped the program.
 - [B81](b81-deaf-member.md): a member that could call but not be called failed all its clients.
 - [B82](b82-login-in-doubt.md): A login through a relay was treated as a write in doubt.
-- [B83](b83-two-out-in-a-burst.md): with two replicas out during a burst, p99 does not come back.
+- [B83](b83-two-out-in-a-burst.md): with two replicas out during a burst, p99 does not come back (a limit of capacity).
 - [B84](b84-slow-leader-kept.md): rules kept a slow leader, or overlooked a fault, for over 5 s.
 - [B85](b85-healthy-leader-replaced.md): one ordinary pause replaced a healthy leader.
 - [B86](b86-chain-room.md): `TestTheChainLeavesRoomForABase` passed only on some seeds.

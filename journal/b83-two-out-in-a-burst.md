@@ -1,6 +1,6 @@
 # B83: with two replicas out during a burst, p99 does not come back
 
-**Found by** an independent test with real replicas, at 80,000 to 105,000 commands a second. **It is still open.**
+**Found by** an independent test with real replicas, at 80,000 to 105,000 commands a second. **It is a limit of capacity**, as far as the simulator shows.
 
 **How it showed.** p99 settled at 2 to 6 times its healthy value, and no command failed.
 
@@ -15,10 +15,13 @@
 
 The burst alone uses up most of the factor of two, and three replicas answering every client add a quarter. The leader was replaced once, within 15 ms where that was looked at, and clients spread evenly.
 A small quota and loss in place of the freezes, hosts that steal a tenth of each core, and quotas of 2.6 cores all recovered within 0.7 s at 105,000.
+
+A cluster of only three replicas, with no fault, does no better in the burst of 150,000: its p99 settles at 12.0 ms on both of two seeds, against 13.0 and 12.0 with two of five frozen. Before the burst all had 4.7 to 4.9.
 The model has no garbage collection, and its state is small. So this does not show that real replicas lack only capacity, and their runs have not been repeated.
 
-**Fix.** None. No late or wrong reaction was found.
+**Fix.** None. No late or wrong reaction was found. It is among the README's known limits.
 
 **Cost.** None.
 
-**Test.** `scenario.TestThreeReplicasShareABurstEvenly`. Expected to fail: `scenario.TestThreeReplicasCarryAGreaterBurstAsQuickly`.
+**Test.** `scenario.TestThreeReplicasShareABurstEvenly`. `TestTwoOutInABurstCostOnlyTheirCapacity` holds the same load and faults to within a quarter of the cluster of three.
+It replaces `TestThreeReplicasCarryAGreaterBurstAsQuickly`, which was expected to fail, and asked for a p99 that three healthy replicas do not reach.

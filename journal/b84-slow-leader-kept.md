@@ -22,7 +22,8 @@ Changing the leader twice would also tell two narrow links from five, but `TestL
 
 **What is left, and why.**
 
-- *Very short spells.* They are a few probes long, which any busy leader has too. A lower limit was not tried, since only real machines can show how often it would accuse a healthy one.
+- *Very short spells.* They are a few probes long, which any busy leader has too. Halving the limit, to 22 ms, caught spells of 30 ms on eight seeds. It was left out: it only moves the limit,
+  and only quiet real machines can show how often it would accuse a healthy one.
 - *A fault that has followed the leader.* Until it settles it is the same, message for message, as one that always will. `TestLeaderChangesAreBounded` allows that nine changes a minute, so some leader must stay for over 5 s.
 - *A weak leader while two are out* is promise 4's case. Every quorum then needs the weak replica, whoever leads: with the same delay or quota on a follower, p99 did not recover either.
   If the two have healed and are only on probation, the leader is replaced, and recovery takes 1.2 s.

@@ -47,16 +47,23 @@ func TestThreeReplicasShareABurstEvenly(t *testing.T) {
 	})
 }
 
-// Three replicas answer all of this burst, but with too little to spare for p99 to come back.
-func TestThreeReplicasCarryAGreaterBurstAsQuickly(t *testing.T) {
+// This burst more than doubles the p99 of any three replicas. Two that are out add little to that.
+func TestTwoOutInABurstCostOnlyTheirCapacity(t *testing.T) {
 	t.Parallel()
 	s := twoOutInABurst(150_000)
 	s.Lasts, s.Load.Bursts[0].For, s.Faults[0].For, s.Faults[1].For = 9*second, 7*second, 6*second, 6*second
-	expectMiss(t, "B83", s, func(r *Result) error {
-		if clean(t, r); r.Recovery(r.Faults[0]) > 5*second {
-			return fmt.Errorf("p99 settles at %v, against %v", r.Sheet.P99(8*second, r.Lasts), r.Healthy(0.99))
+	play(t, s, func(t *testing.T, r *Result) {
+		three := r.Scenario
+		three.Replicas, three.Faults = 3, nil
+		alone, err := three.Run(nil, false)
+		if err != nil {
+			t.Fatal(err)
 		}
-		return nil
+		clean(t, r)
+		settled := s.Faults[0].At + 2*second
+		if got, best := r.Sheet.P99(settled, r.Lasts), alone.Sheet.P99(settled, r.Lasts); got > best*5/4 {
+			t.Errorf("p99 settles at %v, and at %v in a healthy cluster of three", got, best)
+		}
 	})
 }
 

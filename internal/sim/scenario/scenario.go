@@ -39,6 +39,8 @@ type Scenario struct {
 	HandOverEvery, HandOverFrom time.Duration
 	// Scale is as in sim.Hardware. Zero means DefaultScale.
 	Scale int
+	// Replicas, if not zero, makes a smaller cluster to compare with. It takes no faults.
+	Replicas int
 }
 
 // Machines describes the hardware between faults. It is the same for every replica.
@@ -77,7 +79,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	s.Scale = cmp.Or(s.Scale, DefaultScale)
 	var violation error
 	c := sim.New(sim.Config{
-		Seed: s.Seed, Replicas: replicas, Limits: limits(s.Scale), Trace: trace, Verbose: verbose,
+		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Limits: limits(s.Scale), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
 		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
