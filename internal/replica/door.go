@@ -401,7 +401,12 @@ func (r *Replica) stepDoor() {
 // If their own window is full, it is they that are the load.
 func (r *Replica) renewalsAreStarved() bool {
 	d := &r.door
-	return d.renewalWait > starvedRenewalWait && d.admission.Room(admission.Renewal) > 0 && r.health.MostSaturated()
+	if d.renewalWait <= starvedRenewalWait || d.admission.Room(admission.Renewal) <= 0 || !r.health.MostSaturated() {
+		return false
+	}
+	// Two round trips and two syncs are not the processors' doing, though a sync may include a stop by the quota.
+	path, sync := r.health.UsualReply(r.now)-r.health.UsualQueueing(r.now), max(r.quorumSyncTime()-health.QuotaPeriod, 0)
+	return d.renewalWait > starvedRenewalWait+2*(path+sync)
 }
 
 // swampedLikeItsPeers reports whether this replica is swamped, and has no fault that would make another a better door.
