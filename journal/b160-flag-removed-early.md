@@ -2,7 +2,7 @@
 
 **Found by** reading the code while mending [B146](b146-skip-unchecked.md).
 
-**How it showed.** In a test of the store. A command was skipped and the cluster served. The flag was removed before a checkpoint, and this time the command did not kill.
+**How it showed.** Three replicas skipped a put, and served a transaction that compared its key. The flag was removed before a checkpoint, the put did not kill, and they started with no refusal.
 Later writes were replayed on an effect that they had never seen. If every replica does so, they all agree, and no hash shows it.
 
 **Cause.** A replica without the flag took no notice of the skips in its log.
