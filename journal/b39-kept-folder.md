@@ -10,12 +10,14 @@
 answers their probes with a history that conflicts. If none calls within 2 s it exits as before, and then counts as absent until it is started again. The others cannot simply go on without a
 silent member: it may hold the only copy of a write, if one of their own disks has gone back to the restore.
 
-**Still open.** A member that voted in the first election, but got no entry, looks newly restored. If another's disk goes back to the restore, the
-cluster waits for `accept-risk`, which then loses nothing. Counting a member with a later term as started would end that wait. But its vote may have been in a second restore's election, and a
-forgotten member's history would then replace the restore unasked. Telling the two apart needs the candidate's run to be kept with the vote, in the log's format.
+Of the same kind: a member that voted in the first election, but got no entry, looked newly restored. If another's disk went back to the restore, the cluster waited for `accept-risk`.
+Its vote alone could not count, since that may have been cast after a second restore of the same file, and a forgotten member's history would then replace the restore unasked.
+So a restored cluster's first term is now drawn from one of 2^19 blocks. A member whose term is in the block of another's log has voted in that founding, and merely lags.
 
 A folder that records no token, as earlier versions wrote it, was not recognised with `existing` ([B116](b116-kept-old-folder.md)).
 
-**Cost.** The refusal of another cluster's folder comes 2 s later, unless the flags name one member.
+**Cost.** The refusal of another cluster's folder comes 2 s later, unless the flags name one member. A restored cluster's terms have up to twelve digits. One that an earlier version founded still waits as before.
 
-**Test.** `TestARestoredMajorityGoesOnBesideAKeptFolder`. `sim.TestAVoterWithoutEntriesDoesNotPassForNewlyRestored` is expected to fail.
+**Test.** `TestARestoredMajorityGoesOnBesideAKeptFolder`. `sim.TestAVoterWithoutEntriesDoesNotPassForNewlyRestored`, which fails without the random term, and
+`sim.TestVotesAfterASecondRestoreDoNotLetTheFirstReplaceIt`, which fails if any vote counts. `sim.TestALateMessageFromAWrongRestoreExcusesNoVoter` ended in that very wait, and
+required `accept-risk`. It now requires the write to come back without an operator.

@@ -19,6 +19,8 @@ import (
 const (
 	// termsAnEra is the number of terms in an era. Only an operator's acceptance of risk begins a new era.
 	termsAnEra = 1 << 40
+	// termsAFounding is the size of the blocks of the first era, in one of which a restored cluster begins.
+	termsAFounding = 1 << 20
 	// maxTerm is the limit on the terms that replicas take from each other.
 	maxTerm = 1 << 62
 	// A new era uses up at most this fraction of those that are left.
@@ -36,6 +38,20 @@ func NextEra(term uint64, random *rand.Rand) uint64 {
 	erasLeft := (maxTerm - min(term, maxTerm)) / termsAnEra
 	skipped := random.Uint64N(erasLeft/eraShare + 1)
 	return Era(term) + (1+skipped)*termsAnEra + random.Uint64N(termsAnEra/2)
+}
+
+// FoundingTerm returns the term after which a restored cluster holds its first election, given the latest that its members
+// know. It is in a random block, so that a vote shows which of several restores of one backup it was cast in.
+func FoundingTerm(term uint64, random *rand.Rand) uint64 {
+	if term >= termsAFounding {
+		return term
+	}
+	return (1 + random.Uint64N(termsAnEra/termsAFounding/2)) * termsAFounding
+}
+
+// SameFounding reports whether two terms come from one FoundingTerm.
+func SameFounding(a, b uint64) bool {
+	return a >= termsAFounding && a/termsAFounding == b/termsAFounding
 }
 
 // A Lineage identifies a history up to one entry. The zero value is the empty history, which

@@ -301,6 +301,8 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	}
 	if riskUntil != 0 {
 		term = lineage.NextEra(term, r.cfg.Rand) // the missing members may have used the next few terms
+	} else if r.lineage().JustRestored() {
+		term = lineage.FoundingTerm(term, r.cfg.Rand)
 	}
 	r.election.failures++
 	if mine.LastIndex == 0 {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/lineage"
 	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/wal"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -223,22 +225,30 @@ type restoreCensus struct {
 }
 
 func (r *Replica) takeRestoreCensus() (c restoreCensus) {
-	count := func(name string, l lineage.Lineage, lastIndex uint64) {
+	each := func(count func(name string, l lineage.Lineage, term uint64, last wal.Position)) {
+		count(r.name(r.cfg.ID), r.lineage(), r.term, r.tail.last())
+		for _, p := range r.peers {
+			if p.attends(r.now) {
+				count(p.Name, p.history.lineage, p.report.Term, wal.Position{Index: p.report.LastIndex, Term: p.report.LastTerm})
+			}
+		}
+	}
+	var loggedIn []uint64
+	each(func(name string, l lineage.Lineage, _ uint64, last wal.Position) {
 		switch {
 		case l.JustRestored():
-			c.restored = append(c.restored, name)
 		case l.Named():
-			c.started, c.logged = append(c.started, name), true
-		case lastIndex > 0:
+			c.started, c.logged, loggedIn = append(c.started, name), true, append(loggedIn, last.Term)
+		case last.Index > 0:
 			c.logged = true
 		}
-	}
-	count(r.name(r.cfg.ID), r.lineage(), r.tail.last().Index)
-	for _, p := range r.peers {
-		if p.attends(r.now) {
-			count(p.Name, p.history.lineage, p.report.LastIndex)
+	})
+	each(func(name string, l lineage.Lineage, term uint64, _ wal.Position) {
+		// One that has voted in the same founding as those who have started merely lags.
+		if l.JustRestored() && !slices.ContainsFunc(loggedIn, func(theirs uint64) bool { return lineage.SameFounding(term, theirs) }) {
+			c.restored = append(c.restored, name)
 		}
-	}
+	})
 	return c
 }
 

@@ -1,13 +1,12 @@
 package sim
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -60,14 +59,7 @@ func TestALateMessageFromAWrongRestoreExcusesNoVoter(t *testing.T) {
 		t.Fatalf("read %d, want %d", got, want)
 	}
 
-	// The disks now look like a second restore beside a forgotten member, so an operator must choose.
 	holder.Start()
-	c.Run(time.Second)
-	requireWaiting(t, rolledBack, "just been restored", holder.name)
-	err := rolledBack.AcceptRisk()
-	if err != nil {
-		t.Fatal(err)
-	}
 	within(t, c, 5*time.Second, "the return", c.Whole)
 	requireValue(t, c, 1, want)
 }
@@ -91,7 +83,7 @@ func TestAVoterWithoutEntriesDoesNotPassForNewlyRestored(t *testing.T) {
 		m.Start()
 	}
 	within(t, c, 5*time.Second, "the founding", serve(rolledBack, holder))
-	mustPut(t, c, rolledBack, 1)
+	want := mustPut(t, c, rolledBack, 1)
 
 	holder.PowerOff()
 	rolledBack.PowerOff()
@@ -100,9 +92,47 @@ func TestAVoterWithoutEntriesDoesNotPassForNewlyRestored(t *testing.T) {
 	c.overhear = nil
 	rolledBack.Start()
 	holder.Start()
-	var err error
-	if !c.RunUntil(5*time.Second, c.Whole) {
-		err = errors.New(holder.Status().Waiting)
+	within(t, c, 5*time.Second, "the return", c.Whole)
+	requireValue(t, c, 1, want)
+}
+
+// All are restored again, and vote, but get no entry. Then one returns with its disk from the first restore.
+func TestVotesAfterASecondRestoreDoNotLetTheFirstReplaceIt(t *testing.T) {
+	c := founded(t, Config{Replicas: 3})
+	c.stopChecking()
+	forgotten := c.Machines[2]
+	restart := func(change func(*Machine)) {
+		for _, m := range c.Machines {
+			m.PowerOff()
+			change(m)
+		}
+		c.Run(time.Second)
+		for _, m := range c.Machines {
+			m.Start()
+		}
 	}
-	knownbug.Expect(t, "B39", err)
+	restart(func(m *Machine) { restore(t, m, 0, 1000) })
+	within(t, c, 5*time.Second, "the founding", c.Whole)
+	mustPut(t, c, forgotten, 1)
+	c.Run(time.Second)
+	first := forgotten.Disk.Clone()
+
+	c.overhear = func(_, _ *Machine, m *wire.Message) {
+		if len(m.Raft.GetEntries())+len(m.Piece.GetEntries()) > 0 {
+			m.Raft, m.Piece = nil, nil
+		}
+	}
+	restart(func(m *Machine) { restore(t, m, 0, 1000) })
+	within(t, c, 5*time.Second, "the votes", func() bool {
+		return !slices.ContainsFunc(c.Machines, func(m *Machine) bool { return m.Status() == nil || m.Status().Term < 2 })
+	})
+	c.Run(100 * time.Millisecond)
+	restart(func(m *Machine) {
+		if m == forgotten {
+			m.Replace(first)
+		}
+	})
+	c.overhear = nil
+	c.Run(3 * time.Second)
+	requireWaiting(t, c.Machines[0], "just been restored", forgotten.name)
 }
