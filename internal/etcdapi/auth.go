@@ -75,7 +75,8 @@ func (s *Server) usersMayBeOld() bool {
 
 // etcd's Go client logs in before each stream and after each refused token, and deals its calls out in turn. So every login, or
 // every stream, can reach the same replica. One that is out of service passes half of these on, which puts the client out of step.
-var alternating = []string{pb.Auth_Authenticate_FullMethodName, pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName}
+// Logins are bounced instead, since the client would not repeat one that two replicas had refused unread.
+var alternating = []string{pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName}
 
 // response is what a caller gets for a command's answer. A replica that is out of service refuses no login for good. It gives a
 // token only to etcd's Go client, which wants one before the call that would tell it why the replica does not serve.

@@ -67,13 +67,17 @@ func TestARemovedMemberGivesNoTokenOfItsOwn(t *testing.T) {
 }
 
 func TestEtcdsClientLogsInToHearWhyAReplicaDoesNotServe(t *testing.T) {
-	f := start(t)
-	f.update(func(s *service.Status) { s.Serving = false })
-	f.answerAll(t, tokenAnswer("known"))
-	cli := stockClient(t, f)
+	var replicas []*fixture
 	for range 3 {
-		if resp, err := cli.Authenticate(t.Context(), "u", "p"); err != nil || resp.Token != "known" {
-			t.Errorf("got %v and %v", resp, err)
+		f := start(t)
+		f.update(func(s *service.Status) { s.Serving = false })
+		f.answerAll(t, tokenAnswer("known"))
+		replicas = append(replicas, f)
+		cli := stockClient(t, replicas...)
+		for range 10 {
+			if resp, err := cli.Authenticate(t.Context(), "u", "p"); err != nil || resp.Token != "known" {
+				t.Fatalf("with %d endpoints, got %v and %v", len(replicas), resp, err)
+			}
 		}
 	}
 }

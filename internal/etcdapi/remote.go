@@ -173,6 +173,8 @@ func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 	switch {
 	case err != nil:
 		s.Finish(err)
+	case op == api.Op_OP_AUTHENTICATE && s.EtcdClient() && g.usersMayBeOld() && s.EveryOther(): // see alternating
+		c.bounce()
 	case !s.EtcdClient() || g.usher.stance() == CutOff && needsNoQuorum(op, body):
 		c.enter()
 	default:

@@ -51,7 +51,7 @@ type conn struct {
 	wasted         int // bytes that a stranger has sent for calls that were refused
 	controlAccount controlAccount
 	trial          trial
-	passedOn       bool // the latest call that Method.PassOn applied to
+	passedOn       bool // see Stream.EveryOther
 	freeBytesUsed  int  // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'

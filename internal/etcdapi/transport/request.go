@@ -64,9 +64,17 @@ func (c *conn) applyHeaders(r *request) (started *Stream, violation http2.ErrCod
 
 // passesOn needs c.mu.
 func (c *conn) passesOn(s *Stream) bool {
-	if !s.etcdClient || s.method.PassOn == nil || !s.method.PassOn() {
-		return false
-	}
+	return s.etcdClient && s.method.PassOn != nil && s.method.PassOn() && c.everyOther()
+}
+
+// EveryOther is true and false in turn, for the calls of one connection that ask it or that Method.PassOn applies to.
+func (s *Stream) EveryOther() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.conn.everyOther()
+}
+
+func (c *conn) everyOther() bool {
 	c.passedOn = !c.passedOn
 	return c.passedOn
 }
