@@ -250,6 +250,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
+- [B159](b159-crowd-bounced.md): a healthy replica bounced pairs of calls until they failed.
 - [B160](b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.
 - [B161](b161-withdrawal-refused.md): a Lock's withdrawal that was refused for overload was not made again.
 - [B165](b165-denied-by-old-users.md): a replica with old users denied calls that the cluster would allow.

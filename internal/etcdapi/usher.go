@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"sync"
@@ -53,7 +54,8 @@ type usher struct {
 	mu        sync.Mutex
 	held      []ticket
 	heldBytes int
-	bounced   []bounces // by hash, a newer call displacing an older; nil until it is needed
+	// By hash. When bounced is full it becomes bouncedEarlier, so no call displaces a recent one.
+	bounced, bouncedEarlier map[uint64]*bounces
 }
 
 // An applicant is a call that has not been submitted.
@@ -218,15 +220,16 @@ func (t *ticket) mayBounce(b *bounces) bool {
 
 // bouncesOf takes the same request from the same connection for the same call. It needs u.mu.
 func (u *usher) bouncesOf(t *ticket, now time.Duration) *bounces {
-	const remembered, hashedBytes = 1 << 15, 4 << 10
-	if u.bounced == nil {
-		u.bounced = make([]bounces, remembered)
-	}
+	const remembered, hashedBytes = 1 << 14, 4 << 10
 	hash := maphash.Bytes(u.seed, t.body[:min(len(t.body), hashedBytes)]) ^ t.client
-	b := &u.bounced[hash%remembered]
-	if b.hash != hash || now-b.last >= bouncesFade {
-		*b = bounces{hash: hash}
+	b := cmp.Or(u.bounced[hash], u.bouncedEarlier[hash])
+	if b == nil || now-b.last >= bouncesFade {
+		b = &bounces{hash: hash}
 	}
+	if u.bounced == nil || len(u.bounced) == remembered {
+		u.bounced, u.bouncedEarlier = map[uint64]*bounces{}, u.bounced
+	}
+	u.bounced[hash] = b
 	return b
 }
 

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -133,6 +134,22 @@ func TestTheLobbyHoldsThoseSentAwayAndLetsThemInAtAPace(t *testing.T) {
 		}
 		if took := time.Since(began); took < clients/movesAtOnce*moveEvery*3/4 {
 			t.Errorf("all came in within %v", took)
+		}
+	})
+}
+
+func TestCallsDoNotResetEachOthersCountOfBounces(t *testing.T) {
+	withUsher(t, func(t *testing.T, u *usher) {
+		u.adopt(Deflecting)
+		const calls = 5000
+		for round := range 20 { // so that older calls must be forgotten meanwhile
+			for attempt := range deflections + 1 {
+				for call := range calls {
+					if err := <-apply(u, fmt.Sprint(round, call), true); (err == nil) != (attempt == deflections) {
+						t.Fatalf("attempt %d of call %d got %v", attempt, call, err)
+					}
+				}
+			}
 		}
 	})
 }
