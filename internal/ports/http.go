@@ -3,9 +3,11 @@ package ports
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +29,7 @@ const (
 // NewHTTPServer returns a server for ServeHTTP, on which no client can hold much for long.
 func NewHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler: handler, ConnContext: gateway.ConnContext, MaxHeaderBytes: maxHTTPHeaderBytes,
+		Handler: limitNames(handler), ConnContext: gateway.ConnContext, MaxHeaderBytes: maxHTTPHeaderBytes,
 		ReadHeaderTimeout: GreetingTimeout, ReadTimeout: httpStall, IdleTimeout: httpStall,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if c, ok := conn.(*lineCounter); ok && state != http.StateClosed {
@@ -35,6 +37,40 @@ func NewHTTPServer(handler http.Handler) *http.Server {
 			}
 		},
 	}
+}
+
+// limitNames refuses a request that names too many trailers or parameters. Like headers they become
+// entries of maps, but any number fit on one line.
+func limitNames(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if len(r.Trailer)+strings.Count(r.URL.RawQuery, "&") > maxHTTPHeaderLines {
+			r.Trailer = nil
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // or the server would wait for the body
+			w.Header().Set("Connection", "close")
+			http.Error(w, "too many trailers or parameters", http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
+		if len(r.TransferEncoding) > 0 {
+			bare := *r
+			bare.Body, bare.Trailer = trailerless{r.Body, r}, nil
+			r = &bare
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// A trailerless body drops the trailers that end it, named beforehand or not. Nothing here reads them.
+type trailerless struct {
+	io.ReadCloser
+	of *http.Request
+}
+
+func (b trailerless) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		b.of.Trailer = nil
+	}
+	return n, err
 }
 
 // ServeHTTP gives server a connection that has been accepted already. It does not wait for it to end.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestARequestOfEndlessHeadersIsNotParsed(t *testing.T) {
@@ -36,3 +37,40 @@ func TestARequestOfEndlessHeadersIsNotParsed(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesOnOneLineAreNotKeptEither(t *testing.T) {
+	var names []string
+	for i := range 1000 {
+		names = append(names, fmt.Sprint(i))
+	}
+	const chunked = "Host: h\r\nTransfer-Encoding: chunked\r\n"
+	for request, want := range map[string]int{
+		"POST /?a&b HTTP/1.1\r\n" + chunked + "Trailer: a,b\r\n\r\n1\r\nx\r\n0\r\na: 1\r\nc: 2\r\n\r\n": http.StatusOK,
+		// The bodies of these never end.
+		"POST / HTTP/1.1\r\n" + chunked + "Trailer: " + strings.Join(names, ",") + "\r\n\r\n": http.StatusRequestHeaderFieldsTooLarge,
+		"GET /?" + strings.Join(names, "&") + " HTTP/1.1\r\n" + chunked + "\r\n":              http.StatusRequestHeaderFieldsTooLarge,
+	} {
+		server := NewHTTPServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); string(body) != "x" || len(r.Trailer) > 0 {
+				w.WriteHeader(http.StatusTeapot)
+			}
+		}))
+		client, conn := net.Pipe()
+		ServeHTTP(server, closeWriter{conn})
+		go func() { _, _ = io.WriteString(client, request) }()
+		_ = client.SetDeadline(time.Now().Add(httpStall / 2))
+		answers := bufio.NewReader(client)
+		resp, err := http.ReadResponse(answers, nil)
+		if err == nil && want != http.StatusOK {
+			_, err = io.ReadAll(answers) // The server hangs up.
+		}
+		if err != nil || resp.Body.Close() != nil || resp.StatusCode != want {
+			t.Errorf("%.60q got %v, %v", request, resp, err)
+		}
+		server.Close()
+	}
+}
+
+type closeWriter struct{ net.Conn }
+
+func (c closeWriter) CloseWrite() error { return c.Close() }
