@@ -258,3 +258,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B170](b170-bursts-refused.md): a burst of middling writes from etcd's client was refused (partly open).
 - [B171](b171-nested-read.md): a nested transaction that only read could end with `DataLoss`.
 - [B186](b186-trailer-names.md): names of trailers or parameters took a replica far beyond its budget.
+- [B191](b191-unstarted-member.md): `status` called a cluster healthy while an added member had never started.

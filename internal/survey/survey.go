@@ -341,6 +341,8 @@ func (r *Report) explainMembers() {
 			r.Findings = append(r.Findings, r.sentence(m))
 		} else if m.Unheard != 0 && !m.Answered && m.Error == "" {
 			r.Findings = append(r.Findings, fmt.Sprintf("%s has not been heard from for %s.", m.Name, seconds(m.Unheard)))
+		} else if r.verdict(m) == "no news" {
+			r.Findings = append(r.Findings, cmp.Or(m.Name, "A member")+" has been added, but has not been heard from.")
 		}
 		if m.Error != "" {
 			r.Findings = append(r.Findings, fmt.Sprintf("%s did not answer (%s).", m.Name, m.Error))

@@ -68,8 +68,8 @@ func TestReports(t *testing.T) {
 		"a removed replica":                   {[]Answer{removed}, false, []string{"c:1 says: this replica has been removed."}},
 		"a relay":                             {[]Answer{relay}, false, []string{"relay:1 is a relay, and is serving. Ask the replicas about the cluster."}},
 		"a member is believed before a relay": {[]Answer{relay, answerOf(2, nil)}, true, []string{"The cluster is healthy, and a leads it."}},
-		"a learner that never started": {[]Answer{answerOf(1, func(s *api.Status) { s.Members[2].Learner = true })}, true, []string{
-			"c c:1 learner - - - - - - - no news"}},
+		"a learner that never started": {[]Answer{answerOf(1, func(s *api.Status) { s.Members[2].Learner = true })}, false, []string{
+			"c c:1 learner - - - - - - - no news", "c has been added, but has not been heard from."}},
 		"nobody": {[]Answer{{Endpoint: "x:1", Err: errors.New("refused")}}, false, []string{"No replica answered."}},
 		"two clusters": {[]Answer{answerOf(1, nil), answerOf(2, func(s *api.Status) { s.ClusterId++ })}, false, []string{
 			"The endpoints belong to different clusters."}},
