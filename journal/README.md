@@ -258,4 +258,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B170](b170-bursts-refused.md): a burst of middling writes from etcd's client was refused (partly open).
 - [B171](b171-nested-read.md): a nested transaction that only read could end with `DataLoss`.
 - [B186](b186-trailer-names.md): names of trailers or parameters took a replica far beyond its budget.
+- [B188](b188-backup-folder-stops-replica.md): a backup folder that could not be written kept a replica from restarting.
+- [B189](b189-current-flags-refused.md): a member refused its own folder if its flags named only newer members.
+- [B190](b190-replace-namesake.md): `member replace a a` in a cluster of one waited for good.
 - [B191](b191-unstarted-member.md): `status` called a cluster healthy while an added member had never started.

@@ -206,6 +206,37 @@ func TestAnAddedMembersFlagsStillWorkWhenAllThatTheyNameAreGone(t *testing.T) {
 	requireValue(t, c, "v", first)
 }
 
+func TestAFolderFromBeforeTheOthersWereReplacedFitsFlagsThatNameTheirSuccessors(t *testing.T) {
+	c := localtest.Start(t, 3)
+	putValue(t, c, 2, "old")
+	c.Kill(2)
+	old := t.TempDir()
+	must(t, os.CopyFS(old, os.DirFS(c.DataDir(2))))
+	must(t, c.Restart(2))
+	must(t, c.WaitServing(patient(t), 2))
+	present := c.Name(2) + "=" + c.PeerURL(2)
+	for i := range 2 {
+		next := replaceMember(t, c, i)
+		c.Kill(i)
+		present += "," + c.Name(next) + "=" + c.PeerURL(next)
+	}
+	putValue(t, c, 2, "new")
+	c.Kill(2)
+	must(t, c.RestartWith(2, "--data-dir", old, "--initial-cluster-state", "existing", "--initial-cluster", present))
+	must(t, c.WaitServing(patient(t), 2))
+	requireValue(t, c, "new", 2)
+}
+
+func TestANewcomerMayNotHaveTheNameOfTheOnlyMember(t *testing.T) {
+	c := localtest.Start(t, 1)
+	where := []string{"--peer-urls", c.PeerURL(spare(t, c)), "--endpoints", c.Endpoints()[0]}
+	mustRefuse(t, "another name", append([]string{"member", "add", c.Name(0)}, where...)...)
+	mustRefuse(t, "another name", append([]string{"member", "replace", c.Name(0), c.Name(0)}, where...)...)
+	if list := member(t, c, 0, "list"); strings.Contains(list, "learner") {
+		t.Errorf("it was added all the same:\n%s", list)
+	}
+}
+
 func TestAMovedMemberReturnsFromALostDisk(t *testing.T) {
 	c := localtest.Start(t, 3)
 	founders, moved := fmt.Sprintf("r1=%s,r2=%s,r3=%s", c.PeerURL(0), c.PeerURL(1), c.PeerURL(2)), spare(t, c)

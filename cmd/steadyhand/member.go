@@ -135,6 +135,9 @@ func (r *roster) add(ctx context.Context, name string, peerURLs []string, learne
 	if name == "" || strings.ContainsAny(name, ",= ") {
 		return nil, fmt.Errorf("%q cannot be a name in --initial-cluster", name)
 	}
+	if !slices.ContainsFunc(r.members, func(m *pb.Member) bool { return m.Name != "" && m.Name != name }) {
+		return nil, fmt.Errorf("the only member is called %q too: give the new one another name, since its --initial-cluster must name both", name)
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	add := r.cli.MemberAdd

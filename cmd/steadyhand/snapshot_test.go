@@ -395,6 +395,26 @@ func TestScheduledBackupsAreKeptToTheirNumber(t *testing.T) {
 		"--listen-client-urls=http://127.0.0.1:0", "--listen-peer-urls=http://127.0.0.1:0")
 }
 
+func TestABackupFolderThatFailsKeepsNoReplicaFromRestarting(t *testing.T) {
+	mount := filepath.Join(t.TempDir(), "mount")
+	dir := filepath.Join(mount, "backups")
+	c := localtest.Start(t, 1, "--backup-dir", dir, "--backup-interval=1s")
+	putValue(t, c, 0, "v")
+	c.Kill(0)
+	must(t, os.RemoveAll(mount))
+	must(t, os.WriteFile(mount, nil, 0o600))
+	must(t, c.Restart(0))
+	must(t, c.WaitServing(patient(t), 0))
+	requireValue(t, c, "v", 0)
+	must(t, os.Remove(mount))
+	eventually(t, func() error {
+		if files, _ := filepath.Glob(filepath.Join(dir, "*.snapshot")); len(files) == 0 {
+			return errors.New("no backup since the folder was mended")
+		}
+		return nil
+	})
+}
+
 func TestTheLeaderMovesUnderLoad(t *testing.T) {
 	c := localtest.Start(t, 3, "--keep-stock-clients")
 	check := plant(t, c)

@@ -27,6 +27,8 @@ const (
 	// listenTime lets every member that is up call this one a few times.
 	listenTime  = 200 * time.Millisecond
 	remindEvery = 10 * time.Second
+	// confirmWithin is how long the refusal of a data folder waits for a caller who shows it to be the right one.
+	confirmWithin = 5 * time.Second
 
 	uncalled = "waiting to be called by the cluster; if this lasts, check that `member list` has this replica"
 )
@@ -38,7 +40,11 @@ func (s *setup) serve(ctx context.Context, folder disk.FS) error {
 		if c == nil {
 			return err
 		}
-		if err = s.runAs(ctx, *c, folder); errors.Is(err, storage.ErrOtherCluster) && len(s.flags.roster.Members) > 1 {
+		err = s.runAs(ctx, *c, folder)
+		if errors.Is(err, errNoMemberInCommon) && s.confirm(ctx, c) {
+			continue
+		}
+		if errors.Is(err, storage.ErrOtherCluster) && len(s.flags.roster.Members) > 1 {
 			s.standAside(ctx, err)
 		}
 		if !errors.Is(err, errMistakenIdentity) {
@@ -71,6 +77,21 @@ func (s *setup) identify(ctx context.Context, folder disk.FS) (*cluster, error) 
 	case owner.MemberID != 0:
 		return &cluster{id: owner.ClusterID, self: owner.MemberID}, nil
 	}
+	return s.listen(ctx)
+}
+
+// confirm reports whether the cluster that c's folder belongs to calls it, and fits the flags. The
+// folder's own roster may be from before the members that they name.
+func (s *setup) confirm(ctx context.Context, c *cluster) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
+	defer cancel()
+	caller, _ := s.listen(ctx)
+	s.confirmed = caller != nil && caller.id == c.id && caller.self == c.self
+	return s.confirmed
+}
+
+// listen returns who the callers say that this replica is, or nil if ctx ends first.
+func (s *setup) listen(ctx context.Context) (*cluster, error) {
 	n, closeAll, err := s.open(cluster{})
 	if err != nil {
 		return nil, err
@@ -217,7 +238,7 @@ func (n *node) checkFolder(stored *wire.Roster) error {
 		return nil
 	}
 	err := n.checkCluster(c)
-	if err == nil || errors.Is(err, errNoMemberInCommon) && (len(n.flags.roster.Members) == 1 || c.member().Flags == 0) {
+	if err == nil || errors.Is(err, errNoMemberInCommon) && (n.confirmed || len(n.flags.roster.Members) == 1 || c.member().Flags == 0) {
 		return nil
 	}
 	return fmt.Errorf("data folder %s: %w, %x: %w; correct the flags, or start on an empty folder", n.cfg.DataDir, storage.ErrOtherCluster, c.id, err)

@@ -35,9 +35,10 @@ import (
 
 // A setup is what a replica has before it knows who it is.
 type setup struct {
-	cfg   Config
-	flags *cluster // the one that --initial-cluster and the token would found
-	keys  keys
+	cfg       Config
+	flags     *cluster // the one that --initial-cluster and the token would found
+	keys      keys
+	confirmed bool // a caller has shown the data folder to be of the flags' cluster
 }
 
 type node struct {
@@ -72,10 +73,11 @@ type node struct {
 	backups atomic.Int32 // being sent to clients
 	moving  atomic.Bool  // a client is moving the leader
 
-	shelfPrepared <-chan error // nil unless the start went on without the folder of backups
+	shelfPrepared <-chan error // how the first try of the folder of backups ended
 
 	readiness    *readiness
 	endorsements endorsements
+	confirmed    bool // as in setup
 	restored     bool // as in wire.Hello; it is set before any peer is called
 
 	// The loop's alone.
@@ -122,7 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 // open returns a node that is listening, and a function that ends it.
 func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	cfg := s.cfg
-	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, started: time.Now()}
+	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, confirmed: s.confirmed, started: time.Now()}
 	n.foundsAlone = !cfg.Existing && len(s.flags.roster.Members) == 1
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
@@ -156,7 +158,8 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder disk.FS) error {
 	}
 	defer closeAll()
 	n.publishIdle("starting: reading the data folder")
-	if err := n.prepareBackups(); err != nil {
+	owner, _ := storage.Owner(folder) // Opening the folder reports any error.
+	if err := n.prepareBackups(owner.MemberID == 0); err != nil {
 		return err
 	}
 	stopConsole, err := n.serveConsole()

@@ -29,8 +29,9 @@ type BackupSchedule struct {
 	beforeUse func() // lets a test hang the folder
 }
 
-// prepareBackups fails at start, rather than at the first backup, if that could not work.
-func (n *node) prepareBackups() error {
+// prepareBackups fails at a replica's first start, rather than at the first backup, if that could not work.
+// Later the cluster may be waiting for the replica, which then starts without the folder.
+func (n *node) prepareBackups(firstStart bool) error {
 	switch b := n.cfg.Backups; {
 	case b.Dir == "":
 		return nil
@@ -43,13 +44,14 @@ func (n *node) prepareBackups() error {
 	go func() { prepared <- n.prepareShelf() }()
 	select {
 	case err := <-prepared:
-		if err != nil {
+		if err != nil && firstStart {
 			return fmt.Errorf("--backup-dir: %w", err)
 		}
+		prepared <- err
 	case <-time.After(backupFolderWait):
 		n.log.Error("--backup-dir does not answer, and no backup will be saved until it does", "folder", n.cfg.Backups.Dir)
-		n.shelfPrepared = prepared
 	}
+	n.shelfPrepared = prepared
 	return nil
 }
 
@@ -58,12 +60,9 @@ func (n *node) runBackups(ctx context.Context) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if n.shelfPrepared != nil {
-			if err := <-n.shelfPrepared; err != nil {
-				n.log.Error("--backup-dir cannot be used", "error", err)
-			}
+		if n.cfg.Backups.Dir != "" && n.awaitShelf(ctx) {
+			n.backUpOnSchedule(ctx)
 		}
-		n.backUpOnSchedule(ctx)
 	}()
 	<-ctx.Done()
 	select {
@@ -71,6 +70,19 @@ func (n *node) runBackups(ctx context.Context) {
 	case <-time.After(backupFolderWait):
 		n.log.Error("--backup-dir does not answer; stopping without it", "folder", n.cfg.Backups.Dir)
 	}
+}
+
+// awaitShelf reports whether the folder became usable before ctx ended.
+func (n *node) awaitShelf(ctx context.Context) bool {
+	for err := <-n.shelfPrepared; err != nil; err = n.prepareShelf() {
+		n.log.Error("--backup-dir cannot be used, and will be tried again", "error", err)
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(min(n.cfg.Backups.Every, backupRetry)):
+		}
+	}
+	return true
 }
 
 func (n *node) prepareShelf() error {
@@ -99,7 +111,7 @@ func nextBackup(now time.Time, every time.Duration, st *service.Status) time.Tim
 }
 
 func (n *node) backUpOnSchedule(ctx context.Context) {
-	for failed := false; n.cfg.Backups.Dir != ""; {
+	for failed := false; ; {
 		st, _ := n.Status()
 		wait := time.Until(nextBackup(time.Now(), n.cfg.Backups.Every, st))
 		if failed {
