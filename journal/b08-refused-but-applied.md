@@ -28,7 +28,7 @@ in which case it is allowed no greater cost. Clients share that room. All 50 now
 `native.TestABurstOfWritesLosesNoLargeResult`, whose backend asks for no room, is expected to fail.
 
 **Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
-such writes, unless their results are small ([B121](b121-result-window.md)). While room is short, a costly write may cross the log once more, and times out if it gets no turn in 7 s; the native client then sends it again.
+such writes, unless their results are small ([B121](b121-result-window.md)). While room is short, a costly write may cross the log once more, and times out if it gets no turn in seven eighths of its time (7 s at most), since a later turn could run it too late for its answer. The native client then sends it again.
 
 **Test.** `TestAWriteThatRanIsAskedForAgain` and `TestWritesWithLargeResultsWaitBeforeTheyRun` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
-`TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi); `replica.TestAWriteDoesNotRunUntilItsResultHasRoom` and `native.TestWritesWaitForRoomForTheirResults`.
+`TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi); `replica.TestAWriteDoesNotRunUntilItsResultHasRoom`, `TestAWriteGetsNoTurnJustBeforeItTimesOut` and `native.TestWritesWaitForRoomForTheirResults`.

@@ -23,6 +23,8 @@ const (
 	// One step applies no further entry, and starts no further read, once the excess cost of either
 	// has reached costAStep. A read's includes its response.
 	costAStep = 2 << 20
+	// A write whose result needs room gets no turn in the last of so many parts of its time.
+	latePart = 8
 )
 
 // costUnit is the limit from which the door's allowances derive. The leader's may differ.
@@ -87,6 +89,7 @@ func (r *Replica) stepCostly() {
 		return
 	}
 	r.again()
+	r.expireIfLate(d.costly.Peek())
 	allowance := r.reserveResult(d.costly.Peek())
 	if allowance == 0 {
 		d.costly.Postpone(r.now)
@@ -120,4 +123,12 @@ func (r *Replica) reserveResult(c *call) (allowance int64) {
 		return service.MaxRequestBytes
 	}
 	return 0
+}
+
+// expireIfLate ends a write that might run and then time out, with its result lost. In a long queue every turn would come so late.
+func (r *Replica) expireIfLate(c *call) {
+	if !answered(c) && c.write && c.Room != nil && c.deadline-r.now < (c.deadline-c.takenAt)/latePart {
+		c.deadline = r.now
+		r.expireWrite(c)
+	}
 }

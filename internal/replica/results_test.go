@@ -67,3 +67,21 @@ func TestAFullDoorSaysThatItIsNotOverloaded(t *testing.T) {
 		t.Errorf("the refusal is %+v", refusal)
 	}
 }
+
+func TestAWriteGetsNoTurnJustBeforeItTimesOut(t *testing.T) {
+	s := newScript(t)
+	s.play(t, "cluster size=3")
+	s.asRoot(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1<<20)})
+	body, _ := proto.Marshal(&pb.DeleteRangeRequest{Key: []byte("k"), PrevKv: true})
+	n, room, answer := s.node("r2"), new(resultRoom), new(service.Answer)
+	before := n.store.Revision()
+	n.replica.Submit(&service.Call{
+		Command: &api.Command{Op: api.Op_OP_DELETE_RANGE, Body: body}, Timeout: time.Second, Room: room, Done: func(a service.Answer) { *answer = a },
+	}, store.Write, n.now)
+	never := func() bool { return false }
+	s.runUntil(950*time.Millisecond, never)
+	room.free = store.DefaultMaxCost
+	if s.runUntil(time.Second, never); answer.Err == nil || n.store.Revision() != before {
+		t.Errorf("it got %v, and made %d revisions", answer.Err, n.store.Revision()-before)
+	}
+}
