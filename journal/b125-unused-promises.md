@@ -12,7 +12,7 @@ A large request takes room only for itself. If it then proves to need a promise 
 The response of a write that has run, over gRPC or JSON, may use an overdraft that is never promised.
 
 That overdraft held only one or two large responses. Of 50 transactions that each returned 6 MB, over a link of 60 MB/s at 1 GiB, 31 ended with `DataLoss` over gRPC, and 39 over JSON. So a costly write now gets its turn only once
-its response has room, in the overdraft or else in the limit (`transport.Reservation`; [B8](b08-refused-but-applied.md) has the door's part). None of the 50 loses its response now. Over JSON, up to 12 timed out instead, unapplied.
+its response has room, in the overdraft or else in the limit (`transport.Reservation`; [B8](b08-refused-but-applied.md) has the door's part). None of the 50 loses its response now. A write that gets no turn in time ends with a timeout instead: up to 12 did over JSON, and at 20 MB/s, 18 over JSON and one over gRPC, none of which had run.
 
 **Still open:** a response that nobody asked room for ends with `DataLoss` if its promise, the share and the overdraft all cannot hold it. That is so at a relay, and of a write that is not deferred: its result may be
 four times its request, or it may have gone ahead without a promise. `etcdapi.TestPromisesCostNoWriteAResponseOfAnySize`, whose backend asks for no room, is expected to fail.

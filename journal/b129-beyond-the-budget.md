@@ -13,7 +13,8 @@ They take the garbage's room, of which only 80 MiB is left when every other queu
 - Reserving it. 5 GiB leaves the keys 2,520 MiB, and two million of 1 KB need 2,518, so they would no longer fit. At 512 MiB the keys would have about 10 MiB.
 - Dividing the present room for unsent bytes in three. A replica of 512 MiB would have 7 MiB for all native answers, and would turn away ordinary ones, which is B8 and B58 again.
 
-What is left to try is one ledger for all that borrows the garbage's room. Until then, leave the machine a fifth more memory than the budget.
+Since costly writes wait for room ([B8](b08-refused-but-applied.md)), the room for their results could be smaller without losing them. That would save under a fifth of the excess, of which the largest part is the log
+for a peer's copy, so it was not done. What is left to try is one ledger for all that borrows the garbage's room. Until then, leave the machine a fifth more memory than the budget.
 
 **Cost.** None.
 
