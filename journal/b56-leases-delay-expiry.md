@@ -13,9 +13,9 @@ A user who may write could still give every lease a key, or keep a large delete 
 When more have run out than a tick can end, or one has waited a second, the usual order takes turns with each such user's latest lease, and with the latest of all. A crowd therefore delays no other user.
 Nor does it delay a lease of the same user, or of nobody while authentication is off, that runs out after it.
 
-**Limits.** A lease with keys that runs out amid a crowd of such leases still waits with it, if both have one user or authentication is off. Nothing in the log tells them apart.
+**Still open.** A lease with keys that runs out amid a crowd of such leases still waits with it, if both have one user or authentication is off. Nothing in the log tells them apart.
 
 **Cost.** A renewal updates up to three trees, where it updated one, and a lease has 8 more bytes in each. In a backlog, leases do not end in the order of their deadlines. It changes what a logged command does, so keys come first only in entries
 of edition 1 (`version.Rules`), and turns only in edition 2. The state's format is 9.
 
-**Test.** `store.TestLeasesWithoutKeysDoNotDelayTheEndOfALock`, `TestLeasesWithKeysDoNotDelayTheEndOfALock` and `TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock`. All fail without the fix.
+**Test.** `store.TestLeasesWithoutKeysDoNotDelayTheEndOfALock`, `TestLeasesWithKeysDoNotDelayTheEndOfALock` and `TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock`. All fail without the fix. `TestALockAmidLeasesWithKeysEndsInTime` is expected to fail.

@@ -22,4 +22,23 @@ The ranges overlap, so these runs show no cost.
 
 The row of `d6eee1f` is why a replica with a crowd tries its clients beforehand again ([B126](b126-crowd-fails-calls.md)). `f4dd211` has that, and its three runs were made later, by themselves.
 
-The faults were not run with this module's client.
+## Faults, with this module's client
+
+Each was run once, at `354d35f`, and the ten seeds had never been run. All were clean. The host took under 0.8% of the processors.
+
+| Workload | Answered a second | Healthy p99 | Whole p99 | Slowest recovery | Changes of leader |
+|---|--:|--:|--:|--:|--:|
+| `slow-leader` | 59,967 | 11.13 | 11.98 | 50 | 3 |
+| `slow-follower` | 59,967 | 8.17 | 8.07 | 0 | 0 |
+| `two-slow` | 60,016 | 6.25 | 7.46 | 150 | 3 |
+| `peak` | 67,596 | 6.23 | 10.01 | 250 | 3 |
+| `random-9101` | 36,280 | 5.39 | 6.54 | 200 | 3 |
+| `random-9102` | 64,647 | 6.55 | 9.15 | 100 | 3 |
+| `random-9103` | 59,294 | 6.25 | 8.79 | 100 | 1 |
+| `random-9104` | 49,544 | 6.33 | 6.66 | 100 | 1 |
+| `random-9105` | 42,857 | 5.41 | 6.36 | 50 | 2 |
+| `random-9106` | 45,639 | 5.24 | 6.32 | 100 | 4 |
+| `random-9107` | 43,335 | 5.79 | 6.59 | 150 | 4 |
+| `random-9108` | 51,680 | 5.39 | 6.37 | 0 | 1 |
+| `random-9109` | 58,393 | 5.63 | 7.20 | 50 | 3 |
+| `random-9110` | 62,368 | 5.86 | 6.49 | 100 | 1 |

@@ -96,6 +96,9 @@ func TestAHealthyReplicaFailsNoCallOfACrowd(t *testing.T) {
 	for began := time.Now(); err == nil && time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
 		_, err = cli.Put(t.Context(), "k", "v")
 	}
+	if err != nil && status.Code(err) != codes.Unavailable {
+		t.Fatal(err)
+	}
 	knownbug.Expect(t, "B126", err)
 }
 

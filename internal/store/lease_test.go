@@ -1,12 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 // ticksToFreeALock counts the ticks that a lock outlasts its lease, when a crowd of other leases ran out just before.
@@ -47,6 +49,26 @@ func TestLeasesWithKeysDoNotDelayTheEndOfALock(t *testing.T) {
 	if few, many := ticksToFreeALock(t, 10*maxExpiriesPerTick, true), ticksToFreeALock(t, 40*maxExpiriesPerTick, true); many > 2*few {
 		t.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
 	}
+}
+
+// With authentication off, the lock is in the middle of a crowd that looks just like it.
+func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
+	ticksAmid := func(crowd int) (ticks int) {
+		s := newStore(t)
+		for i := range crowd {
+			apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: int64(1 + i), TTL: 2})))
+			apply(s, entryOf(command(&pb.PutRequest{Key: keyName(i), Lease: int64(1 + i)})))
+		}
+		for elapse(s, 2000+leaseSlackMillis); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
+			instantTick(s)
+		}
+		return ticks
+	}
+	var err error
+	if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
+		err = fmt.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
+	}
+	knownbug.Expect(t, "B56", err)
 }
 
 // The crowd runs out both before the lock and after it.
