@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrystone/steadyhand/internal/budget"
 	"github.com/quarrystone/steadyhand/internal/etcdimport"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/snapshot"
@@ -104,19 +105,25 @@ func restoreCommand() *cobra.Command {
 func importCommand() *cobra.Command {
 	var f foundingFlags
 	var skipSum bool
+	historyBytes := budget.Bytes(store.DefaultHistoryBytes)
 	cmd := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Make the data folder of a new cluster's member from a snapshot of etcd",
 		Long: "Make the data folder of one member of a new cluster from what `etcdctl snapshot save` took of etcd:\n" +
-			"its keys with their history and revisions, leases, users and roles.\n" + foundingHelp,
+			"its keys with their latest history and revisions, leases, users and roles.\n" + foundingHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if historyBytes <= 0 {
+				return errors.New("--history-bytes must be positive")
+			}
 			return f.found(cmd, func(st *store.Store, _ uint64) (snapshot.Origin, error) {
+				st.LimitHistory(int64(historyBytes))
 				return snapshot.Origin{}, loadEtcd(cmd, args[0], st, skipSum)
 			})
 		},
 	}
 	f.register(cmd)
+	cmd.Flags().Var(&historyBytes, "history-bytes", "how much of the latest history to keep; give what the replicas will keep")
 	cmd.Flags().BoolVar(&skipSum, "skip-hash-check", false, "accept a file without a checksum, such as member/snap/db of a stopped etcd")
 	return cmd
 }

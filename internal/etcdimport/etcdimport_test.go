@@ -17,8 +17,8 @@ func changeKey(rev uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint64(nil, rev), '_'), 0)
 }
 
-// loadOf imports a database that has these changes, by revision, and is compacted at one.
-func loadOf(t *testing.T, changes map[uint64]*mvccpb.KeyValue, compacted uint64) (*store.Store, error) {
+// databaseOf makes a database that has these changes, by revision, and is compacted at one.
+func databaseOf(t *testing.T, changes map[uint64]*mvccpb.KeyValue, compacted uint64) string {
 	path := filepath.Join(t.TempDir(), "db")
 	db, err := bbolt.Open(path, 0o600, nil)
 	if err != nil {
@@ -37,9 +37,13 @@ func loadOf(t *testing.T, changes map[uint64]*mvccpb.KeyValue, compacted uint64)
 	if err := errors.Join(err, db.Close()); err != nil {
 		t.Fatal(err)
 	}
+	return path
+}
+
+func loadOf(t *testing.T, changes map[uint64]*mvccpb.KeyValue, compacted uint64) (*store.Store, error) {
 	st := store.New()
 	t.Cleanup(st.Close)
-	return st, Load(t.Context(), path, st, func(int, int) {})
+	return st, Load(t.Context(), databaseOf(t, changes, compacted), st, func(int, int) {})
 }
 
 // `etcdutl snapshot restore --bump-revision` leaves an empty record at the new revision.
@@ -57,5 +61,27 @@ func TestASnapshotOfAnEtcdThatWasBumped(t *testing.T) {
 	changes[1004] = &mvccpb.KeyValue{Key: []byte("c")}
 	if _, err := loadOf(t, changes, 1002); err == nil {
 		t.Error("a put without a version was taken")
+	}
+}
+
+func TestHistoryBeyondTheLimitIsTrimmedAsItIsLoaded(t *testing.T) {
+	const last, keys, valueBytes, limit = 2001, 10, 1000, 100 << 10
+	changes := map[uint64]*mvccpb.KeyValue{2: {Key: []byte("old"), CreateRevision: 2, Version: 1}}
+	for rev := uint64(3); rev <= last; rev++ {
+		changes[rev] = &mvccpb.KeyValue{Key: []byte{byte(rev % keys)}, Value: make([]byte, valueBytes), CreateRevision: 3, Version: int64(rev)}
+	}
+	for _, compacted := range []uint64{0, 5, last - 5} {
+		st := store.New()
+		t.Cleanup(st.Close)
+		st.LimitHistory(limit)
+		if err := Load(t.Context(), databaseOf(t, changes, compacted), st, func(int, int) {}); err != nil {
+			t.Fatal(err)
+		}
+		if st.HistoryBytes() > limit+2*valueBytes || st.Revision() != last || st.Bytes() != 3+keys*(1+valueBytes) {
+			t.Errorf("%d bytes of history, and %d of keys at revision %d", st.HistoryBytes(), st.Bytes(), st.Revision())
+		}
+		if at := st.Compacted(); at < int64(compacted) || at > max(int64(compacted), last-limit/valueBytes/2) {
+			t.Errorf("etcd was compacted at %d, and the store is at %d", compacted, at)
+		}
 	}
 }

@@ -214,7 +214,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	every := idleTickEvery
 	if r.store.Behind() && r.usualRenewalWait() < tickEvery { // or else they are being spared
 		every = time.Millisecond
-	} else if r.store.Overdue() || r.historyCrowdsDisks() {
+	} else if r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows() {
 		every = tickEvery / 10
 	} else if r.store.Leases() > 0 {
 		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.

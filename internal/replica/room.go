@@ -140,6 +140,12 @@ func (r *Replica) historyCrowdsDisks() bool {
 	return limit < r.limits.HistoryBytes && min(r.store.HistoryBytes(), r.store.HistoryLimit()) > limit+limit/8
 }
 
+// historyOverflows reports whether ticks are needed soon, since each trims a little of a history that is far over its limit.
+func (r *Replica) historyOverflows() bool {
+	limit := r.store.HistoryLimit()
+	return r.store.HistoryBytes()-limit > limit/8
+}
+
 // putsRefused reports whether the leader is logging nothing that adds to the state.
 func (r *Replica) putsRefused() bool {
 	leader := r.reportedLeader()

@@ -20,8 +20,11 @@ const (
 	foundingIndex = 1 << 32
 )
 
+// LimitHistory sets the history's limit, until the first tick.
+func (s *Store) LimitHistory(bytes int64) { s.historyLimit = bytes }
+
 // LoadChange adds one change from another system's history, with the revisions that it had
-// there. Changes must come in order. A version of 0 is a deletion.
+// there. Changes must come in order. A version of 0 is a deletion. What is beyond the history's limit is trimmed.
 func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 	switch {
 	case len(kv.Key) == 0:
@@ -30,6 +33,11 @@ func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 		return fmt.Errorf("the key %.100q or its value is over the limit of %d bytes", kv.Key, service.MaxRequestBytes)
 	case kv.ModRevision < s.rev || kv.ModRevision > maxFoundingRevision:
 		return fmt.Errorf("revision %d comes after %d", kv.ModRevision, s.rev)
+	}
+	if kv.ModRevision > s.rev && s.HistoryBytes() > s.historyLimit {
+		s.trim(int(s.nextSeq - s.historySeq))
+		for s.Tidy(prefetchWindow) {
+		}
 	}
 	e := s.find(kv.Key)
 	if e == 0 {
