@@ -32,8 +32,29 @@ type View struct {
 	Active func(id uint64) bool
 	// InStep reports whether a learner is active, and keeps up with the log.
 	InStep func(id uint64) bool
-	Rand   *rand.Rand
+	// Unheard lists, for each member, those from whom it has no message but by way of a third.
+	Unheard map[uint64][]uint64
+	Rand    *rand.Rand
 }
+
+func (v View) linked(a, b uint64) bool {
+	return !slices.Contains(v.Unheard[a], b) && !slices.Contains(v.Unheard[b], a)
+}
+
+// quorumWithout reports whether, with one member gone, some active voter would still reach a quorum of
+// active ones. It may do so by way of any other member.
+func (v View) quorumWithout(r *wire.Roster, gone uint64, active func(id uint64) bool) bool {
+	reaches := func(from, to uint64) bool {
+		return v.linked(from, to) || slices.ContainsFunc(r.Members, func(via *wire.Member) bool {
+			return via.Id != gone && v.linked(from, via.Id) && v.linked(via.Id, to)
+		})
+	}
+	return slices.ContainsFunc(Voters(r), func(leader uint64) bool {
+		return leader != gone && active(leader) && hasQuorum(r, func(id uint64) bool { return id != gone && active(id) && reaches(leader, id) })
+	})
+}
+
+func anyone(uint64) bool { return true }
 
 // A Decision is what a request makes of a roster.
 type Decision struct {
@@ -148,7 +169,7 @@ func remove(r *wire.Roster, m *wire.Member, view View) error {
 	switch {
 	case len(Voters(r)) == 0:
 		return rpctypes.ErrGRPCMemberNotEnoughStarted
-	case !m.Learner && !hasQuorum(r, view.Active):
+	case m.Learner && !view.quorumWithout(r, m.Id, anyone), !m.Learner && !view.quorumWithout(r, m.Id, view.Active):
 		return rpctypes.ErrGRPCUnhealthy
 	}
 	return nil
@@ -162,7 +183,7 @@ func update(r *wire.Roster, m *wire.Member, peerURLs []string, view View) error 
 	switch {
 	case taken(r, m):
 		return rpctypes.ErrGRPCPeerURLExist
-	case moves && len(Voters(r)) > 1 && !hasQuorum(r, func(id uint64) bool { return id != m.Id && view.Active(id) }):
+	case moves && len(Voters(r)) > 1 && !view.quorumWithout(r, m.Id, view.Active):
 		return rpctypes.ErrGRPCUnhealthy
 	}
 	return nil

@@ -70,3 +70,14 @@ func TestDecide(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberThatCarriesANeededDetourIsNotMoved(t *testing.T) {
+	for letters, refusal := range map[string]error{"VVV": rpctypes.ErrGRPCUnhealthy, "VVVL": nil} { // the learner can carry it instead
+		roster, view := cluster(letters)
+		view.Unheard = map[uint64][]uint64{1: {2}}
+		request := encode(&pb.MemberUpdateRequest{ID: 3, PeerURLs: urls(20)})
+		if _, err := Decide(roster, api.Op_OP_MEMBER_UPDATE, request, view); !errors.Is(err, refusal) {
+			t.Errorf("%s: the move gave %v", letters, err)
+		}
+	}
+}

@@ -159,7 +159,11 @@ func (r *Replica) view() members.View {
 		// Its report is up to a probe old.
 		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < inStepWithin+r.now-p.heardAt
 	}
-	return members.View{Active: active, InStep: inStep, Rand: r.cfg.Rand}
+	unheard := map[uint64][]uint64{r.cfg.ID: r.routes.Unheard(r.now)}
+	for _, p := range r.peers {
+		unheard[p.ID] = p.report.Unheard
+	}
+	return members.View{Active: active, InStep: inStep, Unheard: unheard, Rand: r.cfg.Rand}
 }
 
 // hasLeft asks a member to leave, and reports whether to remove it now. A leader that is asked

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+func TestAMemberThatCarriesANeededDetourIsNotRemoved(t *testing.T) {
+	for name, choose := range map[string]func(*testing.T) (c *Cluster, one, other, carrier *Machine){
+		"a follower": func(t *testing.T) (c *Cluster, one, other, carrier *Machine) {
+			c = founded(t, Config{Replicas: 3})
+			return c, c.Leader(), followers(c)[0], followers(c)[1]
+		},
+		"the leader": func(t *testing.T) (c *Cluster, one, other, carrier *Machine) {
+			c = founded(t, Config{Replicas: 3})
+			return c, followers(c)[0], followers(c)[1], c.Leader()
+		},
+		"a learner": func(t *testing.T) (c *Cluster, one, other, carrier *Machine) {
+			c = founded(t, Config{Replicas: 2, Spares: 1})
+			add(t, c, c.Machines[2], true)
+			c.Machines[2].Start()
+			within(t, c, 2*time.Second, "the learner's catch-up", c.Whole)
+			return c, c.Machines[0], c.Machines[1], c.Machines[2]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, one, other, carrier := choose(t)
+			remove := func() error { return answer(t, c, func(done func(error)) { c.Remove(carrier, done) }) }
+			c.Link(one, other).Cut, c.Link(other, one).Cut = true, true
+			c.Run(8 * time.Second)
+			if err := remove(); !errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
+				t.Fatalf("the removal gave %v%s", err, c.describe())
+			}
+			mustPut(t, c, one, 1)
+			c.Link(one, other).Cut, c.Link(other, one).Cut = false, false
+			c.Run(time.Second)
+			if err := remove(); err != nil {
+				t.Fatalf("with the link mended, the removal gave %v", err)
+			}
+			c.Run(time.Second)
+			mustPut(t, c, one, 1)
+		})
+	}
+}
+
+func TestAnEndOfABrokenLinkCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	c := founded(t, Config{Replicas: 3})
+	one, other := c.Leader(), followers(c)[0]
+	c.Link(one, other).Cut, c.Link(other, one).Cut = true, true
+	c.Run(8 * time.Second)
+	if err := answer(t, c, func(done func(error)) { c.Remove(other, done) }); err != nil {
+		t.Fatal(err)
+	}
+	mustPut(t, c, one, 1)
+}
