@@ -32,6 +32,9 @@ const (
 	fullHeldBytes    = 64 << 20
 	fullSlackBytes   = 128 << 20
 	leastSlackBytes  = 16 << 20
+	// leastFetchBytes is about what TCP carries in a round trip. With less, a far replica could not outrun the writes.
+	// What it adds to a small budget's share is borrowed from the garbage's room.
+	leastFetchBytes = 4 << 20
 
 	// These are fractions of the budget, since a larger state has larger responses and more watchers.
 	responseShare = 16 // the responses of long reads, while they are built
@@ -86,11 +89,12 @@ func Share(w Wishes) (Plan, error) {
 	} else if p.Total < Least {
 		return Plan{}, fmt.Errorf("--memory-budget must be at least %s", text(Least))
 	}
-	shrink := func(bytes int) int { return int(float64(bytes) * min(1, float64(p.Total)/full)) }
+	shrink := p.shrink
 	l := &p.Limits
-	for _, limit := range []*int{&l.DoorBytes, &l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes} {
+	for _, limit := range []*int{&l.DoorBytes, &l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes} {
 		*limit = shrink(*limit)
 	}
+	l.FetchBytes = max(shrink(l.FetchBytes), leastFetchBytes)
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	l.CatchUpTailBytes = int(p.Total / catchUpShare)
 	p.FrameBytes = shrink(fullFrameBytes)
@@ -115,12 +119,14 @@ func Share(w Wishes) (Plan, error) {
 	return p, nil
 }
 
+func (p Plan) shrink(bytes int) int { return int(float64(bytes) * min(1, float64(p.Total)/full)) }
+
 // reserved is the memory for everything but the keys and leases, with every queue full.
 func (p Plan) reserved() int64 {
 	l := p.Limits
 	// The log is in the tail, unapplied, or waiting for the disk; peers' queues refer to those same
 	// bytes. One inbox fills while the loop empties another.
-	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes
+	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*p.shrink(replica.DefaultLimits().FetchBytes)
 	if l.LinkBytesASecond > 0 {
 		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
 	}

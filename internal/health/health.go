@@ -408,9 +408,6 @@ func (d *Detector) UsualReply(now time.Duration) time.Duration {
 	return d.usual(func(m *member) time.Duration { return m.probes.delay(now) })
 }
 
-// ShortestReply is the least time in which id has answered a probe.
-func (d *Detector) ShortestReply(id uint64) time.Duration { return d.member(id).distance.shortest }
-
 // UsualQueueing is like UsualReply, less what each link takes at its best.
 func (d *Detector) UsualQueueing(now time.Duration) time.Duration {
 	return d.usual(func(m *member) time.Duration { return max(0, m.probes.delay(now)-m.probes.best) })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type peer struct {
 	warning    voterWarning
 	link       link
 	roundTrips latency.Histogram
+	distance   time.Duration // the shortest of them, to its present run
 	// The latest counts of packets to it, and from it in its present run.
 	packetsOut, packetsIn Packets
 
@@ -56,6 +58,11 @@ func (p *peer) present(now time.Duration) bool { return p.knowsMe && now-p.heard
 
 // attends reports whether p is present and has a vote.
 func (p *peer) attends(now time.Duration) bool { return !p.Learner && p.present(now) }
+
+func (p *peer) noteRoundTrip(took time.Duration) {
+	p.roundTrips.Add(took)
+	p.distance = min(cmp.Or(p.distance, took), took)
+}
 
 // gossip sends every peer a report many times a second. Reports double as probes, and go
 // the way of real requests: through both loops and the log's connection.
@@ -210,6 +217,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		}
 		p.supersede(r.now)
 		p.boot, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
+		p.distance = 0
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {
 		return

@@ -29,7 +29,7 @@ func (r *Replica) noteLaggards() {
 		if p.link.laggard {
 			limit = laggardUntil
 		}
-		limit += 2 * r.health.ShortestReply(p.ID) // its reports are late by its distance
+		limit += 2 * p.distance // its reports are late by its distance
 		has := p.report.LastIndex
 		lacksMuch := r.tail.total(r.commit)-r.tail.total(has) > r.limits.BatchBytes
 		was := p.link.laggard

@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// A donor may stay silent for four times as long as the last piece took, within these
-	// limits, before another is asked. Each silence doubles that, so a large piece gets through.
+	// A donor may stay silent for four times as long as the last piece took, or for fewRoundTrips, within
+	// these limits, before another is asked. Each silence doubles that, so a large piece gets through.
 	minPieceTimeout = 100 * time.Millisecond
 	maxPieceTimeout = 10 * time.Second
+	// fewRoundTrips is enough to ask for a piece, and for a TCP connection that was idle to carry it.
+	fewRoundTrips = 8
 	// orphanedAfter is how long a copy waits for anyone to get as far as its last donor had.
 	// Then it starts again, since the others may need this replica in order to get there.
 	orphanedAfter = 2 * time.Second
@@ -66,6 +68,7 @@ type puller struct {
 	// one that is given up, ahead of the next donor's pieces, so it then starts again from one piece.
 	window      int
 	askedAt     time.Duration
+	firstTook   time.Duration // from then until the first piece
 	nextPiece   uint64
 	askAt       time.Duration // also the deadline of a fetch in progress
 	timeout     time.Duration
@@ -80,12 +83,18 @@ type copyCourse struct {
 	fetches, abandoned         int
 }
 
-func (p *puller) await(timeout, now time.Duration) {
-	if p.tied() {
+func (r *Replica) awaitPiece(timeout time.Duration) {
+	p := &r.puller
+	if timeout = max(timeout, fewRoundTrips*r.roundTrip(p.donor)); p.tied() {
 		timeout = max(timeout, p.tiedTimeout)
 	}
 	p.timeout = min(max(timeout, minPieceTimeout), maxPieceTimeout)
-	p.waitingAt, p.askAt = now, now+p.timeout
+	p.waitingAt, p.askAt = r.now, r.now+p.timeout
+}
+
+// roundTrip is how long a healthy p takes to answer. That is its distance, unless this replica's own paths have grown.
+func (r *Replica) roundTrip(p *peer) time.Duration {
+	return max(p.distance, min(r.health.Reply(p.ID, r.now), r.health.UsualReply(r.now)))
 }
 
 // tied reports whether giving up a fetch would lose what has arrived of the small state.
@@ -175,15 +184,18 @@ func (r *Replica) fetch() {
 		p.course.abandoned++
 	}
 	if p.fetching || p.donor == nil || r.unsuitableDonor(p.donor) && (!p.tied() || r.worthLeaving(p.donor)) {
-		p.window = 0
-		if p.donor = r.nextDonor(); p.donor == nil {
+		next := r.nextDonor()
+		if p.fetching || next != p.donor {
+			p.window = 0
+		}
+		if p.donor = next; p.donor == nil {
 			p.fetching, p.askAt = false, r.now+fetchRest
 			return
 		}
 	}
 	p.number, p.fetching, p.nextPiece = p.number+1, true, 0
 	p.askedAt = r.now
-	p.await(p.timeout, r.now)
+	r.awaitPiece(p.timeout)
 	f := &wire.Fetch{Number: p.number, After: r.commit, Window: uint32(max(p.window, r.limits.BatchBytes))}
 	if p.importing() {
 		f.After, f.State, f.Cursor = p.leftAt, true, p.cursor
@@ -238,7 +250,7 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	p := &r.puller
 	if p.fetching && piece.Fetch < p.number {
 		// What is awaited may be queued behind this, and asking again would lengthen that queue.
-		p.await(p.timeout, r.now)
+		r.awaitPiece(p.timeout)
 	}
 	if !p.fetching || from != p.donor || piece.Fetch != p.number || piece.Number < p.nextPiece {
 		return
@@ -247,11 +259,14 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		p.fetching, p.askAt, p.window = false, r.now, 0
 		return
 	}
+	if piece.Number == 0 {
+		p.firstTook = r.now - p.askedAt
+	}
 	if piece.End == wire.Piece_END_WINDOW {
 		r.resizeWindow()
 	}
 	p.nextPiece++
-	p.await(4*(r.now-p.waitingAt), r.now)
+	r.awaitPiece(4 * (r.now - p.waitingAt))
 	if piece.End != wire.Piece_END_NONE {
 		p.fetching, p.askAt = false, r.now
 	}
@@ -288,7 +303,9 @@ func (r *Replica) beginCopy() {
 // resizeWindow is told that a whole window has arrived.
 func (r *Replica) resizeWindow() {
 	p := &r.puller
-	switch took, aim := r.now-p.askedAt, fetchTakes+8*min(r.health.UsualReply(r.now), heartbeatEvery); {
+	// Probes may have queued behind this very window, which its first piece has not.
+	roundTrip := max(min(r.health.UsualReply(r.now), heartbeatEvery), min(r.roundTrip(p.donor), p.firstTook))
+	switch took, aim := r.now-p.askedAt, fetchTakes+fewRoundTrips*roundTrip; {
 	case took < aim:
 		p.window = min(2*max(p.window, r.limits.BatchBytes), r.limits.FetchBytes)
 	case took > 2*aim:

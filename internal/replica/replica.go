@@ -180,7 +180,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Echo != nil && forMe:
 		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
 		p.noteEcho(m.Boot, time.Duration(m.Echo.SentAt))
-		p.roundTrips.Add(r.now - time.Duration(m.Echo.SentAt))
+		p.noteRoundTrip(r.now - time.Duration(m.Echo.SentAt))
 		r.background.Observe(r.health.UsualQueueing(r.now), r.now) // it may carry no writes of its own
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)

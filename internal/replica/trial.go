@@ -3,9 +3,11 @@ package replica
 import "time"
 
 const (
-	// A donor is timed over trialLasts, and the result stands for trialStands.
-	trialLasts  = 250 * time.Millisecond
-	trialStands = 5 * time.Second
+	// A donor is timed over trialLasts, or over trialRoundTrips, in which its window has time to grow.
+	// The result stands for trialStands times as long.
+	trialLasts      = 250 * time.Millisecond
+	trialRoundTrips = 16
+	trialStands     = 20
 )
 
 // A trial times a donor of state. One that is in good standing can still be a poor donor,
@@ -29,11 +31,12 @@ func (r *Replica) timeDonor(bytes int, windowEnded bool) {
 	if t.donor != p.donor {
 		*t = trial{donor: p.donor, since: p.askedAt}
 	}
-	if t.bytes += bytes; !windowEnded || p.tied() || r.now-t.since < trialLasts {
+	lasts := max(trialLasts, trialRoundTrips*min(r.roundTrip(p.donor), p.firstTook))
+	if t.bytes += bytes; !windowEnded || p.tied() || r.now-t.since < lasts {
 		return
 	}
 	best := float64(t.bytes) / (r.now - t.since).Seconds()
-	p.donor.yield, *t = yield{best, r.now + trialStands}, trial{}
+	p.donor.yield, *t = yield{best, r.now + trialStands*lasts}, trial{}
 	if best >= 0.9*float64(r.limits.CopyBytesASecond) {
 		return
 	}

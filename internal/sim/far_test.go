@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+func setRoundTrip(c *Cluster, m *Machine, roundTrip time.Duration) {
+	for _, l := range c.Links(m) {
+		l.Delay = roundTrip / 2
+	}
+}
+
+// smallPieces has as many pieces to a window as the default limits have, at a 64th of the size.
+func smallPieces(replicas, spares int) Config {
+	l := replica.DefaultLimits()
+	l.BatchBytes, l.FetchBytes, l.TailBytes, l.HistoryBytes = 4<<10, 128<<10, 512<<10, 64<<10
+	l.BusyProbeEvery = 20 * ms
+	return Config{Replicas: replicas, Spares: spares, Limits: l}
+}
+
+// writeUntil puts about 80 kB a second, which is 20 pieces.
+func writeUntil(c *Cluster, door *Machine, limit time.Duration, done func() bool) bool {
+	for i, end := 0, c.Now()+limit; c.Now() < end && !done(); i++ {
+		offer(c, door, service.Call{Command: putOf(i%200, 2000)})
+		c.Run(25 * ms)
+	}
+	return done()
+}
+
+func never() bool { return false }
+
+func TestAFarFollowerCatchesUpUnderLoad(t *testing.T) {
+	for _, roundTrip := range []time.Duration{150 * ms, 500 * ms, time.Second} {
+		for _, test := range []struct {
+			name     string
+			replicas int
+			down     time.Duration
+		}{
+			{"entries", 3, 3 * time.Second},
+			{"state", 3, 10 * time.Second},
+			{"many donors", 5, 10 * time.Second},
+		} {
+			t.Run(fmt.Sprint(test.name, " at ", roundTrip), func(t *testing.T) {
+				t.Parallel()
+				c := founded(t, smallPieces(test.replicas, 0))
+				leader, others := c.Leader(), followers(c)
+				m := others[0]
+				m.Kill()
+				setRoundTrip(c, m, roundTrip)
+				writeUntil(c, leader, test.down, never)
+				m.Start()
+				if !writeUntil(c, leader, 5*time.Second+40*roundTrip, func() bool { return m.Status().Serving }) {
+					t.Fatalf("it does not serve after %d copies%s", c.Reached["state copied"], c.describe())
+				}
+			})
+		}
+	}
+}

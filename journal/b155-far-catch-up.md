@@ -1,0 +1,23 @@
+# B155: a follower over 100 ms away never caught up under a few MB/s of writes
+
+**Found by** an independent test of the core, with one machine behind a long link.
+
+**How it showed.** At a round trip of 150 ms and 4 MB/s of writes, a restarted follower answered no linearizable read for the 60 s watched. Its link carried 15 MB/s.
+
+**Cause.** The wait for a piece was four times the last one's, and at least 100 ms. The pieces of a window come back to back, so the first of the next window, which needs a round trip,
+was always late. The fetch was given up, and the window began again from one piece.
+
+**Fix.** A piece is awaited for at least eight round trips to the donor. Five more things took no account of distance:
+
+- A window could not grow beyond a round trip of 440 ms. Its aim now follows the round trip.
+- A donor was tried for 250 ms, and left before its window had grown. A trial now lasts at least 16 round trips.
+- The window began again at every fetch while no suitable donor was to be had. It now does so only if a fetch is given up or the donor changes.
+- The largest window shrank with the budget, to 0.8 MiB. It is now at least 4 MiB.
+- The leader knew the distance of voters only, and so took a far learner for a laggard. It now knows every peer's.
+
+The test's follower answered again after 8 s at 150 ms and 4 MB/s, 21 s at 500 ms and 2 MB/s, and 40 s at 1 s and 1 MB/s.
+A catch-up still moves at most one window, of 4 to 8 MiB, in a round trip, and cannot outrun writes that are faster than that.
+
+**Cost.** A far donor that goes on reporting but sends nothing is left later. Under a budget of 2.5 GiB, a catch-up may borrow up to 6.4 MiB of the garbage's room.
+
+**Test.** `sim.TestAFarFollowerCatchesUpUnderLoad`, at 150 ms, 500 ms and 1 s, for entries, for state, and with several donors.
