@@ -17,9 +17,12 @@ const (
 	watchBudget = 1024
 	tidyBudget  = 512
 
-	// Progress is remembered at this grain, and for so many marks.
+	// Progress is remembered at this grain, and for so many marks: longer than a far replica may lag.
 	markEvery = time.Millisecond
-	maxMarks  = 1024
+	maxMarks  = 4096
+
+	// copyAwaited is how long log is kept for a peer that fell silent during a copy.
+	copyAwaited = time.Minute
 )
 
 // An applier feeds committed entries to the store.

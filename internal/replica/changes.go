@@ -28,7 +28,8 @@ const (
 	// A roll call outlasts a door's attempts at one request. Beyond maxRollCalls, the oldest begins again.
 	rollCallKept = 10 * time.Second
 	maxRollCalls = 64
-	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion.
+	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion,
+	// beyond what its distance explains.
 	inStepWithin = 100 * time.Millisecond
 	tendEvery    = 20 * time.Millisecond
 )
@@ -152,12 +153,16 @@ func (r *Replica) view() members.View {
 	}
 	inStep := func(id uint64) (ok bool) {
 		p := r.peer(id)
+		if p == nil {
+			return false
+		}
+		limit := inStepWithin + 2*p.distance
 		r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
-			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < inStepWithin
+			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < limit
 		})
-		ok = ok && p != nil && r.acknowledged(id, p.movedAt)
+		ok = ok && r.acknowledged(id, p.movedAt)
 		// Its report is up to a probe old.
-		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < inStepWithin+r.now-p.heardAt
+		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < limit+r.now-p.heardAt
 	}
 	unheard := map[uint64][]uint64{r.cfg.ID: r.routes.Unheard(r.now)}
 	for _, p := range r.peers {

@@ -61,3 +61,32 @@ func TestAFarFollowerCatchesUpUnderLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestAFarLearnerIsPromotedUnderLoad(t *testing.T) {
+	for _, roundTrip := range []time.Duration{150 * ms, 500 * ms, time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			c := founded(t, smallPieces(3, 1))
+			leader, m := c.Leader(), c.Machines[3]
+			setRoundTrip(c, m, roundTrip)
+			add(t, c, m, false)
+			m.Start()
+			if !writeUntil(c, leader, 5*time.Second+20*roundTrip, func() bool { return !m.Member().Learner }) {
+				t.Fatalf("it is still a learner%s", c.describe())
+			}
+		})
+	}
+}
+
+func TestAFarLearnerWithASlowDiskIsNotPromoted(t *testing.T) {
+	t.Parallel()
+	c := founded(t, smallPieces(3, 1))
+	leader, m := c.Leader(), c.Machines[3]
+	setRoundTrip(c, m, 150*ms)
+	m.Fsync = time.Second
+	add(t, c, m, false)
+	m.Start()
+	if writeUntil(c, leader, 20*time.Second, func() bool { return !m.Member().Learner }) {
+		t.Fatalf("it was promoted%s", c.describe())
+	}
+}
