@@ -250,6 +250,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
+- [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes.
+- [B156](b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
+- [B157](b157-remove-detour.md): removing the member that carried a detour cost the quorum.
+- [B158](b158-endless-copy-with-leases.md): with many leases, a restarted follower still copied the state again and again.
 - [B159](b159-crowd-bounced.md): a healthy replica bounced pairs of calls until they failed.
 - [B160](b160-flag-removed-early.md): a replica whose skip was removed too early could run the command after all.
 - [B161](b161-withdrawal-refused.md): a Lock's withdrawal that was refused for overload was not made again.
@@ -258,6 +262,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B170](b170-bursts-refused.md): a burst of middling writes from etcd's client was refused (partly open).
 - [B171](b171-nested-read.md): a nested transaction that only read could end with `DataLoss`.
 - [B186](b186-trailer-names.md): names of trailers or parameters took a replica far beyond its budget.
+- [B187](b187-import-over-budget.md): imported history was far over the memory budget, and was trimmed very slowly.
 - [B188](b188-backup-folder-stops-replica.md): a backup folder that could not be written kept a replica from restarting.
 - [B189](b189-current-flags-refused.md): a member refused its own folder if its flags named only newer members.
 - [B190](b190-replace-namesake.md): `member replace a a` in a cluster of one waited for good.

@@ -7,7 +7,7 @@
 **Cause.** A copy ends with the small state as of one entry, and the follower then needs the entries after it. The tail shrinks with the budget, and the small state does not.
 More than a tail was written while it was sent, so those entries were gone everywhere.
 
-**Fix.** While a peer is copying, and until it has fetched what follows, every replica keeps as much log as the small state is large. A donor sends at least half again as fast as the writes, so that is enough.
+**Fix.** While a peer is copying, and until it has fetched what follows, every replica keeps as much log as the small state is large. A donor sends at least half again as fast as the writes, so that is enough for the sending. [B158](b158-endless-copy-with-leases.md) replaced this with a rule that also covers the receiver's work.
 
 **Cost.** Memory, only during such a copy and only if the small state is larger than the usual tail: up to an eighth of the budget, borrowed from the room for garbage.
 

@@ -44,8 +44,8 @@ const (
 	streamShare   = 128 // native clients' watch streams, of streamBytes each
 	streamBytes   = 512
 
-	// catchUpShare is the longest tail, as a fraction of the budget. It is needed only while a peer copies
-	// a large small state, and is borrowed from the garbage's room as bursts are.
+	// catchUpShare is the longest tail, as a fraction of the budget. It is needed only while a peer ends
+	// a copy of state, and is borrowed from the garbage's room as bursts are.
 	catchUpShare = 8
 
 	// leastGarbageShare is the fraction of GarbageBytes that is left when every queue is full.

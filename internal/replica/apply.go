@@ -90,17 +90,13 @@ func (r *Replica) stepApply() {
 	}
 }
 
-// tailBytes is how much applied log to keep. A copy ends with the small state as of one entry, and is of no use
-// unless the entries after that one are still here. Less than its size is written while it is sent.
+// tailBytes is how much applied log to keep. A peer's copy is of no use unless the entries that follow it are still here.
+// Such a peer need not be present, since it is silent while it rebuilds the small state.
 func (r *Replica) tailBytes() int {
-	keep, most := r.limits.TailBytes, min(int(r.store.SmallStateBytes()), r.limits.CatchUpTailBytes)
+	keep := r.limits.TailBytes
 	for _, p := range r.peers {
-		switch {
-		case most <= keep || !p.present(r.now):
-		case p.report.Importing:
-			keep = most
-		case p.report.LastIndex >= r.tail.base.Index:
-			keep = max(keep, min(r.tail.total(r.applied())-r.tail.total(p.report.LastIndex), most))
+		if after := p.report.KeepAfter; after != 0 && after >= r.tail.base.Index && r.now-p.heardAt < copyAwaited {
+			keep = max(keep, min(r.tail.total(r.applied())-r.tail.total(after), r.limits.CatchUpTailBytes))
 		}
 	}
 	return keep

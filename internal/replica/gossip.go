@@ -113,7 +113,7 @@ func (r *Replica) report() *wire.Report {
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.tail.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.standing.level, Whole: r.journal.state.Whole, Existing: r.cfg.Existing,
-		Importing: r.puller.importing(), Unfit: r.unfit(),
+		Importing: r.puller.importing(), KeepAfter: r.keepAfter(), Unfit: r.unfit(),
 		WantsChange: r.replacement.wantsIn,
 		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),

@@ -59,6 +59,7 @@ type puller struct {
 	stateTerm  uint64
 	importedAt time.Duration
 	course     copyCourse
+	copied     bool // state has been installed, and the entries after it are still being fetched
 
 	donor    *peer
 	trial    trial
@@ -103,6 +104,17 @@ func (p *puller) tied() bool { return p.phase == copyingState && store.Tied(p.cu
 // importing reports whether the store is being replaced, and so must be left alone.
 func (p *puller) importing() bool { return p.phase != pullingEntries }
 
+// keepAfter is the entry after which a copy will need the log, until it has had that; or zero.
+func (r *Replica) keepAfter() uint64 {
+	switch p := &r.puller; {
+	case p.phase > awaitingDisk:
+		return r.store.Imported()
+	case p.phase == pullingEntries && p.copied:
+		return r.commit
+	}
+	return 0
+}
+
 func (r *Replica) stepPuller() {
 	p := &r.puller
 	if p.phase > awaitingDisk && r.checkpoints.failed {
@@ -126,7 +138,11 @@ func (r *Replica) stepPuller() {
 	switch p.phase {
 	case pullingEntries:
 		leader := r.reportedLeader()
-		if leader == nil || r.gossip.diverged || r.standing.admitted() && !leader.report.YouAreBehind {
+		follows := leader != nil && r.standing.admitted() && !leader.report.YouAreBehind
+		if r.role == raft.StateLeader || follows && r.commit >= leader.report.Applied {
+			p.copied = false
+		}
+		if leader == nil || r.gossip.diverged || follows {
 			p.fetching = false
 		} else if r.hasRoom() {
 			r.fetch()
@@ -382,6 +398,7 @@ func (r *Replica) correctLeader(p *peer) {
 
 func (r *Replica) importChunk(data []byte) {
 	p := &r.puller
+	r.gossip.urgent = r.gossip.urgent || r.store.Whole() // the first chunk tells which entries must be kept
 	next, final, err := r.store.Receive(data)
 	if err != nil {
 		r.rejectImport(err)
@@ -443,6 +460,7 @@ func (r *Replica) installState() {
 		}
 	}
 	r.puller.phase, r.puller.askAt, r.gossip.urgent = pullingEntries, r.now, true
+	r.puller.copied = true
 	r.noteStateReplaced()
 	course := r.puller.course
 	r.log.Info("state copied", "index", index, "bytes", r.checkpoints.file.bytes, "took", (r.now - course.began).Round(time.Millisecond),

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // A copy goes on from the receiver's last checkpoint. Here that has fallen far behind, since the disk asks for rests.
@@ -81,5 +82,41 @@ func TestACopyEndsThoughItsSmallStateOutlastsTheTail(t *testing.T) {
 	m.Start()
 	if writeFor(10*time.Second, c.Whole); !c.Whole() || c.Reached["state copied"] == 0 {
 		t.Fatalf("it does not serve after %d copies%s", c.Reached["state copied"], c.describe())
+	}
+}
+
+// A receiver rebuilds the small state and syncs it before it asks for entries. That may outlast the tail however small it is.
+func TestACopyEndsThoughItsReceiverIsSlowToInstallIt(t *testing.T) {
+	for name, hinder := range map[string]func(c *Cluster, m *Machine){
+		"a slow disk": func(_ *Cluster, m *Machine) { m.Fsync = 150 * ms },
+		"a long step": func(c *Cluster, m *Machine) {
+			c.overhear = func(_, to *Machine, message *wire.Message) {
+				if piece := message.GetPiece(); to == m && piece.GetEnd() == wire.Piece_END_HEAD && piece.Chunk != nil {
+					m.Pause(time.Second)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg := tight()
+			cfg.Replicas, cfg.Load, cfg.Limits.CatchUpTailBytes = 3, Load{}, 2<<20
+			cfg.Limits.BacklogBytes, cfg.Limits.FetchBytes = 4<<20, 512<<10
+			cfg.Limits.MinLogBytes, cfg.Limits.MaxLogBytes = 16<<20, 16<<20
+			c := founded(t, cfg)
+			leader, m := c.Leader(), followers(c)[0]
+			writeFor := func(d time.Duration, done func() bool) {
+				for end := c.Now() + d; c.Now() < end && !done(); c.Run(8 * ms) {
+					offer(c, leader, service.Call{Command: putOf(0, 4<<10)})
+				}
+			}
+			m.Kill()
+			writeFor(time.Second, never)
+			hinder(c, m)
+			m.Start()
+			if writeFor(15*time.Second, func() bool { return m.Status().Serving }); !m.Status().Serving || c.Reached["state copied"] == 0 {
+				t.Fatalf("it does not serve after %d copies%s", c.Reached["state copied"], c.describe())
+			}
+		})
 	}
 }

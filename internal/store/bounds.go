@@ -29,11 +29,11 @@ func (s *Store) ExportBytes() int64 {
 	for _, d := range s.deletions {
 		keys += d.keys
 	}
-	return s.liveBytes + keys*recordPrefix + s.SmallStateBytes()
+	return s.liveBytes + keys*recordPrefix + s.smallStateBytes()
 }
 
-// SmallStateBytes is the same for the leases, sessions and kept results, which end an export.
-func (s *Store) SmallStateBytes() int64 {
+// smallStateBytes is the same for the leases, sessions and kept results, which end an export.
+func (s *Store) smallStateBytes() int64 {
 	const leaseBytes, sessionBytes, stubBytes = 24, 96, 24
 	ss := &s.sessions
 	return int64(s.Leases()*leaseBytes + ss.table.len*sessionBytes + ss.keptBytes + ss.stubs.len*stubBytes)

@@ -96,6 +96,14 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	return h.cursorAfter(cursorDetail{small: s.arrived, listed: chunk.listed}), h.Final, nil
 }
 
+// Imported is the entry that the chunks so far are as of. The whole state will be as of no earlier one.
+func (s *Store) Imported() uint64 {
+	if s.partial {
+		return s.imported.Index
+	}
+	return s.index
+}
+
 // An ending is what remains of an import once every chunk has come.
 type ending struct {
 	smallState []byte

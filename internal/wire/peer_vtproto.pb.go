@@ -937,6 +937,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAfter))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.LongWrite {
 		i--
 		if m.LongWrite {
@@ -2164,6 +2171,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.LongWrite {
 		n += 3
+	}
+	if m.KeepAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5585,6 +5595,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LongWrite = bool(v != 0)
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepAfter", wireType)
+			}
+			m.KeepAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
