@@ -250,7 +250,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
-- [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes.
+- [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes (partly open).
 - [B156](b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
 - [B157](b157-remove-detour.md): removing the member that carried a detour cost the quorum.
 - [B158](b158-endless-copy-with-leases.md): with many leases, a restarted follower still copied the state again and again.

@@ -16,8 +16,12 @@ was always late. The fetch was given up, and the window began again from one pie
 - The leader knew the distance of voters only, and so took a far learner for a laggard. It now knows every peer's.
 
 The test's follower answered again after 8 s at 150 ms and 4 MB/s, 21 s at 500 ms and 2 MB/s, and 40 s at 1 s and 1 MB/s.
-A catch-up still moves at most one window, of 4 to 8 MiB, in a round trip, and cannot outrun writes that are faster than that.
+
+**Still open.** The next window, of 4 to 8 MiB, is asked for only when the last has come, so a catch-up cannot outrun more than that in a round trip. Linux's default
+buffers hold less, so there a window takes two: at 500 ms a copy ran at 4.3 MB/s. Under 3 MB/s of writes the follower returned after 101 s. Under 4 MB/s it did not within a minute, and neither did etcd's.
+What is left to try is asking for the next window ahead of time, which needs the donor to keep its place between requests.
 
 **Cost.** A far donor that goes on reporting but sends nothing is left later. Under a budget of 2.5 GiB, a catch-up may borrow up to 6.4 MiB of the garbage's room.
 
 **Test.** `sim.TestAFarFollowerCatchesUpUnderLoad`, at 150 ms, 500 ms and 1 s, for entries, for state, and with several donors.
+`sim.TestAFarFollowerCatchesUpThoughAWindowIsWrittenInARoundTrip` is expected to fail.

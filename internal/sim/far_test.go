@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -60,6 +61,24 @@ func TestAFarFollowerCatchesUpUnderLoad(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The link has no limit, and the leader's own appends would keep up.
+func TestAFarFollowerCatchesUpThoughAWindowIsWrittenInARoundTrip(t *testing.T) {
+	t.Parallel()
+	cfg := smallPieces(3, 0)
+	cfg.Limits.FetchBytes = 64 << 10
+	c := founded(t, cfg)
+	leader, m := c.Leader(), followers(c)[0]
+	m.Kill()
+	setRoundTrip(c, m, time.Second)
+	writeUntil(c, leader, 3*time.Second, never)
+	m.Start()
+	var err error
+	if !writeUntil(c, leader, time.Minute, func() bool { return m.Status().Serving }) {
+		err = fmt.Errorf("after a minute it has applied %d of %d", m.Status().Applied, leader.Status().Applied)
+	}
+	knownbug.Expect(t, "B155", err)
 }
 
 func TestAFarLearnerIsPromotedUnderLoad(t *testing.T) {
