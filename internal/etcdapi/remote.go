@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/share"
 )
 
 // everydayCommands come from the network without a goroutine, and past the usher. Local callers
@@ -158,8 +159,8 @@ func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 	c.command = api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}
 	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
 	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, Done: c.done}
-	c.Repeat = request.resubmitted // so that it does not count as new demand
-	if op == api.Op_OP_AUTHENTICATE {
+	c.Repeat = request.resubmitted                                  // so that it does not count as new demand
+	if op == api.Op_OP_AUTHENTICATE || c.Party == share.Strangers { // who may have been recognized since
 		c.Party = service.PartyOf(g.backend, &c.command, AddressOf(ctx))
 	}
 	var err error
@@ -256,7 +257,7 @@ func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
 	c.uncount(a.Outcome == service.Final)
 	reserved := c.reservation != nil && c.reservation.Close()
-	if c.awaitRoom(a) {
+	if a = c.generation.expiredInstead(c.command.Credential, a); c.awaitRoom(a) {
 		return
 	}
 	if a.Body, a.Err = c.generation.response(c.command.Op, a, c.named, c.stream.EtcdClient()); a.Err != nil {

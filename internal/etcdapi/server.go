@@ -73,7 +73,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: transport.Limits{
 		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
-	s.limits.Strangers, s.limits.Identify = new(share.Allowance), s.holderOf
+	s.limits.Strangers, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.crowd, s.goodbyes = crowd, make(chan struct{})

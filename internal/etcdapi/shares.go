@@ -2,10 +2,14 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/peer"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -16,6 +20,9 @@ const (
 	// A handler costs its goroutines' stacks. One of the Lock and Election services runs a watch as well.
 	handlerBytes     = 16 << 10
 	lockHandlerBytes = 2 * handlerBytes
+
+	// recognitionTime is how long a connection is left unread for a voter's word on its credential.
+	recognitionTime = time.Second
 )
 
 // LimitMemory sets what all calls may hold in requests and responses, over gRPC and JSON, and what they may
@@ -41,4 +48,25 @@ func AddressOf(ctx context.Context) share.Party {
 // holderOf returns whom a call counts against.
 func (s *Server) holderOf(ctx context.Context) share.Holder {
 	return share.Holder{Party: s.backend.Party(credentialOf(ctx), AddressOf(ctx)), Client: clientOf(ctx)}
+}
+
+// recognize is holderOf, once a voter has been asked about the credential. A relay knows only those that it has seen accepted.
+func (s *Server) recognize(ctx context.Context) share.Holder {
+	_, isReplica := s.backend.(service.Maintainer)
+	if credential := credentialOf(ctx); !isReplica && len(credential) > 0 && !service.IsBadToken(credential) {
+		ctx, cancel := context.WithTimeout(ctx, recognitionTime)
+		defer cancel()
+		service.RequireUser(ctx, s.backend, credential)
+	}
+	return s.holderOf(ctx)
+}
+
+// expiredInstead gives the better reason for a stranger's call that was refused for want of room, if its token has
+// expired. Strangers have little room, and a client that is told only to wait does not log in again.
+func (s *Server) expiredInstead(credential []byte, a service.Answer) service.Answer {
+	if a.Outcome == service.Refused && errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests) &&
+		service.IsBadToken(credential) && s.backend.Party(credential, 0) == share.Strangers {
+		return service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken}
+	}
+	return a
 }

@@ -24,6 +24,9 @@ const maxNameBytes = 1 << 10
 // with authentication off it does not.
 var badToken = []byte("-")
 
+// IsBadToken reports whether Caller.Credential found a token expired or malformed.
+func IsBadToken(credential []byte) bool { return bytes.Equal(credential, badToken) }
+
 // Unconfirmed may follow a token that was given by users which no quorum had confirmed. It is no part of the token.
 const Unconfirmed = "~"
 

@@ -62,6 +62,8 @@ type Limits struct {
 	Strangers *share.Allowance
 	// Identify says whom a call counts against, given its Values. It must be quick.
 	Identify func(context.Context) share.Holder
+	// Recognize, unless nil, is Identify for a stranger who is about to be paced. It may take a moment to find out.
+	Recognize func(context.Context) share.Holder
 	// CallStall is how long a request may take to arrive, and a final response may go unread.
 	CallStall time.Duration
 	// WriteStall is how long a socket may accept nothing before it is closed.

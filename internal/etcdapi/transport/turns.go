@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/share"
@@ -47,10 +48,34 @@ func (c *conn) catchUp() (open bool) {
 	return open
 }
 
-// awaitAllowance waits until a stranger's turn is paid for. It reports false if the server has closed, or
-// if strangers have no room for the input that the connection would hold meanwhile.
+// recognize reports whether one of a stranger's calls proves to be a user's, who then answers for the connection.
+func (c *conn) recognize(identify func(context.Context) share.Holder) bool {
+	var call *Stream
+	c.mu.Lock()
+	for _, call = range c.streams {
+		break
+	}
+	c.mu.Unlock()
+	if call == nil || identify == nil {
+		return false
+	}
+	caller := identify(call.Values())
+	if caller.Party == share.Strangers {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holder = caller
+	return true
+}
+
+// awaitAllowance waits until a stranger's turn is paid for, unless it is recognized. It reports false if the server has
+// closed, or if strangers have no room for the input that the connection would hold meanwhile.
 func (c *conn) awaitAllowance() bool {
 	limits := &c.server.limits
+	if c.recognize(limits.Identify) {
+		return true
+	}
 	if held := int64(len(c.partial)); held > smallMessageBytes {
 		if !limits.Bytes.Take(c.holder, held) {
 			return false
@@ -58,6 +83,9 @@ func (c *conn) awaitAllowance() bool {
 		defer limits.Bytes.Release(c.holder, held)
 	} else {
 		c.partial = bytes.Clone(c.partial) // It may be the end of a large array.
+	}
+	if c.recognize(limits.Recognize) {
+		return true
 	}
 	select {
 	case <-time.After(limits.Strangers.Spend(time.Now(), c.work*bytesPerWork)):
