@@ -72,6 +72,9 @@ func ScopeAt(revision int64) (s Scope) {
 	return s
 }
 
+// ScopeOfRenewals returns the scope of a LeaseKeepAlive stream, which may renew any lease that its user may.
+func ScopeOfRenewals() Scope { return Scope{1} }
+
 // Revision undoes ScopeAt. It is 0 for any other scope.
 func (s Scope) Revision() int64 {
 	if binary.BigEndian.Uint64(s[:]) != 0 {

@@ -14,6 +14,7 @@ and delete any key of the form `NAME/LEASE`, for as long as it renewed the recei
 | Lock, Campaign | its key | seeing who is ahead, without values; deleting that key, or writing it again unchanged |
 | Observe | its line | reading the head of that line |
 | RangeStream | its revision, which must have been reached | reading at that revision |
+| LeaseKeepAlive, since [B193](b193-renewals-end-at-relay.md) | renewals | renewing leases |
 
 A relay keeps a scope's receipt only while its call lasts, and other calls ask for none.
 

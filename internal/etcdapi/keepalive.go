@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
 	"io"
 
@@ -20,14 +21,15 @@ const maxPipelinedRenewals = 64
 // keepAlive answers renewals in order. Each one takes a round of consensus, so a client with
 // many leases could not keep them if its renewals went one at a time. This handler is for local callers: see renewals.
 func (g *generation) keepAlive(stream grpc.ServerStream) error {
-	ctx := stream.Context()
+	ctx, release := g.outlast(stream.Context(), api.ScopeOfRenewals())
+	defer release()
 	leaderLost := g.leader.lostFor(ctx)
 	pipeline := make(chan (<-chan service.Answer), maxPipelinedRenewals)
 	var readErr error // valid once pipeline is closed
 	go func() {
 		defer close(pipeline)
 		defer g.contain(func(err error) { readErr = err })
-		readErr = g.readRenewals(stream, pipeline)
+		readErr = g.readRenewals(ctx, stream, pipeline)
 	}()
 
 	// Exactly one of next and oldest is not nil.
@@ -59,8 +61,7 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 }
 
 // readRenewals submits renewals until the stream ends. A half-close is not an error.
-func (g *generation) readRenewals(stream grpc.ServerStream, pipeline chan<- (<-chan service.Answer)) error {
-	ctx := stream.Context()
+func (g *generation) readRenewals(ctx context.Context, stream grpc.ServerStream, pipeline chan<- (<-chan service.Answer)) error {
 	var req pb.LeaseKeepAliveRequest
 	for {
 		if err := stream.RecvMsg(&req); errors.Is(err, io.EOF) {

@@ -44,7 +44,12 @@ func (g *generation) startRenewals(s *transport.Stream) {
 		s.Finish(err)
 		return
 	}
-	context.AfterFunc(r.ctx, func() { s.Finish(contextError(r.ctx)) })
+	var release func()
+	r.ctx, release = g.outlast(r.ctx, api.ScopeOfRenewals())
+	context.AfterFunc(r.ctx, func() {
+		release()
+		s.Finish(contextError(r.ctx))
+	})
 	if lost := g.leader.lostFor(r.ctx); lost != nil {
 		go func() {
 			select {

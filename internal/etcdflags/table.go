@@ -63,7 +63,7 @@ var differences = map[string]string{
 	"config-file":                       "may also set Steadyhand's own flags",
 	"cors":                              "allows no web page by default, where etcd allows all",
 	"data-dir":                          "defaults to NAME.steadyhand; a folder of etcd's is refused",
-	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it, but for [renewals through a relay](security.md#relays)",
+	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it, [through a relay too](security.md#relays)",
 	"bcrypt-cost":                       "a cost out of range is an error",
 	"max-concurrent-streams":            "16,384 by default, and if given also limits a native connection's watches",
 	"max-request-bytes":                 "can only be lowered",

@@ -62,7 +62,7 @@ func TestAReceiptServesOnlyWhatOutlivesAToken(t *testing.T) {
 		request.KeysOnly = keysOnly
 		return request
 	}
-	const waiter, observer, reader, nobody = "a waiter", "an observer", "a reader", "nobody"
+	const waiter, observer, reader, renewer, nobody = "a waiter", "an observer", "a reader", "a renewer", "nobody"
 	simulate(t, func(r rig) {
 		token := []byte(api.Token{User: 7, Expires: time.Now().Unix() - 1}.String())
 		p := r.connect()
@@ -86,10 +86,13 @@ func TestAReceiptServesOnlyWhatOutlivesAToken(t *testing.T) {
 			stepOf(&pb.DeleteRangeRequest{Key: contender}):                               waiter,
 			stepOf(&pb.PutRequest{Key: contender, IgnoreValue: true, IgnoreLease: true}): waiter,
 			stepOf(&pb.RangeRequest{Key: contender, KeysOnly: true}):                     waiter,
+			{Op: api.Op_OP_LEASE_RENEW}:                                                  renewer,
 
-			{Op: api.Op_OP_PUT}:                                                    nobody,
-			{Op: api.Op_OP_AUTH_USER_ADD}:                                          nobody,
-			rangeOf(&pb.RangeRequest{Key: contender}):                              nobody,
+			{Op: api.Op_OP_LEASE_GRANT}:               nobody,
+			{Op: api.Op_OP_LEASE_REVOKE}:              nobody,
+			{Op: api.Op_OP_PUT}:                       nobody,
+			{Op: api.Op_OP_AUTH_USER_ADD}:             nobody,
+			rangeOf(&pb.RangeRequest{Key: contender}): nobody,
 			rangeOf(&pb.RangeRequest{Key: []byte("lock/"), RangeEnd: []byte("z")}): nobody,
 			rangeOf(&pb.RangeRequest{Key: contender, Revision: 6}):                 nobody,
 			rangeOf(head("another", false)):                                        nobody,
@@ -105,7 +108,7 @@ func TestAReceiptServesOnlyWhatOutlivesAToken(t *testing.T) {
 			stepOf(&pb.DeleteRangeRequest{Key: contender, RangeEnd: []byte("z")}):  nobody,
 			stepOf(new(pb.TxnRequest)):                                             nobody,
 		} {
-			for holder, scope := range map[string]api.Scope{waiter: api.ScopeOf(contender), observer: scope, reader: api.ScopeAt(5), "a watcher": {}} {
+			for holder, scope := range map[string]api.Scope{waiter: api.ScopeOf(contender), observer: scope, reader: api.ScopeAt(5), renewer: api.ScopeOfRenewals(), "a watcher": {}} {
 				if got := believed(command, r.Receipt(token, now+1, scope)); got != (holder == whose) {
 					r.Errorf("%v with the receipt of %s: believed is %v", command, holder, got)
 				}

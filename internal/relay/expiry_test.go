@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/local"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
 
@@ -83,5 +84,52 @@ func TestAnExpiredTokenFinishesARangeStreamAndBeginsNoRead(t *testing.T) {
 	}
 	if got != keys {
 		t.Errorf("the stream had %d keys", got)
+	}
+}
+
+// withRoot starts a cluster whose only user is root.
+func withRoot(t *testing.T, size int, flags ...string) (*local.Cluster, *clientv3.Client) {
+	c, ctx := localtest.Start(t, size, append(flags, "--bcrypt-cost", "4")...), patient(t)
+	check := func(_ any, err error) { t.Helper(); must(t, err) }
+	admin := connect(t, client.New, c.Endpoints()[0], "root")
+	check(admin.UserAdd(ctx, "root", "root"))
+	check(admin.UserGrantRole(ctx, "root", "root"))
+	check(admin.AuthEnable(ctx))
+	return c, admin
+}
+
+func TestAStreamOfRenewalsOutlivesItsToken(t *testing.T) {
+	c, admin := withRoot(t, 1, "--auth-token-ttl", "5")
+	url, _ := startRelay(t, c)
+	ctx := patient(t)
+	lease, err := admin.Grant(ctx, 600)
+	must(t, err)
+	login, err := admin.Authenticate(ctx, "root", "root")
+	must(t, err)
+	open := func() (renew func() error) {
+		leases := pb.NewLeaseClient(connect(t, clientv3.New, url, "").ActiveConnection())
+		stream, err := leases.LeaseKeepAlive(metadata.AppendToOutgoingContext(ctx, "token", login.Token))
+		must(t, err)
+		return func() error {
+			_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}) // Recv has the reason.
+			_, err := stream.Recv()
+			return err
+		}
+	}
+	renew := open()
+	must(t, renew())
+	token, _ := api.ParseToken([]byte(login.Token))
+	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
+
+	if err := renew(); err != nil {
+		t.Errorf("the open stream got %v", err)
+	}
+	if err := open()(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Errorf("a new stream got %v", err)
+	}
+	_, err = admin.UserChangePassword(ctx, "root", "root")
+	must(t, err)
+	if err := renew(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Errorf("with its token revoked, the open stream got %v", err)
 	}
 }

@@ -29,7 +29,8 @@ type receipt struct {
 	askAt   time.Time
 }
 
-// A purpose is what a receipt is for: a token's watches, or with a scope one of its calls to Lock, Campaign, Observe or RangeStream.
+// A purpose is what a receipt is for: a token's watches, or with a scope its streams of renewals, or one of its calls to
+// Lock, Campaign, Observe or RangeStream.
 type purpose struct {
 	token string
 	scope api.Scope

@@ -24,10 +24,13 @@ type ReceiptKeeper interface {
 
 // MayOutlastToken reports whether a command is one that the lasting call of a scope goes on to send. RangeStream reads
 // at its revision, and Observe the head of its line. A Lock or Campaign deletes its own key or writes it again
-// unchanged, and reads no value. It must follow package locks.
+// unchanged, and reads no value. It must follow package locks. LeaseKeepAlive renews.
 func MayOutlastToken(c *api.Command, scope api.Scope) bool {
 	if len(c.Body) > api.SmallFrameBytes {
 		return false
+	}
+	if c.Op == api.Op_OP_LEASE_RENEW {
+		return scope == api.ScopeOfRenewals()
 	}
 	var read pb.RangeRequest
 	if c.Op == api.Op_OP_RANGE && proto.Unmarshal(c.Body, &read) == nil {
