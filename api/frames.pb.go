@@ -309,7 +309,9 @@ type Answer struct {
 	// copies all end so too, or are refused, then the command never ran, and may be sent with a later born.
 	NotRun bool `protobuf:"varint,75,opt,name=not_run,json=notRun,proto3" json:"not_run,omitempty"`
 	// With a refusal for load: a queue had no memory left for a moment, and the replica is not overloaded.
-	Full          bool `protobuf:"varint,160,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,160,opt,name=full,proto3" json:"full,omitempty"`
+	// With a token: no quorum has confirmed the users that it rests on, so it may be void already.
+	Unconfirmed   bool `protobuf:"varint,200,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +405,13 @@ func (x *Answer) GetNotRun() bool {
 func (x *Answer) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *Answer) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -1121,7 +1130,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
-	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"\x9a\x02\n" +
+	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"\xbd\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1131,7 +1140,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1c\n" +
 	"\tcongested\x18\a \x01(\bR\tcongested\x12\x17\n" +
 	"\anot_run\x18K \x01(\bR\x06notRun\x12\x13\n" +
-	"\x04full\x18\xa0\x01 \x01(\bR\x04full\"7\n" +
+	"\x04full\x18\xa0\x01 \x01(\bR\x04full\x12!\n" +
+	"\vunconfirmed\x18\xc8\x01 \x01(\bR\vunconfirmed\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\x96\x03\n" +

@@ -91,7 +91,7 @@ func (s *Server) response(op api.Op, a service.Answer, named, etcdClient bool) (
 		return nil, errTryElsewhere
 	case outOfService && !etcdClient:
 		return nil, notServing(st)
-	case a.Err != nil || !etcdClient || !outOfService && st.Leader != 0 || unmarshal(a.Body, &login) != nil:
+	case a.Err != nil || !etcdClient || !outOfService && !a.Unconfirmed || unmarshal(a.Body, &login) != nil:
 		return a.Body, clientError(a)
 	}
 	if _, ok := api.ParseToken([]byte(login.Token)); ok {
@@ -100,13 +100,10 @@ func (s *Server) response(op api.Op, a service.Answer, named, etcdClient bool) (
 	return proto.Marshal(&login)
 }
 
-// vetToken sends etcd's Go client back to log in, if its watch stream comes with a token that was given without a quorum and
-// is void. It would take the refusal of a watch as final.
-func (s *Server) vetToken(ctx context.Context) error {
-	if movable(ctx) && strings.HasSuffix(tokenOf(ctx), service.Unconfirmed) && service.RequireUser(ctx, s.backend, credentialOf(ctx)).Err != nil {
-		return errTryElsewhere
-	}
-	return nil
+// mayHaveVoidToken reports whether a watch stream is from etcd's Go client, with a token that was given without a quorum. If that
+// proves void, the client must be sent back to log in. It would take the refusal of a watch as final.
+func mayHaveVoidToken(ctx context.Context) bool {
+	return movable(ctx) && strings.HasSuffix(tokenOf(ctx), service.Unconfirmed)
 }
 
 // guard returns the check that comes before a method, if any. Commands and watches need none, since

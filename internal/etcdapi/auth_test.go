@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -137,4 +138,37 @@ func watchPast(t *testing.T, cli *clientv3.Client, healthy, removed *fixture) er
 
 func tokenAnswer(token string) service.Answer {
 	return service.Answer{Body: encode(&pb.AuthenticateResponse{Token: token})}
+}
+
+func TestAWatchEndsForItsTokenOnlyIfAQuorumConfirmedTheLogin(t *testing.T) {
+	f := start(t) // which knows a leader
+	cli, err := clientv3.New(clientv3.Config{Endpoints: []string{f.address}, Token: "none", Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cli.Close()
+	cli.Username, cli.Password, cli.Token = "u", "p", ""
+	ended := async(func() (any, error) {
+		resp := <-cli.Watch(t.Context(), "k")
+		return nil, resp.Err()
+	})
+	refusal := &pb.WatchResponse{
+		Header: new(pb.ResponseHeader), WatchId: -1, Created: true, Canceled: true, CancelReason: rpctypes.ErrGRPCInvalidAuthToken.Error(),
+	}
+	for _, unconfirmed := range []bool{true, false} {
+		login := tokenAnswer(api.Token{User: 7, Expires: math.MaxInt32}.String())
+		login.Unconfirmed = unconfirmed
+		select {
+		case call := <-f.calls:
+			call.Done(login)
+		case err := <-ended:
+			t.Fatalf("the watch ended for an unconfirmed token: %v", err)
+		}
+		w := <-f.watches
+		<-w.requests
+		w.sink.Send(encode(refusal), nil)
+	}
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "invalid auth token") {
+		t.Errorf("with a confirmed token, the watch ended with %v", err)
+	}
 }

@@ -35,10 +35,7 @@ const (
 
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	if err := g.vetToken(ctx); err != nil {
-		return err
-	}
-	leaderLost := g.leader.lostFor(ctx)
+	leaderLost, mayBeVoid := g.leader.lostFor(ctx), mayHaveVoidToken(ctx)
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
 	sink.remote = watchStreamOf(ctx)
 	defer sink.close()
@@ -79,6 +76,9 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		}
 		batch, end := sink.take()
 		for _, r := range batch {
+			if mayBeVoid && r.refusesToken() {
+				return errTryElsewhere
+			}
 			if err := sink.deliver(stream, g.withHeader(r.head, r.events)); err != nil {
 				return err
 			}
@@ -172,6 +172,11 @@ func (r watchResponse) isProgress() bool {
 	const wholeStream = -1
 	var resp pb.WatchResponse
 	return len(r.events) == 0 && proto.Unmarshal(r.head, &resp) == nil && resp.WatchId == wholeStream && !resp.Created && !resp.Canceled
+}
+
+func (r watchResponse) refusesToken() bool {
+	var resp pb.WatchResponse
+	return len(r.events) == 0 && proto.Unmarshal(r.head, &resp) == nil && resp.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error()
 }
 
 // A watchSink is the queue between the replica's loop and one stream's sender.

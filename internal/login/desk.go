@@ -250,7 +250,7 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 	body, _ := proto.Marshal(&pb.AuthenticateResponse{ // A token is ASCII.
 		Header: header, Token: state.Token(user, expiry.Unix()).String(),
 	})
-	call.Done(service.Answer{Body: body, Index: known.Applied})
+	call.Done(service.Answer{Body: body, Index: known.Applied, Unconfirmed: !current})
 }
 
 // hashPassword passes a command on with a hash in place of its password, which never reaches the log.

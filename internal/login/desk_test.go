@@ -59,3 +59,19 @@ func TestAnOldDiskTakesALoginOnlyWhileThereIsNoLeader(t *testing.T) {
 		t.Errorf("without a leader: %v, %v; want a token, and no revision", &resp, err)
 	}
 }
+
+func TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown(t *testing.T) {
+	hash, err := bcrypt.GenerateFromPassword([]byte("old"), bcrypt.MinCost)
+	if err != nil {
+		t.Fatal(err)
+	}
+	users := auth.Import(true, 1, []*authpb.User{{Name: []byte(auth.Root), Password: hash, Roles: []string{auth.Root}}}, nil)
+	desk := NewDesk(&oldDisk{service.Status{Serving: true, Leader: 2}, users}, Config{})
+	defer desk.Close()
+	body, _ := proto.Marshal(&pb.AuthenticateRequest{Name: auth.Root, Password: "old"})
+	answer := make(chan service.Answer, 1)
+	desk.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body}, Done: func(a service.Answer) { answer <- a }})
+	if a := <-answer; a.Err != nil || !a.Unconfirmed {
+		t.Errorf("got %+v", a)
+	}
+}

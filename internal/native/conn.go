@@ -396,6 +396,7 @@ func (call *call) done(a service.Answer) {
 	c.enqueue(outgoing{
 		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws,
 		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun, full: a.Full,
+		unconfirmed: a.Unconfirmed,
 	})
 }
 

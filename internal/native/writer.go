@@ -25,18 +25,19 @@ const (
 
 // An outgoing frame waits in a connection's queue. It refers to its body, which may be shared.
 type outgoing struct {
-	kind       api.Kind
-	id         uint64 // of the request or the stream
-	body, tail []byte // the body is one followed by the other
-	err        error
-	outcome    api.Outcome
-	retryAfter time.Duration
-	index      uint64
-	congested  bool
-	notRun     bool
-	full       bool
-	spared     bool // see conn.spare
-	overdraws  bool // its body is larger than what was left of its connection's share
+	kind        api.Kind
+	id          uint64 // of the request or the stream
+	body, tail  []byte // the body is one followed by the other
+	err         error
+	outcome     api.Outcome
+	retryAfter  time.Duration
+	index       uint64
+	congested   bool
+	notRun      bool
+	full        bool
+	unconfirmed bool
+	spared      bool // see conn.spare
+	overdraws   bool // its body is larger than what was left of its connection's share
 }
 
 func (o *outgoing) cost() int { return overheadBytes + len(o.body) + len(o.tail) }
@@ -232,6 +233,7 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	case api.Kind_KIND_ANSWER:
 		e.answer = api.Answer{
 			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested, NotRun: o.notRun, Full: o.full,
+			Unconfirmed:  o.unconfirmed,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
 		}
 		m = &e.answer

@@ -276,7 +276,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 func answerOf(a *api.Answer) service.Answer {
 	answer := service.Answer{
 		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun, Full: a.Full,
-		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond,
+		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Unconfirmed: a.Unconfirmed,
 	}
 	switch a.Outcome {
 	case api.Outcome_OUTCOME_FINAL:

@@ -1,11 +1,14 @@
 package replica_test
 
 import (
+	"encoding/base64"
+	"math"
 	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -34,12 +37,14 @@ func (v *visit) Send(head, _ []byte) bool {
 	return true
 }
 
-func (s *script) visitAs(user string) *visit {
+func (s *script) visitAs(user string) *visit { return s.visitWith(api.Vouch(user)) }
+
+func (s *script) visitWith(credential []byte) *visit {
 	v, n := new(visit), s.node("r3")
 	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k"), Serializable: true})
-	command := &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: api.Vouch(user)}
+	command := &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: credential}
 	n.replica.Submit(&service.Call{Command: command, Done: func(a service.Answer) { v.read = &a }}, store.StaleRead, n.now)
-	stream := n.replica.OpenWatch(v).As(api.Vouch(user))
+	stream := n.replica.OpenWatch(v).As(credential)
 	stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}})
 	stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: new(pb.WatchCancelRequest)}})
 	s.settle()
@@ -78,4 +83,23 @@ func TestAReplicaThatIsCutOffDeniesNothingForGood(t *testing.T) {
 	s.play(t, "run 1s")
 	granted.require(t, rpctypes.ErrGRPCPermissionDenied, service.Refused, api.ErrNotServing.Error())
 	known.require(t, nil, service.Final, "created", "canceled")
+}
+
+func TestAReplicaThatMissedAPasswordsResetTakesTheNewToken(t *testing.T) {
+	s := withUsers(t)
+	hash, err := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
+	must(err)
+	hashed := base64.StdEncoding.EncodeToString(hash)
+	s.asRoot(api.Op_OP_AUTH_USER_ADD, &pb.AuthUserAddRequest{Name: "app", HashedPassword: hashed})
+	s.asRoot(api.Op_OP_AUTH_USER_GRANT_ROLE, &pb.AuthUserGrantRoleRequest{User: "app", Role: "root"})
+	s.play(t, "run 1s \n isolate r3")
+	s.asRoot(api.Op_OP_AUTH_USER_CHANGE_PASSWORD, &pb.AuthUserChangePasswordRequest{Name: "app", HashedPassword: hashed})
+	users := s.node("r1").replica.Auth()
+	token := []byte(users.Token(users.User("app"), math.MaxInt32).String())
+	if _, err := s.node("r3").replica.Auth().Identify(token); err == nil {
+		t.Fatal("r3 knows the new token already")
+	}
+	v := s.visitWith(token)
+	s.play(t, "heal \n run 1s")
+	v.require(t, nil, service.Final, "created", "canceled")
 }

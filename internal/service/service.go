@@ -122,6 +122,8 @@ type Answer struct {
 	Congested bool
 	// NotRun is as in api.Answer.
 	NotRun bool
+	// Unconfirmed, with a token, says that no quorum has confirmed the users that it rests on.
+	Unconfirmed bool
 }
 
 // An Outcome classifies an answer by what the client should do next.
