@@ -68,6 +68,9 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	// clientv3 would start on these two while the client is only half set up.
 	bare := cfg
 	bare.RejectOldCluster, bare.AutoSyncInterval = false, 0
+	if logsIn {
+		bare.Token = noToken // Given no credential, clientv3 would panic at its first login.
+	}
 	cli, err := clientv3.New(bare)
 	if err != nil {
 		return nil, err
@@ -85,8 +88,9 @@ func newClient(cfg clientv3.Config, opts options) (*clientv3.Client, error) {
 	cli.Watcher = newWatcher(r, func() bool { return cli.Ctx().Err() != nil && (cfg.Context == nil || cfg.Context.Err() == nil) })
 	cli.Cluster = clientv3.NewClusterFromClusterClient(clusterStub{r, clientv3.RetryClusterClient(cli)}, cli)
 	if logsIn {
-		login.r = r
-		err = r.logInFirst(user, password, cfg.DialTimeout)
+		login.r, cli.Auth = r, ownLogins{cli.Auth, r}
+		cli.Username, cli.Password, cli.Token = user, password, ""
+		err = r.logInFirst(cfg.DialTimeout)
 	}
 	if err == nil && cfg.RejectOldCluster {
 		err = checkVersion(cfg)

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -18,11 +19,14 @@ const (
 	minRenewDelay = time.Second
 	// maxLogins is how often one call or watch may have its token refused.
 	maxLogins = 3
+	// noToken is refused whenever authentication is on.
+	noToken = "none"
 )
 
-// An account is a client's credentials. It is guarded by router.mu.
+// An account is a client's login. It is guarded by router.mu. The name and the password are the
+// clientv3.Client's fields, which a program may change.
 type account struct {
-	user, password string
+	hasPassword bool
 
 	token   []byte
 	logins  int       // that have succeeded
@@ -52,7 +56,7 @@ func (r *router) credential(now time.Time) []byte {
 }
 
 // logInFirst waits for as long as timeout, or without end if that is zero.
-func (r *router) logInFirst(user, password string, timeout time.Duration) error {
+func (r *router) logInFirst(timeout time.Duration) error {
 	ctx := r.cli.Ctx()
 	if timeout > 0 {
 		var cancel context.CancelFunc
@@ -61,7 +65,7 @@ func (r *router) logInFirst(user, password string, timeout time.Duration) error 
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.account.user, r.account.password = user, password
+	r.account.hasPassword = true
 	return rpctypes.Error(r.awaitLogin(ctx, 0))
 }
 
@@ -69,7 +73,7 @@ func (r *router) startLogin() *attempt {
 	a := &r.account
 	if a.pending == nil {
 		a.pending = &attempt{done: make(chan struct{})}
-		go r.logIn(a.pending, &pb.AuthenticateRequest{Name: a.user, Password: a.password})
+		go r.logIn(a.pending, &pb.AuthenticateRequest{Name: r.cli.Username, Password: r.cli.Password})
 	}
 	return a.pending
 }
@@ -81,21 +85,25 @@ func (r *router) logIn(at *attempt, request *pb.AuthenticateRequest) {
 	resp, err := command[pb.AuthenticateResponse](ctx, r, api.Op_OP_AUTHENTICATE, read, request)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a := &r.account
+	r.account.pending, at.err = nil, r.account.take(resp, err)
+	close(at.done)
+}
+
+// take keeps the token from a login's outcome, or returns why there is none.
+func (a *account) take(resp *pb.AuthenticateResponse, err error) error {
 	if err == nil || errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
 		a.token, a.renewAt, err = []byte(resp.GetToken()), time.Time{}, nil
 		if a.logins++; len(a.token) == 0 {
 			// Authentication is off. With no token at all, the client would pass for its certificate once
 			// that is on. This one is refused instead, and so it logs in.
-			a.token = []byte("none")
+			a.token = []byte(noToken)
 		}
 	}
 	if token, ok := api.ParseToken(a.token); ok && err == nil {
 		life := max(time.Until(token.Expiry()), 2*minRenewDelay)
 		a.renewAt = time.Now().Add(between(life/2, life*3/4))
 	}
-	a.pending, at.err = nil, err
-	close(at.done)
+	return err
 }
 
 // awaitLogin returns once there have been more logins than before, or the password has been refused.
@@ -121,7 +129,7 @@ func (r *router) awaitLogin(ctx context.Context, before int) error {
 
 // logInAgain reopens a call whose token was refused, under the same identity, or returns why not.
 func (r *router) logInAgain(ctx context.Context, c *call) error {
-	if c.refusals++; c.refusals > maxLogins || r.account.password == "" {
+	if c.refusals++; c.refusals > maxLogins || !r.account.hasPassword {
 		return c.err
 	}
 	// An answer names only its call, so another replica's to the old token could pass for the new one's.
@@ -149,7 +157,7 @@ func (w *watch) logInAgain(ctx context.Context, resp *pb.WatchResponse) (retry b
 	}
 	r.mu.Lock()
 	defer r.unlock()
-	if w.refusals++; w.refusals > maxLogins || r.account.password == "" {
+	if w.refusals++; w.refusals > maxLogins || !r.account.hasPassword {
 		return false, nil
 	}
 	w.detach()
@@ -162,7 +170,7 @@ func (w *watch) logInAgain(ctx context.Context, resp *pb.WatchResponse) (retry b
 type grpcLogin struct{ r *router }
 
 func (g *grpcLogin) options() []grpc.DialOption {
-	return []grpc.DialOption{grpc.WithPerRPCCredentials(g), grpc.WithChainUnaryInterceptor(g.call), grpc.WithChainStreamInterceptor(g.open)}
+	return []grpc.DialOption{grpc.WithPerRPCCredentials(g), grpc.WithChainUnaryInterceptor(g.call)}
 }
 
 func (*grpcLogin) RequireTransportSecurity() bool { return false }
@@ -197,11 +205,20 @@ func (g *grpcLogin) call(ctx context.Context, method string, req, resp any, cc *
 	return invoke(ctx, method, req, resp, cc, opts...)
 }
 
-// open logs in afresh, as clientv3 does, because a stream cannot be tried again.
-func (g *grpcLogin) open(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-	_, logins := g.current()
-	if err := g.await(ctx, logins); err != nil {
-		return nil, err
+// ownLogins is clientv3's Auth, but the client's own logins go through the router. clientv3 makes one before each gRPC stream.
+type ownLogins struct {
+	clientv3.Auth
+	r *router
+}
+
+func (o ownLogins) Authenticate(ctx context.Context, name, password string) (*clientv3.AuthenticateResponse, error) {
+	r := o.r
+	if name != r.cli.Username || password != r.cli.Password {
+		return o.Auth.Authenticate(ctx, name, password)
 	}
-	return open(ctx, desc, cc, method, opts...)
+	resp, err := command[pb.AuthenticateResponse](ctx, r, api.Op_OP_AUTHENTICATE, read, &pb.AuthenticateRequest{Name: name, Password: password})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_ = r.account.take(resp, err) // The caller is told even that authentication is off.
+	return (*clientv3.AuthenticateResponse)(resp), clientv3.ContextError(ctx, err)
 }

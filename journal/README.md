@@ -270,3 +270,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B191](b191-unstarted-member.md): `status` called a cluster healthy while an added member had never started.
 - [B193](b193-renewals-end-at-relay.md): through a relay, a lease was lost when its holder's token expired.
 - [B194](b194-new-token-at-laggard.md): setting a password again while a follower lagged ended watches for good.
+- [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
