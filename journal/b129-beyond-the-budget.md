@@ -2,20 +2,26 @@
 
 **Found by** a review of the fixes of B8, B32, B35 and B58. It is **still open**.
 
-**How it showed.** By arithmetic. It has not been seen in a real process.
+**How it showed.** By arithmetic. It has not been seen in a real process. A replica of 512 MiB with its keys at their limit, and six addresses leaving native and gRPC answers of 6 and 20 MB unread,
+peaked at 358 MiB, and at 388 when it was full of leases. No peer was copying from it.
 
 **Cause.** At 5 GiB a replica may hold, beyond what `budget.Plan` reserves: 200 MiB of writes' unread results (B8), 200 MiB of answers beside
-an overdraft (B58), 20 MiB of replies for full watch streams (B32), and 512 MiB more of log while a peer copies a small state that large (B35).
+an overdraft (B58), 20 MiB of replies for full watch streams (B32), 75 MiB of gRPC's overdraft (B125, B173), and 512 MiB more of log while a peer ends a copy (B35, B158).
 They take the garbage's room, of which only 80 MiB is left when every other queue is full. With the keys at their limit too, the resident size can pass the budget.
 
-**Fix.** None. Two were considered:
+A lease also counted as 160 bytes, whatever it was. Measured, one takes 130 to 170, up to 290 with a key, and 70 more with an owner (B56).
+
+**Fix.** Leases now count as 168 bytes, 128 more with keys and 72 more with an owner. The first 8 MiB of the increase are left to the program's own memory, so the keys that fitted beside 40,000 leases still do.
+
+For the rest there is none. These were considered:
 
 - Reserving it. 5 GiB leaves the keys 2,520 MiB, and two million of 1 KB need 2,518, so they would no longer fit. At 512 MiB the keys would have about 10 MiB.
 - Dividing the present room for unsent bytes in three. A replica of 512 MiB would have 7 MiB for all native answers, and would turn away ordinary ones, which is B8 and B58 again.
+- Lending only what the keys do not use. A full store could then run no write that returns keys, and under heavy writes no peer could end a copy (B158), which is worse.
 
-Since costly writes wait for room ([B8](b08-refused-but-applied.md)), the room for their results could be smaller without losing them. That would save under a fifth of the excess, of which the largest part is the log
-for a peer's copy, so it was not done. What is left to try is one ledger for all that borrows the garbage's room. Until then, leave the machine a fifth more memory than the budget.
+What is left to try is to refuse these loans while the live heap is near the runtime's limit. That would not make the arithmetic true, since an answer that has been queued cannot be taken back when other queues fill.
+Until then, leave the machine a fifth more memory than the budget, as the default does outside a container.
 
-**Cost.** None.
+**Cost.** A state that is mostly leases is full sooner. At 512 MiB, 191,000 leases with a key each fit, where 226,000 did. A state that is now over its share still opens, and is refused only growth.
 
-**Test.** `budget.TestWhatLiesBeyondTheQueuesFitsTheBudget`, which is expected to fail.
+**Test.** `store.TestTheFootprintCoversWhatLeasesTake`. `budget.TestWhatLiesBeyondTheQueuesFitsTheBudget` is expected to fail.

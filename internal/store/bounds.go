@@ -10,6 +10,10 @@ const (
 	keyOverhead = recordBytes + entryBytes + 64
 	// leaseOverhead is the same for a lease, which lives on the Go heap.
 	leaseOverhead = 160
+	// It may take a little more, and one that has keys, or an owner, is in more indexes. The first uncountedLeaseBytes of those, which
+	// is enough for 40,000 leases, are part of the program's own memory.
+	moreLeaseBytes, keyedLeaseBytes, ownedLeaseBytes = 8, 128, 72
+	uncountedLeaseBytes                              = 8 << 20
 )
 
 // Footprint estimates the memory that the present keys and leases take, history aside. Unlike
@@ -19,7 +23,12 @@ func (s *Store) Footprint() int64 {
 	for _, d := range s.deletions {
 		keys += d.keys // none of their memory can be freed until it is settled
 	}
-	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.leaves.longBounds + int64(s.Leases())*leaseOverhead
+	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.leaves.longBounds + s.leases.footprint()
+}
+
+func (ls *leases) footprint() int64 {
+	more := len(ls.byID)*moreLeaseBytes + ls.withKeys.Len()*keyedLeaseBytes + ls.byOwner.Len()*ownedLeaseBytes
+	return int64(len(ls.byID)*leaseOverhead + max(more-uncountedLeaseBytes, 0))
 }
 
 // ExportBytes estimates a whole export, history aside, and errs on the large side.

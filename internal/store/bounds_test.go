@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -141,5 +142,25 @@ func BenchmarkWidestDelete(b *testing.B) {
 		if err := apply(s, e).Err; err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestTheFootprintCoversWhatLeasesTake(t *testing.T) {
+	const leases = 125_000
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	s := newStore(t)
+	defer clear(s.attached)
+	before := heap()
+	for id := range int64(leases) {
+		s.attached[id+1] = attachment{keys: 1}
+		s.startLeaseOf(1, id+1, 60)
+	}
+	if taken := heap() - before; taken > s.Footprint()+uncountedLeaseBytes {
+		t.Errorf("they take %d bytes, and count as %d", taken, s.Footprint())
 	}
 }
