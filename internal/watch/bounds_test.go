@@ -222,3 +222,19 @@ func TestWatchersAreLimitedByParty(t *testing.T) {
 		t.Errorf("a greedy user was refused %d watchers, and a modest one %d", greedy, modest)
 	}
 }
+
+func TestTwoPartiesUnreadEventsLeaveRoomForAThird(t *testing.T) {
+	r := newRig(t, 1000)
+	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
+	r.unread(2, 100, 100)
+	r.unread(3, 100, 100)
+	other := r.client()
+	other.watch(on("k/", 0))
+	for i := range 3 {
+		r.put("k/a", 400_000)
+		r.run(func() {})
+		if got, _ := summarise(other.take()); len(got) != 1 {
+			t.Fatalf("of put %d, the party that reads got %d events", i, len(got))
+		}
+	}
+}

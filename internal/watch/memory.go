@@ -44,9 +44,11 @@ func (h *Hub) Limit(l Limits) {
 	h.waitingBytes = share.NewLedger(int64(l.WatcherBytes / 4))
 }
 
+// hasRoom keeps the last quarter for lanes that hold little, or two with unread streams would leave nothing.
 func (l *lane) hasRoom(bytes int) bool {
-	h := l.hub
-	return l.eventBytes+bytes <= h.limits.laneBytes() && h.eventBytes+bytes <= h.limits.EventBytes
+	limits, total := l.hub.limits, l.hub.eventBytes+bytes
+	little := l.eventBytes == 0 && bytes <= limits.laneBytes() || l.eventBytes+bytes <= limits.EventBytes/16
+	return total <= limits.laneBytes() || little && total <= limits.EventBytes
 }
 
 // stepLimit is the size of the largest response that may be encoded at once, without asking for memory.
