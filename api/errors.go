@@ -27,6 +27,10 @@ var (
 	// is to be sent again under the same identity.
 	ErrNoRoom = status.Error(codes.Unavailable, "steadyhand: the command ran, but there was no room for its response")
 
+	// ErrWantsRoom tells a relay that a write's result may be larger than Request.result_bytes. It is to be
+	// sent again under the same identity, with more.
+	ErrWantsRoom = status.Error(codes.Unavailable, "steadyhand: the command needs more room for its response")
+
 	// ErrTooManyKeys answers a delete or a transaction whose ranges cover so many keys that it
 	// would hold up every other client. It changed nothing.
 	ErrTooManyKeys = status.Error(codes.InvalidArgument,

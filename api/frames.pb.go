@@ -178,9 +178,12 @@ type Request struct {
 	// does not fall on the relay as on one greedy client. It is ignored from anyone else.
 	Origin uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
 	// See Receipt. These concern the command's credential.
-	WantReceipt   bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
-	Receipt       []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	WantedScope   []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
+	WantReceipt bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
+	Receipt     []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	WantedScope []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
+	// From a relay: the room that it has set aside for this write's result. A write that needs more
+	// does not run, and gets ErrWantsRoom. Zero means any amount.
+	ResultBytes   uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +293,13 @@ func (x *Request) GetWantedScope() []byte {
 		return x.WantedScope
 	}
 	return nil
+}
+
+func (x *Request) GetResultBytes() uint32 {
+	if x != nil {
+		return x.ResultBytes
+	}
+	return 0
 }
 
 type Answer struct {
@@ -1116,7 +1126,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xce\x02\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xf2\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1130,7 +1140,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
-	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"\xbd\x02\n" +
+	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\"\n" +
+	"\fresult_bytes\x18\xa1\x01 \x01(\rR\vresultBytes\"\xbd\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +

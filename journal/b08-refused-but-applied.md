@@ -23,12 +23,25 @@ A native client's own burst could still fill that room: of 50 transactions that 
 [deferred](../docs/cost.md#many-commands) before it does anything. The door now gives it its turn only once its server has set room aside (`service.ResultRoom`): for the most that a command may cost, or failing that for one value,
 in which case it is allowed no greater cost. Clients share that room. All 50 now get their results, at 512 MiB too.
 
-**Still open:** a result that nobody asked room for is dropped if that room is full, and its caller is told that the write ran. That is so at a relay, whose voters set room aside only on their own links, once its clients leave
-256 MiB of results unread. And it is so of a write that is not deferred, whose result is at most 528 KiB and four times its request. A relay could set aside 8 MiB before it sends each write, but that is [B121](b121-result-window.md) again.
-`native.TestABurstOfWritesLosesNoLargeResult`, whose backend asks for no room, is expected to fail.
+That left two kinds of result for which nobody had asked room, and both now follow the same rule: a write runs only once its result has room.
+
+- **One that is not deferred.** Before a write that returns keys goes in an ordinary batch, the door sets aside what it may cost for free: 16 KiB and four times its request. Without that room it waits with the costly ones.
+  The 512 KiB that a whole batch may cost beyond that are set aside only by large requests. For small ones that would be [B121](b121-result-window.md) again, so they overfill the room instead, which stops the next.
+- **A relay's.** It sets aside the same small amount before it sends a write, and says so (`Request.result_bytes`). A voter does not run one that needs more, and answers `ErrWantsRoom`. The relay then waits for 8 MiB, or room
+  for one value, and sends it again under the same identity.
+
+Of 150 transactions that each returned 6 MB to a relay's native client, over 60 MB/s, all ran and 98 gave no result. Now all 150 give theirs.
+
+The room belongs to a copy of the write. If another copy runs it, as after a lost connection, while this one has none, a native client is asked to retry and gets the result only if the cluster has kept it.
+An older relay names no room, and an older voter ignores it, so with either a relay's results are as much at risk as before.
 
 **Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
 such writes, unless their results are small ([B121](b121-result-window.md)). While room is short, a costly write may cross the log once more, and times out if it gets no turn in seven eighths of its time (7 s at most), since a later turn could run it too late for its answer. The native client then sends it again.
+A caller whose room is full of its own unread results gets no further write that returns keys, however small, until it reads. A costly write through a relay crosses the log once more, or twice while room is short.
+Each batch on its way may overfill the room by 512 KiB, and a relay's by what `--max-command-cost` is raised. The native request has one more field.
 
 **Test.** `TestAWriteThatRanIsAskedForAgain` and `TestWritesWithLargeResultsWaitBeforeTheyRun` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
 `TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi); `replica.TestAWriteDoesNotRunUntilItsResultHasRoom`, `TestAWriteGetsNoTurnJustBeforeItTimesOut` and `native.TestWritesWaitForRoomForTheirResults`.
+`replica.TestAWriteThatIsNotCostlyWaitsForRoomToo` and `relay.TestAWriteDoesNotRunUntilItsRelayHasRoomForItsResult` fail without the last two rules.
+`native.TestABurstOfWritesLosesNoLargeResult` had a backend that asked for no room, and no server can hold any amount unasked. Its backend now asks, as both real ones do.
+The puts with which `TestAWriteDoesNotRunUntilItsResultHasRoom` begins ran with no room at all, and now have some.

@@ -14,15 +14,15 @@ The response of a write that has run, over gRPC or JSON, may use an overdraft th
 That overdraft held only one or two large responses. Of 50 transactions that each returned 6 MB, over a link of 60 MB/s at 1 GiB, 31 ended with `DataLoss` over gRPC, and 39 over JSON. So a costly write now gets its turn only once
 its response has room, in the overdraft or else in the limit (`transport.Reservation`; [B8](b08-refused-but-applied.md) has the door's part). None of the 50 loses its response now. A write that gets no turn in time ends with a timeout instead: up to 12 did over JSON, and at 20 MB/s, 18 over JSON and one over gRPC, none of which had run.
 
-**Still open:** a response that nobody asked room for ends with `DataLoss` if its promise, the share and the overdraft all cannot hold it. That is so at a relay, and of a write that is not deferred: its result may be
-four times its request, or it may have gone ahead without a promise. `etcdapi.TestPromisesCostNoWriteAResponseOfAnySize`, whose backend asks for no room, is expected to fail.
+A response that nobody had asked room for still ended with `DataLoss`: at a relay, and if its write was not deferred. Room is now asked for those too ([B8](b08-refused-but-applied.md)). Of 200 transactions that each returned 6 MB through a relay,
+114 ended so, and now none does. Of 400 that each returned 400 KB to a client that read nothing for 12 s, 30 ended so. Now those that find no room time out without having run.
 
 Writes with `prev_kv`, those that read in the branch that writes, and all writes that return keys over JSON or under an identity, still take a promise each, so a party has about 25 under way at 1 GiB. A smaller promise
 would leave more results without room, since one batch may return 512 KiB without being deferred. Dead uploads whose own sizes fill the share still stall their party's line for 3 s.
-share, a write whose response is larger than the overdraft ends with `DataLoss`. `etcdapi.TestPromisesCostNoWriteAResponseOfAnySize` shows that. Dead uploads whose own sizes fill the share still stall their party's line for 3 s.
 
 **Cost.** The overdraft is a quarter of the limit on messages, or 1.2% of the budget, and is not taken from any other part. In the tester's script the small transactions numbered 65,000, against 59,000 at db2dd87 (one run each, on a busy machine).
 A write that waits for its turn keeps its promise, so beside that burst over JSON, a put with `prev_kv` from the same address waited for up to 7 s.
 
 **Test.** `etcdapi.TestWritesWithSmallResponsesHoldRoomOnlyForTheirRequests`, `TestOnlyASwapThatFailedIsRunAgain` and `TestPromisesLeaveRoomForTheResponseOfAWriteThatHasRun` fail without the fix.
 So does `TestCostlyWritesTakeTurnsAtRoomThatIsAllPromised`. `TestABurstOfLargeMessagesIsWaitedOut` has a new case, of large requests that return keys.
+The backend of `TestPromisesCostNoWriteAResponseOfAnySize` now asks for room, as both real ones do. B8 names the tests which show that.

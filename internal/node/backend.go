@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -87,6 +88,9 @@ func (n *node) Submit(call *service.Call) {
 func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()
 	kind, err := store.Check(call.Command.Op, call.Command.Body)
+	if call.Room != nil && !etcdapi.WriteReturnsKeys(call.Command.Op, call.Command.Body) {
+		call.Room = nil
+	}
 	switch {
 	case err != nil:
 		call.Done(service.Answer{Err: err, Index: status.Applied})

@@ -27,6 +27,8 @@ const (
 const (
 	againRest = 20 * time.Millisecond
 	againFor  = 30 * time.Second
+	// A write stops waiting for room for its result in the last of so many parts of that time.
+	latePart = 8
 )
 
 // A door holds the unanswered calls. A voter answers each that has been sent within its timeout, or
@@ -62,6 +64,9 @@ type call struct {
 	rebirths        int
 	upload          upload
 
+	resultBytes int  // the room that was last set aside for its result
+	wantsRoom   bool // more than that, before another copy is sent
+
 	restUntil    time.Duration   // no further copy before this
 	inconclusive *service.Answer // what to say if the copies that are out do no better
 }
@@ -86,6 +91,7 @@ func (r *Relay) Submit(request *service.Call) {
 	command.Credential = r.credential(command.Credential)
 	c := &call{Call: request, lane: laneOf(command)}
 	c.isRead, c.returnsKeys = command.Op == api.Op_OP_RANGE, c.lane == resultLane
+	c.wantsRoom = c.returnsKeys && c.Room != nil
 	if command.Session == 0 && !c.isRead {
 		kind, err := store.Check(command.Op, command.Body)
 		c.isWrite = err == nil && kind == store.Write
@@ -177,6 +183,9 @@ func (r *Relay) forward(c *call) {
 		c.lookAt, r.lookAt = restUntil, min(r.lookAt, restUntil)
 		return
 	}
+	if c.wantsRoom && !r.reserveResult(c) {
+		return
+	}
 	var to *route
 	var left time.Duration
 	if c.Timeout > 0 {
@@ -204,6 +213,39 @@ func (r *Relay) forward(c *call) {
 	}
 }
 
+// reserveResult reports whether a write may be sent. The voter lets its result be no larger than the room that it has here.
+// That is little at first, since most results are small. A write that finds none waits, but not until it could only run too late.
+func (r *Relay) reserveResult(c *call) bool {
+	ordinary, oneValue, most := store.ResultSizes(len(c.Command.Body), store.DefaultMaxCost)
+	patience := cmp.Or(c.Timeout, againFor)
+	late, first := r.now.Sub(c.takenAt) >= patience-patience/latePart, c.resultBytes == 0
+	switch {
+	case late:
+	case first && c.reserve(ordinary), !first && (c.reserve(most) || c.resultBytes < oneValue && c.reserve(oneValue)):
+		return true
+	}
+	switch {
+	case c.route.Copies() > 0:
+		c.Room.Reserve(c.resultBytes) // which that copy may need
+	case late && first:
+		r.answer(c, tooBusy)
+		return false
+	case late:
+		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown})
+		return false
+	}
+	c.lookAt = r.clock() + againRest
+	r.lookAt = min(r.lookAt, c.lookAt)
+	return false
+}
+
+func (c *call) reserve(bytes int) bool {
+	if c.wantsRoom = !c.Room.Reserve(bytes); !c.wantsRoom {
+		c.resultBytes = bytes
+	}
+	return !c.wantsRoom
+}
+
 // bearAgain gives a lent identity a later born, if all its copies were refused as too old and none can have run.
 func (c *call) bearAgain() bool {
 	if !c.isWrite || !c.inconclusive.NotRun || c.mayRun || c.route.Copies() > 0 || c.rebirths == api.MaxRebirths {
@@ -220,6 +262,9 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 		Id: c.id, Command: c.Command, Origin: uint32(c.Client), Hedge: hedge, Repeat: c.Repeat || c.mayRun || hedge,
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
+	}
+	if c.resultBytes < store.DefaultMaxCost {
+		r.request.ResultBytes = uint32(c.resultBytes)
 	}
 	out.book(c)
 	if r.showReceipt(&r.request, c.Scope); c.lane == largeReadLane {
@@ -260,6 +305,9 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		c.mayRun = c.mayRun || c.route.Copies() > 0 && !c.isRead
 		r.learn(c.Call, answer)
 		r.earnPasses(c, answer)
+		if c.resultBytes > 0 && c.resultBytes < store.DefaultMaxCost && len(answer.Body) > c.resultBytes+store.OrdinaryAllowance {
+			c.Room.Reserve(len(answer.Body)) // It is an earlier copy's result, which that room was not for.
+		}
 		r.answer(c, answer)
 	case answer.Outcome == service.Final:
 		r.learn(c.Call, answer)
@@ -292,7 +340,11 @@ func answerOf(a *api.Answer) service.Answer {
 // it only under a new identity, so the relay does that for it.
 func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	c.mayRun = c.mayRun || a.Outcome == service.Unknown && !c.isRead
-	again := errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.mayRun && !c.isRead
+	wantsRoom := errors.Is(a.Err, api.ErrWantsRoom)
+	if wantsRoom {
+		a.Err, c.wantsRoom = rpctypes.ErrGRPCTimeout, c.resultBytes > 0 && c.resultBytes < store.DefaultMaxCost
+	}
+	again := wantsRoom || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.mayRun && !c.isRead
 	patience := cmp.Or(c.Timeout, againFor)
 	if c.Lasting && a.Outcome == service.Final {
 		patience = min(patience, againFor) // such as a token that has expired, which no waiting mends
@@ -302,7 +354,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
 		r.reportNotice(l)
 		r.reroute()
-	case c.inconclusive != nil:
+	case c.inconclusive != nil, wantsRoom && c.wantsRoom:
 	case c.route.Copies() > 0:
 		return // The other copy may do better.
 	case again && r.now.Sub(c.takenAt) < patience:

@@ -7,7 +7,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/pace"
-	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -19,7 +18,7 @@ import (
 const (
 	// While little has been spent, an ordinary batch or read has one part in allowancePart of the
 	// limit for one command.
-	allowancePart = 16
+	allowancePart = store.DefaultMaxCost / store.OrdinaryAllowance
 	// One step applies no further entry, and starts no further read, once the excess cost of either
 	// has reached costAStep. A read's includes its response.
 	costAStep = 2 << 20
@@ -90,8 +89,8 @@ func (r *Replica) stepCostly() {
 	}
 	r.again()
 	r.expireIfLate(d.costly.Peek())
-	allowance := r.reserveResult(d.costly.Peek())
-	if allowance == 0 {
+	allowance, hasRoom := r.reserveResult(d.costly.Peek())
+	if !hasRoom {
 		d.costly.Postpone(r.now)
 		return
 	}
@@ -109,20 +108,48 @@ func (r *Replica) stepCostly() {
 	}
 }
 
-// reserveResult returns the allowance for a call's turn, or zero if it must wait. A write that has run cannot run again, and
-// its result may be as large as its cost. So it is allowed no more than its server has room for: any cost, or that of one value.
-func (r *Replica) reserveResult(c *call) (allowance int64) {
-	latest := cmp.Or(c.twin, c) // whose connection is the likeliest to be open
-	switch {
-	case answered(c) || !c.write || latest.Room == nil:
-		return math.MaxInt64
-	case latest.Room.Reserve(int(cmp.Or(r.limits.MaxCost, store.DefaultMaxCost))):
-		return math.MaxInt64
-	case !c.triedOneValue && latest.Room.Reserve(service.MaxRequestBytes):
-		c.triedOneValue = true
-		return service.MaxRequestBytes
+// latestCopy is the one whose connection is the likeliest to be open. The call must not have been answered.
+func (c *call) latestCopy() *call { return cmp.Or(c.twin, c) }
+
+// reserveOrdinary reports whether a write may go in an ordinary batch. A write that has run cannot run
+// again, and its result may be as large as its cost. So it is allowed no more than its server has room for.
+func (r *Replica) reserveOrdinary(c *call) bool {
+	room := c.latestCopy().Room
+	if room == nil {
+		return true
 	}
-	return 0
+	ordinary, _, _ := store.ResultSizes(len(c.Command.Body), r.limits.MaxCost)
+	if !room.Reserve(ordinary) {
+		return false
+	}
+	c.triedBytes = ordinary
+	return true
+}
+
+// reserveResult is the same for a call's turn, and returns its allowance: the largest that there is room for, unless that has proved too small.
+func (r *Replica) reserveResult(c *call) (allowance int64, hasRoom bool) {
+	if answered(c) || !c.write || c.latestCopy().Room == nil {
+		return math.MaxInt64, true
+	}
+	latest := c.latestCopy()
+	ordinary, oneValue, most := store.ResultSizes(len(c.Command.Body), r.limits.MaxCost)
+	if latest.ResultBytes == 0 && latest.Room.Reserve(most) {
+		return math.MaxInt64, true
+	}
+	for _, bytes := range [...]int{oneValue, ordinary} {
+		if bytes = min(bytes, cmp.Or(latest.ResultBytes, bytes)); bytes > c.triedBytes && latest.Room.Reserve(bytes) {
+			c.triedBytes = bytes
+			return int64(max(bytes-store.FreeCost(len(c.Command.Body)), 0)), true
+		}
+	}
+	return 0, false
+}
+
+// outgrewRelay reports whether a write that the store has deferred needs more room than its relay has set aside.
+func (r *Replica) outgrewRelay(c *call) bool {
+	_, oneValue, _ := store.ResultSizes(len(c.Command.Body), r.limits.MaxCost)
+	bytes := c.latestCopy().ResultBytes
+	return bytes > 0 && c.triedBytes >= min(bytes, oneValue)
 }
 
 // expireIfLate ends a write that might run and then time out, with its result lost. In a long queue every turn would come so late.

@@ -86,9 +86,9 @@ type call struct {
 	rebirths      uint8
 	twin          *call // a later copy of the same write, which waits for the same result
 
-	deferred      bool      // it is in door.costly
-	turn          pace.Turn // from there, until it has run
-	triedOneValue bool      // see reserveResult
+	deferred   bool      // it is in door.costly
+	turn       pace.Turn // from there, until it has run
+	triedBytes int       // see reserveResult
 }
 
 func answered(c *call) bool { return c.Call == nil }
@@ -239,10 +239,12 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	switch {
 	case c == nil:
 	case result.Err == api.ErrForgotten && b.Commands[i].Born < c.Command.Born: // c has been born again since
+	case result.Err == store.ErrDeferred && b.Boot != r.boot:
+	case result.Err == store.ErrDeferred && !c.deferred && r.outgrewRelay(c):
+		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
+		r.answer(c, service.Answer{Err: api.ErrWantsRoom, Outcome: service.Unknown})
 	case result.Err == store.ErrDeferred:
-		if b.Boot == r.boot {
-			r.deferCall(c)
-		}
+		r.deferCall(c)
 	case result.Err == api.ErrForgotten && r.bearAgain(c, b.Commands[i]):
 	default:
 		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
@@ -484,7 +486,11 @@ func (r *Replica) forward() {
 			if !c.forwarded && c.Command.Session == r.boot {
 				c.Command.Born = born
 			}
-			c.forwarded = true
+			first := !c.forwarded
+			if c.forwarded = true; first && !r.reserveOrdinary(c) {
+				r.deferCall(c)
+				continue
+			}
 			batch.Commands = append(batch.Commands, c.Command)
 			calls = append(calls, c)
 			bytes[class] += callBytes(c.Call)

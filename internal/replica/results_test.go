@@ -38,7 +38,7 @@ func TestAWriteDoesNotRunUntilItsResultHasRoom(t *testing.T) {
 		return func() bool { return done }
 	}
 	for i := range 5 {
-		s.waitFor("a put", write(1, new(resultRoom), api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, i), Value: make([]byte, valueBytes)}))
+		s.waitFor("a put", write(1, &resultRoom{free: store.DefaultMaxCost}, api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, i), Value: make([]byte, valueBytes)}))
 	}
 	room := &resultRoom{free: 2 * valueBytes}
 	large := write(1, room, api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("4"), PrevKv: true})
@@ -83,5 +83,38 @@ func TestAWriteGetsNoTurnJustBeforeItTimesOut(t *testing.T) {
 	room.free = store.DefaultMaxCost
 	if s.runUntil(time.Second, never); answer.Err == nil || n.store.Revision() != before {
 		t.Errorf("it got %v, and made %d revisions", answer.Err, n.store.Revision()-before)
+	}
+}
+
+func TestAWriteThatIsNotCostlyWaitsForRoomToo(t *testing.T) {
+	for name, c := range map[string]struct{ padding, value, tooLittle, enough int }{
+		"a small one":                 {0, 10_000, 5000, 20_000},
+		"one within its free cost":    {300_000, 1 << 20, 1 << 19, 2 << 20},
+		"one value and its free cost": {100_000, 900_000, 1600 << 10, store.DefaultMaxCost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.limits.MaxCost = store.DefaultMaxCost
+			s.play(t, "cluster size=3")
+			s.asRoot(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, c.value)})
+			get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("k")}}}
+			txn := &pb.TxnRequest{
+				Success: []*pb.RequestOp{get, {Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("x")}}}},
+				Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("x"), Value: make([]byte, c.padding)}}}},
+			}
+			if c.value < c.tooLittle {
+				txn.Success = append(txn.Success, get)
+			}
+			body, _ := proto.Marshal(txn)
+			n, room, done := s.node("r2"), &resultRoom{free: c.tooLittle}, false
+			n.replica.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_TXN, Body: body}, Room: room, Done: func(a service.Answer) {
+				if done = true; a.Err != nil || len(a.Body) > room.reserved {
+					t.Fatalf("with room for %d bytes, it got %d and %v", room.reserved, len(a.Body), a.Err)
+				}
+			}}, store.Write, n.now)
+			s.runUntil(time.Second, func() bool { return done })
+			room.free = c.enough
+			s.waitFor("the write that has room now", func() bool { return done })
+		})
 	}
 }

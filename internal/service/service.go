@@ -73,6 +73,8 @@ type Call struct {
 	Timeout time.Duration
 	// Room, unless nil, is asked before a write runs that may have a large result.
 	Room ResultRoom
+	// ResultBytes, unless zero, is all the room that the result has beyond that, at a relay.
+	ResultBytes int
 	// Lasting says that the sender must learn the outcome of this write. Once it may have run, only Timeout limits the wait.
 	Lasting bool
 	// Done usually runs on the replica's loop. It must not block, and should be brief.

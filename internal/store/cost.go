@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -22,6 +24,8 @@ import (
 const (
 	// DefaultMaxCost lets one command run for a few milliseconds.
 	DefaultMaxCost = 8 << 20
+	// OrdinaryAllowance is the most excess that a batch may have, unless it is one command's turn.
+	OrdinaryAllowance = DefaultMaxCost / 16
 
 	parseCost  = 512  // decoding one operation or comparison, whether or not it runs
 	visitCost  = 160  // looking at one key or one version
@@ -53,10 +57,24 @@ type meter struct {
 	over  error // what it means to pass the limit
 }
 
+// FreeCost is what a command with a body of some size may cost without any allowance. No result is larger than its cost.
+func FreeCost(bodyBytes int) int { return freeCost + freeCostPerByte*bodyBytes }
+
+// ResultSizes are the amounts of room that are tried for a write's result, from the least: for the cost that is free,
+// for one value, and for any cost. A small request's first amount leaves out OrdinaryAllowance, which a whole batch
+// shares. So each batch on its way may overfill the room by that much, and then no further write gets any.
+func ResultSizes(bodyBytes int, maxCost int64) (ordinary, oneValue, most int) {
+	if ordinary = FreeCost(bodyBytes); ordinary >= OrdinaryAllowance {
+		ordinary += OrdinaryAllowance
+	}
+	most = int(cmp.Or(maxCost, DefaultMaxCost))
+	return min(ordinary, most), min(max(ordinary, service.MaxRequestBytes+freeCost), most), most
+}
+
 // newMeter returns the meter for a command with a body of some size, whose cost may exceed what is
 // free by an allowance. A maxCost of zero means that there are no limits.
 func newMeter(bodyBytes int, allowance, maxCost int64) meter {
-	m := meter{free: freeCost + freeCostPerByte*int64(bodyBytes), limit: maxCost, over: api.ErrTooCostly}
+	m := meter{free: int64(FreeCost(bodyBytes)), limit: maxCost, over: api.ErrTooCostly}
 	switch {
 	case maxCost <= 0:
 		m.limit = math.MaxInt64
