@@ -181,7 +181,7 @@ func (m *Meter) MayGiveWay() bool {
 }
 
 // RoomIsWanted is transport.Room.Wanted.
-func (m *Meter) RoomIsWanted() bool { return m.server.limits.Room.Wanted() }
+func (m *Meter) RoomIsWanted() bool { return m.server.limits.Room.Wanted(m.holder) }
 
 // IsStranger reports whether authentication is on, and the caller has no valid credential.
 func (m *Meter) IsStranger() bool { return m.holder.Party == share.Strangers }

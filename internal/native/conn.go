@@ -315,7 +315,7 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Done:    call.done,
 	}
 	if op := call.command.Op; op == api.Op_OP_PUT || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_TXN {
-		call.Room = call
+		call.Room, call.ResultBytes = call, int(c.request.ResultBytes)
 	}
 	c.mu.Lock()
 	c.calls++
@@ -353,16 +353,20 @@ func (c *conn) clientFor(origin uint32) uint64 {
 	return c.number + uint64(origin)<<32
 }
 
-// Reserve sets aside some of the room that only writes' results may use. It leaves a quarter for those that never ask.
+// Reserve sets aside some of the room that only writes' results may use. A costly write leaves a quarter for the ordinary ones.
 func (call *call) Reserve(bytes int) bool {
 	c, room := call.conn, call.conn.server.spareRoom
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call.unreserve()
+	var leave int64
+	if bytes >= service.MaxRequestBytes {
+		leave = room.Capacity() / 4
+	}
 	if bytes = min(bytes, int(room.Capacity()/3)); bytes == 0 || c.closed {
 		return true
 	}
-	if room.TakeLeaving(c.spareHolder(), int64(bytes), room.Capacity()/4) {
+	if h, n := c.spareHolder(), int64(bytes); room.TakeLeaving(h, n, leave) || room.TakeFirst(h, n, room.Capacity()/5*4, room.Capacity()/16*15) {
 		call.reserved = bytes
 	}
 	return call.reserved > 0

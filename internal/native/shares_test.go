@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -272,22 +271,30 @@ func TestStrangersDoNotKeepAnOperatorFromAskingForTheStatus(t *testing.T) {
 	})
 }
 
-// The backend asks for no room beforehand, as a relay does not.
+// The backend asks for room beforehand, as a replica and a relay do, and answers those that have it.
 func TestABurstOfWritesLosesNoLargeResult(t *testing.T) {
 	simulate(t, func(r rig) {
 		r.server.LimitUnsent(16 << 20)
 		p, result := r.connect(), make([]byte, 5<<20)
 		for range 20 {
-			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Session: 1}}))
-		}
-		for _, call := range r.calls {
-			call.Done(service.Answer{Body: result})
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Op: api.Op_OP_TXN, Session: 1}}))
 		}
 		var lost error
-		for range r.calls {
+		unread := 0
+		for _, call := range r.calls {
+			for ; !call.Room.Reserve(len(result)); unread-- {
+				lost = cmp.Or(lost, p.answer().Failure.Err())
+				synctest.Wait()
+			}
+			call.Done(service.Answer{Body: result})
+			unread++
+		}
+		for range unread {
 			lost = cmp.Or(lost, p.answer().Failure.Err())
 		}
-		knownbug.Expect(r.T, "B8", lost)
+		if lost != nil {
+			r.Error(lost)
+		}
 	})
 }
 
@@ -337,5 +344,26 @@ func TestWritesWaitForRoomForTheirResults(t *testing.T) {
 		if held := r.server.spareRoom.Total(); held != 0 {
 			r.Errorf("%d bytes are left", held)
 		}
+	})
+}
+
+func TestASlowReaderLeavesRoomForAnothersCostlyWrite(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server.LimitUnsent(20 << 20)
+		request := api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Op: api.Op_OP_TXN, Session: 1}})
+		r.connect().write(bytes.Repeat(request, 20))
+		for _, call := range r.calls {
+			if call.Room.Reserve(8 << 20) {
+				call.Done(service.Answer{Body: make([]byte, 6<<20)})
+			} else {
+				defer call.Done(service.Answer{})
+			}
+		}
+		r.connect().write(request)
+		other := r.calls[len(r.calls)-1]
+		if !other.Room.Reserve(8 << 20) {
+			r.Error("another client at its address has no room")
+		}
+		other.Done(service.Answer{})
 	})
 }

@@ -171,6 +171,27 @@ func (l *Limit) TakeLeaving(h Holder, n, spare int64) bool {
 	return admitted
 }
 
+// TakeFirst is for an item so large that shares leave no room for it. One who holds next to nothing may take it all the same, if
+// the total then stays within a ceiling: one for a client that holds so little, and a higher one if its whole party does.
+func (l *Limit) TakeFirst(h Holder, n, clientsCeiling, partysCeiling int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	total, little := l.ledger.total+n, n/multiple
+	admitted := h.Party != Strangers &&
+		(l.ledger.clients[h] <= little && total <= clientsCeiling || l.ledger.parties[h.Party] <= little && total <= partysCeiling)
+	if admitted {
+		l.ledger.Force(h, n)
+	}
+	return admitted
+}
+
+// Held returns what h's party holds, and h itself.
+func (l *Limit) Held(h Holder) (party, client int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ledger.parties[h.Party], l.ledger.clients[h]
+}
+
 // Force is Ledger.Force.
 func (l *Limit) Force(h Holder, n int64) {
 	l.mu.Lock()

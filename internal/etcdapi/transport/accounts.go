@@ -191,7 +191,7 @@ func (s *Server) expireStalled(ctx context.Context) {
 		case <-stalls.C:
 			s.visit(func(stream *Stream) { stream.countStall(looks) })
 		case <-seconds.C:
-			if s.seconds.Add(1); s.limits.Room.Wanted() {
+			if s.seconds.Add(1); s.limits.Room.anyWant() {
 				s.visit((*Stream).giveWay)
 			}
 		}
@@ -217,7 +217,7 @@ func (s *Stream) giveWay() {
 		takenAt = max(takenAt, s.conn.takenAt)
 	}
 	unread := s.unsentBytes > 0 && time.Duration(s.conn.server.seconds.Load()-takenAt)*time.Second > UnreadPatience
-	if unread && s.charged > 0 && (s.method.Streaming || s.held) && !s.method.Few {
+	if unread && s.charged > 0 && (s.method.Streaming || s.held) && !s.method.Few && s.conn.server.limits.Room.Wanted(s.holder) {
 		s.drop()
 	}
 }

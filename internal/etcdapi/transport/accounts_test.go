@@ -314,3 +314,48 @@ func TestAnUnreadStreamGivesWayOnlyWhenItsRoomIsWanted(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnreadStreamGivesNoWayToOneWhoHoldsMore(t *testing.T) {
+	const length = 12 << 10
+	limits := testLimits
+	limits.Bytes = share.NewLimit(4 << 20)
+	limits.Room, limits.CallStall = NewRoom(limits.Bytes), time.Hour
+	bubbled(t, limits, func(t *testing.T, f *fixture) {
+		s := script(appendSettings(opening(), http2.Setting{ID: http2.SettingInitialWindowSize}))
+		s = s.open(1, "/t/Chat").frame(http2.FrameData, 0, 1, append(binary.BigEndian.AppendUint32([]byte{0}, length), make([]byte, length)...))
+		c, began, hog := f.pipe(s), time.Now(), share.Holder{Party: 77}
+		limits.Bytes.Force(hog, 3<<20)
+		defer limits.Bytes.Release(hog, 3<<20)
+		limits.Room.Wait(Claim{Holder: hog, Bytes: 1 << 20, Gone: func() bool { return time.Since(began) > 20*time.Second }, Done: func(bool) {}})
+		must(t, c.SetReadDeadline(began.Add(30*time.Second)))
+		for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
+			if _, reset := frame.(*http2.RSTStreamFrame); reset {
+				t.Errorf("the stream was ended after %v", time.Since(began))
+			}
+		}
+	})
+}
+
+func TestASlowReaderLeavesRoomForAnothersCostlyWrite(t *testing.T) {
+	const limit, cost = 48 << 20, 8 << 20
+	room := NewRoom(share.NewLimit(limit))
+	reserve := func(h share.Holder) bool { return (&Reservation{Room: room, Holder: h}).Reserve(cost) }
+	hog := share.Holder{Party: 2, Client: 1}
+	for reserve(hog) {
+	}
+	if !reserve(share.Holder{Party: 2, Client: 2}) {
+		t.Error("another client of its party has no room")
+	}
+	for client := range uint64(100) {
+		reserve(share.Holder{Party: 2, Client: client})
+	}
+	if !reserve(share.Holder{Party: 3}) {
+		t.Error("another party has no room")
+	}
+	for party := range share.Party(100) {
+		reserve(share.Holder{Party: party + 4})
+	}
+	if held := room.overdraft.Total(); held > limit/overdraftPart+2*cost {
+		t.Errorf("the overdraft holds %d bytes", held)
+	}
+}

@@ -33,6 +33,8 @@ func (v *Reservation) Reserve(bytes int) bool {
 		v.source, v.taken = r.overdraft, int64(loan)
 	case r.grant(v.Holder, cost, 0):
 		v.source, v.taken = r.limit, int64(cost)
+	case r.overdraft.TakeFirst(v.Holder, int64(bytes), r.overdraft.Capacity()+int64(bytes), r.overdraft.Capacity()+2*int64(bytes)):
+		v.source, v.taken = r.overdraft, int64(bytes)
 	default:
 		return false
 	}

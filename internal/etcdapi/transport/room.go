@@ -41,10 +41,16 @@ type Room struct {
 	pass   atomic.Bool
 	length atomic.Int64
 
-	mu       sync.Mutex
-	joined   []Claim // since the last look
-	parties  map[share.Party]*waitingParty
-	wantedAt time.Time
+	mu      sync.Mutex
+	joined  []Claim // since the last look
+	parties map[share.Party]*waitingParty
+	wants   map[share.Party]want
+}
+
+// A want says that a party's claim had waited for wantedAfter, and what the party and that client held.
+type want struct {
+	at            time.Time
+	party, client int64
 }
 
 type waitingParty struct {
@@ -77,7 +83,10 @@ type Claim struct {
 
 // NewRoom returns a room in which nobody waits.
 func NewRoom(limit *share.Limit) *Room {
-	return &Room{limit: limit, overdraft: share.NewLimit(limit.Capacity() / overdraftPart), parties: map[share.Party]*waitingParty{}}
+	return &Room{
+		limit: limit, overdraft: share.NewLimit(limit.Capacity() / overdraftPart),
+		parties: map[share.Party]*waitingParty{}, wants: map[share.Party]want{},
+	}
 }
 
 // Cost is what a message counts for: no more than half of the limit, so that any can be sent at some time.
@@ -148,11 +157,39 @@ func (r *Room) Wait(c Claim) {
 	}
 }
 
-// Wanted reports whether somebody has lately had to wait for more than a moment.
-func (r *Room) Wanted() bool {
+// Wanted reports whether somebody has lately had to wait for more than a moment, who held no more than h does. One
+// who held more waits for its own share. Parties are compared, and within one party, clients.
+func (r *Room) Wanted(h share.Holder) bool {
+	party, client := r.limit.Held(h)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.wantedAt) < wantedFor
+	for p, w := range r.wants {
+		if time.Since(w.at) < wantedFor && (p == h.Party && w.client <= client || p != h.Party && w.party <= party) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Room) anyWant() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.wants, func(_ share.Party, w want) bool { return time.Since(w.at) >= wantedFor })
+	return len(r.wants) > 0
+}
+
+// noteWants keeps, for each party, the client that has lately waited while it held the least. It needs r.mu.
+func (r *Room) noteWants(line []Claim, now time.Time) {
+	maps.DeleteFunc(r.wants, func(_ share.Party, w want) bool { return now.Sub(w.at) >= wantedFor })
+	for _, c := range line {
+		if now.Sub(c.since) < wantedAfter {
+			return
+		}
+		party, client := r.limit.Held(c.Holder)
+		if w, ok := r.wants[c.Holder.Party]; !ok || client <= w.client {
+			r.wants[c.Holder.Party] = want{now, party, client}
+		}
+	}
 }
 
 // serve runs while anybody waits. Looking now and then spares every release a look at the line.
@@ -168,8 +205,8 @@ func (r *Room) serve() {
 				line = append(line, c)
 			}
 		}
-		if r.joined = nil; len(line) > 0 && began.Sub(line[0].since) >= wantedAfter {
-			r.wantedAt = began
+		if r.joined = nil; looks%thoroughEvery == 0 {
+			r.noteWants(line, began)
 		}
 		maps.DeleteFunc(r.parties, func(_ share.Party, p *waitingParty) bool { return p.forgotten(began) })
 		r.mu.Unlock()
