@@ -17,7 +17,8 @@ const (
 	// All of a server's further attempts are spaced by their size, however many writes wait.
 	resubmitAByte             = 8 * time.Nanosecond
 	leastSpacing, mostSpacing = 50 * time.Microsecond, 2 * time.Millisecond
-	// A write waits for one part in waitingPart of its timeout, so that a refusal still reaches its client.
+	// A write waits for one part in waitingPart of its timeout, or for all but that if the replica is
+	// not overloaded, so that a refusal still reaches its client.
 	waitingPart = 4
 )
 
@@ -31,6 +32,8 @@ func (c *remoteCommand) awaitRoom(a service.Answer) bool {
 	longest := time.Duration(math.MaxInt64)
 	switch deadline := stream.Deadline(); {
 	case !request.refuseAt.IsZero():
+	case !deadline.IsZero() && a.Full:
+		request.refuseAt = deadline.Add(-time.Until(deadline) / waitingPart)
 	case !deadline.IsZero():
 		request.refuseAt = time.Now().Add(time.Until(deadline) / waitingPart)
 	case !large:

@@ -128,14 +128,76 @@ func TestABurstBeyondTheLimitOnMessagesIsWaitedOut(t *testing.T) {
 	for range writes {
 		go func() { outcomes <- <-putOfSize(t.Context(), kv, 20_000) }()
 	}
+	time.Sleep(2 * time.Second) // Nothing is answered yet.
+	f.answerAll(t, service.Answer{})
+	for range writes {
+		if err := <-outcomes; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestStreamsDoNotCountAgainstABurst(t *testing.T) {
+	const limit, streams = 4 << 20, 1000
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	f.answerAll(t, service.Answer{})
+	conn := f.dial(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for range streams {
+		if _, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := <-putOfSize(ctx, pb.NewKVClient(conn), 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACallThatFindsTheDoorFullWaitsForMostOfItsTimeout(t *testing.T) {
+	const timeout = 8 * time.Second
+	f, full := start(t), noRoom
+	full.Full = true
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	done, began := putOfSize(ctx, pb.NewKVClient(f.dial(t)), 20_000), time.Now()
+	for {
+		select {
+		case call := <-f.calls:
+			if time.Since(began) < timeout/3 {
+				call.Done(full)
+			} else {
+				call.Done(service.Answer{})
+			}
+		case err := <-done:
+			if err != nil {
+				t.Error(err)
+			}
+			return
+		}
+	}
+}
+
+func TestBurstsOnManyConnectionsAreWaitedOut(t *testing.T) {
+	const limit, connections, writes = 4 << 20, 10, 100
+	f, full := start(t), noRoom
+	full.Full = true
+	f.server.LimitMemory(limit, limit/3)
+	f.answerAll(t, full)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	outcomes := make(chan error, connections*writes)
+	for range connections {
+		kv := pb.NewKVClient(f.dial(t))
+		for range writes {
+			go func() { outcomes <- <-putOfSize(ctx, kv, 20_000) }()
+		}
+	}
 	var refusal error
 	select {
-	case refusal = <-outcomes: // Nothing has been answered yet.
+	case refusal = <-outcomes:
 	case <-time.After(30 * time.Second):
-	}
-	f.answerAll(t, service.Answer{})
-	for range writes - 1 {
-		<-outcomes
 	}
 	knownbug.Expect(t, "B170", refusal)
 }

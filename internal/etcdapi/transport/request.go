@@ -102,7 +102,10 @@ func (c *conn) open(r *request) (started *Stream) {
 		c.reset(s.id, http2.ErrCodeRefusedStream)
 		return nil
 	}
-	c.streams[s.id] = s
+	if c.streams[s.id] = s; method.lasts() {
+		c.lasting++
+		c.allowCalls()
+	}
 	switch {
 	case r.method != "POST" || !r.grpc:
 		s.notGRPC, s.wantsNoBody = true, r.method == "HEAD"

@@ -318,7 +318,9 @@ func (s *Stream) interrupt() {
 // nothing by starting calls and cancelling them.
 func (s *Stream) forgetIfDone() {
 	if s.closed && s.started == s.finished && !s.scheduled && s.cost > 0 {
-		delete(s.conn.streams, s.id)
+		if delete(s.conn.streams, s.id); s.method.lasts() {
+			s.conn.lasting--
+		}
 		s.discharge()
 		s.cost = 0
 	}
