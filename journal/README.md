@@ -261,6 +261,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B166](b166-receipts-too-wide.md): a receipt let an expired token begin new reads.
 - [B170](b170-bursts-refused.md): a burst of middling writes from etcd's client was refused (partly open).
 - [B171](b171-nested-read.md): a nested transaction that only read could end with `DataLoss`.
+- [B172](b172-overdraft-without-limit.md): unread responses of writes took memory without limit.
+- [B173](b173-slow-reader-stops-costly-writes.md): one slow reader made others' writes with large results time out.
+- [B174](b174-steady-watcher-reset.md): a watcher that read steadily was reset as unread.
 - [B185](b185-expiry-refuses-writes.md): when tokens expired, writes were refused as "too many requests".
 - [B186](b186-trailer-names.md): names of trailers or parameters took a replica far beyond its budget.
 - [B187](b187-import-over-budget.md): imported history was far over the memory budget, and was trimmed very slowly.
