@@ -28,6 +28,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type holders struct {
 	door uint64
 	ids  []uint64
+	size int // A batch that came twice may also be in the log with only its renewals.
 }
 
 // A supply is how well one door's copies reach one follower, as the leader sees it.
@@ -62,7 +63,7 @@ func batchesIn(entry []byte) iter.Seq2[batchID, [2]int] {
 // noteHolders is told who has copies of a batch that the leader has queued unchanged.
 func (r *Replica) noteHolders(b *wire.Batch, door uint64, ids []uint64) {
 	if len(ids) > 0 {
-		r.office.holders.put(batchID{b.Boot, b.Number}, holders{door, ids}, 8*len(ids))
+		r.office.holders.put(batchID{b.Boot, b.Number}, holders{door, ids, b.SizeVT()}, 8*len(ids))
 	}
 }
 
@@ -86,7 +87,7 @@ func (r *Replica) cutGaps(p *peer, e *wire.LogEntry) {
 	var rest []byte
 	kept := 0
 	for id, span := range batchesIn(e.Data) {
-		if h, _ := r.office.holders.get(id); slices.Contains(h.ids, p.ID) && r.reliesOn(h.door, p) {
+		if h, _ := r.office.holders.get(id); h.size == span[1]-span[0] && slices.Contains(h.ids, p.ID) && r.reliesOn(h.door, p) {
 			rest, kept = append(rest, e.Data[kept:span[0]]...), span[1]
 			e.Gaps = append(e.Gaps, &wire.Gap{At: uint32(len(rest)), Boot: id.boot, Number: id.number})
 		}

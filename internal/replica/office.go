@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/version"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -25,6 +27,8 @@ const (
 	maxReadRounds = 16
 	// batchesAnEntry is how many full batches one entry may hold.
 	batchesAnEntry = 4
+	// Beyond a full window, renewals have room of one part in renewalPart of it.
+	renewalPart = 8
 )
 
 // office is what a replica does while it leads. It starts afresh with each term.
@@ -33,6 +37,8 @@ type office struct {
 	batchBytes int
 	proposedAt time.Duration
 	encoded    []byte
+
+	beyondBytes int // taken since the window last had room
 
 	longWriteIndex uint64 // of the latest entry with one
 	longWriteUntil time.Duration
@@ -66,12 +72,20 @@ func (r *Replica) resetOffice() {
 	r.office = office{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, supplies: map[supplyRoute]supply{}}
 }
 
-// takeBatch queues a front door's batch for the log. With no room it drops the batch, and
-// the door sends the commands again.
+// takeBatch queues a front door's batch for the log. It drops what there is no room for, and
+// the door sends those commands again.
 func (r *Replica) takeBatch(b *wire.Batch, door, appliedThere uint64, holders []uint64) {
 	o := &r.office
-	if r.role != raft.StateLeader || r.puller.importing() || r.diskOverwhelmed() ||
-		o.batchBytes+r.tail.bytesAfter(r.applied()) >= r.limits.WindowBytes {
+	if r.role != raft.StateLeader || r.puller.importing() || r.diskOverwhelmed() {
+		return
+	}
+	switch {
+	case o.batchBytes+r.tail.bytesAfter(r.applied()) < r.limits.WindowBytes:
+		o.beyondBytes = 0
+	case o.beyondBytes < r.limits.WindowBytes/renewalPart: // Ticks go on, so renewals must.
+		b, holders = onlyRenewals(b), nil
+		o.beyondBytes += b.SizeVT() + entryOverhead
+	default:
 		return
 	}
 	if rest := r.takeChanges(b); rest != b {
@@ -82,6 +96,12 @@ func (r *Replica) takeBatch(b *wire.Batch, door, appliedThere uint64, holders []
 	}
 	r.noteHolders(b, door, holders)
 	o.batches, o.batchBytes = append(o.batches, b), o.batchBytes+b.SizeVT()+entryOverhead
+}
+
+// onlyRenewals returns a batch without its other commands. Even an empty one shows its door what was lost.
+func onlyRenewals(b *wire.Batch) *wire.Batch {
+	renewals := slices.DeleteFunc(slices.Clone(b.Commands), func(c *api.Command) bool { return !service.IsRenewal(c) })
+	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: renewals, CostAllowance: b.CostAllowance}
 }
 
 func (r *Replica) takeReadRequest(request readRequest) {

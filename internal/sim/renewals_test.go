@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -94,4 +95,45 @@ func TestAMinorityOfDoorsCannotPutOffExpiry(t *testing.T) {
 		renew(c, door, 2)
 	}
 	within(t, c, 3300*ms, "the lease to expire", func() bool { return leases(c) == 0 })
+}
+
+func TestOthersLargeWritesDoNotCrowdOutARenewal(t *testing.T) {
+	limits := replica.DefaultLimits()
+	limits.BatchBytes, limits.WindowBytes = 4<<10, 64<<10
+	c := founded(t, Config{Limits: limits})
+	grant(t, c, 3)
+	slowDisks(c, 200*ms)
+	quiet := followers(c)[0]
+	for _, l := range c.Links(quiet) {
+		l.Delay = ms // The others are always first to fill the window.
+	}
+	var writes [8][]*offering
+	repeat(c, ms, func() {
+		for i, door := range c.Machines {
+			writes[i] = slices.DeleteFunc(writes[i], func(o *offering) bool { return o.done })
+			if door != quiet && len(writes[i]) < 4 {
+				writes[i] = append(writes[i], offer(c, door, service.Call{Command: putOf(i, 64<<10)}))
+			}
+		}
+	})
+	for range 20 {
+		renewal := renew(c, quiet, 1)
+		if c.Run(time.Second); !renewal.done || renewal.Err != nil || leases(c) == 0 {
+			t.Fatalf("after a second the renewal had %+v, and there were %d leases", renewal, leases(c))
+		}
+	}
+}
+
+// grant makes a lease numbered 1.
+func grant(t *testing.T, c *Cluster, seconds int64) {
+	t.Helper()
+	if err := settle(t, c, c.Leader(), command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: 1, TTL: seconds})); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func slowDisks(c *Cluster, sync time.Duration) {
+	for _, m := range c.Machines {
+		m.Fsync = sync
+	}
 }
