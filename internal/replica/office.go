@@ -18,6 +18,10 @@ const (
 	// The logged clock advances this often while there are leases, and while there are none.
 	tickEvery     = 100 * time.Millisecond
 	idleTickEvery = store.MaxTickMillis * time.Millisecond
+	// lateTickEvery is how often it does while the last tick has yet to be applied. Any less often, and time would be lost.
+	lateTickEvery = idleTickEvery - tickEvery
+	// After a stall, expiry catches up by one part in stallFades of the time that passes.
+	stallFades = 4
 
 	// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
 	// have skipped the last, by copying state.
@@ -48,7 +52,8 @@ type office struct {
 	supplies map[supplyRoute]supply
 
 	heartbeatAt time.Duration
-	tickIndex   uint64 // of the latest tick proposed
+	tick        *wire.Tick // the latest proposed
+	tickIndex   uint64
 	tickedAt    time.Duration
 	rejoinsAt   time.Duration
 	changes     changes
@@ -218,45 +223,70 @@ func (r *Replica) proposeUpkeep() {
 	if e.Tick == nil && e.Rejoins == nil {
 		return
 	}
+	before := r.tail.last().Index
 	r.propose(&e)
-	if r.drainRaft(); e.Tick != nil {
-		o.tickIndex = r.tail.last().Index
+	if r.drainRaft(); e.Tick != nil && r.tail.last().Index > before {
+		o.tick, o.tickIndex = e.Tick, r.tail.last().Index
 	}
 }
 
 // nextTick returns a tick if one is due. It counts the time since this leader proposed the
 // previous one, or since it applied its predecessor's: never more than has really passed,
 // and with next to nothing lost to a change of leader.
+//
+// Leases do not wait for slow commits, so a tick may follow one that is still on its way. But while nothing commits
+// no renewal is answered, and that may be an outage. So expiry lags by such a stall, and catches up only gradually.
 func (r *Replica) nextTick() *wire.Tick {
-	if _, term := r.store.Applied(); r.puller.importing() || term != r.term || r.applied() < r.office.tickIndex {
+	o := &r.office
+	if _, term := r.store.Applied(); r.puller.importing() || term != r.term {
 		return nil
 	}
-	every := idleTickEvery
-	if r.store.Behind() && r.usualRenewalWait() < tickEvery { // or else they are being spared
-		every = time.Millisecond
-	} else if r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows() {
-		every = tickEvery / 10
-	} else if r.store.Leases() > 0 {
-		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
-		every = min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
+	from, stalledMs, every := r.store.Clock(), r.applier.stalledMs, r.tickInterval()
+	stall, late := (r.now - r.applier.tickAt).Milliseconds(), r.applied() < o.tickIndex
+	if late {
+		if r.store.Leases() == 0 || r.cutOff || stall >= store.MaxRenewalWaitMillis {
+			return nil
+		}
+		from, stalledMs, every = o.tick.FromMs+o.tick.ElapsedMs, o.tick.StalledMs, lateTickEvery
 	}
 	since := r.applier.tickAt
-	if r.office.tickIndex != 0 {
-		if since = r.office.tickedAt; !r.due(since + every) {
+	if o.tickIndex != 0 {
+		if since = o.tickedAt; !r.due(since + every) {
 			return nil
 		}
 	}
 	elapsed := (r.now - since).Milliseconds()
-	r.office.tickedAt = since + time.Duration(elapsed)*time.Millisecond
+	o.tickedAt = since + time.Duration(elapsed)*time.Millisecond
+	elapsed = min(elapsed, store.MaxTickMillis)
+	if stalledMs = max(stalledMs-(elapsed+stallFades-1)/stallFades, 0); late {
+		stalledMs = max(stalledMs, min(stall, from+elapsed-r.store.Clock()))
+	}
 	tick := &wire.Tick{
-		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
-		HistoryBytes: r.office.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
-		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
+		FromMs: from, ElapsedMs: elapsed, HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
+		RenewalWaitMs: r.expiryLag(stalledMs).Milliseconds(), StalledMs: stalledMs,
 	}
 	if !r.store.Lineage().Named() {
 		tick.HistoryName = r.boot
 	}
 	return tick
+}
+
+// tickInterval is the time from one tick to the next, if the first is applied by then.
+func (r *Replica) tickInterval() time.Duration {
+	switch {
+	case r.store.Behind() && r.expiryLag(r.applier.stalledMs) < tickEvery: // or else they are being spared
+		return time.Millisecond
+	case r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows():
+		return tickEvery / 10
+	case r.store.Leases() > 0:
+		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
+		return min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
+	}
+	return idleTickEvery
+}
+
+func (r *Replica) expiryLag(stalledMs int64) time.Duration {
+	return max(r.usualRenewalWait(), time.Duration(stalledMs)*time.Millisecond)
 }
 
 // usualRenewalWait is how long renewals have waited at a majority of the doors. Expiry lags by that much,

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func hangLogs(c *Cluster, d time.Duration) {
+	for _, m := range c.Machines {
+		m.logHungUntil = c.Now() + d
+	}
+}
+
+func TestSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
+	for name, slow := range map[string]func(*Cluster){
+		"slow disks":      func(c *Cluster) { slowDisks(c, 700*ms) },
+		"repeated stalls": func(c *Cluster) { repeat(c, 2*time.Second, func() { hangLogs(c, 1800*ms) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := founded(t, Config{})
+			grant(t, c, 60)
+			slow(c)
+			if c.Run(60 * time.Second); leases(c) == 0 {
+				t.Fatal("the lease expired early")
+			}
+			within(t, c, 6*time.Second, "the expiry", func() bool { return leases(c) == 0 })
+		})
+	}
+}
+
+// The holder waits for each answer, so it sends next to nothing during the outage.
+func TestALeaseThatIsRenewedOutlastsAnOutage(t *testing.T) {
+	for name, begin := range map[string]func(*Cluster, time.Duration){
+		"hung disks": hangLogs,
+		"hung disks and a new leader": func(c *Cluster, d time.Duration) {
+			hangLogs(c, d)
+			leader := c.Leader()
+			c.After(d-100*ms, func() { isolate(c, true, leader) })
+		},
+		"no network": func(c *Cluster, d time.Duration) {
+			isolate(c, true, c.Machines...)
+			c.After(d, func() { isolate(c, false, c.Machines...) })
+		},
+	} {
+		for _, length := range []time.Duration{4 * time.Second, 70 * time.Second} {
+			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) {
+				c := founded(t, Config{})
+				grant(t, c, 2)
+				door := followers(c)[0]
+				c.After(time.Second, func() { begin(c, length) })
+				for end := c.Now() + length + 25*time.Second; c.Now() < end; c.Run(700 * ms) {
+					renewal := renew(c, door, 1)
+					within(t, c, time.Minute, "an answer", func() bool { return renewal.done })
+				}
+				if leases(c) == 0 {
+					t.Fatal("the lease expired")
+				}
+				within(t, c, 2600*ms, "the expiry, once it was abandoned", func() bool { return leases(c) == 0 })
+			})
+		}
+	}
+}
