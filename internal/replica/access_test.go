@@ -97,9 +97,10 @@ func TestAnOldDiskDoesNotLetADeletedUserAcceptRisk(t *testing.T) {
 
 func TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen(t *testing.T) {
 	s := newScript(t)
-	s.play(t, "cluster size=3")
+	s.play(t, "cluster size=3 tail-bytes=1024")
+	door := "r2"
 	write := func(sequence, lowest, born uint64) *service.Answer {
-		answer, n := new(service.Answer), s.node("r2")
+		answer, n := new(service.Answer), s.node(door)
 		body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k")})
 		command := &api.Command{Op: api.Op_OP_PUT, Body: body, Session: 7, Sequence: sequence, LowestUnanswered: lowest, Born: born}
 		n.replica.Submit(&service.Call{Command: command, Done: func(a service.Answer) { *answer = a }}, store.Write, n.now)
@@ -115,8 +116,20 @@ func TestAForgottenWriteIsKnownNotToHaveRunOnlyIfEveryCopyWasSeen(t *testing.T) 
 	}
 	s.play(t, "drop type=forward")
 	a := write(2, 1, 1)
-	if s.play(t, "heal \n run 1s"); a.Err != api.ErrForgotten || a.NotRun {
+	if s.play(t, "heal \n run 1s"); a.Err != api.ErrForgotten || !a.NotRun {
 		t.Errorf("one that was sent again got %+v", a)
+	}
+
+	// This one runs and is forgotten in the stretch that its door then skips by copying the state.
+	s.play(t, "drop to=r2")
+	a = write(11, 11, 1)
+	door = "r1"
+	if later := write(12, 12, 1); later.Err != nil || later.Body == nil {
+		t.Fatalf("a later one got %+v", later)
+	}
+	s.play(t, "put r1 missed times=20 \n run 100ms", "r1: put missed: acknowledged")
+	if s.play(t, "heal \n run 1s"); a.Err != api.ErrForgotten || a.NotRun {
+		t.Errorf("one that ran unseen got %+v", a)
 	}
 }
 

@@ -34,8 +34,8 @@ const (
 	// remeasureEvery is how much logged time passes between two chances for the doors to drain the log's
 	// pipeline together. The logged clock is the one that they all share.
 	remeasureEvery = time.Second
-	// datingReportLasts is well short of the time after which the store forgets an idle session.
-	datingReportLasts = time.Minute
+	// outOfDateAfter is well short of the time after which the store forgets an idle session.
+	outOfDateAfter = time.Minute
 	// releasedAWrite is how many kept results one write with a lent identity lets the store free. A
 	// write that waits seconds for its turn holds back all later results, too many to free at once.
 	releasedAWrite = 256
@@ -58,6 +58,7 @@ type door struct {
 	sentAt      time.Duration
 	renewalWait time.Duration // of the oldest renewal, at the last sweep
 	sweptAt     time.Duration
+	awaited     uint64 // unless zero, only empty batches go until this one or a later is applied
 
 	paused   []*call // changes of membership, until resumeAt
 	resumeAt time.Duration
@@ -83,6 +84,7 @@ type call struct {
 	stale         bool // a read that has skipped the wait for a quorum
 	forwarded     bool
 	doubted       bool // a copy may run unseen: the state has jumped past it, or it comes after the answer
+	jumped        bool // the state has jumped ahead since this door forwarded it
 	rebirths      uint8
 	twin          *call // a later copy of the same write, which waits for the same result
 
@@ -254,8 +256,8 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	}
 }
 
-// bearAgain gives a lent write a later born, if it was refused as too old and no copy can have run. A replica
-// that wakes from a pause dates writes by the old reports in its sockets. The end of c's batch sends it again.
+// bearAgain gives a lent write a later born, if it was refused as too old and no copy can have run.
+// The end of c's batch sends it again.
 func (r *Replica) bearAgain(c *call, logged *api.Command) bool {
 	if c.Command.Session != r.boot || c.rebirths == api.MaxRebirths || !r.sawNoCopyRun(c, logged) {
 		return false
@@ -267,10 +269,11 @@ func (r *Replica) bearAgain(c *call, logged *api.Command) bool {
 }
 
 // sawNoCopyRun reports whether a logged command that was refused as forgotten is the first copy of c to be
-// applied since c came, and whether later ones will be refused too. A stranger's, or one from the future, may not be.
+// applied since this door forwarded c, and whether later ones will be refused too. A stranger's, or one from the
+// future, may not be. A copy that ran earlier came through another door, which tells its sender.
 func (r *Replica) sawNoCopyRun(c *call, logged *api.Command) bool {
 	_, stranger := r.Auth().Identify(logged.Credential)
-	return !c.doubted && logged.Born == c.Command.Born && logged.Born <= r.applied() && stranger == nil
+	return !c.jumped && logged.Born == c.Command.Born && logged.Born <= r.applied() && stranger == nil
 }
 
 // answerFor turns the result of one copy of a write into an answer for them all. A bad token is
@@ -286,7 +289,7 @@ func (c *call) answerFor(result store.Result) service.Answer {
 // doubtCalls is told that the state has jumped ahead.
 func (d *door) doubtCalls() {
 	for _, c := range d.calls {
-		c.doubted = true
+		c.doubted, c.jumped = true, c.forwarded
 	}
 }
 
@@ -294,6 +297,10 @@ func (d *door) doubtCalls() {
 func (r *Replica) noteBatchApplied(b *wire.Batch) {
 	if b.Boot != r.boot {
 		return
+	}
+	if r.door.awaited != 0 && b.Number >= r.door.awaited {
+		r.door.awaited = 0
+		r.again()
 	}
 	n := 0
 	for n < len(r.door.sent) && r.door.sent[n].number <= b.Number {
@@ -386,8 +393,13 @@ func (r *Replica) stepDoor() {
 	}
 	r.stepCostly()
 	r.resumeChanges()
+	// A replica that was long paused or cut off has an old index to date writes by, and what it hears first may be
+	// as old. It may also have to copy the state, and so miss a write's result. A new batch of its own shows that it is back.
+	if r.now-r.applier.tickAt > outOfDateAfter {
+		d.awaited = d.number + 1
+	}
 	switch {
-	case r.leader == raft.None || r.puller.importing() || r.awaitsLeadersReport():
+	case r.leader == raft.None || r.puller.importing():
 	case d.canForward():
 		if r.due(d.sentAt + r.limits.BatchSpacing) {
 			for d.canForward() {
@@ -428,12 +440,6 @@ func (r *Replica) latestApplied() uint64 {
 	return r.applied()
 }
 
-// awaitsLeadersReport reports whether the leader's last one is too old to date a write by.
-func (r *Replica) awaitsLeadersReport() bool {
-	p := r.peer(r.leader)
-	return p != nil && r.now-p.heardAt > datingReportLasts
-}
-
 // quorumSyncTime is how long a quorum's disks take, or zero if that is unknown or too long to wait for.
 func (r *Replica) quorumSyncTime() time.Duration {
 	if sync := r.health.UsualDisk(r.now); sync < r.limits.CallTimeout {
@@ -456,9 +462,17 @@ func (d *door) oldestRenewal(now time.Duration) (waited time.Duration) {
 	return waited
 }
 
+// room is how many more bytes of a class may be forwarded.
+func (d *door) room(class admission.Class) int {
+	if d.awaited != 0 {
+		return 0
+	}
+	return d.admission.Room(class)
+}
+
 func (d *door) canForward() bool {
 	for class := range admission.Classes {
-		if d.waiting[class].len() > 0 && d.admission.Room(class) > 0 {
+		if d.waiting[class].len() > 0 && d.room(class) > 0 {
 			return true
 		}
 	}
@@ -477,7 +491,7 @@ func (r *Replica) forward() {
 	var bytes admission.Bytes
 	free, born := r.limits.BatchBytes, r.latestApplied()
 	for _, class := range []admission.Class{admission.Renewal, admission.Ordinary} {
-		most := min(free, d.admission.Room(class))
+		most := min(free, d.room(class))
 		for bytes[class] < most && d.waiting[class].len() > 0 {
 			c := d.waiting[class].pop()
 			if r.expireWrite(c) {
