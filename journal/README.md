@@ -250,6 +250,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B150](b150-unread-watch-keeps-room.md): unread watch streams kept the room that others waited for.
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
+- [B153](b153-crowded-renewal.md): one client's large writes made another's lease expire.
+- [B154](b154-slow-lease-clock.md): while commits were slow, abandoned leases lasted a multiple of their TTL.
 - [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes (partly open).
 - [B156](b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
 - [B157](b157-remove-detour.md): removing the member that carried a detour cost the quorum.
@@ -271,6 +273,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B189](b189-current-flags-refused.md): a member refused its own folder if its flags named only newer members.
 - [B190](b190-replace-namesake.md): `member replace a a` in a cluster of one waited for good.
 - [B191](b191-unstarted-member.md): `status` called a cluster healthy while an added member had never started.
+- [B192](b192-woken-door.md): new writes at a replica that woke from a long pause were "too old to be retried".
 - [B193](b193-renewals-end-at-relay.md): through a relay, a lease was lost when its holder's token expired.
 - [B194](b194-new-token-at-laggard.md): setting a password again while a follower lagged ended watches for good.
 - [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
