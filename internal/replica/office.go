@@ -20,8 +20,6 @@ const (
 	idleTickEvery = store.MaxTickMillis * time.Millisecond
 	// lateTickEvery is how often it does while the last tick has yet to be applied. Any less often, and time would be lost.
 	lateTickEvery = idleTickEvery - tickEvery
-	// After a stall, expiry catches up by one part in stallFades of the time that passes.
-	stallFades = 4
 
 	// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
 	// have skipped the last, by copying state.
@@ -235,19 +233,20 @@ func (r *Replica) proposeUpkeep() {
 // and with next to nothing lost to a change of leader.
 //
 // Leases do not wait for slow commits, so a tick may follow one that is still on its way. But while nothing commits
-// no renewal is answered, and that may be an outage. So expiry lags by such a stall, and catches up only gradually.
+// no renewal is answered, and that may be an outage. So expiry lags by such a stall, for as long afterwards
+// as it can without prolonging a lease that is renewed then.
 func (r *Replica) nextTick() *wire.Tick {
 	o := &r.office
 	if _, term := r.store.Applied(); r.puller.importing() || term != r.term {
 		return nil
 	}
-	from, stalledMs, every := r.store.Clock(), r.applier.stalledMs, r.tickInterval()
+	previous, from, every := r.applier.tick, r.store.Clock(), r.tickInterval()
 	stall, late := (r.now - r.applier.tickAt).Milliseconds(), r.applied() < o.tickIndex
 	if late {
-		if r.store.Leases() == 0 || r.cutOff || stall >= store.MaxRenewalWaitMillis {
+		if r.store.Leases() == 0 || stall >= store.MaxRenewalWaitMillis || !r.quorumTakesEntries() {
 			return nil
 		}
-		from, stalledMs, every = o.tick.FromMs+o.tick.ElapsedMs, o.tick.StalledMs, lateTickEvery
+		previous, from, every = o.tick, o.tick.FromMs+o.tick.ElapsedMs, lateTickEvery
 	}
 	since := r.applier.tickAt
 	if o.tickIndex != 0 {
@@ -257,14 +256,18 @@ func (r *Replica) nextTick() *wire.Tick {
 	}
 	elapsed := (r.now - since).Milliseconds()
 	o.tickedAt = since + time.Duration(elapsed)*time.Millisecond
-	elapsed = min(elapsed, store.MaxTickMillis)
-	if stalledMs = max(stalledMs-(elapsed+stallFades-1)/stallFades, 0); late {
-		stalledMs = max(stalledMs, min(stall, from+elapsed-r.store.Clock()))
-	}
 	tick := &wire.Tick{
-		FromMs: from, ElapsedMs: elapsed, HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
-		RenewalWaitMs: r.expiryLag(stalledMs).Milliseconds(), StalledMs: stalledMs,
+		FromMs: from, ElapsedMs: min(elapsed, store.MaxTickMillis),
+		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
 	}
+	to := from + tick.ElapsedMs
+	if to < previous.GetStalledUntilMs() {
+		tick.StalledMs, tick.StalledUntilMs = previous.StalledMs, previous.StalledUntilMs
+	}
+	if stall = min(stall, to-r.store.Clock()); late && stall >= tick.StalledMs {
+		tick.StalledMs, tick.StalledUntilMs = stall, to+store.ShortestLeaseMillis
+	}
+	tick.RenewalWaitMs = r.expiryLag(tick).Milliseconds()
 	if !r.store.Lineage().Named() {
 		tick.HistoryName = r.boot
 	}
@@ -274,7 +277,7 @@ func (r *Replica) nextTick() *wire.Tick {
 // tickInterval is the time from one tick to the next, if the first is applied by then.
 func (r *Replica) tickInterval() time.Duration {
 	switch {
-	case r.store.Behind() && r.expiryLag(r.applier.stalledMs) < tickEvery: // or else they are being spared
+	case r.store.Behind() && r.expiryLag(r.applier.tick) < tickEvery: // or else they are being spared
 		return time.Millisecond
 	case r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows():
 		return tickEvery / 10
@@ -285,8 +288,19 @@ func (r *Replica) tickInterval() time.Duration {
 	return idleTickEvery
 }
 
-func (r *Replica) expiryLag(stalledMs int64) time.Duration {
-	return max(r.usualRenewalWait(), time.Duration(stalledMs)*time.Millisecond)
+// quorumTakesEntries reports whether the leader hears enough replicas that could acknowledge an entry.
+func (r *Replica) quorumTakesEntries() bool {
+	takers := 1
+	for _, p := range r.peers {
+		if p.attends(r.now) && r.wantsEntries(p) {
+			takers++
+		}
+	}
+	return takers >= r.quorum
+}
+
+func (r *Replica) expiryLag(tick *wire.Tick) time.Duration {
+	return max(r.usualRenewalWait(), time.Duration(tick.GetStalledMs())*time.Millisecond)
 }
 
 // usualRenewalWait is how long renewals have waited at a majority of the doors. Expiry lags by that much,

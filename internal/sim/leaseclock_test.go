@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 func hangLogs(c *Cluster, d time.Duration) {
@@ -60,4 +64,15 @@ func TestALeaseThatIsRenewedOutlastsAnOutage(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt(t *testing.T) {
+	c := founded(t, Config{})
+	grant(t, c, 2)
+	hangLogs(c, 4*time.Second)
+	c.Run(4100 * ms)
+	if err := settle(t, c, c.Leader(), command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: 2, TTL: 2})); err != nil {
+		t.Fatal(err)
+	}
+	within(t, c, 3300*ms, "the expiry", func() bool { return leases(c) == 0 })
 }

@@ -720,6 +720,13 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalledUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledUntilMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.StalledMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMs))
 		i--
@@ -1049,6 +1056,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.StalledMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledMs))
+	}
+	if m.StalledUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2840,6 +2850,25 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StalledMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledUntilMs", wireType)
+			}
+			m.StalledUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
