@@ -12,7 +12,7 @@ when a later batch won the race for room, and then had to win it again. Ticks ne
 that is left empty is logged too, so that its door learns what was lost. A batch that comes twice may now be logged once whole and once cut, so the leader
 leaves a gap in an append only for a batch of the size that the followers hold. The simulator's seeds found that.
 
-In three runs of 80 s no lease expired, and the slowest renewal took 0.7 s. Other writes still race for the window: a small put at the fifth door waited for up to 7 s, before and after.
+In four runs of 80 s no lease expired, and the slowest renewal took 0.7 s. Other writes still race for the window: a small put at the fifth door waited for up to 7 s, before and after.
 
 **Cost.** The leader may hold an eighth of `WindowBytes` more, all in renewals and empty batches.
 

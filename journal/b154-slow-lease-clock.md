@@ -11,7 +11,7 @@
 That alone would count up to 5 s of an outage, such as hung disks, against a holder that is waiting for an answer. So expiry lags by the time that was logged
 while nothing committed, as it does for renewals that queue, and within the same 5 s. The lag ends 3 s after the stall, when the shortest lease that was renewed since
 would run out. Each tick carries it, so a new leader keeps it. A lag that faded slowly was tried first, and a seed of the simulator showed that it prolonged leases granted after the stall.
-The two leases above now last 22.5 s and 23.7 s.
+The two leases above now last 23.2 s and 23.9 s.
 
 A stretch of over 5 s with no commit is an outage, and the rest of it is not counted. A replica does not recover the lag from entries that it replays at a start.
 
