@@ -106,9 +106,12 @@ func TestAStreamOfRenewalsOutlivesItsToken(t *testing.T) {
 	must(t, err)
 	login, err := admin.Authenticate(ctx, "root", "root")
 	must(t, err)
+	// Not etcd's Go client, whose first renewal may be bounced to see if it has another endpoint.
+	conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
 	open := func() (renew func() error) {
-		leases := pb.NewLeaseClient(connect(t, clientv3.New, url, "").ActiveConnection())
-		stream, err := leases.LeaseKeepAlive(metadata.AppendToOutgoingContext(ctx, "token", login.Token))
+		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(metadata.AppendToOutgoingContext(ctx, "token", login.Token))
 		must(t, err)
 		return func() error {
 			_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}) // Recv has the reason.
