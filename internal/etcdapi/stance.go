@@ -180,3 +180,13 @@ func (s *Server) expectBack(remote net.Addr, etcdClient bool) {
 		s.lobby.expect(remote)
 	}
 }
+
+// ReadLessWhenSlow keeps a renewal from waiting behind other connections' backlogs. It is for when clients have
+// no better replica to go to.
+func (s *Server) ReadLessWhenSlow(on bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current != nil {
+		s.current.transport.ReadLessWhenSlow(on)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	leastSpare = 0.5
 	// A process is saturated when it uses this share of its quota or of its cores.
 	saturatedShare = 0.9
+	// Its word for that counts towards a quorum for longer than Freshness, since it is then late with everything.
+	saturationLasts = 2 * time.Second
 	// A processor is slow once it takes this many times as long as a quorum's. Healthy machines
 	// can differ by two, and so can one machine, with the number of clients that it answers.
 	costRatio = 3
@@ -74,10 +76,8 @@ func (d *Detector) lesserQuota(id uint64) bool {
 }
 
 // Saturated reports whether a member says that it uses nearly all the processor time that it may.
-func (d *Detector) Saturated(id uint64) bool { return d.member(id).testimony.Saturated() }
-
-// Saturated reports whether the process uses nearly all the processor time that it may.
-func (p Processor) Saturated() bool {
+func (d *Detector) Saturated(id uint64) bool {
+	p := d.member(id).testimony.Processor
 	return p.Limit > 0 && p.Used >= saturatedShare*p.Limit || p.Cores > 0 && p.Used >= saturatedShare*p.Cores
 }
 
@@ -85,7 +85,7 @@ func (p Processor) Saturated() bool {
 func (d *Detector) MostSaturated() bool {
 	saturated := 0
 	for _, m := range d.members {
-		if d.Saturated(m.id) {
+		if d.Saturated(m.id) && d.updated-m.heardAt < saturationLasts {
 			saturated++
 		}
 	}

@@ -337,3 +337,16 @@ func TestWhatFollowsANormalPauseIsNoFault(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyRecentWordCountsTowardsASaturatedQuorum(t *testing.T) {
+	busy := fast
+	busy.capacity.Processor = Processor{Limit: 1, Used: 1}
+	w := newWorld(busy)
+	w.machines[1], w.machines[2], w.machines[3].frozen = fast, fast, true
+	if w.run(time.Second); !w.detectors[0].MostSaturated() {
+		t.Error("three of five are saturated, though one is late")
+	}
+	if w.run(2 * time.Second); w.detectors[0].MostSaturated() {
+		t.Error("a member that has long been silent still counts")
+	}
+}

@@ -5,11 +5,9 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
-	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/native"
 	"github.com/quarrystone/steadyhand/internal/ports"
 )
@@ -35,18 +33,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 		etcdServer.Close()
 		ports.CloseHTTP(httpServer)
 	})
-	rest := func() time.Duration { return acceptRest(n.processor.Latest(), n.status.Load().Swamped) }
-	ports.AcceptClients(ctx, listeners, n.cfg.ClientLimits.Connections, rest, nativeServer, etcdServer, httpServer)
-}
-
-// acceptRest keeps a crowd of new connections from taking all of a quota that is used up. They wait in the
-// kernel, and the clients that are connected can still renew their leases.
-func acceptRest(p health.Processor, swamped bool) time.Duration {
-	const connectionsACoreSecond = 1000 // about a fifth of its time
-	if p.Limit == 0 || !p.Saturated() && !swamped {
-		return 0
-	}
-	return time.Duration(float64(time.Second) / (connectionsACoreSecond * p.Limit))
+	ports.AcceptClients(ctx, listeners, n.cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
 }
 
 func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {

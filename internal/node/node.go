@@ -63,7 +63,6 @@ type node struct {
 	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
 	starvation *starvation
 	hedges     hedge.Gate
-	processor  cpuquota.Watcher
 
 	loading atomic.Bool // the data folder is being read
 	looping atomic.Bool // the loop is running, so what is asked of it will be done
@@ -221,11 +220,12 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 	n.writer = newWriter(files, n)
 	var seed [32]byte
 	_, _ = crand.Read(seed[:])
-	others.Go(func() { n.processor.Run(running) })
+	processor := new(cpuquota.Watcher)
+	others.Go(func() { processor.Run(running) })
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flags.id,
 		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: n.cfg.Existing, Limits: n.cfg.Budget.Limits,
-		Processor: n.processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
+		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())

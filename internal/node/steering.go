@@ -32,6 +32,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		time.Sleep(lookEvery)
 		now := time.Now()
 		status, _ := n.Status()
+		server.ReadLessWhenSlow(status.MostSaturated)
 		if n.cfg.KeepStockClients {
 			n.readiness.observe(status, etcdapi.Welcoming)
 			continue
@@ -77,7 +78,7 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 	switch {
 	case latelyLed && !s.Serving:
 		return etcdapi.Shedding
-	case s.Swamped: // The others are no better off, and clients that move only add to the load.
+	case s.Swamped && !s.CutOff: // The others are no better off, and clients that move only add to the load.
 		return etcdapi.Welcoming
 	case hunger == starved:
 		return etcdapi.Starved

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -28,29 +27,13 @@ func TestTheRemedyFitsTheTrouble(t *testing.T) {
 		"paused":                  {hunger: paused, want: etcdapi.Deflecting},
 		"starved":                 {hunger: starved, cutOff: true, want: etcdapi.Starved},
 		"starved like its peers":  {hunger: starved, swamped: true, want: etcdapi.Welcoming},
+		"swamped and cut off":     {cutOff: true, swamped: true, want: etcdapi.CutOff},
 		"cut off":                 {cutOff: true, unled: true, want: etcdapi.CutOff},
 		"waiting for an election": {catchingUp: true, unled: true, want: etcdapi.Welcoming},
 	} {
 		status := &service.Status{Serving: !c.catchingUp, CutOff: c.cutOff, Members: []service.Member{c.self, {ID: 1, Slow: "cpu", Lasting: true}}}
 		status.Swamped = c.swamped
 		if got := stanceFor(status, c.hunger, !c.unled); got != c.want {
-			t.Errorf("%s: %v, want %v", name, got, c.want)
-		}
-	}
-}
-
-func TestConnectionsWaitOnlyWhileAQuotaIsUsedUp(t *testing.T) {
-	for name, c := range map[string]struct {
-		processor health.Processor
-		swamped   bool
-		want      time.Duration
-	}{
-		"no quota":             {health.Processor{Cores: 2, Used: 2}, true, 0},
-		"some to spare":        {health.Processor{Limit: 0.5, Used: 0.4}, false, 0},
-		"used up":              {health.Processor{Limit: 0.5, Used: 0.5}, false, 2 * time.Millisecond},
-		"a lull while swamped": {health.Processor{Limit: 0.5, Used: 0.4}, true, 2 * time.Millisecond},
-	} {
-		if got := acceptRest(c.processor, c.swamped); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
 	}

@@ -29,7 +29,7 @@ type Poller[C any] struct {
 	file    *os.File // the epoll instance, on which the runtime's own poller waits
 	control syscall.RawConn
 	closed  atomic.Bool
-	elastic bool
+	elastic atomic.Bool
 
 	mu      sync.Mutex
 	entries map[int32]entry[C] // by descriptor
@@ -54,10 +54,10 @@ func New[C any](receive func(C, Input)) *Poller[C] {
 }
 
 // ReadLessWhenSlow has a poller that is short of processor time take less from each socket, so that one with little
-// to say does not wait for many seconds behind those with a backlog. It must come before Run.
-func (p *Poller[C]) ReadLessWhenSlow() {
+// to say does not wait for many seconds behind those with a backlog.
+func (p *Poller[C]) ReadLessWhenSlow(on bool) {
 	if p != nil {
-		p.elastic = true
+		p.elastic.Store(on)
 	}
 }
 
@@ -108,8 +108,10 @@ func (p *Poller[C]) Run() {
 				return false
 			}
 			began := time.Now()
-			if p.serve(events[:n], r); p.elastic {
+			if p.serve(events[:n], r); p.elastic.Load() {
 				r.resize(time.Since(began))
+			} else {
+				r.buffer = r.buffer[:readBytes]
 			}
 		}
 		return true

@@ -82,7 +82,8 @@ func TestTryWriteStopsAtAFullSocket(t *testing.T) {
 	}
 }
 
-func TestASlowPollerTakesLessFromEachSocket(t *testing.T) {
+// readAfterASlowRound returns how much of a backlog a poller then takes at once.
+func readAfterASlowRound(t *testing.T, less bool) int {
 	near, far := connect(t)
 	var p *Poller[*Socket]
 	var sizes []int
@@ -96,15 +97,23 @@ func TestASlowPollerTakesLessFromEachSocket(t *testing.T) {
 			close(done)
 		}
 	})
-	p.ReadLessWhenSlow()
+	p.ReadLessWhenSlow(less)
 	var running sync.WaitGroup
 	running.Go(p.Run)
 	defer running.Wait()
 	defer p.Close()
 	near.Write([]byte("a"))
 	p.Add(far, far)
-	if <-done; sizes[1] > readBytes/4 {
-		t.Errorf("it read %d bytes at once", sizes[1])
+	<-done
+	return sizes[1]
+}
+
+func TestASlowPollerTakesLessFromEachSocket(t *testing.T) {
+	if n := readAfterASlowRound(t, true); n > readBytes/4 {
+		t.Errorf("it read %d bytes at once", n)
+	}
+	if n := readAfterASlowRound(t, false); n <= readBytes/4 {
+		t.Errorf("without being told to, it read only %d bytes", n)
 	}
 
 	r := newReader()

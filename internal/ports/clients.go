@@ -16,13 +16,10 @@ import (
 const http2Preface = "PRI * HT"
 
 // AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
-// Rest, unless nil, says how long to leave between two.
-func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, rest func() time.Duration,
-	nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server,
-) {
+func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
 	clients := &headcount{limit: limit, native: nativeServer}
 	all := clientRoom(limit)
-	all.busy, all.rest = etcdServer.Preoccupied, rest
+	all.busy = etcdServer.Preoccupied
 	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {
 		leave, room := clients.enter()
 		if !room {

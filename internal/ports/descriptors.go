@@ -3,7 +3,6 @@ package ports
 import (
 	"net"
 	"syscall"
-	"time"
 )
 
 // reservedDescriptors are kept from clients, for the log, checkpoints and peers.
@@ -14,8 +13,6 @@ type Room struct {
 	descriptors uint64      // the first number that they may not hold
 	connections uint64      // which are divided among the addresses that they come from
 	busy        func() bool // unless nil, says that connections should be left waiting in the kernel
-	// Rest, unless nil, says how long to leave between one connection and the next.
-	rest func() time.Duration
 }
 
 // ConsoleRoom reaches past the clients' descriptors, so that a crowd of them does not blind the operator.

@@ -89,12 +89,7 @@ func Accept(ctx context.Context, listeners []net.Listener, room Room, serve func
 	addresses := newQuota(min(room.connections, room.descriptors))
 	for _, l := range listeners {
 		wg.Go(func() {
-			var next time.Time
 			for {
-				if room.rest != nil {
-					next = turnAfter(next, room.rest(), time.Now())
-					time.Sleep(time.Until(next))
-				}
 				for room.busy != nil && room.busy() && ctx.Err() == nil {
 					time.Sleep(50 * time.Millisecond)
 				}
@@ -112,16 +107,6 @@ func Accept(ctx context.Context, listeners []net.Listener, room Room, serve func
 		})
 	}
 	wg.Wait()
-}
-
-// turnAfter returns when to accept another connection. Turns that were missed lately can be made up, since
-// a process with a quota is stopped for most of each period.
-func turnAfter(last time.Time, rest time.Duration, now time.Time) time.Time {
-	const madeUp = 100 * time.Millisecond
-	if earliest := now.Add(-madeUp); last.Before(earliest) {
-		last = earliest
-	}
-	return last.Add(rest)
 }
 
 // A secureListener's connections must go through Handshake.

@@ -201,6 +201,8 @@ type Status struct {
 	Stalled bool
 	// Swamped says that it refuses nearly all but renewals for want of processor time, and that its peers are no better off.
 	Swamped bool
+	// MostSaturated says that it has used up its processors, and so has a quorum.
+	MostSaturated bool
 	// AuthEnabled says that callers without a valid credential are strangers.
 	AuthEnabled bool
 

@@ -123,7 +123,6 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 		methods: methods, limits: limits, poller: poll.New((*conn).polled), unflushed: queue.New[*conn](0),
 		conns: map[*conn]struct{}{}, flushed: make(chan struct{}, 1), drained: make(chan struct{}),
 	}
-	s.poller.ReadLessWhenSlow()
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)
 	s.running.Go(func() { s.expireStalled(ctx) })
@@ -212,3 +211,6 @@ func (s *Server) Close() {
 	s.stop()
 	s.running.Wait()
 }
+
+// ReadLessWhenSlow says whether to take less from each connection at a time while reading them is slow.
+func (s *Server) ReadLessWhenSlow(on bool) { s.poller.ReadLessWhenSlow(on) }
