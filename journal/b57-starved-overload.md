@@ -14,17 +14,17 @@ With etcd's client and three replicas, up to 292 of 300 did. etcd loses them all
 5. Equally starved replicas convicted each other by turns, and sent etcd's clients away each time.
 
 **Fix.** A Go client pays for further dials with prompt answers ([routing.md](../docs/routing.md)). With only that, 25 to 1,370 leases were lost.
-Now a door whose renewals are late while most replicas are saturated is [swamped](../docs/overload.md#more-load-than-the-cluster-can-answer): it refuses nearly all else, asks for 3 s of quiet, and keeps etcd's clients.
-A replica whose quota is used up accepts connections slowly. The gRPC server reads less from each connection when a round is slow.
+Now a door with a crowd of callers, whose renewals are late while most replicas are saturated is [swamped](../docs/overload.md#more-load-than-the-cluster-can-answer): it refuses nearly all else, asks for 3 s of quiet, and keeps etcd's clients.
+While most are saturated, the gRPC server reads less from each connection when a round is slow. Only what peers have said in the last 2 s counts towards that.
+The first version also accepted connections slowly ([B212](b212-paced-accepts.md)), and needed no crowd ([B211](b211-swamp-bystanders.md)). Nothing is now done about the third cause.
 
-Our client then lost one lease of 1,500 in one run of six, on a crowded machine, and none in the others. etcd's lost none of 300 in four runs. The refusals alone left 67 and 292.
+With that version our client lost one lease of 1,500 in one run of six, on a crowded machine, and none in the others. etcd's lost none of 300 in four runs. The refusals alone left 67 and 292.
 
 **Still open.** Refusals come from the door, so they cannot help once clients send more than a replica can read: the door then sees no queue. In the simulator, where the same clients write and renew,
 that is so at 25,000 writes a second (90 leases lost, against 230 before) and at 60,000 (nearly all). Reading such connections less would hold up their own renewals, and a relay's.
 
 **Cost.** A client that makes no calls, or gets no prompt answer, can move four times and then once in 30 s. If all its replicas are silent or leaderless it dials every 5 s.
 A swamped cluster answers fewer writes than one that just copes (3,300 a second against 4,650, of 8,000 offered in the simulator), and refused clients stay away for up to 4.5 s after the overload has ended.
-A new connection to a replica whose quota is used up may wait, a probe's too. When 1,500 clients that wrote little connected at once to replicas of 0.1 core, about 125 more of their first writes timed out.
 
 **Test.** `routing.TestAnOverloadOfAllCausesNoStormOfDials`, `scenario.TestStarvedReplicasGoOnAnsweringUnderOverload`, `admission.TestASwampedDoorTakesRenewalsAndLittleElse`, `poll.TestASlowPollerTakesLessFromEachSocket`,
-`node.TestConnectionsWaitOnlyWhileAQuotaIsUsedUp`, and a case in `TestTheRemedyFitsTheTrouble`. `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease` shows the rest, and is expected to fail.
+`health.TestOnlyRecentWordCountsTowardsASaturatedQuorum`, and two cases in `TestTheRemedyFitsTheTrouble`. `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease` shows the rest, and is expected to fail.

@@ -35,6 +35,8 @@ const (
 	swampedLasts = 3 * time.Second
 	// A swamped replica holds ordinary calls of only one part in swampedPart of a batch.
 	swampedPart = 16
+	// Only a crowd swamps a door. Fewer clients can be held to equal shares.
+	crowd = 32
 )
 
 // A Class is a kind of call that has limits of its own.
@@ -59,6 +61,7 @@ type Controller struct {
 
 	saturated    bool
 	swampedUntil time.Duration
+	turnedAway   bool // a call, since that was last put off
 
 	endsAt     time.Duration // of the present interval
 	heldBefore int64         // at its start, less what has been dropped since
@@ -86,6 +89,7 @@ func New(room Bytes, batchBytes int) *Controller {
 func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Duration) bool {
 	c.advance(now)
 	if class == Ordinary && c.Swamped(now) && c.Held(Ordinary) > c.window.batchBytes/swampedPart {
+		c.turnedAway = true
 		return false
 	}
 	if class == Ordinary && c.overloaded && c.held[Ordinary].OverShare(h, c.limit) {
@@ -125,7 +129,12 @@ func (c *Controller) Overloaded(now time.Duration) bool {
 
 // Swamp is told that renewals are late for want of processors. That looks like a stall, since next to nothing is
 // answered, but only refusals will end it. Nor would equal shares help, with more clients than answers.
-func (c *Controller) Swamp(now time.Duration) { c.swampedUntil = now + swampedLasts }
+// It takes a crowd to begin that state, and refusals to prolong it.
+func (c *Controller) Swamp(now time.Duration) {
+	if c.held[Ordinary].Clients() >= crowd || c.Swamped(now) && c.turnedAway {
+		c.swampedUntil, c.turnedAway = now+swampedLasts, false
+	}
+}
 
 // Swamped reports whether all but a trickle of ordinary calls are being refused.
 func (c *Controller) Swamped(now time.Duration) bool { return now < c.swampedUntil }

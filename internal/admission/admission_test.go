@@ -313,7 +313,7 @@ func TestASwampedDoorTakesRenewalsAndLittleElse(t *testing.T) {
 		}
 		return n
 	}
-	c.Swamp(0)
+	swamp(c)
 	if calls, renewals := admitted(Ordinary, 0), admitted(Renewal, 0); calls == 0 || calls > 5 || renewals != 100 {
 		t.Errorf("it took %d calls and %d renewals, of a hundred each", calls, renewals)
 	}
@@ -322,5 +322,37 @@ func TestASwampedDoorTakesRenewalsAndLittleElse(t *testing.T) {
 	}
 	if calls := admitted(Ordinary, swampedLasts); calls != 100 {
 		t.Errorf("afterwards it took %d", calls)
+	}
+}
+
+// swamp has a crowd swamp a door at time zero, and then be answered.
+func swamp(c *Controller) {
+	for client := range uint64(crowd) {
+		c.Admit(Ordinary, share.Holder{Client: client}, callBytes, 0)
+		defer c.Release(Ordinary, share.Holder{Client: client}, callBytes, 0)
+	}
+	c.Swamp(0)
+}
+
+func TestAFewHeavyClientsDoNotSwampADoor(t *testing.T) {
+	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+	for i := range uint64(600) {
+		c.Admit(Ordinary, share.Holder{Client: i % 3}, 16*callBytes, 0)
+	}
+	if c.Swamp(0); !c.Admit(Ordinary, share.Holder{Client: 3}, callBytes, 0) {
+		t.Error("a client that held nothing was refused")
+	}
+}
+
+func TestSwampingEndsWithTheLoadThoughRenewalsStayLate(t *testing.T) {
+	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+	swamp(c)
+	const loadEnds = 10 * time.Second
+	for now := time.Second; now < 2*loadEnds; now += time.Second {
+		for now <= loadEnds && c.Admit(Ordinary, share.Holder{}, callBytes, now) {
+		}
+		if c.Swamp(now); c.Swamped(now) != (now < loadEnds+swampedLasts) {
+			t.Errorf("at %v, swamped is %v", now, c.Swamped(now))
+		}
 	}
 }

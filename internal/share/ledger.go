@@ -119,6 +119,9 @@ func add[K comparable](held map[K]int64, key K, n int64) {
 // Total returns what all parties hold together.
 func (l *Ledger) Total() int64 { return l.total }
 
+// Clients returns how many hold anything.
+func (l *Ledger) Clients() int { return len(l.clients) }
+
 // Capacity returns the limit.
 func (l *Ledger) Capacity() int64 { return l.limit }
 
