@@ -203,9 +203,16 @@ func (r *Replica) handOverToLastVoter() {
 		// If it fails, the request comes again. No write can do without the heir, so there is little to lose by waiting for it.
 		if p := r.peer(id); p != nil && r.MoveLeader(id, r.now) == nil {
 			r.maintenance.handOverUntil += 2 * min(r.health.Reply(id, r.now)+time.Duration(p.report.DiskDelay), leaderTimeout)
-			r.leave() // now, so that the heir need not ask and wait
-			r.leavingUntil = r.maintenance.handOverUntil + leavingLasts
+			r.maintenance.leaveAfter = true
 		}
+	}
+}
+
+// leaveForHeir begins the drain as soon as that heir asks for a vote, so that it need not ask for this too, and wait.
+func (r *Replica) leaveForHeir(candidate *peer) {
+	if m := &r.maintenance; m.leaveAfter && candidate.ID == m.heir && r.now < m.handOverUntil {
+		r.leave()
+		r.leavingUntil, m.leaveAfter = m.handOverUntil+leavingLasts, false
 	}
 }
 

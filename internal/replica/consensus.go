@@ -88,6 +88,7 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	kind := raftpb.MessageType(m.Type)
 	switch kind {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		r.leaveForHeir(p)
 		r.receiveVoteRequest(p, envelope)
 		return
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:

@@ -28,6 +28,7 @@ type maintenance struct {
 	handOverIn    uint64 // the term that is being given up
 	handOverUntil time.Duration
 	invitedAt     time.Duration
+	leaveAfter    bool // the heir is to remove this replica
 }
 
 // An Export asks for the next chunk of a backup, as in store.Export.
@@ -76,7 +77,7 @@ func (r *Replica) MoveLeader(to uint64, now time.Duration) error {
 		return status.Errorf(codes.FailedPrecondition, "steadyhand: %s cannot lead now: it is unreachable, slow or catching up", p.Name)
 	}
 	m := &r.maintenance
-	m.heir, m.handOverIn, m.invitedAt = to, r.term, longAgo
+	m.heir, m.handOverIn, m.invitedAt, m.leaveAfter = to, r.term, longAgo, false
 	m.handOverUntil = now + handOverLasts + 4*min(r.health.UsualReply(now), heartbeatEvery)
 	return nil
 }

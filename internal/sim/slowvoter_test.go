@@ -166,3 +166,17 @@ func TestTheLeaderOfTwoIsRemovedInFiveRoundTripsThroughEitherDoor(t *testing.T) 
 		}
 	}
 }
+
+func TestTheLeaderOfTwoKeepsItsClientsIfItsHeirCannotTakeOver(t *testing.T) {
+	c := founded(t, Config{Replicas: 1, Spares: 1})
+	leader, last := c.Machines[0], c.Machines[1]
+	add(t, c, last, false)
+	last.Start()
+	within(t, c, 5*time.Second, "the promotion", func() bool { return !last.Member().Learner })
+	c.Run(time.Second)
+	last.HangDisk(9 * time.Second)
+	offer(c, leader, service.Call{Command: command(api.Op_OP_MEMBER_REMOVE, &pb.MemberRemoveRequest{ID: leader.id})})
+	if c.RunUntil(5*time.Second, func() bool { return !leader.Status().Serving }) {
+		t.Errorf("it turned them away: %s", leader.Status().Waiting)
+	}
+}
