@@ -184,3 +184,20 @@ func TestAResultThatIsNotKeptDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
 	}
 	knownbug.Expect(t, "B123", err)
 }
+
+// Over links of 20 Mbit/s, a leader needs 1.6 s to send a megabyte to four followers.
+func TestALargeWriteThatIsCrossingToTheFollowersIsSentOnce(t *testing.T) {
+	var err error
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		offer(cli, 20, 10*time.Millisecond, time.Second)() // so that it knows the usual latency
+		before := len(c.calls())
+		c.follow(c.serveAfter(1600 * time.Millisecond))
+		put(t, cli, "k", strings.Repeat("v", 1e6))
+		if copies := len(c.calls()) - before; copies > 1 {
+			err = fmt.Errorf("it was sent %d times", copies)
+		}
+		time.Sleep(2 * time.Second) // for the other copies to end
+	})
+	knownbug.Expect(t, "B213", err)
+}
