@@ -15,7 +15,7 @@ Only after those is there at most one change in 15 s. At first that wait followe
 A write that needed over 3 s still met a change, since its leader could not be told from one whose link alone is narrow. So now, if that link is full at under 32 Mbit/s, the followers test theirs meanwhile, one at a time.
 Once a quorum's have been full at under twice its rate, and none has ever carried as much, the leader stays. The 3 s count from the write, and not from a verdict that an earlier one left, and the news of a write leaves ahead of it.
 
-At 20 Mbit/s, five puts then met no change, and no call failed. At 16 the put needs 4.2 s, and fifteen met two changes, on a crowded machine. One failed, and 75 of about 5,300 small calls timed out behind those that took over 5 s.
+At 20 Mbit/s, five puts then met no change, and no call failed. At 16 the put needs 4.2 s, and fifteen met two changes, on a crowded machine. One failed, and 75 of about 5,300 small calls timed out behind those that took over 5 s. An independent test on a busy machine saw the bug in 31 puts of 140.
 
 **Still open.** In the one change that was traced, two followers had not yet had the news and a third had heard nothing for 150 ms, since the first packets of the write filled the leader's queue.
 And where the kernel does not show a full link, as behind a proxy or off Linux, no test can settle anything, so a write of over 3 s still meets a change or two. To wait there would keep a sick leader for over 5 s.
