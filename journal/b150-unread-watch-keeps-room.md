@@ -16,10 +16,9 @@ these now end once their client has taken nothing for 10 s. A stream that only w
 
 Trailers cannot follow half a message. So a stream is ended with `REFUSED_STREAM`, the one reset that gRPC reports as `Unavailable`, and only if it is harmless to repeat.
 
-Unread watches at two addresses could still fill the hub's memory between them, and their own waiting streams took whatever was freed. A reader at a third had 2 of 60 events of 1 MB after 78 s. The last quarter of that memory is now
-only for lanes that hold nothing, or up to a sixteenth, and the reader has all 60, each within 3 s (`watch.TestTwoPartiesUnreadEventsLeaveRoomForAThird`). An event that is larger than what is left of that quarter can still wait so.
+Unread watches of several parties could still stop a reader: see [B199](b199-two-parties-stop-watches.md).
 
-**Cost.** Busy lanes together have three quarters of the hub's memory, and not all. A reader that pauses for 10 s while room is short loses its stream or its response, with no text to say why. Stalled readers of JSON or `RangeStream` that are ahead in the line each have their 10 s.
+**Cost.** A reader that pauses for 10 s while room is short loses its stream or its response, with no text to say why. Stalled readers of JSON or `RangeStream` that are ahead in the line each have their 10 s.
 
 **Test.** `etcdapi.TestAnUnreadWatchGivesWayToOneThatIsRead`, `TestAnEventWithoutRoomStaysOnTheBackendsAccount`, `transport.TestAnUnreadStreamGivesWayOnlyWhenItsRoomIsWanted` and
 `gateway.TestAStalledReaderGivesWay`. In the tester's script the reader now waits 8.5 s at most. On a real replica, a read of 18 MB beside a stalled reader of JSON now takes 11 s, where it had not ended after 25. Beside 60 unread streams, a reader gets

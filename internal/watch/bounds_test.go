@@ -238,3 +238,26 @@ func TestTwoPartiesUnreadEventsLeaveRoomForAThird(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryThatIsFreedGoesToALaneThatHasNone(t *testing.T) {
+	r := newRig(t, 1000)
+	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
+	for i := range 8 {
+		r.put(fmt.Sprint("other/", i), 400_000)
+	}
+	r.unread(2, 100, 100)
+	r.unread(3, 100, 100)
+	other := r.client()
+	other.watch(&pb.WatchCreateRequest{Key: []byte("other/"), RangeEnd: []byte("other0"), PrevKv: true})
+	r.put("k/a", 400_000)
+	r.run(func() {})
+	r.delete("other/", "other0")
+	r.run(func() {})
+	for range 20 {
+		r.now += unreadPatience / 16
+		r.run(func() {})
+	}
+	if got, _ := summarise(other.take()); len(got) != 8 {
+		t.Errorf("the party that reads got %d events", len(got))
+	}
+}

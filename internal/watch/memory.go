@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -45,11 +46,17 @@ func (h *Hub) Limit(l Limits) {
 }
 
 // hasRoom keeps the last quarter for lanes that hold little, or two with unread streams would leave nothing.
+// Nor do they take back what is freed for one that has none.
 func (l *lane) hasRoom(bytes int) bool {
 	limits, total := l.hub.limits, l.hub.eventBytes+bytes
 	little := l.eventBytes == 0 && bytes <= limits.laneBytes() || l.eventBytes+bytes <= limits.EventBytes/16
-	return total <= limits.laneBytes() || little && total <= limits.EventBytes
+	if little {
+		return total <= limits.EventBytes
+	}
+	return total <= limits.laneBytes() && !slices.ContainsFunc(l.hub.lanes, (*lane).starvesWithNothing)
 }
+
+func (l *lane) starvesWithNothing() bool { return l.eventBytes == 0 && l.starved.Len() > 0 }
 
 // stepLimit is the size of the largest response that may be encoded at once, without asking for memory.
 func (l *lane) stepLimit() int {
