@@ -9,11 +9,9 @@ peaked at 358 MiB, and at 388 when it was full of leases. No peer was copying fr
 an overdraft (B58), 20 MiB of replies for full watch streams (B32), 75 MiB of gRPC's overdraft (B125, B173), and 512 MiB more of log while a peer ends a copy (B35, B158).
 They take the garbage's room, of which only 80 MiB is left when every other queue is full. With the keys at their limit too, the resident size can pass the budget.
 
-A lease also counted as 160 bytes, whatever it was. Measured, one takes 130 to 170, up to 290 with a key, and 70 more with an owner (B56).
+Leases also took more than they counted for, which is fixed ([B209](b209-lease-memory.md)).
 
-**Fix.** Leases now count as 168 bytes, 128 more with keys and 72 more with an owner. The first 8 MiB of the increase are left to the program's own memory, so the keys that fitted beside 40,000 leases still do.
-
-For the rest there is none. These were considered:
+**Fix.** None. These were considered:
 
 - Reserving it. 5 GiB leaves the keys 2,520 MiB, and two million of 1 KB need 2,518, so they would no longer fit. At 512 MiB the keys would have about 10 MiB.
 - Dividing the present room for unsent bytes in three. A replica of 512 MiB would have 7 MiB for all native answers, and would turn away ordinary ones, which is B8 and B58 again.
@@ -22,6 +20,6 @@ For the rest there is none. These were considered:
 What is left to try is to refuse these loans while the live heap is near the runtime's limit. That would not make the arithmetic true, since an answer that has been queued cannot be taken back when other queues fill.
 Until then, leave the machine a fifth more memory than the budget, as the default does outside a container.
 
-**Cost.** A state that is mostly leases is full sooner. At 512 MiB, 191,000 leases with a key each fit, where 226,000 did. A state that is now over its share still opens, and is refused only growth.
+**Cost.** None.
 
-**Test.** `store.TestTheFootprintCoversWhatLeasesTake`. `budget.TestWhatLiesBeyondTheQueuesFitsTheBudget` is expected to fail.
+**Test.** `budget.TestWhatLiesBeyondTheQueuesFitsTheBudget` is expected to fail.

@@ -7,7 +7,7 @@
 **Cause.** Room for one value was taken as leave to cost that much *beyond* what is free, which is four times the request. The call's promise seemed to cover it, so nothing was set aside. The response was then forced into the
 overdraft, which gave the promise back for the next.
 
-**Fix.** A write's whole cost, the free part included, stays within the room that it has (`store.ResultSizes`). The same script peaks at 177 MiB.
+**Fix.** A write's whole cost, the free part included, stays within the room that it has (`store.ResultSizes`). The same script peaks at 177 MiB, and one like it over JSON at 353.
 
 **Cost.** While room is short, a large request that returns more than its free cost waits for the full 8 MiB.
 
