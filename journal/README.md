@@ -277,7 +277,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B193](b193-renewals-end-at-relay.md): through a relay, a lease was lost when its holder's token expired.
 - [B194](b194-new-token-at-laggard.md): setting a password again while a follower lagged ended watches for good.
 - [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
-- [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events.
+- [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
 - [B209](b209-lease-memory.md): leases took more memory than the budget counted.
 - [B211](b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused.
 - [B212](b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.

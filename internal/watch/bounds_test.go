@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -260,4 +261,27 @@ func TestMemoryThatIsFreedGoesToALaneThatHasNone(t *testing.T) {
 	if got, _ := summarise(other.take()); len(got) != 8 {
 		t.Errorf("the party that reads got %d events", len(got))
 	}
+}
+
+// Behind a relay with authentication off, all clients are one party.
+func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
+	r := newRig(t, 1000)
+	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
+	r.unread(2, 100, 100)
+	reader := r.client()
+	reader.For(share.Holder{Party: share.User(2), Client: 9})
+	reader.watch(&pb.WatchCreateRequest{Key: []byte("k/a")})
+	for range 2 {
+		r.put("k/a", 400_000)
+		r.run(func() {})
+	}
+	for range 24 {
+		r.now += unreadPatience / 16
+		r.run(func() {})
+	}
+	var late error
+	if got, _ := summarise(reader.take()); len(got) != 2 {
+		late = fmt.Errorf("it has %d of 2 events after %v", len(got), r.now)
+	}
+	knownbug.Expect(t, "B199", late)
 }
