@@ -217,6 +217,22 @@ func (r *Replica) copyIsOutdated() bool {
 	return leader != nil && !copied.Empty() && !lineage.SameEra(copied, leader.history.lineage)
 }
 
+// keepsRestoredState reports whether this replica has just been restored, and must take nothing from a leader yet.
+// Unless a quorum is behind it, that may be a forgotten member of an earlier restore of the same file. Its entries,
+// or just its term, would hide the restore from the next election's census.
+func (r *Replica) keepsRestoredState() bool {
+	if r.standing.admitted() || !r.lineage().JustRestored() {
+		return false
+	}
+	admitted := 0
+	for _, p := range r.peers {
+		if p.attends(r.now) && p.report.Standing != wire.Standing_STANDING_UNCONFIRMED {
+			admitted++
+		}
+	}
+	return admitted < r.quorum
+}
+
 // A restoreCensus is what those present at a unanimous election hold, as far as restores are concerned.
 type restoreCensus struct {
 	restored []string // hold a restored state, and nothing more

@@ -144,7 +144,7 @@ func (r *Replica) stepPuller() {
 		}
 		if leader == nil || r.gossip.diverged || follows {
 			p.fetching = false
-		} else if r.hasRoom() {
+		} else if r.hasRoom() && !r.keepsRestoredState() {
 			r.fetch()
 		}
 	case finishingCheckpoint:

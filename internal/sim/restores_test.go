@@ -136,3 +136,38 @@ func TestVotesAfterASecondRestoreDoNotLetTheFirstReplaceIt(t *testing.T) {
 	c.Run(3 * time.Second)
 	requireWaiting(t, c.Machines[0], "just been restored", forgotten.name)
 }
+
+// Most are restored again while the first restore's leader is paused. It wakes, and still says that it leads.
+func TestAForgottenLeaderDoesNotUndoASecondRestore(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		c := founded(t, Config{Replicas: size})
+		c.stopChecking()
+		restoreAll := func(machines []*Machine) {
+			for _, m := range machines {
+				m.PowerOff()
+				restore(t, m, 0, 1000)
+			}
+			c.Run(time.Second)
+			for _, m := range machines {
+				m.Start()
+			}
+		}
+		restoreAll(c.Machines)
+		within(t, c, 5*time.Second, "the founding", c.Whole)
+		forgotten, again := c.Leader(), followers(c)[:size/2+1]
+		want := mustPut(t, c, forgotten, 1)
+
+		forgotten.Pause(1300 * time.Millisecond)
+		restoreAll(again)
+		c.Run(5 * time.Second)
+		requireWaiting(t, again[0], "just been restored", forgotten.name)
+		if err := again[0].AcceptRisk(); err != nil {
+			t.Fatal(err)
+		}
+		within(t, c, 5*time.Second, "the operator's choice", c.Whole)
+
+		restoreAll(followers(c)[:1])
+		within(t, c, 5*time.Second, "a restored minority's return", c.Whole)
+		requireValue(t, c, 1, want)
+	}
+}
