@@ -193,6 +193,21 @@ func TestWritesAreNotBornFromAStaleIndex(t *testing.T) {
 	})
 }
 
+// A relay keeps its clients' connections while every folder is put back from a copy.
+func TestWritesAreNotBornInTheFutureAfterARollback(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		c.update(func(s *service.Status) { s.Applied = 9000 })
+		cli := c.client()
+		put(t, cli, "k", "v")
+		c.update(func(s *service.Status) { s.Applied = 50 })
+		time.Sleep(2 * noticePeriod)
+		put(t, cli, "k", "v")
+		if calls := c.home(cli).calls(); calls[len(calls)-1].Command.Born != 50 {
+			t.Errorf("born = %d", calls[len(calls)-1].Command.Born)
+		}
+	})
+}
+
 func TestOutagesAreNotAmplifiedAndEndPromptly(t *testing.T) {
 	var n atomic.Int64
 	for name, outage := range map[string]func(*fakeCluster){

@@ -70,3 +70,17 @@ func TestStrayEndpointsEndNoWatch(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchThatIsCheckingItsFloorEndsWhenItsClusterIsReplaced(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		c.update(inHistory(1, 1))
+		cli := c.client()
+		put(t, cli, "k", "v")
+		c.locked(func() { c.events = nil })
+		c.follow(ignore)
+		time.AfterFunc(time.Second, func() { c.update(inHistory(2, 2)) })
+		if resp := <-cli.Watch(within(t, time.Minute), "k"); !errors.Is(resp.Err(), ErrHistoryChanged) {
+			t.Errorf("the watch got %+v", resp)
+		}
+	})
+}

@@ -40,7 +40,7 @@ type router struct {
 	request   api.Request // scratch space for encoding
 
 	history  api.History // zero until a replica has been heard serving
-	born     uint64      // the newest log index heard of
+	born     uint64      // the newest log index that the links have lately told of
 	bornAt   time.Time   // by the wall clock, which goes on while the machine sleeps
 	revision int64       // the highest in any result of this history
 	session  *session
@@ -215,7 +215,22 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	r.policy.Noticed(l.endpoint.route, routing.Notice{
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
 	}, r.clock(now))
-	r.hearIndex(l, n.Applied, now)
+	r.hearNoticedIndex(l, now)
+}
+
+// hearNoticedIndex lets a notice replace what its link has told before, even by less: a relay's connections outlast
+// a cluster that is put back to copies of its folders. Too early a born is safe, and no write that has one is changed.
+func (r *router) hearNoticedIndex(l *link, now time.Time) {
+	if l.applied = 0; !l.notice.Serving || l.notice.Leader == 0 {
+		return
+	}
+	r.born = 0
+	for _, other := range r.links {
+		if other.knowsLeader() {
+			r.born = max(r.born, other.applied)
+		}
+	}
+	r.hearIndex(l, l.notice.Applied, now)
 }
 
 // identify works out which member each endpoint leads to, so that a slow one is not even dialled.
@@ -240,6 +255,7 @@ func (r *router) hearIndex(l *link, index uint64, now time.Time) {
 	if !r.bornIsFresh(now) {
 		r.nudgeAll()
 	}
+	l.applied = max(l.applied, index)
 	r.born, r.bornAt = max(r.born, index), now.Round(0)
 }
 

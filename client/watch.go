@@ -179,14 +179,20 @@ func (w *watch) checkFloor(ctx context.Context) error {
 		read.Key = []byte{0}
 	}
 	for {
-		resp, err := kvStub{w.r}.Range(ctx, read)
+		attempt, cancel := context.WithTimeout(ctx, api.StrandedAfter) // A read would wait for a cluster that is gone.
+		resp, err := kvStub{w.r}.Range(attempt, read)
+		again := attempt.Err() != nil && ctx.Err() == nil
+		cancel()
+		w.r.mu.Lock()
+		lost := w.lostHistory(time.Now())
+		w.r.mu.Unlock()
 		switch {
-		case w.history.Differs(w.r.usedHistory()):
+		case lost:
 			return ErrHistoryChanged
 		case err == nil:
 			w.cursor.floor = min(w.cursor.floor, resp.GetHeader().GetRevision())
 			return nil
-		case !errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
+		case !again && !errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
 			return err
 		}
 		w.wait(ctx, nil, time.After(jitter(reopenDelay)))
@@ -245,10 +251,15 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 	return nil, nil, w.probeAt, err
 }
 
+// lostHistory reports whether the history that the watch began in has been replaced. It needs the router's mutex.
+func (w *watch) lostHistory(now time.Time) bool {
+	return w.history.Differs(w.r.history) || w.r.displaced(now)
+}
+
 // tend keeps a stream open on a suitable replica, and its place fresh.
 func (w *watch) tend(now time.Time) error {
 	switch {
-	case w.history.Differs(w.r.history), w.r.displaced(now):
+	case w.lostHistory(now):
 		return ErrHistoryChanged
 	case w.requireLeader && w.r.noLeader:
 		return rpctypes.ErrNoLeader
