@@ -42,7 +42,7 @@ func TestAMemberThatLosesItsDiskAtTheUpgradeIsCalledBack(t *testing.T) {
 	}
 }
 
-func TestAnOlderFolderIsRefusedUnderAnotherToken(t *testing.T) {
+func TestAnOlderFolderUnderAnotherTokenStopsOnlyForARestoredMajority(t *testing.T) {
 	const founders = "a=http://a:1,b=http://b:1,c=http://c:1"
 	n := withFlags(t, founders, "new")
 	n.cluster = withFlags(t, founders, "old").flags
@@ -69,5 +69,11 @@ func TestAnOlderFolderIsRefusedUnderAnotherToken(t *testing.T) {
 	}
 	if !call("a", true, time.Minute) {
 		t.Error("it goes on as a member of the old cluster")
+	}
+	for _, cutOff := range []bool{false, true} { // A trusted disk serves without a majority.
+		n.status.Store(&publishedStatus{Status: &service.Status{Serving: true, CutOff: cutOff}})
+		if stops := call("a", true, time.Minute); stops != cutOff {
+			t.Errorf("serving, and cut off: %v; it stops: %v", cutOff, stops)
+		}
 	}
 }

@@ -36,7 +36,8 @@ func (n *node) superseded(now time.Duration) bool {
 		return false
 	}
 	maps.DeleteFunc(n.restoredCalls, func(_ uint64, at time.Duration) bool { return now-at > standAsideFor })
-	return len(n.restoredCalls) > len(n.flags.roster.Members)/2 && !n.status.Load().Serving
+	status := n.status.Load()
+	return len(n.restoredCalls) > len(n.flags.roster.Members)/2 && (!status.Serving || status.CutOff)
 }
 
 func (n *node) errSuperseded() error {
