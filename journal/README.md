@@ -278,7 +278,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B194](b194-new-token-at-laggard.md): setting a password again while a follower lagged ended watches for good.
 - [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
 - [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
-- [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events.
 - [B200](b200-born-after-rollback.md): after a rollback of every folder, a relay's Go client could not write.
 - [B205](b205-forgotten-leader.md): a forgotten leader undid a second restore.
 - [B206](b206-kept-folder-trusted.md): with `--trust-disk`, a kept folder still blocked a restored majority.
