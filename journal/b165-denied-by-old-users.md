@@ -9,7 +9,7 @@
 ([B92](b92-outdated-logins.md)). A serializable read waited for a quorum only if its credential was unknown. A watch never did.
 
 **Fix.** A denial is final only if a quorum has confirmed the users that it rests on. A serializable read that is denied is made again as a linearizable one. A watch's creation
-that would be denied waits for such a read, with the stream's later requests behind it. Where no quorum confirms, the call or the stream ends with `Unavailable`.
+that would be denied waits for such a read, with the stream's later requests behind it. Where no quorum confirms, the call or the stream ends with `Unavailable`. An expiry needs none ([B203](b203-expiry-without-quorum.md)).
 
 One case remains: a serializable read with no credential at all is denied at once by a replica that is not cut off, though it may lag behind `auth disable`. Probes come that way, and must not wait.
 

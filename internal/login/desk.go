@@ -196,6 +196,9 @@ func (d *Desk) identify(ctx context.Context, call *service.Call, root bool) (cur
 		return false, err
 	}
 	user, err := state.Identify(call.Command.Credential)
+	if err != nil && service.IsBadToken(call.Command.Credential) {
+		return true, err // An expiry needs no quorum, and nor does the login that follows.
+	}
 	if err == nil && root && !user.Unlimited() {
 		err = rpctypes.ErrGRPCPermissionDenied
 	}

@@ -3,6 +3,7 @@ package login
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -73,5 +74,21 @@ func TestATokenIsUnconfirmedIfNoQuorumAnswersThoughALeaderIsKnown(t *testing.T) 
 	desk.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_AUTHENTICATE, Body: body}, Done: func(a service.Answer) { answer <- a }})
 	if a := <-answer; a.Err != nil || !a.Unconfirmed {
 		t.Errorf("got %+v", a)
+	}
+}
+
+func TestWithoutAQuorumOnlyAnExpiryIsFinal(t *testing.T) {
+	users := auth.Import(true, 1, []*authpb.User{{Name: []byte(auth.Root), Roles: []string{auth.Root}}}, nil)
+	desk := NewDesk(&oldDisk{service.Status{Serving: true}, users}, Config{})
+	defer desk.Close()
+	for expires, want := range map[int64]service.Outcome{1: service.Final, math.MaxInt32: service.Refused} {
+		credential := new(service.Caller).Credential([]byte(api.Token{User: 7, Expires: expires}.String()))
+		answer := make(chan service.Answer, 1)
+		desk.Submit(&service.Call{
+			Command: &api.Command{Op: api.Op_OP_AUTHORIZE, Credential: credential}, Done: func(a service.Answer) { answer <- a },
+		})
+		if a := <-answer; !service.IsDenial(a.Err) || a.Outcome != want {
+			t.Errorf("a token that expires at %d got %+v, want the outcome %v", expires, a, want)
+		}
 	}
 }

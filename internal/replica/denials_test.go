@@ -103,3 +103,13 @@ func TestAReplicaThatMissedAPasswordsResetTakesTheNewToken(t *testing.T) {
 	s.play(t, "heal \n run 1s")
 	v.require(t, nil, service.Final, "created", "canceled")
 }
+
+func TestAReplicaThatIsCutOffSaysThatATokenHasExpired(t *testing.T) {
+	s := withAGrantThatR3Missed(t)
+	s.play(t, "run 2s")
+	users := s.node("r3").replica.Auth()
+	expired := []byte(users.Token(users.User("root"), 1).String())
+	v := s.visitWith(new(service.Caller).Credential(expired))
+	s.play(t, "run 1s")
+	v.require(t, rpctypes.ErrGRPCInvalidAuthToken, service.Final, api.ErrNotServing.Error())
+}

@@ -227,7 +227,11 @@ func (r *Replica) continueRead(read longRead, budget int) (done bool) {
 	}
 	denied := done && read.stale && service.IsDenial(result.Err)
 	if denied && r.cutOff {
-		r.answer(read.call, service.Answer{Err: result.Err, Outcome: service.Refused})
+		a := service.Answer{Err: result.Err, Outcome: service.Refused}
+		if service.IsBadToken(read.Command.Credential) { // whose expiry needs no quorum
+			a.Outcome = service.Final
+		}
+		r.answer(read.call, a)
 		return true
 	}
 	// The lack of a credential needs no quorum: that is how probes come.
