@@ -279,6 +279,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
 - [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
 - [B200](b200-born-after-rollback.md): after a rollback of every folder, a relay's Go client could not write.
+- [B201](b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member (partly open).
+- [B202](b202-two-removed-cycle.md): watches went round in a cycle beside two removed members.
+- [B203](b203-expiry-without-quorum.md): without a quorum, an expired token was never reported.
+- [B204](b204-void-token-remains.md): a void token still failed KeepAliveOnce, and stalled watches.
 - [B205](b205-forgotten-leader.md): a forgotten leader undid a second restore.
 - [B206](b206-kept-folder-trusted.md): with `--trust-disk`, a kept folder still blocked a restored majority.
 - [B209](b209-lease-memory.md): leases took more memory than the budget counted.

@@ -10,7 +10,7 @@ After a refused put it logs in again, but with two endpoints always at the same 
 
 **Fix.** A replica that is out of service answers a login over gRPC or JSON with its reason, and no token. etcd's Go client is the exception, since `etcdctl` exits at a failed login, with no row
 for the healthy members either (B112). It still gets a token, which is marked as unconfirmed, as is any that no quorum has confirmed ([B194](b194-new-token-at-laggard.md)). If such a token proves void, a watch stream ends with
-`Unavailable`, and the client logs in again. The fix for [B145](b145-watch-in-step.md) sees to it that the login then goes elsewhere.
+`Unavailable`, and the client logs in again. The fix for [B145](b145-watch-in-step.md) sees to it that the login then goes elsewhere. What that left is [B204](b204-void-token-remains.md).
 
 Two simpler ways were set aside. Closing the client port, as etcd's exit does, would bring B112 back, and a removed member would no longer say why to etcd's tools.
 Passing logins on needs a client certificate that a replica lacks, and would send passwords to addresses that may have been given to others.

@@ -12,6 +12,8 @@ const (
 	// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
 	// free when it dials again.
 	lobbyPatience = 19 * time.Second
+	// asideFor is how long a server that cannot serve keeps a client out. etcd's client makes six attempts at a stream of renewals in that time.
+	asideFor = 3 * time.Second
 	// placeKept is how long a Slow server expects a client that it has sent away. That dials again at once, but may wait to be accepted.
 	placeKept = 5 * time.Second
 )
@@ -68,9 +70,9 @@ func (l *lobby) admit() []transport.Socket {
 	return l.admitUpTo(l.openAt)
 }
 
-// admitOverdue is admit for a server that is Slow, and so can serve. It keeps nobody for longer than lobbyPatience, since a
+// admitOverdue is admit for a server that is not well, but still has answers to give. It keeps nobody for longer than patience, since a
 // client may have lost its other endpoints, or have taken a place that was kept for another on its host.
-func (l *lobby) admitOverdue() []transport.Socket {
+func (l *lobby) admitOverdue(patience time.Duration) []transport.Socket {
 	now := time.Now()
 	for host, at := range l.expectedAt {
 		if now.Sub(at) >= placeKept {
@@ -78,7 +80,7 @@ func (l *lobby) admitOverdue() []transport.Socket {
 			delete(l.expectedAt, host)
 		}
 	}
-	if overdue := now.Add(-lobbyPatience); overdue.After(l.openAt) {
+	if overdue := now.Add(-patience); overdue.After(l.openAt) {
 		return l.admitUpTo(overdue)
 	}
 	return l.admitUpTo(l.openAt)

@@ -50,7 +50,7 @@ func (g *generation) add(desc *grpc.ServiceDesc, service any) {
 		name = "/" + desc.ServiceName + "/" + name
 		remote := g.offer(name, m)
 		if slices.Contains(alternating, name) {
-			remote.PassOn = g.usersMayBeOld
+			remote = g.outOfStep(remote)
 		}
 		g.methods[name], g.remote[name] = m, remote
 	}

@@ -69,6 +69,10 @@ func (r *renewals) step() {
 	defer r.mu.Unlock()
 	for len(r.pipeline) > 0 && r.pipeline[0].answer != nil {
 		a := r.pipeline[0].answer
+		if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && mayHaveVoidToken(r.ctx, r.stream.EtcdClient()) {
+			r.bounce()
+			return
+		}
 		if a.Err != nil {
 			r.stream.Finish(clientError(*a))
 			return

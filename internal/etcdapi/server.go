@@ -59,6 +59,8 @@ type Server struct {
 
 	resubmitAt atomic.Int64 // by the usher's clock, the last turn that a write waiting for room has reserved
 
+	cannotServe atomic.Bool // it was cut off or out of service at the latest Adopt
+
 	mu        sync.Mutex
 	limits    transport.Limits
 	current   *generation // nil until a client needs one
@@ -102,7 +104,8 @@ func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
 func (s *Server) serve(socket transport.Socket, isNew bool) {
 	s.mu.Lock()
 	g := s.open()
-	waits := (g == nil || isNew && s.usher.stance().dismisses()) && s.ctx.Err() == nil && s.lobby.enter(socket)
+	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()
+	waits := (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.lobby.enter(socket)
 	s.mu.Unlock()
 	if !waits && (g == nil || !g.transport.Serve(socket)) {
 		socket.Discard()

@@ -17,7 +17,7 @@ const (
 	// Deflecting bounces a call, unless its client turns out to have nowhere else to take it.
 	Deflecting
 	// CutOff bounces every call that needs a quorum, and keeps ending watches and keep-alives.
-	// The connections stay, because the others may have no quorum either.
+	// The connections stay, because the others may have no quorum either. But see stepsAside.
 	CutOff
 
 	// Slow is Deflecting, but also sends away each client that turns out to have somewhere else.
@@ -57,7 +57,9 @@ const (
 // Adopt changes the stance. It does not block. Call it many times a second, since each call also
 // lets in some of the clients that have been waiting.
 func (s *Server) Adopt(stance Stance) {
+	cannotServe := stance == CutOff || stance != Shedding && s.usersMayBeOld()
 	s.mu.Lock()
+	couldNotServe := s.cannotServe.Swap(cannotServe)
 	previous := s.usher.adopt(stance)
 	g := s.current
 	if g != nil && stance == CutOff && previous != CutOff {
@@ -75,7 +77,9 @@ func (s *Server) Adopt(stance Stance) {
 		s.retireCurrent()
 		s.lobby.dismiss(lobbyPatience)
 	case stance.dismisses() && previous.dismisses():
-		admitted = s.lobby.admitOverdue()
+		admitted = s.lobby.admitOverdue(lobbyPatience)
+	case cannotServe && couldNotServe:
+		admitted = s.lobby.admitOverdue(asideFor)
 	default:
 		admitted = s.lobby.admit()
 	}

@@ -179,6 +179,7 @@ func (u *usher) rule(t *ticket, now time.Duration, wary bool) ruling {
 	case stance.deflects() && !t.mayBounce(b):
 		return letIn
 	case t.login && b.count >= loginBounces:
+		b.count = 0 // see alternating
 		return letIn
 	case stance == CutOff && b.count > 0 && waited < min(firstHold<<min(b.count-1, 8), longestHold):
 		return hold

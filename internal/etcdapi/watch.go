@@ -35,7 +35,7 @@ const (
 
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	leaderLost, mayBeVoid := g.leader.lostFor(ctx), mayHaveVoidToken(ctx)
+	leaderLost, mayBeVoid := g.leader.lostFor(ctx), mayHaveVoidToken(ctx, movable(ctx))
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
 	sink.remote = watchStreamOf(ctx)
 	defer sink.close()

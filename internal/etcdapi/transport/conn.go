@@ -53,7 +53,8 @@ type conn struct {
 	wasted           int // bytes that a stranger has sent for calls that were refused
 	controlAccount   controlAccount
 	trial            trial
-	passedOn         bool // see Stream.EveryOther
+	passedOn         bool // the latest call that Method.PassOn applied to
+	odd              bool // see Stream.EveryOther
 	freeBytesUsed    int  // see freeCallBytes
 	lasting, allowed int  // see allowCalls
 

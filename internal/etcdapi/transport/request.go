@@ -64,19 +64,19 @@ func (c *conn) applyHeaders(r *request) (started *Stream, violation http2.ErrCod
 
 // passesOn needs c.mu.
 func (c *conn) passesOn(s *Stream) bool {
-	return s.etcdClient && s.method.PassOn != nil && s.method.PassOn() && c.everyOther()
+	if !s.etcdClient || s.method.PassOn == nil || !s.method.PassOn(s) {
+		return false
+	}
+	c.passedOn = !c.passedOn
+	return c.passedOn
 }
 
-// EveryOther is true and false in turn, for the calls of one connection that ask it or that Method.PassOn applies to.
+// EveryOther is true and false in turn, for the calls of one connection that ask it.
 func (s *Stream) EveryOther() bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	return s.conn.everyOther()
-}
-
-func (c *conn) everyOther() bool {
-	c.passedOn = !c.passedOn
-	return c.passedOn
+	s.conn.odd = !s.conn.odd
+	return s.conn.odd
 }
 
 // open begins a call, and returns it if it is ready to start. It needs c.mu.

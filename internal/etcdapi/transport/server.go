@@ -38,7 +38,7 @@ type Method struct {
 	ResponseBytes int
 	// PassOn, unless nil, says whether every other such call of etcd's Go client is refused unread. gRPC repeats that
 	// once, by itself, on the client's next connection, or on this one if it has no other. It must not block.
-	PassOn func() bool
+	PassOn func(*Stream) bool
 }
 
 // lasts reports whether its calls may stay open for as long as their clients like.

@@ -218,5 +218,11 @@ func (c *conn) isMobile() bool {
 	return c.trial.mobile
 }
 
+// DismissClient is GoAway for the call's connection.
+func (s *Stream) DismissClient(before Farewell) {
+	s.conn.farewell(before)
+	s.conn.goAway()
+}
+
 // Dismissed is closed once the client has been told to make its next calls elsewhere.
 func (s *Stream) Dismissed() <-chan struct{} { return s.conn.dismissed }

@@ -1,0 +1,162 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+// asEtcdClient lets a test make the calls of etcd's Go client one by one.
+func asEtcdClient(t *testing.T, token string) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, "3.7", rpctypes.TokenFieldNameGRPC, token)
+}
+
+func renewOnce(ctx context.Context, leases pb.LeaseClient) error {
+	stream, err := leases.LeaseKeepAlive(ctx)
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	_, err = stream.Recv()
+	return err
+}
+
+func TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere(t *testing.T) {
+	streams := map[string]func(context.Context, *clientv3.Client){
+		"renewals": func(ctx context.Context, cli *clientv3.Client) {
+			_ = renewOnce(ctx, pb.NewLeaseClient(cli.ActiveConnection()))
+		},
+		"watch": func(ctx context.Context, cli *clientv3.Client) {
+			_, _ = pb.NewWatchClient(cli.ActiveConnection()).Watch(ctx)
+		},
+	}
+	for state, stance := range map[string]Stance{"removed": Welcoming, "cut off": CutOff} {
+		for kind, open := range streams {
+			t.Run(state+", "+kind, func(t *testing.T) {
+				t.Parallel()
+				f := start(t)
+				f.update(func(s *service.Status) { s.Serving = stance == CutOff })
+				f.answerAll(t, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+				f.server.Adopt(stance) // and not again, so that the lobby keeps whoever comes
+				cli := stockClient(t, f)
+				ctx, cancel := context.WithCancel(asEtcdClient(t, "confirmed"))
+				opened := async(func() (any, error) {
+					open(ctx, cli)
+					return nil, nil
+				})
+				defer func() { cancel(); <-opened }()
+				for deadline := time.Now().Add(20 * time.Second); f.inLobby() == 0; time.Sleep(time.Millisecond) {
+					if time.Now().After(deadline) {
+						t.Fatal("the replica stayed in the client's rotation")
+					}
+				}
+				f.keepAdopting(t, stance)
+				for deadline := time.Now().Add(lobbyPatience / 2); f.inLobby() > 0; time.Sleep(time.Millisecond) {
+					if time.Now().After(deadline) {
+						t.Fatal("the client was not let in again")
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestWithoutAQuorumAnywhereNoClientIsSentAway(t *testing.T) {
+	f := start(t)
+	f.server.Adopt(CutOff)
+	leases := pb.NewLeaseClient(f.dial(t))
+	for _, token := range []string{"", "token" + service.Unconfirmed, ""} {
+		if err := renewOnce(asEtcdClient(t, token), leases); !errors.Is(err, errTryElsewhere) || f.inLobby() > 0 {
+			t.Fatalf("got %v, with %d in the lobby", err, f.inLobby())
+		}
+	}
+}
+
+func TestAReplicaThatCannotServeTakesNoTwoLoginsInARow(t *testing.T) {
+	for state, stance := range map[string]Stance{"removed": Welcoming, "cut off": CutOff} {
+		t.Run(state, func(t *testing.T) {
+			f := start(t)
+			f.update(func(s *service.Status) { s.Serving = stance == CutOff })
+			f.answerAll(t, tokenAnswer("old"))
+			f.server.Adopt(stance)
+			conn, ctx := f.dial(t), asEtcdClient(t, "")
+			for taken, last := 0, false; taken < 3; {
+				_, err := pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{})
+				if err != nil && !errors.Is(err, errTryElsewhere) || err == nil && last {
+					t.Fatalf("after %d were taken, a login got %v", taken, err)
+				}
+				if last = err == nil; last {
+					taken++
+					// A stream in between takes no login's turn. Once it has a context, gRPC does not repeat it.
+					if stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx); err == nil {
+						_ = stream.Context()
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestARenewalFailsForItsTokenOnlyIfAQuorumConfirmedTheLogin(t *testing.T) {
+	f := start(t)
+	f.answerAll(t, service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken})
+	token := api.Token{User: 7, Expires: math.MaxInt32}.String()
+	for token, want := range map[string]error{token: rpctypes.ErrGRPCInvalidAuthToken, token + service.Unconfirmed: errTryElsewhere} {
+		if err := renewOnce(asEtcdClient(t, token), pb.NewLeaseClient(f.dial(t))); !errors.Is(err, want) {
+			t.Errorf("with %s, got %v, want %v", token, err, want)
+		}
+	}
+}
+
+func TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff(t *testing.T) {
+	healthy, cutOff := start(t), start(t)
+	healthy.answerAll(t, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled})
+	cutOff.answerAll(t, service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled, Outcome: service.Refused})
+	cutOff.keepAdopting(t, CutOff)
+	cli, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{healthy.address, cutOff.address}, Username: "u", Password: "p", Logger: zap.NewNop(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cli.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	// Once a call has reached the member that is cut off, both are connected.
+	for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != cutOff.address && ctx.Err() == nil; {
+		_, _ = healthpb.NewHealthClient(cli.ActiveConnection()).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Peer(reached))
+	}
+	const attempts = 6
+	err = fmt.Errorf("%d streams in a row went to the member that is cut off", attempts)
+	for range attempts {
+		stream, failed := pb.NewLeaseClient(cli.ActiveConnection()).LeaseKeepAlive(ctx)
+		if failed != nil {
+			t.Fatal(failed)
+		}
+		if reached, _ := peer.FromContext(stream.Context()); reached.Addr.String() == healthy.address {
+			err = nil
+		}
+	}
+	knownbug.Expect(t, "B201", err)
+}
