@@ -20,7 +20,7 @@ And a skipped write of keys is refused if a later write now fails for room, cost
 
 A digest of every command's outcome in the log was considered. The last writes before a crash would have none, so these checks would be needed as well.
 
-**Limits.** A leader's progress is logged by its next entry. If every replica stops before that, the log is the same whether the command ran or killed them, so no check can tell, and the revisions of those last entries cannot be compared.
+**Limits.** [B207](b207-skip-race.md) found a further hole. A leader's progress is logged by its next entry. If every replica stops before that, the log is the same whether the command ran or killed them, so no check can tell, and the revisions of those last entries cannot be compared.
 Entries from older programs name only the latest skip, and are read as before.
 
 **Cost.** Refusals are cautious: after the skip of a grant, a compaction or an alarm that had run, even an unrelated put now needs `:regardless`. A start with a skip still to replay may load the folder twice.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,6 +17,9 @@ import (
 //
 // Such a skip is refused unless each write that saw the command's effect is shown not to need it, and the revisions
 // come out as they did. Entries say which skips they were made under, and what revision their leader had reached.
+//
+// Equal revisions alone show nothing, since a later write may take the very one that the command gives up. So a write
+// of keys is skipped without its revision only if nothing took one until a leader next spoke, which shows that it changed no key.
 
 // A replayCheck follows the entries that are applied before CheckSkips.
 type replayCheck struct {
@@ -36,12 +41,14 @@ type undone struct {
 	place Place
 	footing
 	tookRevision, regardless bool
+	before                   int64 // the revision
+	bytes                    int64 // at least what it added to the keys and values
 
 	ran      bool   // the operator or a leader says so
 	compared bool   // the revision after it has been, with a leader's
-	followed bool   // by other commands
+	next     Place  // the first command that followed
 	doubted  Place  // the first later write that may have needed it
-	deleted  Place  // the latest write that may have deleted its keys, until a leader has spoken of that one's revision
+	unsure   Place  // a write that may have gone another way, until a leader has spoken of that one's revision
 	shift    string // how the revisions differ, if it may be the cause
 }
 
@@ -66,10 +73,9 @@ func (s *Store) CheckReplay() error {
 		return r.altered
 	}
 	for _, u := range r.undone {
-		for _, later := range []Place{u.doubted, u.deleted} {
+		for _, later := range []Place{u.doubted, u.unsure} {
 			if u.ran && later != (Place{}) {
-				return fmt.Errorf("command %v has run before, and the later command %v may depend on what it did, "+
-					"so may now go another way: add :regardless to accept that", u.place, later)
+				return u.doubtError(later)
 			}
 		}
 	}
@@ -112,7 +118,7 @@ func (s *Store) noteSkip(p Place, c *api.Command) {
 	if len(r.undone) == 0 {
 		r.from = p.Index
 	}
-	u := undone{place: p, tookRevision: wrote, ran: wrote, regardless: slices.Contains(s.supervision.Regardless, p)}
+	u := undone{place: p, before: s.rev, bytes: int64(len(c.GetBody())), tookRevision: wrote, ran: wrote, regardless: slices.Contains(s.supervision.Regardless, p)}
 	if !u.regardless {
 		u.footing = footingOf(c)
 	}
@@ -123,21 +129,56 @@ func (s *Store) noteSkip(p Place, c *api.Command) {
 func (s *Store) noteLaterWrite(c *api.Command, result Result) {
 	for i := range s.replay.undone {
 		u, here := &s.replay.undone[i], Place{s.index, s.term, s.position}
-		if u.followed = true; u.regardless || u.doubted != (Place{}) || s.replay.repaired(u.place) {
+		if u.next == (Place{}) {
+			u.next = here
+		}
+		if !s.replay.mayHaveSeen(u) {
 			continue
 		}
-		if u.beyondKeys && !s.renewed(c, result) {
-			u.doubted = here
-		} else if u.tookRevision {
+		switch {
+		case u.beyondKeys:
+			if !s.renewed(c, result) {
+				u.doubted = here
+			}
+		case u.place.Index == s.index && (result.Excess > 0 || errors.Is(result.Err, api.ErrNoRoom)):
+			u.doubted = here // They shared their entry's ration.
+		case u.tookRevision:
 			f := footingOf(c)
 			if len(f.writes) > 0 && overlap(f.reads, u.writes) || mayBeOverOtherKeys(result.Err) {
 				u.doubted = here
-			}
-			if overlap(f.deletes, u.writes) {
-				u.deleted = here
+			} else if len(f.writes) > 0 && (overlap(f.visits, u.writes) || s.mayHaveBeenRefused(u, f, result)) {
+				s.replay.awaitRevision(u, here)
 			}
 		}
 	}
+}
+
+// noteExpiry is told that a tick has ended leases, to which a skipped command may have given keys, or from which it took them.
+func (s *Store) noteExpiry() {
+	for i := range s.replay.undone {
+		if u := &s.replay.undone[i]; u.tookRevision && !u.beyondKeys && s.replay.mayHaveSeen(u) {
+			s.replay.awaitRevision(u, Place{s.index, s.term, 0})
+		}
+	}
+}
+
+// mayHaveSeen reports whether the present entry is still to be checked against a skip.
+func (r *replayCheck) mayHaveSeen(u *undone) bool {
+	return !u.regardless && u.doubted == (Place{}) && !r.repaired(u.place)
+}
+
+// mayHaveBeenRefused reports whether a write that has just run was close to a limit that the skipped command bears on.
+func (s *Store) mayHaveBeenRefused(u *undone, f footing, result Result) bool {
+	sharesLease := slices.ContainsFunc(f.leases, func(id int64) bool { return slices.Contains(u.leases, id) })
+	return sharesLease || result.Excess > 0 || s.noSpace || s.liveBytes+u.bytes > s.quotaLimit
+}
+
+// awaitRevision notes a write that went the same way if it took as many revisions. A leader's revision shows that of only one, as two may cancel out.
+func (r *replayCheck) awaitRevision(u *undone, p Place) {
+	if slices.ContainsFunc(r.undone, func(o undone) bool { return o.unsure != (Place{}) && o.unsure != p }) {
+		u.doubted = p
+	}
+	u.unsure = p
 }
 
 // renewed reports whether the command that has just run was a renewal that worked. That loses nothing, however it went before.
@@ -150,6 +191,7 @@ func (s *Store) renewed(c *api.Command, result Result) bool {
 func mayBeOverOtherKeys(refusal error) bool {
 	return slices.Contains([]error{
 		rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCPermissionDenied, api.ErrLeaseFull, api.ErrTooManyKeys, api.ErrTooCostly,
+		api.ErrNoRoom, rpctypes.ErrGRPCCompacted,
 	}, refusal)
 }
 
@@ -178,15 +220,29 @@ func (r *replayCheck) compare(index uint64, then, now int64) {
 		} else if !excused || !u.compared && now-then != r.drift {
 			u.shift = fmt.Sprintf("entry %d ended at revision %d, and now ends at %d", index, then, now)
 		}
-		u.compared, u.ran = true, u.ran || !r.repaired(u.place)
-		if u.deleted.Index <= index {
-			u.deleted = Place{}
+		if !u.compared && !u.tookRevision && !u.beyondKeys && len(u.writes) > 0 && now != u.before {
+			u.doubted = cmp.Or(u.doubted, u.next)
 		}
-		if u.shift != "" && u.followed && r.altered == nil {
+		u.compared, u.ran = true, u.ran || !r.repaired(u.place)
+		if u.unsure.Index <= index {
+			if now-then != r.drift { // which is not always an error, after a skip that may alter anything
+				u.doubted = cmp.Or(u.doubted, u.unsure)
+			}
+			u.unsure = Place{}
+		}
+		if u.shift != "" && u.next != (Place{}) && r.altered == nil {
 			r.altered = u.shiftError()
 		}
 	}
 	r.drift = now - then
+}
+
+func (u *undone) doubtError(later Place) error {
+	advice := "add :regardless to accept that"
+	if !u.tookRevision && len(u.writes) > 0 {
+		advice = fmt.Sprintf("if the command took a revision, give every replica %v:revision; otherwise %s", u.place, advice)
+	}
+	return fmt.Errorf("command %v has run before, and the later command %v may depend on what it did, so may now go another way: %s", u.place, later, advice)
 }
 
 func (u *undone) shiftError() error {

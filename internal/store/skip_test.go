@@ -304,3 +304,67 @@ func TestAReplicaThatRunsWhatTheClusterSkippedIsRefused(t *testing.T) {
 		t.Error("the transaction was replayed on a write that it never saw")
 	}
 }
+
+// In each case the first of the commands is skipped. They are in flight together, and end at the revision that they did.
+func TestASkipIsRefusedIfLaterWritesMayMakeUpForIt(t *testing.T) {
+	remove := func(i int) *pb.DeleteRangeRequest { return &pb.DeleteRangeRequest{Key: keyName(i)} }
+	move := swapOf(keyName(1), 0)
+	move.Success = append(move.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove(0)}})
+	for name, c := range map[string]struct {
+		commands []proto.Message
+		suffix   string
+	}{
+		"the loser of a race":          {[]proto.Message{swapOf(keyName(1), 0), swapOf(keyName(1), 0)}, ""},
+		"a second delete":              {[]proto.Message{remove(0), putOf(keyName(2), 1), remove(0)}, ""},
+		"a put that had found no room": {[]proto.Message{putOf(keyName(1), 600), putOf(keyName(2), 600)}, ""},
+		"the same, with the revision":  {[]proto.Message{putOf(keyName(1), 600), putOf(keyName(2), 600), remove(1)}, ":revision"},
+		"two deletes that cancel out":  {[]proto.Message{move, remove(0), putOf(keyName(2), 1), remove(1)}, ":revision"},
+	} {
+		for _, shape := range []string{"one batch", "one entry", "several entries"} {
+			first := &recording{Store: newStore(t)}
+			first.log(&wire.Entry{Tick: &wire.Tick{QuotaBytes: 1000}, Batches: entryOf(command(putOf(keyName(0), 1))).Batches})
+			var flight []*wire.Entry
+			for i, request := range c.commands {
+				switch e := entryOf(command(request)); {
+				case i == 0 || shape == "several entries":
+					e.LeaderApplied, e.LeaderRevision = first.index, first.rev
+					flight = append(flight, e)
+				case shape == "one entry":
+					flight[0].Batches = append(flight[0].Batches, e.Batches...)
+				default:
+					flight[0].Batches[0].Commands = append(flight[0].Batches[0].Commands, command(request))
+				}
+			}
+			for _, e := range flight {
+				first.entries = append(first.entries, e)
+				apply(first.Store, e)
+			}
+			first.log(&wire.Entry{})
+			if _, err := first.replay(t, "2:1:1"+c.suffix); err == nil {
+				t.Errorf("%s, in %s: the skip was not refused", name, shape)
+			}
+		}
+	}
+}
+
+func TestACommandThatTookNoRevisionIsSkippedPlainly(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(swapOf(keyName(0), 9))
+	first.run(swapOf(keyName(0), 0))
+	first.log(&wire.Entry{})
+	if _, err := first.replay(t, "1:1:1"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASkipIsRefusedIfItsKeysLeaseMayHaveExpiredUnseen(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(&pb.LeaseGrantRequest{ID: 7, TTL: 5})
+	first.run(&pb.PutRequest{Key: keyName(0), Lease: 7})
+	for len(first.leases.byID) > 0 {
+		first.log(&wire.Entry{Tick: &wire.Tick{FromMs: first.clock, ElapsedMs: MaxTickMillis}})
+	}
+	if _, err := first.replay(t, "2:1:1:revision"); err == nil {
+		t.Error("the expiry has lost its revision, and nothing was said")
+	}
+}

@@ -246,7 +246,11 @@ func (s *Store) tick(t *wire.Tick) {
 		s.quotaLimit = t.QuotaBytes
 	}
 	s.advanceDeletions()
+	leases := len(s.leases.byID)
 	s.expireLeases(s.clock - min(max(t.RenewalWaitMs, 0), MaxRenewalWaitMillis))
+	if len(s.leases.byID) < leases {
+		s.noteExpiry()
+	}
 	s.noteRoom()
 	s.sessions.expire(s.clock)
 	s.sessions.expireExports(s.clock)
