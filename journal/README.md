@@ -291,3 +291,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out (open).
 - [B214](b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
 - [B207](b207-skip-race.md): skipping the winner of a race gave its key to the loser.
+- [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.

@@ -23,8 +23,9 @@ import (
 
 // A replayCheck follows the entries that are applied before CheckSkips.
 type replayCheck struct {
-	first  uint64 // of those entries
-	undone []undone
+	first      uint64 // of those entries
+	undone     []undone
+	olderSkips []uint64 // every LeaderSkipped so far
 
 	// These are as the latest entry that had news of its leader says.
 	leaderSkips                  []Place
@@ -73,6 +74,9 @@ func (s *Store) CheckReplay() error {
 		return r.altered
 	}
 	for _, u := range r.undone {
+		if r.madeByOlderProgram(u.place) {
+			continue // Its checks were fewer, but the cluster has served since, and a refusal would bring nothing back.
+		}
 		for _, later := range []Place{u.doubted, u.unsure} {
 			if u.ran && later != (Place{}) {
 				return u.doubtError(later)
@@ -80,6 +84,12 @@ func (s *Store) CheckReplay() error {
 		}
 	}
 	return nil
+}
+
+// madeByOlderProgram reports whether such a leader's latest skip, of which it logged only the entry, can only have been p.
+func (r *replayCheck) madeByOlderProgram(p Place) bool {
+	another := func(u undone) bool { return u.place.Index == p.Index && u.place != p }
+	return slices.Contains(r.olderSkips, p.Index) && !slices.ContainsFunc(r.undone, another)
 }
 
 func (s *Store) beginReplay(e *wire.Entry) {
@@ -93,6 +103,9 @@ func (s *Store) beginReplay(e *wire.Entry) {
 	// A leader that is copying state knows only the skips that it has been told of.
 	if e.GetLeaderApplied() != 0 || e.GetLeaderSkipped() != 0 {
 		r.leaderSkips, r.leaderSkipped, r.leaderApplied = r.leaderSkips[:0], e.LeaderSkipped, e.LeaderApplied
+	}
+	if index := e.GetLeaderSkipped(); index != 0 && !slices.Contains(r.olderSkips, index) {
+		r.olderSkips = append(r.olderSkips, index)
 	}
 	for _, k := range e.GetLeaderSkips() {
 		if p := (Place{k.GetIndex(), k.GetTerm(), k.GetPosition()}); !slices.Contains(r.leaderSkips, p) {

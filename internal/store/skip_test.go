@@ -172,7 +172,7 @@ func TestASkipOfAChangeOfUsersIsRefusedIfWritesFollowed(t *testing.T) {
 		"a later write":     {[]*wire.Entry{entryOf(put())}, true},
 		"no later write":    {[]*wire.Entry{{}}, false},
 		"since the repair":  {[]*wire.Entry{{}, {LeaderSkipped: 1, Batches: entryOf(put()).Batches}}, false},
-		"before the repair": {[]*wire.Entry{entryOf(put()), {LeaderSkipped: 1}}, true},
+		"before the repair": {[]*wire.Entry{entryOf(put()), {LeaderSkips: []*wire.Place{firstOf(1)}}}, true},
 	} {
 		first := &recording{Store: newStore(t)}
 		first.log(entryOf(&api.Command{Op: api.Op_OP_AUTH_ROLE_ADD, Body: body}))
@@ -366,5 +366,23 @@ func TestASkipIsRefusedIfItsKeysLeaseMayHaveExpiredUnseen(t *testing.T) {
 	}
 	if _, err := first.replay(t, "2:1:1:revision"); err == nil {
 		t.Error("the expiry has lost its revision, and nothing was said")
+	}
+}
+
+// Older programs log only their latest skip, and made some that would now be refused.
+func TestASkipThatAnOlderProgramMadeIsNotRefusedAfterwards(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(&pb.LeaseGrantRequest{ID: 6, TTL: 600})
+	first.log(entryOf(command(&pb.LeaseGrantRequest{ID: 7, TTL: 600}), command(&pb.LeaseGrantRequest{ID: 8, TTL: 600})))
+	first.run(putOf(keyName(0), 1))
+	first.log(&wire.Entry{})
+	first.log(&wire.Entry{LeaderSkipped: 2})
+	if _, err := first.replay(t, "2:1:1"); err != nil {
+		t.Error(err)
+	}
+	for _, added := range []string{"1:1:1", "2:1:2", "2:1:1:revision"} {
+		if _, err := first.replay(t, "2:1:1", added); err == nil {
+			t.Errorf("%s was not checked", added)
+		}
 	}
 }
