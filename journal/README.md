@@ -292,3 +292,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B214](b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
 - [B207](b207-skip-race.md): skipping the winner of a race gave its key to the loser.
 - [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
+- [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
+- [B215](b215-delayed-lock-request.md): a delayed Lock request can evict its own retry from the line (open).

@@ -253,3 +253,59 @@ func TestAReplicaThatStopsWithdrawsOnlyTheWaitersWhoDoNotAskAgain(t *testing.T) 
 	awaitWrites(t, cli, again.Lease, 2)
 	must(t, c.Restart(0)) // or its end would count as a crash
 }
+
+// An expiredToken may revoke no lease, as at a relay.
+type expiredToken struct{ grpc.ClientConnInterface }
+
+func (c expiredToken) Invoke(ctx context.Context, method string, req, resp any, opts ...grpc.CallOption) error {
+	if _, ok := req.(*pb.LeaseRevokeRequest); ok {
+		return rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return c.ClientConnInterface.Invoke(ctx, method, req, resp, opts...)
+}
+
+func TestALockCallThatMayNotRevokeItsLeaseWithdrawsItsLateKey(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli := patient(t), connect(t, c.Endpoints()...)
+	slow := newLateWrite(expiredToken{connectGRPC(t, c.Endpoints()[0])}, 0)
+	service := locks.New(slow)
+	if _, err := service.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("l")}); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		t.Fatalf("the call ended with %v", err)
+	}
+	close(slow.release)
+	eventually(t, func() error {
+		resp, err := cli.Get(ctx, "l/", clientv3.WithPrefix())
+		if err == nil && resp.Header.Revision != 3 {
+			err = fmt.Errorf("the key has not come and gone: %v", resp)
+		}
+		return err
+	})
+	leases, err := cli.Leases(ctx)
+	if must(t, err); len(leases.Leases) == 0 {
+		t.Error("the key stayed until its lease ended")
+	}
+}
+
+// The earlier call's request is delayed until its retry waits, and the news that its caller has left until it has written.
+func TestADelayedLockRequestDoesNotEvictItsRetry(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli := patient(t), connect(t, c.Endpoints()...)
+	service := v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[0]))
+	held, err := service.Lock(ctx, lockRequest(t, cli))
+	must(t, err)
+	req, retried := lockRequest(t, cli), make(chan error, 1)
+	go func() { _, err := service.Lock(ctx, req); retried <- err }()
+	awaitWrites(t, cli, req.Lease, 1)
+	first, abandon := context.WithCancel(ctx)
+	go func() { _, _ = service.Lock(first, req) }()
+	awaitWrites(t, cli, req.Lease, 2)
+	abandon()
+	select {
+	case err = <-retried:
+	case <-time.After(30 * time.Second):
+		_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+		must(t, err)
+		err = <-retried
+	}
+	knownbug.Expect(t, "B215", err)
+}

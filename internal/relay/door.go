@@ -61,6 +61,7 @@ type call struct {
 	returnsKeys     bool // it began in resultLane
 	mayRun          bool // an earlier copy got no answer
 	requeued        bool // it has begun, and waits its turn for another copy
+	inquired        bool // see furtherCopy
 	rebirths        int
 	upload          upload
 
@@ -263,6 +264,9 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
+	if c.mayRun || hedge {
+		r.request.Command = r.furtherCopy(c)
+	}
 	if c.resultBytes < store.DefaultMaxCost {
 		r.request.ResultBytes = uint32(c.resultBytes)
 	}
@@ -273,7 +277,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {
 		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
 	}
-	if out.enqueue(api.Kind_KIND_REQUEST, &r.request); len(c.Command.Body) > largeBytes {
+	if out.enqueue(api.Kind_KIND_REQUEST, &r.request); len(r.request.Command.Body) > largeBytes {
 		c.upload = upload{link: out, end: out.queued, delivered: -1}
 	}
 }
@@ -346,9 +350,6 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	}
 	again := wantsRoom || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.mayRun && !c.isRead
 	patience := cmp.Or(c.Timeout, againFor)
-	if c.Lasting && a.Outcome == service.Final {
-		patience = min(patience, againFor) // such as a token that has expired, which no waiting mends
-	}
 	switch {
 	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
 		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
@@ -388,7 +389,9 @@ var refusals = []error{
 }
 
 func (r *Relay) answer(c *call, a service.Answer) {
-	if c.mayRun && saysNotApplied(a) && !c.changesNothing() {
+	if c.forestalled(a) {
+		a.Body, a.Err = nil, rpctypes.ErrGRPCInvalidAuthToken
+	} else if c.mayRun && saysNotApplied(a) && !c.changesNothing() {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	a.NotRun = a.NotRun && !c.mayRun

@@ -162,13 +162,17 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 	if err == nil && ctx.Err() != nil {
 		err = status.FromContextError(ctx.Err()).Err()
 	}
-	switch err = s.causeOf(err); {
-	case p.late != nil && !p.ownLease:
+	if p.late != nil {
+		late := *p
+		late.ownLease = false // That is revoked below, but a token that has expired may only delete the key.
 		s.calls.Go(s.afterCall(ctx, p, func() {
-			if _, _, _ = p.note(<-p.late); p.yields && !s.withdraw(ctx, p) && s.Lifetime != nil {
-				s.keepWithdrawing(ctx, p)
+			if _, _, _ = late.note(<-late.late); late.yields && !s.withdraw(ctx, &late) && s.Lifetime != nil {
+				s.keepWithdrawing(ctx, &late)
 			}
 		}))
+	}
+	switch err = s.causeOf(err); {
+	case p.late != nil && !p.ownLease:
 		return nil, err
 	case err == nil || !p.yields && !p.revokes():
 		return header, err
