@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -355,4 +357,19 @@ func TestSwampingEndsWithTheLoadThoughRenewalsStayLate(t *testing.T) {
 			t.Errorf("at %v, swamped is %v", now, c.Swamped(now))
 		}
 	}
+}
+
+func TestACrowdThatIsBeingAnsweredShutsOutNoLightClient(t *testing.T) {
+	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+	for i := range uint64(1000) {
+		h := share.Holder{Client: i % 50}
+		if c.Admit(Ordinary, h, callBytes, 0); i >= 200 {
+			c.Release(Ordinary, h, callBytes, 0)
+		}
+	}
+	var err error
+	if c.Swamp(interval); !c.Admit(Ordinary, share.Holder{Client: 50}, callBytes, interval) {
+		err = errors.New("one late renewal had a client that held nothing refused")
+	}
+	knownbug.Expect(t, "B211", err)
 }
