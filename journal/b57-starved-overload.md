@@ -15,7 +15,7 @@ With etcd's client and three replicas, up to 292 of 300 did. etcd loses them all
 
 **Fix.** A Go client pays for further dials with prompt answers ([routing.md](../docs/routing.md)). With only that, 25 to 1,370 leases were lost.
 Now a door with a crowd of callers, whose renewals are late while most replicas are saturated is [swamped](../docs/overload.md#more-load-than-the-cluster-can-answer): it refuses nearly all else, asks for 3 s of quiet, and keeps etcd's clients.
-While most are saturated, the gRPC server reads less from each connection when a round is slow. Only what peers have said in the last 2 s counts towards that.
+Only what peers have said in the last 2 s counts towards that. The gRPC server reads less from each connection when a round is slow, unless the others are better off.
 The first version also accepted connections slowly ([B212](b212-paced-accepts.md)), and needed no crowd ([B211](b211-swamp-bystanders.md)). Nothing is now done about the third cause.
 
 With that version our client lost one lease of 1,500 in one run of six, on a crowded machine, and none in the others. etcd's lost none of 300 in four runs. The refusals alone left 67 and 292.

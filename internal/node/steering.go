@@ -32,7 +32,7 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		time.Sleep(lookEvery)
 		now := time.Now()
 		status, _ := n.Status()
-		server.ReadLessWhenSlow(status.MostSaturated)
+		server.ReadLessWhenSlow(!status.Lesser)
 		if n.cfg.KeepStockClients {
 			n.readiness.observe(status, etcdapi.Welcoming)
 			continue

@@ -109,7 +109,7 @@ func (r *Replica) Status() *service.Status {
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff,
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
-	s.MostSaturated = r.health.MostSaturated()
+	s.Lesser = r.health.Lesser(r.cfg.ID)
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
 	}

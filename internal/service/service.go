@@ -201,8 +201,8 @@ type Status struct {
 	Stalled bool
 	// Swamped says that it refuses nearly all but renewals for want of processor time, and that its peers are no better off.
 	Swamped bool
-	// MostSaturated says that it has used up its processors, and so has a quorum.
-	MostSaturated bool
+	// Lesser says that it has a smaller quota than a quorum has, or a link that proved narrow.
+	Lesser bool
 	// AuthEnabled says that callers without a valid credential are strangers.
 	AuthEnabled bool
 
