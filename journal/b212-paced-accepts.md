@@ -7,9 +7,9 @@
 **Cause.** A replica that was swamped, or had used up its quota, accepted only 1,000 connections a second for each core of the quota. Probes waited in the kernel behind the rest.
 
 **Fix.** The pacing is gone. It also applied to a single starved replica, whose clients have better ones to go to, and so did reading less from each gRPC connection.
-A replica with a smaller quota than a quorum's no longer does that. Doing it only while most replicas are saturated was tried, but B57's overload from etcd's clients then cost 5 and 53 of 300 leases in two runs of eight.
+A replica with a smaller quota than a quorum's no longer does that.
 
-**Cost.** A crowd of new connections can again take a starved replica's processor time.
+**Cost.** A crowd of new connections can again take a starved replica's processor time. B57's journal file has the leases lost since.
 
 **Test.** `node.TestConnectionsWaitOnlyWhileAQuotaIsUsedUp` required the pacing, and went with it. No test replaces it, since accepting no longer depends on the quota.
 `poll.TestASlowPollerTakesLessFromEachSocket` now also shows that a poller reads no less unless it is told to.

@@ -19,7 +19,8 @@ Only what peers have said in the last 2 s counts towards that. The gRPC server r
 The first version also accepted connections slowly ([B212](b212-paced-accepts.md)), and needed no crowd ([B211](b211-swamp-bystanders.md)). Nothing is now done about the third cause.
 
 With that version our client lost one lease of 1,500 in one run of six, on a crowded machine, and none in the others. etcd's lost none of 300 in four runs. The refusals alone left 67 and 292.
-The present version lost none with either client in its first three runs.
+Since B211 and B212, our client has lost none in seven runs. etcd's lost 5, 53 and 168 of 300 in three runs of eleven, on a crowded machine, and none in the others.
+The first version lost none in three more runs there, so those fixes may have cost something. Which part is not known.
 
 **Still open.** Refusals come from the door, so they cannot help once clients send more than a replica can read: the door then sees no queue. In the simulator, where the same clients write and renew,
 that is so at 25,000 writes a second (90 leases lost, against 230 before) and at 60,000 (nearly all). Reading such connections less would hold up their own renewals, and a relay's.
