@@ -128,12 +128,44 @@ func TestABurstBeyondTheLimitOnMessagesIsWaitedOut(t *testing.T) {
 	for range writes {
 		go func() { outcomes <- <-putOfSize(t.Context(), kv, 20_000) }()
 	}
-	time.Sleep(2 * time.Second) // Nothing is answered yet.
+	var refusal error
+	select {
+	case refusal = <-outcomes: // Nothing has been answered yet.
+	case <-time.After(30 * time.Second):
+	}
 	f.answerAll(t, service.Answer{})
-	for range writes {
-		if err := <-outcomes; err != nil {
-			t.Fatal(err)
+	for range writes - 1 {
+		<-outcomes
+	}
+	knownbug.Expect(t, "B170", refusal)
+}
+
+func TestANewStreamOfRenewalsDoesNotWaitBehindOtherCalls(t *testing.T) {
+	const limit, writes = 4 << 20, 1000
+	f := start(t)
+	f.server.LimitMemory(limit, defaultCallBytes)
+	conn := f.dial(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for i := range writes {
+		putOfSize(t.Context(), pb.NewKVClient(conn), 1)
+		select {
+		case call := <-f.calls:
+			defer call.Done(service.Answer{})
+		case <-ctx.Done():
+			t.Fatalf("with %d calls unanswered, the client can open no stream", i)
 		}
+	}
+	f.answerAll(t, service.Answer{Body: encode(&pb.LeaseKeepAliveResponse{Header: new(pb.ResponseHeader), ID: 1, TTL: 5})})
+	renewals, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if renewed, err := renewals.Recv(); renewed.GetTTL() != 5 {
+		t.Error(renewed, err)
 	}
 }
 
@@ -177,27 +209,4 @@ func TestACallThatFindsTheDoorFullWaitsForMostOfItsTimeout(t *testing.T) {
 			return
 		}
 	}
-}
-
-func TestBurstsOnManyConnectionsAreWaitedOut(t *testing.T) {
-	const limit, connections, writes = 4 << 20, 10, 100
-	f, full := start(t), noRoom
-	full.Full = true
-	f.server.LimitMemory(limit, limit/3)
-	f.answerAll(t, full)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	outcomes := make(chan error, connections*writes)
-	for range connections {
-		kv := pb.NewKVClient(f.dial(t))
-		for range writes {
-			go func() { outcomes <- <-putOfSize(ctx, kv, 20_000) }()
-		}
-	}
-	var refusal error
-	select {
-	case refusal = <-outcomes:
-	case <-time.After(30 * time.Second):
-	}
-	knownbug.Expect(t, "B170", refusal)
 }

@@ -73,7 +73,7 @@ type Server struct {
 // NewServer returns a server whose stance is Welcoming. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: transport.Limits{
-		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, PaceBursts: true, WriteStall: writeStall, CallStall: callStall,
+		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
 	s.limits.Strangers, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
@@ -92,7 +92,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 func (s *Server) LimitStreams(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.limits.Streams, s.limits.PaceBursts = cmp.Or(n, s.limits.Streams), n == 0
+	s.limits.Streams = cmp.Or(n, s.limits.Streams)
 }
 
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.

@@ -22,8 +22,6 @@ const (
 	// maxControlBytes is far more than a client that reads can be owed in acknowledgements and
 	// refusals. Beyond it the connection is closed.
 	maxControlBytes = 512 << 10
-	// leastBurst is the fewest calls that HTTP/2 recommends to allow.
-	leastBurst = 100
 )
 
 // A conn is one client's connection.
@@ -43,20 +41,19 @@ type conn struct {
 	reader
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a Method.
-	mu               sync.Mutex
-	streams          map[uint32]*Stream
-	lastStream       uint32
-	lastReset        uint32 // see reset
-	final            bool   // the client has been told that nothing after lastStream will be read
-	closing          bool   // as soon as control has been sent
-	closed           bool
-	wasted           int // bytes that a stranger has sent for calls that were refused
-	controlAccount   controlAccount
-	trial            trial
-	passedOn         bool // the latest call that Method.PassOn applied to
-	odd              bool // see Stream.EveryOther
-	freeBytesUsed    int  // see freeCallBytes
-	lasting, allowed int  // see allowCalls
+	mu             sync.Mutex
+	streams        map[uint32]*Stream
+	lastStream     uint32
+	lastReset      uint32 // see reset
+	final          bool   // the client has been told that nothing after lastStream will be read
+	closing        bool   // as soon as control has been sent
+	closed         bool
+	wasted         int // bytes that a stranger has sent for calls that were refused
+	controlAccount controlAccount
+	trial          trial
+	passedOn       bool // the latest call that Method.PassOn applied to
+	odd            bool // see Stream.EveryOther
+	freeBytesUsed  int  // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn
@@ -80,9 +77,9 @@ func newConn(s *Server, socket Socket) *conn {
 	c.preface = http2.ClientPreface
 	c.decoder = hpack.NewDecoder(4096, c.request.add) // HTTP/2's default; see dropTable
 	c.decoder.SetMaxStringLength(maxHeaderBytes)
-	c.unacknowledged, c.allowed = 1, s.limits.burst()
+	c.unacknowledged = 1
 	c.control = appendSettings(nil,
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.allowed)},
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.Streams)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: requestWindow},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
 	c.control = appendWords(c.control, http2.FrameWindowUpdate, 0, connWindow-defaultWindow)
@@ -91,26 +88,6 @@ func newConn(s *Server, socket Socket) *conn {
 
 // mostUnread is more than a stream is ever given credit for.
 func (l Limits) mostUnread() int { return messageHeadBytes + l.MessageBytes + defaultWindow }
-
-// burst is how many calls a client is told that it may have at first. Each may send a window of its request unasked, and what
-// cannot be held must be refused. So the rest wait in the client. One that takes no notice has up to Streams.
-func (l Limits) burst() int {
-	if !l.PaceBursts {
-		return l.Streams
-	}
-	return int(min(int64(l.Streams), max(l.Bytes.Capacity()/2/requestWindow, leastBurst)))
-}
-
-// allowCalls keeps calls that last, such as watches and waits for a lock, from using up that number. It needs c.mu.
-func (c *conn) allowCalls() {
-	limits := &c.server.limits
-	if burst := limits.burst(); c.allowed-c.lasting < burst-burst/4 && c.allowed < limits.Streams {
-		c.allowed = min(c.lasting+burst, limits.Streams)
-		c.unacknowledged++
-		c.control = appendSettings(c.control, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.allowed)})
-		c.wakeLocked()
-	}
-}
 
 // reset tells the client that a stream is closed. Frames that it has sent meanwhile must be ignored, while
 // on a stream that it closed itself they are an error. Rather than remember each closed stream, the

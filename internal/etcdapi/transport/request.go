@@ -102,10 +102,7 @@ func (c *conn) open(r *request) (started *Stream) {
 		c.reset(s.id, http2.ErrCodeRefusedStream)
 		return nil
 	}
-	if c.streams[s.id] = s; method.lasts() {
-		c.lasting++
-		c.allowCalls()
-	}
+	c.streams[s.id] = s
 	switch {
 	case r.method != "POST" || !r.grpc:
 		s.notGRPC, s.wantsNoBody = true, r.method == "HEAD"

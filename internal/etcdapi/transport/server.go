@@ -41,9 +41,6 @@ type Method struct {
 	PassOn func(*Stream) bool
 }
 
-// lasts reports whether its calls may stay open for as long as their clients like.
-func (m Method) lasts() bool { return m.Streaming || m.HandlerBytes > 0 }
-
 // Limits bound what clients can cost.
 type Limits struct {
 	// MessageBytes is the largest request. A call with a larger one fails.
@@ -51,8 +48,6 @@ type Limits struct {
 	// Streams is how many calls a connection may have. Further ones are refused. A call counts
 	// until it is finished and sent, even if its client has given it up.
 	Streams int
-	// PaceBursts says that a client is asked to keep to fewer brief calls, if Bytes could not hold so many requests.
-	PaceBursts bool
 	// Calls bounds, in bytes, what open calls cost in themselves, beyond a few on each connection.
 	// Further ones are refused.
 	Calls *share.Limit

@@ -318,9 +318,7 @@ func (s *Stream) interrupt() {
 // nothing by starting calls and cancelling them.
 func (s *Stream) forgetIfDone() {
 	if s.closed && s.started == s.finished && !s.scheduled && s.cost > 0 {
-		if delete(s.conn.streams, s.id); s.method.lasts() {
-			s.conn.lasting--
-		}
+		delete(s.conn.streams, s.id)
 		s.discharge()
 		s.cost = 0
 	}
