@@ -295,3 +295,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
 - [B215](b215-delayed-lock-request.md): a delayed Lock request can evict its own retry from the line (open).
 - [B219](b219-renewals-behind-calls.md): a new stream of renewals waited in the client behind other calls, and leases expired.
+- [B220](b220-middling-results-crawl.md): a burst of writes that return middling values crawls, and times out (open).

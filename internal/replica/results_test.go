@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -117,4 +118,31 @@ func TestAWriteThatIsNotCostlyWaitsForRoomToo(t *testing.T) {
 			s.waitFor("the write that has room now", func() bool { return done })
 		})
 	}
+}
+
+// A connection has room for only a few of the largest results, and each holds it for a round of consensus.
+func TestABurstOfMiddlingResultsTakesLittleRoomForEach(t *testing.T) {
+	const writes, valueBytes = 50, 50_000
+	s := newScript(t)
+	s.limits.MaxCost = store.DefaultMaxCost
+	s.play(t, "cluster size=3")
+	for i := range writes {
+		s.asRoot(api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, i), Value: make([]byte, valueBytes)})
+	}
+	var excess error
+	n, done := s.node("r2"), 0
+	for i := range writes {
+		body, _ := proto.Marshal(&pb.DeleteRangeRequest{Key: fmt.Append(nil, i), PrevKv: true})
+		room := &resultRoom{free: store.DefaultMaxCost}
+		n.replica.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_DELETE_RANGE, Body: body}, Room: room, Done: func(a service.Answer) {
+			if done++; a.Err != nil {
+				t.Error(a.Err)
+			}
+			if room.reserved > store.OrdinaryAllowance {
+				excess = fmt.Errorf("a result of %d bytes held room for %d", len(a.Body), room.reserved)
+			}
+		}}, store.Write, n.now)
+	}
+	s.waitFor("the deletes", func() bool { return done == writes })
+	knownbug.Expect(t, "B220", excess)
 }
