@@ -251,7 +251,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
 - [B153](b153-crowded-renewal.md): one client's large writes made another's lease expire.
-- [B154](b154-slow-lease-clock.md): while commits were slow, abandoned leases lasted a multiple of their TTL.
+- [B154](b154-slow-lease-clock.md): while commits are slow, abandoned leases last a multiple of their TTL (open).
 - [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes (partly open).
 - [B156](b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
 - [B157](b157-remove-detour.md): removing the member that carried a detour cost the quorum.
@@ -294,5 +294,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
 - [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
 - [B215](b215-delayed-lock-request.md): a delayed Lock request can evict its own retry from the line (open).
+- [B217](b217-one-stream-slow-commits.md): while commits were slow, leases that were renewed on time over one stream expired.
+- [B218](b218-ttl-overstated.md): during a stall, `TimeToLive` promised seconds that the lease did not get.
 - [B219](b219-renewals-behind-calls.md): a new stream of renewals waited in the client behind other calls, and leases expired.
 - [B220](b220-middling-results-crawl.md): a burst of writes that return middling values crawls, and times out (open).

@@ -1,22 +1,26 @@
-# B154: while commits were slow, abandoned leases lasted a multiple of their TTL
+# B154: while commits are slow, abandoned leases last a multiple of their TTL
+
+This bug is open. A fix was made, and undone.
 
 **Found by** an independent test of the core.
 
 **How it showed.** A lease of 20 s that was never renewed lasted 52 s when every disk synced in 700 ms, and 39 s beside five puts of 1.4 MB at a time on links of 100 Mbit/s.
 
-**Cause.** The leader had one tick on its way at a time, and a tick counts for at most 500 ms. The rest of each commit's time was lost.
+**Cause.** The leader has one tick on its way at a time, and a tick counts for at most 500 ms. The rest of each commit's time is lost.
 
-**Fix.** While there are leases, a tick that has not been applied is followed by another after 400 ms. That stops when the leader hears no quorum that takes entries, or has applied no tick for 5 s.
+**What was tried.** A tick that had not been applied was followed by another after 400 ms, for up to 5 s. So as not to count an outage against a holder, expiry then lagged
+by the time that was logged while nothing committed. A lag that faded slowly prolonged leases that were granted after the stall, so it was made to end after 3 s.
+The two leases above then lasted 23.2 s and 23.9 s.
 
-That alone would count up to 5 s of an outage, such as hung disks, against a holder that is waiting for an answer. So expiry lags by the time that was logged
-while nothing committed, as it does for renewals that queue, and within the same 5 s. The lag ends 3 s after the stall, when the shortest lease that was renewed since
-would run out. Each tick carries it, so a new leader keeps it. A lag that faded slowly was tried first, and a seed of the simulator showed that it prolonged leases granted after the stall.
-The two leases above now last 23.2 s and 23.9 s.
+**Why it was undone.** An independent test of that fix found three ways in which it ended leases early, which is worse than ending them late:
 
-A stretch of over 5 s with no commit is an outage, and the rest of it is not counted. A replica does not recover the lag from entries that it replays at a start.
+- A stream's renewals are served 64 to a commit, and fell behind a clock that no longer waited for commits ([B217](b217-one-stream-slow-commits.md)).
+- `TimeToLive` did not know of the ticks that were on their way ([B218](b218-ttl-overstated.md)).
+- A hang before a restart used up the time that holders had to reconnect. After a hang of 5 s and 12 s down, 12 of 30 leases of 7 s expired, where none had before.
 
-**Cost.** Two fields in ticks, which the store ignores. Slow commits no longer give a holder extra time: one that waits for each answer must still renew within its TTL.
-After an outage in which a quorum answered but could not commit, a holder may have up to 5 s less to renew than it had, though not less than 2.5 s on that account.
-Of stalls that follow each other closely, only the longest is made up for.
+Another attempt must deal with all three. Reading more of each stream would only move the first to a larger number of leases.
 
-**Test.** `sim.TestSlowCommitsDoNotSlowTheLeaseClock`. `sim.TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt` is for the first attempt's fault. `sim.TestALeaseThatIsRenewedOutlastsAnOutage` passed before too, and fails without the lag.
+**Cost.** While commits take over 500 ms, a dead holder's keys and locks are freed late.
+
+**Test.** `sim.TestSlowCommitsDoNotSlowTheLeaseClock` is expected to fail. `sim.TestALeaseThatIsRenewedOutlastsAnOutage`, `sim.TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt`
+and the tests of B217 and B218 pass, and hold what a fix must keep.

@@ -28,7 +28,6 @@ const (
 // An applier feeds committed entries to the store.
 type applier struct {
 	tickAt time.Duration // when the logged clock last moved
-	tick   *wire.Tick    // the latest applied
 	excess int64         // cost of the commands applied in this step
 	marks  []mark        // recent progress, by which others' lag is measured
 }
@@ -125,7 +124,6 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 		if e.GetIndex() > r.tail.recovered { // or else it ended before this run began
 			r.applier.tickAt = r.now
 		}
-		r.applier.tick = decoded.Tick
 		r.noteHash(e.GetIndex())
 		r.again() // the leader may owe the next
 	}

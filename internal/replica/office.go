@@ -18,8 +18,6 @@ const (
 	// The logged clock advances this often while there are leases, and while there are none.
 	tickEvery     = 100 * time.Millisecond
 	idleTickEvery = store.MaxTickMillis * time.Millisecond
-	// lateTickEvery is how often it does while the last tick has yet to be applied. Any less often, and time would be lost.
-	lateTickEvery = idleTickEvery - tickEvery
 
 	// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
 	// have skipped the last, by copying state.
@@ -50,8 +48,7 @@ type office struct {
 	supplies map[supplyRoute]supply
 
 	heartbeatAt time.Duration
-	tick        *wire.Tick // the latest proposed
-	tickIndex   uint64
+	tickIndex   uint64 // of the latest tick proposed
 	tickedAt    time.Duration
 	rejoinsAt   time.Duration
 	changes     changes
@@ -221,86 +218,45 @@ func (r *Replica) proposeUpkeep() {
 	if e.Tick == nil && e.Rejoins == nil {
 		return
 	}
-	before := r.tail.last().Index
 	r.propose(&e)
-	if r.drainRaft(); e.Tick != nil && r.tail.last().Index > before {
-		o.tick, o.tickIndex = e.Tick, r.tail.last().Index
+	if r.drainRaft(); e.Tick != nil {
+		o.tickIndex = r.tail.last().Index
 	}
 }
 
 // nextTick returns a tick if one is due. It counts the time since this leader proposed the
 // previous one, or since it applied its predecessor's: never more than has really passed,
 // and with next to nothing lost to a change of leader.
-//
-// Leases do not wait for slow commits, so a tick may follow one that is still on its way. But while nothing commits
-// no renewal is answered, and that may be an outage. So expiry lags by such a stall, for as long afterwards
-// as it can without prolonging a lease that is renewed then.
 func (r *Replica) nextTick() *wire.Tick {
-	o := &r.office
-	if _, term := r.store.Applied(); r.puller.importing() || term != r.term {
+	if _, term := r.store.Applied(); r.puller.importing() || term != r.term || r.applied() < r.office.tickIndex {
 		return nil
 	}
-	previous, from, every := r.applier.tick, r.store.Clock(), r.tickInterval()
-	stall, late := (r.now - r.applier.tickAt).Milliseconds(), r.applied() < o.tickIndex
-	if late {
-		if r.store.Leases() == 0 || stall >= store.MaxRenewalWaitMillis || !r.quorumTakesEntries() {
-			return nil
-		}
-		previous, from, every = o.tick, o.tick.FromMs+o.tick.ElapsedMs, lateTickEvery
+	every := idleTickEvery
+	if r.store.Behind() && r.usualRenewalWait() < tickEvery { // or else they are being spared
+		every = time.Millisecond
+	} else if r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows() {
+		every = tickEvery / 10
+	} else if r.store.Leases() > 0 {
+		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
+		every = min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
 	}
 	since := r.applier.tickAt
-	if o.tickIndex != 0 {
-		if since = o.tickedAt; !r.due(since + every) {
+	if r.office.tickIndex != 0 {
+		if since = r.office.tickedAt; !r.due(since + every) {
 			return nil
 		}
 	}
 	elapsed := (r.now - since).Milliseconds()
-	o.tickedAt = since + time.Duration(elapsed)*time.Millisecond
+	r.office.tickedAt = since + time.Duration(elapsed)*time.Millisecond
 	tick := &wire.Tick{
-		FromMs: from, ElapsedMs: min(elapsed, store.MaxTickMillis),
-		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
+		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
+		HistoryBytes: r.office.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
+		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
 	}
-	to := from + tick.ElapsedMs
-	if to < previous.GetStalledUntilMs() {
-		tick.StalledMs, tick.StalledUntilMs = previous.StalledMs, previous.StalledUntilMs
-	}
-	if stall = min(stall, to-r.store.Clock()); late && stall >= tick.StalledMs {
-		tick.StalledMs, tick.StalledUntilMs = stall, to+store.ShortestLeaseMillis
-	}
-	tick.RenewalWaitMs = r.expiryLag(tick).Milliseconds()
 	if !r.store.Lineage().Named() {
 		tick.HistoryName = r.boot
 	}
 	return tick
-}
-
-// tickInterval is the time from one tick to the next, if the first is applied by then.
-func (r *Replica) tickInterval() time.Duration {
-	switch {
-	case r.store.Behind() && r.expiryLag(r.applier.tick) < tickEvery: // or else they are being spared
-		return time.Millisecond
-	case r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows():
-		return tickEvery / 10
-	case r.store.Leases() > 0:
-		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
-		return min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
-	}
-	return idleTickEvery
-}
-
-// quorumTakesEntries reports whether the leader hears enough replicas that could acknowledge an entry.
-func (r *Replica) quorumTakesEntries() bool {
-	takers := 1
-	for _, p := range r.peers {
-		if p.attends(r.now) && r.wantsEntries(p) {
-			takers++
-		}
-	}
-	return takers >= r.quorum
-}
-
-func (r *Replica) expiryLag(tick *wire.Tick) time.Duration {
-	return max(r.usualRenewalWait(), time.Duration(tick.GetStalledMs())*time.Millisecond)
 }
 
 // usualRenewalWait is how long renewals have waited at a majority of the doors. Expiry lags by that much,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 func hangLogs(c *Cluster, d time.Duration) {
@@ -28,7 +31,11 @@ func TestSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
 			if c.Run(60 * time.Second); leases(c) == 0 {
 				t.Fatal("the lease expired early")
 			}
-			within(t, c, 6*time.Second, "the expiry", func() bool { return leases(c) == 0 })
+			var late error
+			if !c.RunUntil(6*time.Second, func() bool { return leases(c) == 0 }) {
+				late = errors.New("a lease of 60 s was still there after 66 s")
+			}
+			knownbug.Expect(t, "B154", late)
 		})
 	}
 }
@@ -75,4 +82,49 @@ func TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	within(t, c, 3300*ms, "the expiry", func() bool { return leases(c) == 0 })
+}
+
+// Package etcdapi reads no more of a LeaseKeepAlive stream while 64 of its renewals are unanswered.
+func TestLeasesThatShareAStreamOutlastSlowCommits(t *testing.T) {
+	const held, pipelined, ttl = 500, 64, 10
+	c := founded(t, Config{})
+	door := followers(c)[0]
+	for id := range int64(held) {
+		offer(c, door, service.Call{Command: command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: id + 1, TTL: ttl})})
+	}
+	within(t, c, time.Second, "the grants", func() bool { return leases(c) == held })
+	var sent, read int64
+	var pipeline []*offering
+	repeat(c, ttl*time.Second/3, func() { sent += held })
+	repeat(c, ms, func() {
+		for len(pipeline) > 0 && pipeline[0].done {
+			pipeline = pipeline[1:]
+		}
+		for ; read < sent && len(pipeline) < pipelined; read++ {
+			pipeline = append(pipeline, renew(c, door, read%held+1))
+		}
+	})
+	c.Run(time.Second)
+	slowDisks(c, time.Second)
+	if c.Run(40 * time.Second); leases(c) != held {
+		t.Fatalf("%d leases of %d expired", held-leases(c), held)
+	}
+}
+
+func TestALeaseLastsAsLongAsTimeToLiveSaysDuringAStall(t *testing.T) {
+	c := founded(t, Config{})
+	grant(t, c, 20)
+	hangLogs(c, 4500*ms)
+	c.Run(4 * time.Second)
+	asked := c.Now()
+	question := offer(c, c.Leader(), service.Call{Command: command(api.Op_OP_LEASE_TIME_TO_LIVE, &pb.LeaseTimeToLiveRequest{ID: 1})})
+	within(t, c, 400*ms, "an answer during the stall", func() bool { return question.done })
+	if question.Err != nil {
+		t.Fatal(question.Err)
+	}
+	said := time.Duration(decode(question.Body, new(pb.LeaseTimeToLiveResponse)).TTL) * time.Second
+	within(t, c, 25*time.Second, "the expiry", func() bool { return leases(c) == 0 })
+	if lasted := c.Now() - asked; lasted < said {
+		t.Fatalf("TimeToLive said %v, and the lease lasted %v", said, lasted)
+	}
 }

@@ -14,8 +14,6 @@ const (
 	// leaseSlackMillis covers the tick that follows a renewal: up to MaxTickMillis of it may
 	// have passed before the renewal was sent. The rest allows for clocks' differing rates.
 	leaseSlackMillis = 1000
-	// ShortestLeaseMillis is the least logged time from a grant or a renewal to the lease's end.
-	ShortestLeaseMillis = minLeaseSeconds*1000 + leaseSlackMillis
 	// maxExpiriesPerTick keeps a tick short: it ends no further lease once it has ended this many,
 	// or deleted this many keys. The leader ticks often while the store is Overdue.
 	maxExpiriesPerTick = 750

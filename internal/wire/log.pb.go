@@ -743,14 +743,10 @@ type Tick struct {
 	HistoryBytes int64 `protobuf:"varint,3,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	QuotaBytes   int64 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// How long renewals have been waiting to be logged. This tick spares the leases that ran out so lately.
-	RenewalWaitMs int64 `protobuf:"varint,5,opt,name=renewal_wait_ms,json=renewalWaitMs,proto3" json:"renewal_wait_ms,omitempty"`
-	// The part of that wait which makes up for time that was logged while nothing committed, and the clock at
-	// which it ends. They are for the next leader.
-	StalledMs      int64  `protobuf:"varint,190,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
-	StalledUntilMs int64  `protobuf:"varint,191,opt,name=stalled_until_ms,json=stalledUntilMs,proto3" json:"stalled_until_ms,omitempty"`
-	HistoryName    uint64 `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"` // a random name for the history, if it has none yet
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	RenewalWaitMs int64  `protobuf:"varint,5,opt,name=renewal_wait_ms,json=renewalWaitMs,proto3" json:"renewal_wait_ms,omitempty"`
+	HistoryName   uint64 `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"` // a random name for the history, if it has none yet
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -814,20 +810,6 @@ func (x *Tick) GetQuotaBytes() int64 {
 func (x *Tick) GetRenewalWaitMs() int64 {
 	if x != nil {
 		return x.RenewalWaitMs
-	}
-	return 0
-}
-
-func (x *Tick) GetStalledMs() int64 {
-	if x != nil {
-		return x.StalledMs
-	}
-	return 0
-}
-
-func (x *Tick) GetStalledUntilMs() int64 {
-	if x != nil {
-		return x.StalledUntilMs
 	}
 	return 0
 }
@@ -903,7 +885,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
 	"\bcommands\x18\x03 \x03(\v2\x17.steadyhand.api.CommandR\bcommands\x12%\n" +
-	"\x0ecost_allowance\x18\x04 \x01(\x03R\rcostAllowance\"\x9a\x02\n" +
+	"\x0ecost_allowance\x18\x04 \x01(\x03R\rcostAllowance\"\xcf\x01\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
@@ -911,10 +893,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\x03 \x01(\x03R\fhistoryBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x12&\n" +
-	"\x0frenewal_wait_ms\x18\x05 \x01(\x03R\rrenewalWaitMs\x12\x1e\n" +
-	"\n" +
-	"stalled_ms\x18\xbe\x01 \x01(\x03R\tstalledMs\x12)\n" +
-	"\x10stalled_until_ms\x18\xbf\x01 \x01(\x03R\x0estalledUntilMs\x12!\n" +
+	"\x0frenewal_wait_ms\x18\x05 \x01(\x03R\rrenewalWaitMs\x12!\n" +
 	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryNameB1Z/github.com/quarrystone/steadyhand/internal/wireb\x06proto3"
 
 var (

@@ -720,20 +720,6 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StalledUntilMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledUntilMs))
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xf8
-	}
-	if m.StalledMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledMs))
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.HistoryName != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryName))
@@ -1053,12 +1039,6 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.HistoryName != 0 {
 		n += 9
-	}
-	if m.StalledMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledMs))
-	}
-	if m.StalledUntilMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2835,44 +2815,6 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryName = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 190:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StalledMs", wireType)
-			}
-			m.StalledMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StalledMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 191:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StalledUntilMs", wireType)
-			}
-			m.StalledUntilMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StalledUntilMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
