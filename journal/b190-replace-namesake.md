@@ -10,4 +10,4 @@
 
 **Cost.** A cluster of one cannot keep its member's name when it moves this way, as it could at `db2dd87`. Moving the data folder, with `etcdctl member update`, keeps it.
 
-**Test.** `steadyhand.TestANewcomerMayNotHaveTheNameOfTheOnlyMember` fails without the fix.
+**Test.** `steadyhand.TestANewcomerMayNotHaveTheNameOfTheOnlyMember` fails without the fix. The script that first showed it now stops at that refusal.

@@ -42,3 +42,25 @@ Each was run once, at `354d35f`, and the ten seeds had never been run. All were 
 | `random-9108` | 51,680 | 5.39 | 6.37 | 0 | 1 |
 | `random-9109` | 58,393 | 5.63 | 7.20 | 50 | 3 |
 | `random-9110` | 62,368 | 5.86 | 6.49 | 100 | 1 |
+
+## After the second set of fixes
+
+One run each at `6f3b754`, all clean. That is before the fixes from B153 to B158, and from B172 on, except B186 and B188 to B191.
+
+| Workload | Healthy p50 | Healthy p99 | Slowest recovery | Cores, all five | Largest replica, MiB |
+|---|--:|--:|--:|--:|--:|
+| `writes` | 4.37 | 7.30 | | 9.48 | 3,085 |
+| `mixed` | 3.34 | 5.99 | | 9.96 | 3,024 |
+| `slow-leader` | 4.58 | 7.44 | 50 | 9.18 | 3,170 |
+| `two-slow` | 3.58 | 6.78 | 200 | 9.19 | 3,158 |
+| `peak` | 3.22 | 5.68 | 250 | 9.60 | 3,062 |
+
+With etcd's client through two relays, three runs there were clean, with no recovery over 50. These are all the runs made directly:
+
+| Code | Recovery from the CPU fault | Failed |
+|---|---|---|
+| `354d35f` | 7,750, 5,500, 3,400 | 1,342, 69, 115 |
+| `3955f04` | 4,100, 4,400, 4,250 | 65, 29, 23 |
+| `6f3b754` | 3,550, 2,650, 5,100 | 128, 3, 143 |
+| `1a2041d`, with two lines of logging | 3,650, 2,550, 5,000, 7,750, 5,550, 3,650 | 0, 65, 121, 1,724, 306, 433 |
+| `61b7333`, with the fix for [B216](b216-slow-goodbyes.md) | 4,350, 4,300, 2,550, 2,600, 2,650, 3,000 | 0, 1, 1, 0, 0, 0 |

@@ -46,7 +46,9 @@ const (
 
 	// With so many connections, a server tries its clients while it is well. Each then logs one warning.
 	crowd = 200
-	// preoccupiedFor is the longest that a Starved server leaves new connections waiting.
+	// GoodbyeTime is the longest that other work makes way for a Starved server's goodbyes.
+	GoodbyeTime = 5 * time.Second
+	// preoccupiedFor is the longest that new connections wait for its writes.
 	preoccupiedFor = 2 * time.Second
 
 	// Clients are let back in movesAtOnce at every moveEvery.
@@ -117,7 +119,8 @@ func (s *Server) Preoccupied() bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Since(s.starvedAt) < preoccupiedFor && s.lobby.places != nil && (s.usher.writes.Load() > 0 || !isClosed(s.goodbyes))
+	starved := time.Since(s.starvedAt)
+	return s.lobby.places != nil && (starved < GoodbyeTime && !isClosed(s.goodbyes) || starved < preoccupiedFor && s.usher.writes.Load() > 0)
 }
 
 // A generation is the connections taken between two sheddings, and their calls.

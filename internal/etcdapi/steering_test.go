@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -367,4 +368,24 @@ func TestAWithdrawalThatFindsNoRoomIsMadeAgain(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("the key stays in the line")
 	}
+}
+
+// With a twentieth of a core, 3,000 goodbyes take about three seconds.
+func TestGoodbyesThatTakeSecondsStillGoBeforeNewConnections(t *testing.T) {
+	s := &Server{usher: newUsher(), goodbyes: make(chan struct{})}
+	s.usher.adopt(Starved)
+	s.expectBack(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}, true)
+	synctest.Test(t, func(t *testing.T) {
+		s.starvedAt = time.Now()
+		if time.Sleep(4 * time.Second); !s.Preoccupied() {
+			t.Error("those who were sent away first may come back before the rest have been told")
+		}
+		if time.Sleep(time.Second); s.Preoccupied() {
+			t.Error("new connections wait without end")
+		}
+		close(s.goodbyes)
+		if s.starvedAt = time.Now(); s.Preoccupied() {
+			t.Error("new connections wait for nothing")
+		}
+	})
 }

@@ -16,8 +16,6 @@ const (
 	// deflectFor is how long calls are bounced after the latest accusation. The rest of a probation
 	// is not worth the second attempts.
 	deflectFor = 100 * time.Millisecond
-	// goodbyeTime is the longest that the loop makes way.
-	goodbyeTime = 2 * time.Second
 )
 
 // steerStockClients keeps etcd's own clients, which go on using any replica that accepts their
@@ -58,7 +56,7 @@ func (n *node) makeWay() {
 	if n.goodbyes.Load() != nil {
 		select {
 		case <-*n.goodbyes.Swap(nil):
-		case <-time.After(goodbyeTime):
+		case <-time.After(etcdapi.GoodbyeTime):
 		}
 	}
 }
