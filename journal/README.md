@@ -299,3 +299,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B218](b218-ttl-overstated.md): during a stall, `TimeToLive` promised seconds that the lease did not get.
 - [B219](b219-renewals-behind-calls.md): a new stream of renewals waited in the client behind other calls, and leases expired.
 - [B220](b220-middling-results-crawl.md): a burst of writes that return middling values crawls, and times out (open).
+- [B221](b221-login-recursion.md): a login that found no room was told "invalid auth token", and etcd's Go client logged in again without a pause.

@@ -11,7 +11,7 @@ With 300 clients and 150 KB each, across two restarts of the relay, 257 of 1,422
 **Cause.** Both kinds of caller count as strangers, who have a sixteenth of each limit and are read at 2.5 MB a second. One whose token had expired was told to wait, and so did not log in again.
 A relay learned that a token was good only from the answer to a whole call, and its connection remained a stranger's until the next call began.
 
-**Fix.** A call with an expired token that finds no room, or an overload, is told "invalid auth token", over gRPC and JSON. Before a relay paces a gRPC connection, it asks a voter about the credential.
+**Fix.** A call with an expired token that finds no room, or an overload, is told "invalid auth token", over gRPC and JSON, unless it is a login ([B221](b221-login-recursion.md)). Before a relay paces a gRPC connection, it asks a voter about the credential.
 If that is good, the connection and its commands are the user's from then on. In the two heavier runs no put was then refused or timed out. Two of the 1,680 in the second were bounced until they failed,
 which is another bug, of crowds that connect at once.
 

@@ -257,7 +257,7 @@ func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
 	c.uncount(a.Outcome == service.Final)
 	reserved := c.reservation != nil && c.reservation.Close()
-	if a = c.generation.expiredInstead(c.command.Credential, a); c.awaitRoom(a) {
+	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) {
 		return
 	}
 	if a.Body, a.Err = c.generation.response(c.command.Op, a, c.named, c.stream.EtcdClient()); a.Err != nil {

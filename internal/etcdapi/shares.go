@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/peer"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
@@ -63,9 +64,10 @@ func (s *Server) recognize(ctx context.Context) share.Holder {
 
 // expiredInstead gives the better reason for a stranger's call that was refused for want of room, if its token has
 // expired. Strangers have little room, and a client that is told only to wait does not log in again.
-func (s *Server) expiredInstead(credential []byte, a service.Answer) service.Answer {
+// A login is left out: etcd's Go client sends its old token with one, and would answer with another at once.
+func (s *Server) expiredInstead(c *api.Command, a service.Answer) service.Answer {
 	if a.Outcome == service.Refused && errors.Is(a.Err, rpctypes.ErrGRPCRequestTooManyRequests) &&
-		service.IsBadToken(credential) && s.backend.Party(credential, 0) == share.Strangers {
+		c.Op != api.Op_OP_AUTHENTICATE && service.IsBadToken(c.Credential) && s.backend.Party(c.Credential, 0) == share.Strangers {
 		return service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken}
 	}
 	return a

@@ -77,3 +77,17 @@ func TestAValidTokenThatIsNewToARelayIsNotPacedAsAStrangers(t *testing.T) {
 		}
 	}
 }
+
+// etcd's Go client sends its old token with a login, and answers "invalid auth token" with another login, without a pause.
+func TestALoginThatFindsNoRoomIsNotToldThatItsOldTokenHasExpired(t *testing.T) {
+	f := startNewRelay(t)
+	f.answerAll(t, noRoom)
+	ctx := withTokenFor(t, -time.Hour)
+	if _, err := pb.NewAuthClient(f.dial(t)).Authenticate(ctx, new(pb.AuthenticateRequest)); !errors.Is(err, noRoom.Err) {
+		t.Errorf("a login from the network got %v", err)
+	}
+	md, _ := metadata.FromOutgoingContext(ctx)
+	if a := <-f.server.submit(metadata.NewIncomingContext(ctx, md), &api.Command{Op: api.Op_OP_AUTHENTICATE}); !errors.Is(a.Err, noRoom.Err) {
+		t.Errorf("a login through a handler got %v", a.Err)
+	}
+}
