@@ -160,3 +160,49 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff(t *testing.T)
 	}
 	knownbug.Expect(t, "B201", err)
 }
+
+func TestAWatchEndsWhenAnUnconfirmedTokenThatItsClientCannotReplaceIsRevoked(t *testing.T) {
+	f := start(t)
+	token := api.Token{User: 7, Expires: math.MaxInt32}.String() + service.Unconfirmed
+	cli, err := clientv3.New(clientv3.Config{Endpoints: []string{f.address}, Token: token, Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cli.Close()
+	ended := async(func() (any, error) { return <-cli.Watch(t.Context(), "k"), nil })
+	refusal := &pb.WatchResponse{
+		Header: new(pb.ResponseHeader), WatchId: -1, Created: true, Canceled: true, CancelReason: rpctypes.ErrGRPCInvalidAuthToken.Error(),
+	}
+	const refusals = 5
+	err = fmt.Errorf("the watch was refused %d times, and its program was not told", refusals)
+	for i := 0; i <= refusals && err != nil; i++ {
+		select {
+		case w := <-f.watches:
+			<-w.requests
+			w.sink.Send(encode(refusal), nil)
+		case <-ended:
+			err = nil
+		}
+	}
+	knownbug.Expect(t, "B222", err)
+}
+
+func TestACutOffReplicaPassesOnACallAboutUsers(t *testing.T) {
+	f := start(t)
+	f.server.Adopt(CutOff)
+	f.keepAdopting(t, CutOff)
+	conn, ctx := f.dial(t), asEtcdClient(t, "")
+	answered := async(func() (any, error) { return pb.NewAuthClient(conn).UserGet(ctx, &pb.AuthUserGetRequest{Name: "u"}) })
+	var waits error
+	select {
+	case call := <-f.calls:
+		waits = errors.New("the call waits for a quorum that its replica cannot reach")
+		call.Done(service.Answer{})
+		<-answered
+	case err := <-answered:
+		if !errors.Is(err, errTryElsewhere) {
+			t.Fatal(err)
+		}
+	}
+	knownbug.Expect(t, "B223", waits)
+}
