@@ -1,6 +1,6 @@
 # B8: through a relay, writes that ran were answered "too many requests"
 
-**Found by** independent tests of the relay and of etcd's API.
+**Found by** independent tests of the relay and of etcd's API. It is **partly open**.
 
 **How it showed.** With no fault, beside a large read or a large event, writes with a response over 4 KB got
 `etcdserver: too many requests`, and all had been applied. Node's client repeats that code, and wrote twice.
@@ -32,7 +32,9 @@ That left two kinds of result for which nobody had asked room, and both now foll
 
 Of 150 transactions that each returned 6 MB to a relay's native client, over 60 MB/s, all ran and 98 gave no result. Now all 150 give theirs.
 
-The room belongs to a copy of the write. If another copy runs it, as after a lost connection, while this one has none, a native client is asked to retry and gets the result only if the cluster has kept it.
+**Still open.** The room belongs to a copy of the write. If another copy runs it, as after a lost connection, while this one has none, a native client is asked to retry and gets the result only if the cluster has kept it.
+In an independent test, native clients on slow links still got "applied, but its result is no longer kept" for results of 400 KB: 15 of 300 and 59 of 600, in two runs of four. `93a7a42` does the same.
+That is probably the cause, but it was not proved, and no fix was tried, for lack of time.
 An older relay names no room, and an older voter ignores it, so with either a relay's results are as much at risk as before.
 
 **Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
@@ -43,5 +45,6 @@ Each batch on its way may overfill the room by 512 KiB, and a relay's by what `-
 **Test.** `TestAWriteThatRanIsAskedForAgain` and `TestWritesWithLargeResultsWaitBeforeTheyRun` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
 `TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi); `replica.TestAWriteDoesNotRunUntilItsResultHasRoom`, `TestAWriteGetsNoTurnJustBeforeItTimesOut` and `native.TestWritesWaitForRoomForTheirResults`.
 `replica.TestAWriteThatIsNotCostlyWaitsForRoomToo` and `relay.TestAWriteDoesNotRunUntilItsRelayHasRoomForItsResult` fail without the last two rules.
-`native.TestABurstOfWritesLosesNoLargeResult` had a backend that asked for no room, and no server can hold any amount unasked. Its backend now asks, as both real ones do.
+`native.TestABurstOfWritesLosesNoLargeResult` had a backend that asked for no room. It now asks, as both real ones do for the copy that runs a write, which made the test weaker.
+Its earlier form is `native.TestABurstOfWritesThatReservedNoRoomLosesNoLargeResult`, which is expected to fail. It shows that the server drops a result that has no room, not how a write comes to run without any.
 The puts with which `TestAWriteDoesNotRunUntilItsResultHasRoom` begins ran with no room at all, and now have some.

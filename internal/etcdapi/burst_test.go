@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -247,6 +248,11 @@ func TestPromisesCostNoWriteAResponseOfAnySize(t *testing.T) {
 	if err := deleteBesidePromises(t, 3<<20, true); err != nil {
 		t.Error(err)
 	}
+}
+
+// The backend asks for no room, as when another copy of the write has run it.
+func TestPromisesCostNoWriteAResponseThatReservedNoRoom(t *testing.T) {
+	knownbug.Expect(t, "B125", deleteBesidePromises(t, 3<<20, false))
 }
 
 func TestSwapsWithLargeRequestsDoNotWaitForEachOther(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -295,6 +296,25 @@ func TestABurstOfWritesLosesNoLargeResult(t *testing.T) {
 		if lost != nil {
 			r.Error(lost)
 		}
+	})
+}
+
+// The backend asks for no room, as when other copies of the writes have run them.
+func TestABurstOfWritesThatReservedNoRoomLosesNoLargeResult(t *testing.T) {
+	simulate(t, func(r rig) {
+		r.server.LimitUnsent(16 << 20)
+		p, result := r.connect(), make([]byte, 5<<20)
+		for range 20 {
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Session: 1}}))
+		}
+		for _, call := range r.calls {
+			call.Done(service.Answer{Body: result})
+		}
+		var lost error
+		for range r.calls {
+			lost = cmp.Or(lost, p.answer().Failure.Err())
+		}
+		knownbug.Expect(r.T, "B8", lost)
 	})
 }
 
