@@ -44,6 +44,7 @@ func (r *Replica) timeDonor(bytes int, windowEnded bool) {
 	for _, other := range r.peers {
 		switch y := other.yield; {
 		case r.unsuitableDonor(other):
+		case best*r.roundTrip(other).Seconds() > float64(r.limits.FetchBytes): // it sends at most a window in a round trip
 		case r.now >= y.until:
 			p.donor, p.window = other, 0
 			return

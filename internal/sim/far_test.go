@@ -109,3 +109,33 @@ func TestAFarLearnerWithASlowDiskIsNotPromoted(t *testing.T) {
 		t.Fatalf("it was promoted%s", c.describe())
 	}
 }
+
+// The near donor is below the idle pace, but gives far more than a window in each of the learner's round trips.
+func TestACopyDoesNotTryADonorThatIsTooFarToBeFaster(t *testing.T) {
+	t.Parallel()
+	copyTakes := func(roundTrip time.Duration) time.Duration {
+		c := founded(t, smallPieces(3, 1))
+		leader, m, near, learner := c.Leader(), followers(c)[0], followers(c)[1], c.Machines[3]
+		setRoundTrip(c, learner, roundTrip)
+		add(t, c, learner, true)
+		learner.Start()
+		c.Run(20 * time.Second)
+		m.Kill()
+		for i := range 2000 {
+			if err := settle(t, c, leader, putOf(i, 2000)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.Run(10 * time.Second)
+		c.Link(near, m).BulkBytesASecond, c.Link(learner, m).BulkBytesASecond = 1<<20, 1<<20
+		m.Start()
+		began := c.Now()
+		c.RunUntil(time.Minute, func() bool { return m.Status().Serving })
+		return c.Now() - began
+	}
+	near, far := copyTakes(0), copyTakes(time.Second)
+	t.Logf("beside a near learner %v, beside a far one %v", near, far)
+	if far > near*3/2 {
+		t.Fail()
+	}
+}
