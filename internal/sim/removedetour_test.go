@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 func TestAMemberThatCarriesANeededDetourIsNotRemoved(t *testing.T) {
@@ -57,4 +59,26 @@ func TestAnEndOfABrokenLinkCanBeRemoved(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustPut(t, c, one, 1)
+}
+
+func TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	c := founded(t, Config{Replicas: 3})
+	one, other, carrier := c.Leader(), followers(c)[0], followers(c)[1]
+	cut := func(cut bool) { c.Link(one, other).Cut, c.Link(other, one).Cut = cut, cut }
+	for i := range 10 {
+		at := time.Duration(i) * 2400 * ms
+		c.After(at, func() { cut(true) })
+		c.After(at+2*time.Second, func() { cut(false) })
+	}
+	c.Run(8 * time.Second)
+	mustPut(t, c, other, 1)
+	var wrong error
+	switch err := answer(t, c, func(done func(error)) { c.Remove(carrier, done) }); {
+	case err == nil:
+		wrong = errors.New("the removal was accepted")
+	case !errors.Is(err, rpctypes.ErrGRPCUnhealthy):
+		t.Fatalf("the removal gave %v%s", err, c.describe())
+	}
+	knownbug.Expect(t, "B224", wrong)
 }
