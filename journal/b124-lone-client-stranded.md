@@ -14,5 +14,5 @@ A bounce with `REFUSED_STREAM` has no back-off, but two of them fail a write ([B
 
 **Cost.** A client with other endpoints leaves later if its uploads are slow, and not at all if each takes a second.
 
-**Test.** `transport.TestATrialWaitsForRequestsThatAreOnTheirWay` and `TestARequestThatWasSlowToSendIsNotBounced` fail without the fix. In the tester's script the longest silence is now 2.3 s. Many of its puts are refused
+**Test.** `transport.TestATrialWaitsForRequestsThatAreOnTheirWay` and `TestARequestThatWasSlowToSendIsNotBounced` fail without the fix. In the script that first showed it the longest silence is now 2.3 s. Many of its puts are refused
 with "too many requests", since 40 MB at once is more than the slow replica takes.

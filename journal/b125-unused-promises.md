@@ -23,7 +23,7 @@ would leave more results without room, since one batch may return 512 KiB withou
 **Still open.** The room belongs to a copy of the write. If another copy runs it, this one may have none. A response that is larger than the overdraft then still ends with `DataLoss`, while promises fill its party's share.
 That has been shown only with a fake backend, though [B8](b08-refused-but-applied.md) has a like loss on real processes. No fix was tried, for lack of time.
 
-**Cost.** The overdraft is a quarter of the limit on messages, or 1.2% of the budget, and is not taken from any other part. In the tester's script the small transactions numbered 65,000, against 59,000 at db2dd87 (one run each, on a busy machine).
+**Cost.** The overdraft is a quarter of the limit on messages, or 1.2% of the budget, and is not taken from any other part. In the script that first showed it the small transactions numbered 65,000, against 59,000 at db2dd87 (one run each, on a busy machine).
 A write that waits for its turn keeps its promise, so beside that burst over JSON, a put with `prev_kv` from the same address waited for up to 7 s.
 
 **Test.** `etcdapi.TestWritesWithSmallResponsesHoldRoomOnlyForTheirRequests`, `TestOnlyASwapThatFailedIsRunAgain` and `TestPromisesLeaveRoomForTheResponseOfAWriteThatHasRun` fail without the fix.

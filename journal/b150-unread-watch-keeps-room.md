@@ -21,5 +21,5 @@ Unread watches of several parties could still stop a reader: see [B199](b199-two
 **Cost.** A reader that pauses for 10 s while room is short loses its stream or its response, with no text to say why. Stalled readers of JSON or `RangeStream` that are ahead in the line each have their 10 s.
 
 **Test.** `etcdapi.TestAnUnreadWatchGivesWayToOneThatIsRead`, `TestAnEventWithoutRoomStaysOnTheBackendsAccount`, `transport.TestAnUnreadStreamGivesWayOnlyWhenItsRoomIsWanted` and
-`gateway.TestAStalledReaderGivesWay`. In the tester's script the reader now waits 8.5 s at most. On a real replica, a read of 18 MB beside a stalled reader of JSON now takes 11 s, where it had not ended after 25. Beside 60 unread streams, a reader gets
+`gateway.TestAStalledReaderGivesWay`. In the script that first showed it the reader now waits 8.5 s at most. On a real replica, a read of 18 MB beside a stalled reader of JSON now takes 11 s, where it had not ended after 25. Beside 60 unread streams, a reader gets
 their event at once, and another as large after 12 s, where neither had come after 60.

@@ -32,3 +32,12 @@ The faults were kills, power cuts, pauses, partitions, loss, resets, CPU quotas,
 - The flood of B61 failed 22% of others' puts while it shared five cores with other runs. Its control failed too (6%), and a third run had failures before the flood began. With the other runs ended, none of 20,000 failed.
 
 The known bugs' kinds of request and fault were in the soaks: hedged and relayed writes, late Lock calls, large deletes, compaction beside moving watches, and lost disks beside changes of members. Thirteen earlier scripts were also run again, and only the flood raised an alarm.
+
+## Later histories
+
+| Code | What ran | Result |
+|---|---|---|
+| `93a7a42` | 16 soaks on new seeds, with 2.5 million requests; 115 rounds with a lasting fault; staged cases | No lost write, and no wrong read but B5's. Found B153 to B157 and B192. B89 and B150 showed. |
+| `1a2041d` | Two soaks on new seeds, with 509,000 requests, and one of 86,000 with changes of members | Clean. Staged cases found B217 to B225. |
+
+Further fixes came after the last of these, so it is not a check of the newest code.
