@@ -38,7 +38,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 
 func (n *node) httpHandler(etcdServer *etcdapi.Server) http.Handler {
 	mux := http.NewServeMux()
-	gateway.AddProbes(mux, n)
+	gateway.AddProbes(mux, probed{n, n.readiness})
 	gateway.AddAPI(mux, etcdServer, n.cfg.Gateway)
 	n.addDiagnostics(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

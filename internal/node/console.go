@@ -47,7 +47,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	}
 	board, mux := new(console.Board), http.NewServeMux()
 	board.Register(mux, "")
-	gateway.AddProbes(mux, n)
+	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
 	server := ports.NewHTTPServer(mux)
 

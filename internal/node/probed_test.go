@@ -1,0 +1,31 @@
+package node
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
+
+type caughtUp struct{ service.Backend }
+
+func (caughtUp) Status() (*service.Status, <-chan struct{}) {
+	return &service.Status{Serving: true}, nil
+}
+
+func TestProbesDoNotPassWhileCallsAreStillTurnedAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, serving := probed{caughtUp{}, newReadiness(slog.New(slog.DiscardHandler))}, &service.Status{Serving: true}
+		p.readiness.observe(serving, etcdapi.Shedding)
+		if status, _ := p.Status(); status.Serving {
+			t.Error("a replica that sheds its clients passes for ready")
+		}
+		time.AfterFunc(20*time.Millisecond, func() { p.readiness.observe(serving, etcdapi.Welcoming) })
+		if status, _ := p.Status(); !status.Serving {
+			t.Error("a probe did not wait for the announcement")
+		}
+	})
+}
