@@ -305,3 +305,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B224](b224-remove-lossy-detour.md): the member that carries a detour round a lossy link can be removed (open).
 - [B225](b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.
 - [B226](b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
+- [B227](b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.

@@ -116,9 +116,13 @@ func (r *Replica) receiveWant(p *peer, w *wire.Want) {
 	if w.Index <= r.tail.base.Index || w.Index > r.tail.last().Index {
 		return
 	}
-	entry := r.tail.at(w.Index).Data
+	// A batch that came twice may also be there with only its renewals. A gap is always for the whole one.
+	entry, whole := r.tail.at(w.Index).Data, map[batchID]int{}
 	for id, span := range batchesIn(entry) {
-		if !slices.ContainsFunc(w.Gaps, func(g *wire.Gap) bool { return gapID(g) == id }) {
+		whole[id] = max(whole[id], span[1]-span[0])
+	}
+	for id, span := range batchesIn(entry) {
+		if span[1]-span[0] < whole[id] || !slices.ContainsFunc(w.Gaps, func(g *wire.Gap) bool { return gapID(g) == id }) {
 			continue
 		}
 		r.send(p, wire.Log, &wire.Message{Copy: &wire.Copy{Boot: id.boot, Number: id.number, Data: entry[span[0]:span[1]]}})

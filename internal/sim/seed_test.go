@@ -77,6 +77,13 @@ func seedsToRun(perCore uint64) uint64 {
 
 func TestSeeds(t *testing.T) { testSeeds(t, Seed, seedsToRun(150), rarePaths) }
 
+// In this seed an entry has a batch both whole and cut down to its renewals, and a follower asks for it.
+func TestAGapIsFilledWithTheWholeBatch(t *testing.T) {
+	if v := Seed(199931689778156, nil, false).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
+
 func testSeeds(t *testing.T, run func(uint64, io.Writer, bool) Result, count uint64, rarePaths []string) {
 	if *replay != 0 {
 		if v := run(*replay, os.Stdout, *messages).Violation; v != nil {
