@@ -10,4 +10,4 @@
 
 **Cost.** A starved replica with thousands of etcd's clients may accept no connection, and tell its peers nothing, for 5 s, where it was 2.
 
-**Test.** `etcdapi.TestGoodbyesThatTakeSecondsStillGoBeforeNewConnections` fails without the fix. No test covers the loop's wait.
+**Test.** `etcdapi.TestGoodbyesThatTakeSecondsStillGoBeforeNewConnections` fails without the fix. So does `node.TestTheLoopMakesWayForGoodbyesThatTakeSeconds`.

@@ -10,4 +10,4 @@
 
 **Cost.** A probe may take 20 ms longer, just as a replica becomes ready.
 
-**Test.** `node.TestProbesDoNotPassWhileCallsAreStillTurnedAway`, which covers the new rule but not that the probes use it.
+**Test.** `node.TestProbesDoNotPassWhileCallsAreStillTurnedAway` and `TestReadyzFailsWhileCallsAreStillTurnedAway`, which fails without the fix.

@@ -2,6 +2,9 @@ package node
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +29,18 @@ func TestProbesDoNotPassWhileCallsAreStillTurnedAway(t *testing.T) {
 		time.AfterFunc(20*time.Millisecond, func() { p.readiness.observe(serving, etcdapi.Welcoming) })
 		if status, _ := p.Status(); !status.Serving {
 			t.Error("a probe did not wait for the announcement")
+		}
+	})
+}
+
+func TestReadyzFailsWhileCallsAreStillTurnedAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{backlog: newBacklog(1<<20, 1<<20), readiness: newReadiness(slog.New(slog.DiscardHandler))}
+		n.status.Store(&publishedStatus{Status: &service.Status{Serving: true, Leader: 1}})
+		answer := httptest.NewRecorder()
+		n.httpHandler(nil).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/readyz/serializable_read", nil))
+		if answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), "not yet taking calls") {
+			t.Errorf("the probe got %d: %s", answer.Code, answer.Body)
 		}
 	})
 }

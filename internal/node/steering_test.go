@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi"
@@ -37,4 +38,18 @@ func TestTheRemedyFitsTheTrouble(t *testing.T) {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
 	}
+}
+
+func TestTheLoopMakesWayForGoodbyesThatTakeSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for need, want := range map[time.Duration]time.Duration{4 * time.Second: 4 * time.Second, time.Minute: 5 * time.Second} {
+			n, said, began := new(node), make(chan struct{}), time.Now()
+			n.goodbyes.Store(new((<-chan struct{})(said)))
+			saying := time.AfterFunc(need, func() { close(said) })
+			if n.makeWay(); time.Since(began) != want {
+				t.Errorf("for goodbyes that need %v, the loop waited %v", need, time.Since(began))
+			}
+			saying.Stop()
+		}
+	})
 }

@@ -171,7 +171,8 @@ func TestASkipOfAChangeOfUsersIsRefusedIfWritesFollowed(t *testing.T) {
 	}{
 		"a later write":     {[]*wire.Entry{entryOf(put())}, true},
 		"no later write":    {[]*wire.Entry{{}}, false},
-		"since the repair":  {[]*wire.Entry{{}, {LeaderSkipped: 1, Batches: entryOf(put()).Batches}}, false},
+		"since the repair":  {[]*wire.Entry{{}, {LeaderSkips: []*wire.Place{firstOf(1)}, Batches: entryOf(put()).Batches}}, false},
+		"an older repair":   {[]*wire.Entry{{}, {LeaderSkipped: 1, Batches: entryOf(put()).Batches}}, false},
 		"before the repair": {[]*wire.Entry{entryOf(put()), {LeaderSkips: []*wire.Place{firstOf(1)}}}, true},
 	} {
 		first := &recording{Store: newStore(t)}
