@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `sim.TestAGapIsFilledWithTheWholeBatch` replays the seed, which fails without the fix. A change in the simulator's timing may take the case out of it.
+**Test.** `replica.TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole` asks for such a batch. `sim.TestAGapIsFilledWithTheWholeBatch` replays the seed, though a change in the simulator's timing may take the case out of it.
