@@ -306,4 +306,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B225](b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.
 - [B226](b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
 - [B227](b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
-- [B228](b228-leader-stuck-copying.md): a replica that is elected while it copies the state can wait for ever (open).
+- [B228](b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.

@@ -41,6 +41,12 @@ func (s *setup) serve(ctx context.Context, folder disk.FS) error {
 			return err
 		}
 		err = s.runAs(ctx, *c, folder)
+		var stranded strandedError
+		again := errors.As(err, &stranded)
+		if s.trusted = stranded.confirmed; again {
+			s.cfg.Log.Warn(err.Error())
+			continue
+		}
 		if errors.Is(err, errNoMemberInCommon) && s.confirm(ctx, c) {
 			continue
 		}

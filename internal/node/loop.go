@@ -31,6 +31,13 @@ type event struct {
 	do func(now time.Duration)
 }
 
+// A strandedError ends a run that is to be followed by another: see replica.Stranded.
+type strandedError struct{ confirmed bool }
+
+func (strandedError) Error() string {
+	return "this replica was elected amid a copy of the state that no peer can complete, and is reading its data folder again"
+}
+
 // loop feeds the replica until it has stopped, or its disk has failed.
 func (n *node) loop(ctx context.Context) error {
 	var events []event
@@ -66,6 +73,9 @@ func (n *node) loop(ctx context.Context) error {
 		n.statusWaiters = nil
 		if n.mistookIdentity() {
 			return errMistakenIdentity
+		}
+		if stranded, confirmed := n.replica.Stranded(); stranded {
+			return strandedError{confirmed}
 		}
 		if n.superseded(now) {
 			return n.errSuperseded()

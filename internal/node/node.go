@@ -39,6 +39,7 @@ type setup struct {
 	flags     *cluster // the one that --initial-cluster and the token would found
 	keys      keys
 	confirmed bool // a caller has shown the data folder to be of the flags' cluster
+	trusted   bool // the next run follows a confirmed one, and the data folder has been held since
 }
 
 type node struct {
@@ -123,6 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 // open returns a node that is listening, and a function that ends it.
 func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	cfg := s.cfg
+	cfg.TrustDisk = cfg.TrustDisk || s.trusted
 	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, confirmed: s.confirmed, started: time.Now()}
 	n.foundsAlone = !cfg.Existing && len(s.flags.roster.Members) == 1
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.

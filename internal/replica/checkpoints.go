@@ -31,6 +31,7 @@ type checkpoints struct {
 	chainBytes int64
 	logBytes   int64 // of log written since latest
 	disk       diskMeasure
+	discarded  bool // the chain was given up for a copy, which has yet to replace it
 
 	file    checkpointFile
 	queued  []Chunk // with the disk
@@ -198,7 +199,7 @@ func (r *Replica) writeChunk(chunk store.Chunk) {
 	write.LoopDelay = r.loopDelay()
 	if write.Begin && write.Base && r.puller.phase > awaitingDisk && r.shouldDiscardChain() {
 		r.log.Warn("the copy does not fit beside this replica's checkpoints; giving those up, since a quorum has all that they hold")
-		write.Discard, c.latest, c.chainBytes = true, checkpoint.Meta{}, 0
+		write.Discard, c.discarded, c.latest, c.chainBytes = true, true, checkpoint.Meta{}, 0
 	}
 	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
 	if chunk.Current {
@@ -232,7 +233,7 @@ func (r *Replica) ChunkWritten(err error, rest, now time.Duration) {
 		r.log.Warn("a checkpoint failed, and will be tried again", "error", err)
 	case done.Commit != nil:
 		if c.disk.ranOut = false; c.file.base {
-			c.chainBytes = 0
+			c.chainBytes, c.discarded = 0, false
 		}
 		c.latest, c.chainBytes, c.logBytes = *done.Commit, c.chainBytes+c.file.bytes, c.logBytes-c.file.covers
 		r.cfg.Effects.ReleaseLog(c.latest.Index)

@@ -202,7 +202,9 @@ func (c *cluster) runUntil(limit time.Duration, done func() bool) bool {
 	return true
 }
 
-func (n *node) start() {
+func (n *node) start() { n.startTrusting(false) }
+
+func (n *node) startTrusting(trustDisk bool) {
 	c := n.c
 	n.store.Reset()
 	files, recovered, err := storage.Open(n.disk, storage.Identity{ClusterID: 1, MemberID: n.id, Name: n.name},
@@ -211,7 +213,7 @@ func (n *node) start() {
 	n.files = files
 	n.noteLog(wal.Record{Reset: &recovered.Base, Entries: recovered.Entries})
 	cfg := replica.Config{
-		ClusterID: 1, ID: n.id, Name: n.name, Limits: c.limits, Effects: n,
+		ClusterID: 1, ID: n.id, Name: n.name, Limits: c.limits, Effects: n, TrustDisk: trustDisk,
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(slog.NewTextHandler(n, nil)),
 	}
 	if members.Find(c.founders, n.id) != nil {
@@ -237,6 +239,11 @@ func (n *node) step() {
 		next := n.replica.Step(n.now)
 		n.status = n.replica.Status()
 		n.c.safety.stepped(n)
+		if stranded, confirmed := n.replica.Stranded(); stranded {
+			n.crash()
+			n.startTrusting(confirmed)
+			return
+		}
 		if !n.writeDisk() && next > n.now {
 			return
 		}

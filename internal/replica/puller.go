@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +21,8 @@ const (
 	// orphanedAfter is how long a copy waits for anyone to get as far as its last donor had.
 	// Then it starts again, since the others may need this replica in order to get there.
 	orphanedAfter = 2 * time.Second
+	// strandedAfter is how long a leader waits for a donor, before it goes back to the state on its own disk.
+	strandedAfter = 3 * time.Second
 	// fetchRest is the pause after a donor had nothing, or nothing more, to give.
 	fetchRest = 10 * time.Millisecond
 	// A copy that has brought in hopelessFactor times the state is not gaining on the writes,
@@ -58,6 +61,7 @@ type puller struct {
 	// stateTerm is the term that the donor of the latest chunk was in.
 	stateTerm  uint64
 	importedAt time.Duration
+	hopefulAt  time.Duration // the last time at which this was not a leader in want of a donor
 	course     copyCourse
 	copied     bool // state has been installed, and the entries after it are still being fetched
 
@@ -117,6 +121,7 @@ func (r *Replica) keepAfter() uint64 {
 
 func (r *Replica) stepPuller() {
 	p := &r.puller
+	r.reviewCopyAsLeader()
 	if p.phase > awaitingDisk && r.checkpoints.failed {
 		r.restartFile()
 	}
@@ -180,6 +185,32 @@ func (r *Replica) stepPuller() {
 			r.installState()
 		}
 	}
+}
+
+// reviewCopyAsLeader deals with a replica that was elected while it copied. Its log has all that is committed, so it needs
+// no copy, and there may be nobody to give one: those behind its tail can get the state only from it.
+func (r *Replica) reviewCopyAsLeader() {
+	p := &r.puller
+	leads := r.role == raft.StateLeader && p.importing()
+	if index, _ := r.store.Applied(); leads && p.phase <= copyingState && r.store.Whole() && index == p.leftAt {
+		r.log.Info("elected before any state had come; the copy is given up")
+		p.phase, p.fetching, r.gossip.urgent, leads = pullingEntries, false, true, false
+		r.again()
+	}
+	couldGive := func(donor *peer) bool {
+		return donor.present(r.now) && !donor.report.Importing && donor.report.Applied >= max(p.leftAt, r.store.Imported())
+	}
+	if !leads || p.phase == sweepingState || len(r.checkpoints.queued) > 0 || slices.ContainsFunc(r.peers, couldGive) {
+		p.hopefulAt = r.now
+	}
+}
+
+// Stranded reports whether this replica leads with a part of a copy that no peer can complete. The whole state
+// is then only on its disk, so its owner must end this run and start another. That one may have TrustDisk if
+// this one is confirmed, since the disk has had no chance to go back.
+func (r *Replica) Stranded() (stranded, confirmed bool) {
+	p := &r.puller
+	return p.importing() && r.now-p.hopefulAt > strandedAfter && !r.stopping && !r.checkpoints.discarded, r.standing.confirmed()
 }
 
 // fetch asks for the next window, unless one is on its way.

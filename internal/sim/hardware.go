@@ -200,6 +200,9 @@ func (p *process) meteredTurn() {
 		p.notify()
 	}
 	p.flushOutputs()
+	if p.startAgainIfStranded() {
+		return
+	}
 	if len(p.tasks) > 0 {
 		next = now
 	}

@@ -63,13 +63,13 @@ func (l *ledger) start(c *Cluster) {
 	origin.hash = l.store.Hash()
 }
 
-func (l *ledger) started(p *process, from storage.Recovered) {
+func (l *ledger) started(p *process, from storage.Recovered, trustDisk bool) {
 	if l.closed {
 		return
 	}
 	w := &p.witness
 	w.durable = from.State
-	if !l.c.cfg.TrustDisk || !from.State.Whole {
+	if !trustDisk || !from.State.Whole {
 		w.mustReach = uint64(len(l.committed))
 	}
 	w.put(l.find(p, from.Base))

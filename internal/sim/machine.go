@@ -85,7 +85,9 @@ func (m *Machine) Pending() int {
 }
 
 // Start recovers the disk and runs a replica, unless one is running.
-func (m *Machine) Start() {
+func (m *Machine) Start() { m.start(m.c.cfg.TrustDisk) }
+
+func (m *Machine) start(trustDisk bool) {
 	c := m.c
 	if m.starts++; m.process != nil || m.id == 0 {
 		return
@@ -108,9 +110,9 @@ func (m *Machine) Start() {
 	p := &process{Machine: m, files: files, startedAt: c.now, status: downStatus}
 	m.process = p
 	c.noteOutage()
-	c.ledger.started(p, recovered)
+	c.ledger.started(p, recovered, trustDisk)
 	p.replica, err = replica.New(replica.Config{
-		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: c.cfg.TrustDisk,
+		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
 		Processor: p.Usage, Uplink: p.Uplink, Stopwatch: p.Elapsed,
 		WatchProgressEvery: 300 * time.Millisecond,
 		Rand:               rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,

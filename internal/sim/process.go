@@ -137,12 +137,27 @@ func (p *process) turn() {
 		p.stopped()
 		return
 	}
+	if p.startAgainIfStranded() {
+		return
+	}
 	if next > now {
 		p.idleTurns = 0
 	} else if p.idleTurns > maxIdleTurns {
 		c.fail("no spinning", "%s took %d turns in a row without an input", p.name, p.idleTurns)
 	}
 	p.wake(c.now + time.Duration(math.Ceil(float64(next-now)/p.rate)) + 1)
+}
+
+func (p *process) startAgainIfStranded() bool {
+	stranded, confirmed := p.replica.Stranded()
+	if stranded {
+		p.c.Reached["stranded leader starts again"]++
+		p.close()
+		_ = p.files.Close()
+		p.Kill()
+		p.start(p.c.cfg.TrustDisk || confirmed)
+	}
+	return stranded
 }
 
 func (p *process) close() {
