@@ -9,7 +9,7 @@
 **Fix.** A removal is refused unless some working voter would still reach a quorum of working voters, directly or by way of a member that stays. The links are known from
 every member's report of whom it does not hear. The same rule covers the removal of a leader or a learner that carries the detour, and the move of such a member.
 
-**Still open.** A link that is lossy or flaps can count as whole: [B224](b224-remove-lossy-detour.md).
+**Later.** A link that was lossy or flapped could count as whole: [B224](b224-remove-lossy-detour.md).
 
 **Cost.** The removal of a learner, which was never refused, now is if the voters need it to reach each other.
 

@@ -1,20 +1,19 @@
-# B224: the member that carries a detour round a lossy link can be removed (open)
+# B224: the member that carried a detour round a lossy link could be removed
 
 **Found by** an independent test of the fix for [B157](b157-remove-detour.md).
 
 **How it showed.** Of three voters, the link between the leader and a follower lost 50 or 60% of its packets, or was down for 2 s and up for 0.4 s in turn. The third carried the detour,
 and about 600 puts succeeded in 15 s. Its removal was accepted, and in the next 15 s at most 9 did. No data was lost. `93a7a42` does the same.
 
-**Cause.** A removal counts a link as broken only if an end has heard nothing over it for the last 300 ms. The leader tries again for 2 s, so one good moment lets the removal through.
+**Cause.** A removal counted a link as broken only if an end had heard nothing over it for the last 300 ms. The leader tries again for 2 s, so one good moment let the removal through.
 The routes distrust such a link for 16 times as long.
 
-**Fix.** None, and none was run. The plain rule is to count a link as broken while either end routes round it. Two things stand in its way:
+**Fix.** The leader also counts each of its own links as broken while it routes round it. If such a link has worked ever since the request came, the request is not refused, but waits for the detour to end.
+Where two voters remain, the leader that logs the removal is one of them, so no report had to change.
 
-- Reports do not say whom a member routes round, so that needs a new field. Adding those to `Report.Unheard` would not do: the routes are chosen from it, so the two ends would keep each other's detour up for good.
-- A detour outlasts a repair by 4.8 s, so a removal would be refused for seconds after the link is mended. `sim.TestAMemberThatCarriesANeededDetourIsNotRemoved` requires one that is asked for 1 s after to be accepted.
+On real processes, with half of the link's packets lost or with the flapping above, `bf228cc` accepted the first or third request. Now all 16 were refused, whether the leader or a follower carried the detour, and one made 1 s after the repair was accepted.
 
-What is left to try is for the roll call to remember every link that was reported silent in the last 2 s.
+**Cost.** A removal that is asked for just after such a link is mended waits up to 4.8 s, which is close to `etcdctl`'s timeout. A link between two followers is still judged by their latest reports.
+That matters only where three or more voters remain, and the leader's own links do not reach a quorum of them. A link that stays up for over 4.8 s at a time counts as mended.
 
-**Cost.** None, as nothing changed. Before a removal, look in the members' logs for "a link is down, and messages take a detour".
-
-**Test.** `sim.TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved` is expected to fail.
+**Test.** `sim.TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved`.

@@ -38,6 +38,7 @@ type peer struct {
 	broken      bool
 	brokenSince time.Duration
 	holdUntil   time.Duration
+	failedAt    time.Duration // when the direct link was last found not to work
 	via         uint64
 }
 
@@ -98,6 +99,21 @@ func (t *Table) Unheard(now time.Duration) []uint64 {
 	return ids
 }
 
+// Bypassed lists the peers whose messages take a detour.
+func (t *Table) Bypassed() (ids []uint64) {
+	for _, p := range t.peers {
+		if p.via != 0 {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// Mending reports whether a link that is still bypassed has worked ever since the given time.
+func (t *Table) Mending(since time.Duration) bool {
+	return slices.ContainsFunc(t.peers, func(p *peer) bool { return p.via != 0 && p.failedAt < since })
+}
+
 // Via returns the peer that should be given messages for id, or 0 if they go directly.
 func (t *Table) Via(id uint64) uint64 {
 	if p := t.find(id); p != nil {
@@ -126,6 +142,9 @@ func (t *Table) Update(now time.Duration, avoid, slow func(id uint64) bool) (cha
 
 func (t *Table) route(to *peer, now time.Duration, avoid func(id uint64) bool) uint64 {
 	direct := t.works(to, now)
+	if !direct {
+		to.failedAt = now
+	}
 	if direct && now >= to.holdUntil {
 		to.broken = false
 		return 0

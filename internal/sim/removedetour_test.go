@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 func TestAMemberThatCarriesANeededDetourIsNotRemoved(t *testing.T) {
@@ -80,5 +78,7 @@ func TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved(t *testing.T) {
 	case !errors.Is(err, rpctypes.ErrGRPCUnhealthy):
 		t.Fatalf("the removal gave %v%s", err, c.describe())
 	}
-	knownbug.Expect(t, "B224", wrong)
+	if wrong != nil {
+		t.Fatal(wrong)
+	}
 }
