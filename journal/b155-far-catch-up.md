@@ -19,7 +19,18 @@ The test's follower answered again after 8 s at 150 ms and 4 MB/s, 21 s at 500 m
 
 **Still open.** The next window, of 4 to 8 MiB, is asked for only when the last has come, so a catch-up cannot outrun more than that in a round trip. Linux's default
 buffers hold less, so there a window takes two: at 500 ms a copy ran at 4.3 MB/s. Under 3 MB/s of writes the follower returned after 101 s. Under 4 MB/s it did not within a minute, and neither did etcd's.
-What is left to try is asking for the next window ahead of time, which needs the donor to keep its place between requests.
+
+**Tried, and not kept.** A far donor was asked for up to two windows at once, in the room that a catch-up has for one on its way and one waiting for the disk. The open test then passed, but the real case did not improve.
+These are the seconds until a follower 500 ms away answered, after 10 s down, with a budget of 2 GiB on a crowded machine:
+
+| Send buffers | Writes offered | One window | Two |
+|---|---|---|---|
+| Linux's default, 4 MiB | 4 MB/s | 64, over 100 | 54, 59, 73 |
+| 32 MiB | 4 MB/s | 44 | 47 |
+| 32 MiB | 8 MB/s | over 100 | 51 |
+
+With the default buffers a copy ran at about 5 MB/s with one window, and 5.3 to 5.8 with two. So it is mostly the one TCP connection that holds it back, which the simulator does not model here,
+and asking for the next window ahead of time would gain no more. A fix needs larger buffers or several connections as well. A budget of 5 GiB, with its longer tail and window of 8 MiB, brought the follower back in 31 s under 4 MB/s.
 
 **Cost.** A far donor that goes on reporting but sends nothing is left later. Under a budget of 2.5 GiB, a catch-up may borrow up to 6.4 MiB of the garbage's room.
 
