@@ -279,7 +279,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
 - [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
 - [B200](b200-born-after-rollback.md): after a rollback of every folder, a relay's Go client could not write.
-- [B201](b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member (partly open).
+- [B201](b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member.
 - [B202](b202-two-removed-cycle.md): watches went round in a cycle beside two removed members.
 - [B203](b203-expiry-without-quorum.md): without a quorum, an expired token was never reported.
 - [B204](b204-void-token-remains.md): a void token still failed KeepAliveOnce, and stalled watches.
@@ -307,3 +307,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B226](b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
 - [B227](b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
 - [B228](b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.
+- [B228](b228-leader-stuck-copying.md): a replica that is elected while it copies the state can wait for ever (open).
+- [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).

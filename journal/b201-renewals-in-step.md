@@ -1,7 +1,5 @@
 # B201: with a password and two endpoints, renewals never left a removed or cut-off member
 
-Fixed, except for a client that has a password while users are off.
-
 **Found by** an independent test of the fix for [B145](b145-watch-in-step.md). The bug is older than that fix.
 
 **How it showed.** Go clients of etcd's had a password and two endpoints, one of them removed or cut off. Of 20 leases of 10 s, 19 or 20 expired beside the former, and 6 or 10 beside the latter.
@@ -12,13 +10,21 @@ Fixed, except for a client that has a password while users are off.
 It gets GOAWAY, and its next connection waits in the lobby for 3 s. Such a replica also never takes two logins of a client in a row, so that a login soon reaches one that can serve.
 Where no replica has a quorum, no token is confirmed, and all connections stay. No lease expired in those runs afterwards.
 
-**Still open.** While users are off, a client with a password logs in all the same, but gets no token. Beside one removed or cut-off member, 10 of 10 such clients lost their leases, and beside two removed ones
-their watches did not begin either. It was the same before this fix, but for one lease. Their streams look like those of a client with one endpoint and no password. Sending all of those away would have
-every client reconnect throughout an outage, and hold up the serializable reads that still work, so it was not tried. Leave the password out until users are on.
+**While users are off**, a client with a password logs in all the same, but gets no token. The first fix left that: of 40 leases, 30 expired beside one cut-off member, 34 beside two, and 14 and 20 beside removed ones.
+Now there are two more signs (`etcdapi/aside.go`):
 
-**Cost.** A client that is sent away reconnects once, and is without that endpoint for 3 s, or until the replica can serve. Another client on its host may take its place in the lobby ([B66](b66-slow-replica-refuses.md)).
-A client with a fixed token (`Config.Token`), a stream and no other endpoint is sent away each time it returns, so its serializable reads at that replica wait for up to 3 s.
+- The connection's latest login brought no token. A stream that follows has had its login elsewhere, so its client is kept out for 3 s.
+- A stream comes straight back: within a second, and two round trips, of the last of its kind. That is also how a client with one endpoint and no password looks. So it is kept out for only 0.75 s, which covers its next attempt,
+  and [not again](b229-sent-away-in-outage.md) if it had nowhere else. At most 256 are sent away in that time, so that a crowd is not still in the lobby when a short outage is over.
+
+Beside two such members that still lost leases. The login for a stream of renewals requires a leader, and its refusal made the client rest for half a second more. It is now bounced first, and refused if it comes back.
+No lease then expired in any of those cases, nor through a relay, with `KeepAliveOnce`, with leases of 5 s, or with 600 clients.
+
+By reading, the second sign is missed if the healthy member takes half a second over each login, and 0.75 s may be too short if it takes a quarter. That was not tried.
+
+**Cost.** A client that is sent away reconnects once, and is without that endpoint for 3 s at most, or until the replica can serve. Another client on its host may take its place in the lobby ([B66](b66-slow-replica-refuses.md)).
+One with no better endpoint may be sent away once, even if it has no password: see [B229](b229-sent-away-in-outage.md).
 Every login at a cut-off replica is now bounced twice, and not only the first in 3 s. With `--keep-stock-clients` nobody is sent away, and the bug stays.
 
-**Test.** `etcdapi.TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere`, which fails without the fix, and `etcdapi.TestWithoutAQuorumAnywhereNoClientIsSentAway`.
-`etcdapi.TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff` is expected to fail.
+**Test.** `etcdapi.TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere`, `TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff` and
+`TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused` fail without the fixes. `TestWithoutAQuorumAnywhereNoClientIsSentAway` holds that a marked token sends nobody away.

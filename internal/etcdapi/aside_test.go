@@ -158,7 +158,71 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff(t *testing.T)
 			err = nil
 		}
 	}
-	knownbug.Expect(t, "B201", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// A login that is refused for want of a leader costs the client half a second, and its streams then seem to be going round.
+func TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.update(func(s *service.Status) { s.Leader = 0 })
+	f.keepAdopting(t, CutOff)
+	<-*f.server.leader.lost.Load()
+	auth, ctx := pb.NewAuthClient(f.dial(t)), clientv3.WithRequireLeader(asEtcdClient(t, ""))
+	_, err := auth.Authenticate(ctx, new(pb.AuthenticateRequest))
+	if !errors.Is(err, errTryElsewhere) {
+		t.Errorf("the first attempt got %v", err)
+	}
+	for errors.Is(err, errTryElsewhere) {
+		_, err = auth.Authenticate(ctx, new(pb.AuthenticateRequest))
+	}
+	if !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Errorf("the last attempt got %v", err)
+	}
+}
+
+func TestAClientWithNowhereElseIsLeftAloneForTheRestOfAnOutage(t *testing.T) {
+	for name, token := range map[string]string{"a fixed token": "confirmed", "no token": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t)
+			f.keepAdopting(t, CutOff)
+			leases := pb.NewLeaseClient(f.dial(t))
+			// Each connection has an address of its own. A busy machine may cost the client another.
+			const enough, mostConnections = 5, 4
+			streams := map[string]int{}
+			for from := ""; streams[from] < enough; streams[from]++ {
+				stream, err := leases.LeaseKeepAlive(asEtcdClient(t, token))
+				if err != nil {
+					t.Fatal(err)
+				}
+				_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})
+				_, _ = stream.Recv()
+				p, _ := peer.FromContext(stream.Context())
+				if from = p.LocalAddr.String(); len(streams) == mostConnections {
+					t.Fatalf("the client keeps being sent away: %v", streams)
+				}
+			}
+		})
+	}
+}
+
+func TestAClientWithNowhereElseIsNeverSentAwayInAnOutage(t *testing.T) {
+	f := start(t)
+	f.server.Adopt(CutOff)
+	cli := configuredClient(t, clientv3.Config{Token: "confirmed"}, f)
+	_ = renewOnce(t.Context(), pb.NewLeaseClient(cli.ActiveConnection()))
+	read := async(func() (any, error) { return cli.Get(t.Context(), "k", clientv3.WithSerializable()) })
+	f.answerAll(t, service.Answer{})
+	var waits error
+	for waits == nil && len(read) == 0 {
+		if time.Sleep(time.Millisecond); f.inLobby() > 0 {
+			waits = errors.New("the client's only connection waits in the lobby")
+		}
+	}
+	knownbug.Expect(t, "B229", waits)
 }
 
 func TestAWatchEndsWhenAnUnconfirmedTokenThatItsClientCannotReplaceIsRevoked(t *testing.T) {

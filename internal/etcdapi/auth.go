@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -72,35 +71,6 @@ func (s *Server) usersMayBeOld() bool {
 	st, _ := s.backend.Status()
 	_, isReplica := s.backend.(service.Maintainer)
 	return isReplica && !st.Serving
-}
-
-// etcd's Go client logs in before each stream and after each refused token, and deals its calls out in turn. So every login, or
-// every stream, can reach the same replica. One that cannot serve never takes two logins of a client in a row, so that some reach
-// a replica that can, and it then leaves the client's rotation: see stepsAside. That needs a token, which there is not while
-// users are off. So one that is out of service also refuses half of the other streams unread.
-var alternating = []string{pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName}
-
-// stepsAside reports whether the server cannot serve, and the stream has a token that a quorum has confirmed. Its client has then
-// just logged in at an endpoint that can serve, and is sent away for a moment. If none can, nobody is.
-func (g *generation) stepsAside(s *transport.Stream) bool {
-	if !g.cannotServe.Load() || !s.EtcdClient() {
-		return false
-	}
-	token := tokenOf(s.Values())
-	return token != "" && !strings.HasSuffix(token, service.Unconfirmed)
-}
-
-// outOfStep is for the methods in alternating.
-func (g *generation) outOfStep(m transport.Method) transport.Method {
-	start := m.Start
-	m.PassOn = func(s *transport.Stream) bool { return g.usersMayBeOld() && !g.stepsAside(s) }
-	m.Start = func(s *transport.Stream) {
-		if g.stepsAside(s) {
-			s.DismissClient(g.expectBack)
-		}
-		start(s)
-	}
-	return m
 }
 
 // response is what a caller gets for a command's answer. A replica that is out of service refuses no login for good. It gives a

@@ -12,8 +12,6 @@ const (
 	// lobbyPatience is a little less than gRPC's own wait for a handshake, so that a client's place is
 	// free when it dials again.
 	lobbyPatience = 19 * time.Second
-	// asideFor is how long a server that cannot serve keeps a client out. etcd's client makes six attempts at a stream of renewals in that time.
-	asideFor = 3 * time.Second
 	// placeKept is how long a Slow server expects a client that it has sent away. That dials again at once, but may wait to be accepted.
 	placeKept = 5 * time.Second
 )

@@ -62,6 +62,7 @@ func (g *generation) offer(name string, m method) transport.Method {
 			ctx := withRoom(s.NewContext(), streamRoom{s})
 			if resumed {
 				ctx = context.WithValue(ctx, watchStreamKey{}, s)
+				defer visitOf(s).sawStream(false)
 			}
 			s.Finish(serve(remoteStream{s, ctx}))
 		}()
@@ -146,6 +147,10 @@ func (g *generation) startCommand(op api.Op, s *transport.Stream) {
 	body, err := s.Recv()
 	if err != nil {
 		s.Finish(err)
+		return
+	}
+	if op == api.Op_OP_AUTHENTICATE && g.passesLoginOn(s) {
+		s.Finish(errTryElsewhere)
 		return
 	}
 	g.submitRequest(remoteRequest{op: op, body: body}, s)
@@ -263,6 +268,9 @@ func (c *remoteCommand) done(a service.Answer) {
 	if a.Body, a.Err = c.generation.response(c.command.Op, a, c.named, c.stream.EtcdClient()); a.Err != nil {
 		c.stream.Finish(a.Err)
 		return
+	}
+	if c.command.Op == api.Op_OP_AUTHENTICATE {
+		visitOf(c.stream).gaveToken()
 	}
 	onlyRead := !c.shape.writes || c.isSwap() && txnFailed(a.Body)
 	if size := len(a.Body) + framingBytes; onlyRead && !c.stream.Hold(size) {

@@ -48,6 +48,7 @@ func (g *generation) startRenewals(s *transport.Stream) {
 	r.ctx, release = g.outlast(r.ctx, api.ScopeOfRenewals())
 	context.AfterFunc(r.ctx, func() {
 		release()
+		visitOf(s).sawStream(true)
 		s.Finish(contextError(r.ctx))
 	})
 	if lost := g.leader.lostFor(r.ctx); lost != nil {
@@ -105,7 +106,8 @@ func (r *renewals) read() (found bool, _ error) {
 	if err := unmarshal(data, &req); err != nil {
 		return false, err
 	}
-	if r.stream.EtcdClient() && r.usher.stance() == CutOff && time.Since(r.began) >= shortestStream && r.ushered {
+	cutOff := r.stream.EtcdClient() && r.usher.stance() == CutOff && time.Since(r.began) >= shortestStream
+	if r.ushered && cutOff || !r.ushered && r.cannotServe.Load() && isClosed(r.stream.Dismissed()) {
 		r.stream.Finish(errTryElsewhere)
 		return false, errTryElsewhere
 	}

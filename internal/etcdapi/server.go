@@ -68,6 +68,9 @@ type Server struct {
 	crowd     int // the constant, but in tests
 	goodbyes  chan struct{}
 	starvedAt time.Time
+	asideAt   time.Time // when a client was last sent away for asideFor
+	briefly   int       // how many have been due to go for brieflyAside,
+	brieflyAt time.Time // since then
 }
 
 // NewServer returns a server whose stance is Welcoming. It must be closed.
@@ -102,6 +105,7 @@ func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
 }
 
 func (s *Server) serve(socket transport.Socket, isNew bool) {
+	socket.Note = &visit{fromLobby: !isNew}
 	s.mu.Lock()
 	g := s.open()
 	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()

@@ -81,7 +81,7 @@ func (s *Server) Adopt(stance Stance) {
 	case stance.dismisses() && previous.dismisses():
 		admitted = s.lobby.admitOverdue(lobbyPatience)
 	case cannotServe && couldNotServe:
-		admitted = s.lobby.admitOverdue(asideFor)
+		admitted = s.lobby.admitOverdue(s.asidePatience())
 	default:
 		admitted = s.lobby.admit()
 	}

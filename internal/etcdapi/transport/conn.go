@@ -35,7 +35,7 @@ type conn struct {
 
 	etcdClient, seenOff atomic.Bool // see Farewell
 	tried               atomic.Bool // its trials have reached a finding
-	settledAt           time.Time
+	servedAt, settledAt time.Time
 	dismissed           chan struct{} // closed, under mu, with the first GOAWAY
 
 	reader
@@ -51,9 +51,10 @@ type conn struct {
 	wasted         int // bytes that a stranger has sent for calls that were refused
 	controlAccount controlAccount
 	trial          trial
-	passedOn       bool // the latest call that Method.PassOn applied to
-	odd            bool // see Stream.EveryOther
-	freeBytesUsed  int  // see freeCallBytes
+	greetedAt      time.Time // when the client first acknowledged our settings
+	passedOn       bool      // the latest call that Method.PassOn applied to
+	odd            bool      // see Stream.EveryOther
+	freeBytesUsed  int       // see freeCallBytes
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn
@@ -71,7 +72,8 @@ func newConn(s *Server, socket Socket) *conn {
 		c.plain = c.secure.Socket()
 	}
 	c.raw, c.dismissed = poll.NewSocket(c.plain), make(chan struct{})
-	c.settledAt = time.Now().Add(settledAfter + rand.N(settledSpread))
+	c.servedAt = time.Now()
+	c.settledAt = c.servedAt.Add(settledAfter + rand.N(settledSpread))
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
 	c.holder = s.limits.Identify(c.ctx)
 	c.preface = http2.ClientPreface

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -260,7 +261,9 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 	case len(f.payload)%6 != 0 || ack && len(f.payload) > 0:
 		return http2.ErrCodeFrameSize
 	case ack:
-		c.unacknowledged--
+		if c.unacknowledged--; c.greetedAt.IsZero() {
+			c.greetedAt = time.Now()
+		}
 		if c.tableDropped && c.unacknowledged == 0 {
 			c.decoder.SetAllowedMaxDynamicTableSize(0)
 		}

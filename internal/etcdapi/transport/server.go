@@ -76,6 +76,8 @@ type Socket struct {
 	Received []byte
 	// Closed, unless nil, is called once the connection has been.
 	Closed func()
+	// Note is for the methods: see Stream.Note.
+	Note any
 }
 
 // Discard closes a socket that nobody will serve.

@@ -72,6 +72,19 @@ type Stream struct {
 // EtcdClient reports whether the caller says that it is etcd's Go client.
 func (s *Stream) EtcdClient() bool { return s.etcdClient }
 
+// Note returns that of the call's Socket.
+func (s *Stream) Note() any { return s.conn.socket.Note }
+
+// Handshake returns when the client acknowledged the connection's settings, or now if it has yet to, and how long that took.
+func (s *Stream) Handshake() (ended time.Time, took time.Duration) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if ended = s.conn.greetedAt; ended.IsZero() {
+		ended = time.Now()
+	}
+	return ended, ended.Sub(s.conn.servedAt)
+}
+
 // Caller returns what Limits.Identify said of the call.
 func (s *Stream) Caller() share.Holder { return s.caller }
 
