@@ -1,15 +1,18 @@
-# B223: Auth, Alarm and Lock calls wait at a replica that is cut off (open)
+# B223: Auth, Alarm and Lock calls waited at a replica that was cut off
 
 **Found by** an independent test of the fixes for tokens. It is what is left of [B50](b50-pinned-grpc.md), and `93a7a42` does the same, with authentication off too.
 
 **How it showed.** One follower of three was cut off from its peers, but not from clients. Of six calls each of UserGet, RoleAdd, AuthStatus, AlarmList and Lock, one to three timed out at 3 s,
 with this module's client and with etcd's. So did MemberList with etcd's. No get did.
 
-**Cause.** Only calls for keys and leases, and logins, pass the usher, which turns them away at such a replica. The other unary calls go straight to their handlers, and wait for a quorum until their deadline.
+**Cause.** Only calls for keys and leases, and logins, passed the usher, which turns them away at such a replica. The other unary calls went straight to their handlers, and waited for a quorum until their deadline.
 Both clients deal those calls to their endpoints in turn.
 
-**Fix.** None, and none was tried, for lack of time. Every unary call that needs a quorum could be shown to the usher while the replica is cut off. Meanwhile a program should give such calls a deadline, and repeat those that are safe to repeat.
+**Fix.** While a replica or relay is cut off, every unary call that needs a quorum is shown to the usher before it begins. Those that concern one replica are not: Status, Defragment, the hashes, MoveLeader and a serializable MemberList.
+Of six calls each of UserList, RoleAdd, AuthStatus, AlarmList, MemberList and Lock, two or three failed before. None does now, with users on or off, or through a relay.
 
-**Cost.** None, since nothing changed.
+As with a put, a call that began before the replica knew that it was cut off still waits.
 
-**Test.** `etcdapi.TestACutOffReplicaPassesOnACallAboutUsers`, which is expected to fail.
+**Cost.** As with a put, such a call of a client with no other endpoint uses up its attempts in an outage: 100 last about 40 s.
+
+**Test.** `etcdapi.TestACutOffReplicaPassesOnACallAboutUsers` and `TestACutOffReplicaPassesOnOnlyWhatNeedsAQuorum` fail without the fix.

@@ -7,7 +7,7 @@ that had reached it, and their leases lapsed.
 
 **Cause.** `client.New` set `pick_first`, to save connections. A replica that is cut off turns a call away so that round robin takes it elsewhere.
 
-**Fix.** etcd's round robin is left alone. An Auth call whose turn falls on that replica still times out: see [B223](b223-auth-calls-at-cut-off.md).
+**Fix.** etcd's round robin is left alone. An Auth call whose turn falls on that replica still timed out: see [B223](b223-auth-calls-at-cut-off.md).
 
 **Cost.** While gRPC is in use, and for 5 s after, a client has a connection to each endpoint, as etcd's always has.
 

@@ -12,11 +12,14 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/knownbug"
@@ -268,5 +271,32 @@ func TestACutOffReplicaPassesOnACallAboutUsers(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	knownbug.Expect(t, "B223", waits)
+	if waits != nil {
+		t.Error(waits)
+	}
+}
+
+func TestACutOffReplicaPassesOnOnlyWhatNeedsAQuorum(t *testing.T) {
+	f := start(t)
+	f.answerAll(t, service.Answer{Err: context.Canceled})
+	f.server.Adopt(CutOff)
+	conn, ctx := f.dial(t), asEtcdClient(t, "")
+	for _, c := range []struct {
+		method   string
+		request  proto.Message
+		passedOn bool
+	}{
+		{pb.KV_Compact_FullMethodName, new(pb.CompactionRequest), true},
+		{pb.Maintenance_Alarm_FullMethodName, new(pb.AlarmRequest), true},
+		{pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{Linearizable: true}, true},
+		{v3lockpb.Lock_Lock_FullMethodName, &v3lockpb.LockRequest{Lease: 1}, true},
+		{pb.Cluster_MemberList_FullMethodName, new(pb.MemberListRequest), false},
+		{pb.Maintenance_Status_FullMethodName, new(pb.StatusRequest), false},
+		{pb.Maintenance_HashKV_FullMethodName, new(pb.HashKVRequest), false},
+		{healthpb.Health_Check_FullMethodName, new(healthpb.HealthCheckRequest), false},
+	} {
+		if err := conn.Invoke(ctx, c.method, c.request, new(emptypb.Empty)); errors.Is(err, errTryElsewhere) != c.passedOn {
+			t.Errorf("%s(%v) got %v", c.method, c.request, err)
+		}
+	}
 }

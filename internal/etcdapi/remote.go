@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,16 @@ func (g *generation) offer(name string, m method) transport.Method {
 		if m.stream != nil {
 			return m.stream(m.service, s)
 		}
-		response, err := m.unary(m.service, s.ctx, s.RecvMsg, nil)
+		body, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		if s.stream.EtcdClient() && g.usher.stance() == CutOff && g.needsQuorum(name, body) {
+			if err := g.usher.await(s.ctx, ticket{stream: s.stream, unary: true, client: s.stream.Caller().Client, body: body}); err != nil {
+				return err
+			}
+		}
+		response, err := m.unary(m.service, s.ctx, func(into any) error { return decodeRequest(body, into) }, nil)
 		if err != nil {
 			return err
 		}
@@ -113,6 +123,10 @@ func (s remoteStream) RecvMsg(m any) error {
 	if err != nil {
 		return err
 	}
+	return decodeRequest(data, m)
+}
+
+func decodeRequest(data []byte, m any) error {
 	if _, decoded := m.(proto.Message); decoded && !hasFewFields(data) {
 		return errTooManyFields
 	}
@@ -292,6 +306,19 @@ func (c *remoteCommand) done(a service.Answer) {
 	} else {
 		c.stream.Reply(head, rest)
 	}
+}
+
+// needsQuorum is for the unary calls that are not everyday commands. Those that concern one replica are never passed on.
+func (g *generation) needsQuorum(name string, body []byte) bool {
+	switch name {
+	case pb.Maintenance_Alarm_FullMethodName:
+		return true
+	case pb.Cluster_MemberList_FullMethodName:
+		var list pb.MemberListRequest
+		_, isReplica := g.backend.(service.Maintainer)
+		return !isReplica || decodeRequest(body, &list) == nil && list.Linearizable
+	}
+	return !strings.HasPrefix(name, "/etcdserverpb.Maintenance/") && !strings.HasPrefix(name, "/grpc.health.")
 }
 
 // needsNoQuorum reports whether a command is made only of serializable reads. It runs on the poller, so it

@@ -152,6 +152,24 @@ func (u *usher) receive(t ticket) {
 	t.carryOut(r)
 }
 
+// await is receive for a call that has a goroutine. It returns nil once that may enter.
+func (u *usher) await(ctx context.Context, t ticket) error {
+	ruled := make(awaitedRuling, 1)
+	t.applicant = ruled
+	u.receive(t)
+	select {
+	case err := <-ruled:
+		return err
+	case <-ctx.Done():
+		return contextError(ctx)
+	}
+}
+
+type awaitedRuling chan error
+
+func (r awaitedRuling) enter()  { r <- nil }
+func (r awaitedRuling) bounce() { r <- errTryElsewhere }
+
 func (t *ticket) carryOut(r ruling) {
 	switch r {
 	case letIn:
