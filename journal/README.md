@@ -303,6 +303,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B222](b222-marked-static-token.md): a watch with a marked token in `Config.Token` falls silent when the token is revoked (open).
 - [B223](b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls wait at a replica that is cut off (open).
 - [B224](b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed.
+- [B222](b222-marked-static-token.md): a watch with a marked token in `Config.Token` fell silent when the token was revoked.
 - [B223](b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls waited at a replica that was cut off.
 - [B224](b224-remove-lossy-detour.md): the member that carries a detour round a lossy link can be removed (open).
 - [B225](b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.

@@ -11,7 +11,7 @@ One that has just woken may know a leader by then.
 **Fix.** The login's answer itself says whether a quorum confirmed the users, through a relay too, and the mark follows that. A marked token is no longer checked before its stream begins, which old users could pass.
 Instead, a watch's refusal for that token ends the stream with `Unavailable`, and the client logs in again. No watch ended in 8 such runs.
 
-As on etcd, a watch is still refused for good if the password is set between a confirmed login and the watch's creation. A client that cannot log in again is never told: see [B222](b222-marked-static-token.md).
+As on etcd, a watch is still refused for good if the password is set between a confirmed login and the watch's creation. A client that cannot log in again was never told: see [B222](b222-marked-static-token.md).
 
 **Cost.** Protocol: the native answer has one more field, which older clients and relays ignore. A relay marks no token from a replica of an earlier version.
 

@@ -1,4 +1,4 @@
-# B222: a watch with a marked token in `Config.Token` falls silent when the token is revoked (open)
+# B222: a watch with a marked token in `Config.Token` fell silent when the token was revoked
 
 **Found by** an independent test of the fixes for tokens. The fix for [B194](b194-new-token-at-laggard.md) widened it: before, by reading, it took a login at a replica that knew no leader.
 
@@ -7,10 +7,13 @@ That client's watch had no event and no error for the 12 s observed, and opened 
 
 **Cause.** A token that no quorum has confirmed is marked. A watch's refusal for such a token ends the stream with `Unavailable`, so that the client logs in again. One with `Config.Token` never does.
 
-**Fix.** None, and none was tried in code. A stream does not show whether its client has a password. To pass the refusal on would bring back B194, which ends valid watches for good.
-A replica could count the refusals of each token, but clients with a password may show the same token again too, so that needs more care than there was time for.
-A program can avoid the bug by giving its client the name and password, or by logging in again if a token ends in `~`.
+**Fix.** A stream does not show whether its client has a password, and to pass every refusal on would bring back B194, which ends valid watches for good. So a connection's client is sent back to log in four times, the last three
+a second apart. If it then shows the same token again, with no login and no stream with another token in between, the refusal is passed on. Streams that are refused together count once. Renewals are treated alike.
 
-**Cost.** None, since nothing changed.
+The watch ended with "invalid auth token" after 3 s with one endpoint, 5 s through a relay and 10 s with three endpoints. Before, it was silent for the 25 s observed, and `KeepAliveOnce` timed out.
+None of 96 watches of clients with a password ended in any of six such runs, in which a follower was paused for 1.1 s or cut off.
 
-**Test.** `etcdapi.TestAWatchEndsWhenAnUnconfirmedTokenThatItsClientCannotReplaceIsRevoked`, which is expected to fail.
+**Cost.** If several streams of a client with a password are refused together, all but the first wait a second before they resume. By reading, with `--keep-stock-clients` and two endpoints, such a client's watch
+now ends if a cut-off member gives it void tokens for 3 s. It used to be silent until the member was back.
+
+**Test.** `etcdapi.TestAWatchEndsWhenAnUnconfirmedTokenThatItsClientCannotReplaceIsRevoked` fails without the fix. `TestAVoidTokenIsFinalOnlyIfItsClientNeverLogsInAgain` shows both sides, for renewals.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
@@ -46,6 +47,10 @@ type visit struct {
 	watchAt    time.Time // when such a stream last began or ended
 	renewalsAt time.Time
 	strandedAt time.Time // when a stream last began, if they have kept coming since one waited for this connection
+
+	token    uint64 // the hash of the latest stream's
+	refusals int    // of that token, since the latest login: see secondChance
+	restEnds time.Time
 }
 
 type loginResult uint8
@@ -65,7 +70,7 @@ func (g *generation) passesLoginOn(s *transport.Stream) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	cameBack := time.Since(v.loginAt) < loginRound
-	v.login, v.loginAt = noToken, time.Now()
+	v.login, v.loginAt, v.refusals = noToken, time.Now(), 0
 	return !cameBack && s.EtcdClient() && g.cannotServe.Load() && g.leader.isLost() && requiresLeader(s.Values())
 }
 
@@ -86,6 +91,14 @@ func (v *visit) sawStream(renews bool) time.Duration {
 	since := now.Sub(*at)
 	*at = now
 	return since
+}
+
+func (v *visit) sawToken(token string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if hash := xxhash.Sum64String(token); hash != v.token {
+		v.token, v.refusals = hash, 0
+	}
 }
 
 // stranded reports whether the client has no other endpoint, or none that keeps its streams.
@@ -164,6 +177,7 @@ func (g *generation) outOfStep(m transport.Method) transport.Method {
 		return g.usersMayBeOld() // and no stance is adopted, since clients are to be kept
 	}
 	m.Start = func(s *transport.Stream) {
+		visitOf(s).sawToken(tokenOf(s.Values()))
 		if g.stepsAside(s, m.Renews) {
 			// Renewals end at their first request, since KeepAliveOnce fails if it cannot send that.
 			if s.DismissClient(g.expectBack); !m.Renews {

@@ -251,7 +251,31 @@ func TestAWatchEndsWhenAnUnconfirmedTokenThatItsClientCannotReplaceIsRevoked(t *
 			err = nil
 		}
 	}
-	knownbug.Expect(t, "B222", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAVoidTokenIsFinalOnlyIfItsClientNeverLogsInAgain(t *testing.T) {
+	token := api.Token{User: 7, Expires: math.MaxInt32}.String() + service.Unconfirmed
+	for logsIn, want := range map[bool]error{true: errTryElsewhere, false: rpctypes.ErrGRPCInvalidAuthToken} {
+		t.Run(fmt.Sprint(logsIn), func(t *testing.T) {
+			t.Parallel()
+			f := start(t)
+			f.answerAll(t, service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken})
+			conn, ctx := f.dial(t), asEtcdClient(t, token)
+			var err error
+			for range secondChances + 1 {
+				if logsIn {
+					_, _ = pb.NewAuthClient(conn).Authenticate(ctx, new(pb.AuthenticateRequest))
+				}
+				err = renewOnce(ctx, pb.NewLeaseClient(conn))
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		})
+	}
 }
 
 func TestACutOffReplicaPassesOnACallAboutUsers(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -95,10 +97,29 @@ func (s *Server) response(op api.Op, a service.Answer, named, etcdClient bool) (
 	return proto.Marshal(&login)
 }
 
-// mayHaveVoidToken reports whether a stream is from etcd's Go client, with a token that was given without a quorum. If that
-// proves void, the client must be sent back to log in. It would take the refusal of a watch or a renewal as final.
-func mayHaveVoidToken(ctx context.Context, etcdClient bool) bool {
-	return etcdClient && strings.HasSuffix(tokenOf(ctx), service.Unconfirmed)
+const (
+	// A client is sent back to log in so often, and but for the first time with so long a rest. A replica that lags has by then
+	// caught up, or passes logins on.
+	secondChances    = 4
+	secondChanceRest = time.Second
+)
+
+// secondChance is for a stream whose token has proved void. etcd's Go client would take that as final, so if the token was given without a
+// quorum, the stream is to end after a rest, and the client logs in again. One that keeps showing that token has no password.
+func secondChance(s *transport.Stream) (rest time.Duration, given bool) {
+	if s == nil || !s.EtcdClient() || !strings.HasSuffix(tokenOf(s.Values()), service.Unconfirmed) {
+		return 0, false
+	}
+	v, now := visitOf(s), time.Now()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	// Streams that are refused together count once.
+	if !now.Before(v.restEnds) {
+		if v.refusals++; v.refusals > 1 {
+			v.restEnds = now.Add(secondChanceRest)
+		}
+	}
+	return v.restEnds.Sub(now), v.refusals <= secondChances
 }
 
 // guard returns the check that comes before a method, if any. Commands and watches need none, since

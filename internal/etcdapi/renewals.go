@@ -70,9 +70,12 @@ func (r *renewals) step() {
 	defer r.mu.Unlock()
 	for len(r.pipeline) > 0 && r.pipeline[0].answer != nil {
 		a := r.pipeline[0].answer
-		if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && mayHaveVoidToken(r.ctx, r.stream.EtcdClient()) {
-			r.bounce()
-			return
+		if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) {
+			if rest, given := secondChance(r.stream); given {
+				r.pipeline[0] = new(renewal) // which is never answered
+				time.AfterFunc(rest, r.bounce)
+				return
+			}
 		}
 		if a.Err != nil {
 			r.stream.Finish(clientError(*a))

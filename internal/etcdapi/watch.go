@@ -1,8 +1,10 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +37,7 @@ const (
 
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	leaderLost, mayBeVoid := g.leader.lostFor(ctx), mayHaveVoidToken(ctx, movable(ctx))
+	leaderLost, unconfirmed := g.leader.lostFor(ctx), strings.HasSuffix(tokenOf(ctx), service.Unconfirmed)
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
 	sink.remote = watchStreamOf(ctx)
 	defer sink.close()
@@ -76,7 +78,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		}
 		batch, end := sink.take()
 		for _, r := range batch {
-			if mayBeVoid && r.refusesToken() {
+			if unconfirmed && r.refusesToken() && restsForLogin(ctx) {
 				return errTryElsewhere
 			}
 			if err := sink.deliver(stream, g.withHeader(r.head, r.events)); err != nil {
@@ -93,6 +95,18 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 			requests.stream.Resume()
 		}
 	}
+}
+
+// restsForLogin reports whether the stream has a secondChance, and if so waits out its rest.
+func restsForLogin(ctx context.Context) bool {
+	rest, given := secondChance(watchStreamOf(ctx))
+	if given {
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+		}
+	}
+	return given
 }
 
 // A departure moves a watch stream of etcd's Go client to another replica. That client resumes each watch after the last revision
