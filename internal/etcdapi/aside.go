@@ -179,9 +179,8 @@ func (g *generation) outOfStep(m transport.Method) transport.Method {
 	m.Start = func(s *transport.Stream) {
 		visitOf(s).sawToken(tokenOf(s.Values()))
 		if g.stepsAside(s, m.Renews) {
-			// Renewals end at their first request, since KeepAliveOnce fails if it cannot send that.
-			if s.DismissClient(g.expectBack); !m.Renews {
-				s.Finish(cmp.Or(g.admit(s.Values()), errTryElsewhere))
+			if s.DismissClient(g.expectBack); !m.Renews { // which end at their first request
+				go endWatches(s, cmp.Or(g.admit(s.Values()), errTryElsewhere))
 				return
 			}
 		}

@@ -278,6 +278,26 @@ func TestAVoidTokenIsFinalOnlyIfItsClientNeverLogsInAgain(t *testing.T) {
 	}
 }
 
+func TestAWatchStreamIsNotEndedBeforeItsFirstRequest(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	began := time.Now()
+	stream, err := pb.NewWatchClient(f.dial(t)).Watch(asEtcdClient(t, ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := <-f.watches
+	w.sink.End(api.ErrNotServing)
+	<-w.closed
+	time.Sleep(50 * time.Millisecond)
+	if err := stream.Send(new(pb.WatchRequest)); err != nil && time.Since(began) < shortestStream {
+		t.Errorf("the request got %v", err)
+	}
+	if _, err := stream.Recv(); !errors.Is(err, api.ErrNotServing) {
+		t.Errorf("the stream ended with %v", err)
+	}
+}
+
 func TestACutOffReplicaPassesOnACallAboutUsers(t *testing.T) {
 	f := start(t)
 	f.server.Adopt(CutOff)

@@ -74,9 +74,22 @@ func (g *generation) offer(name string, m method) transport.Method {
 				ctx = context.WithValue(ctx, watchStreamKey{}, s)
 				defer visitOf(s).sawStream(false)
 			}
-			s.Finish(serve(remoteStream{s, ctx}))
+			if err := serve(remoteStream{s, ctx}); resumed {
+				endWatches(s, err)
+			} else {
+				s.Finish(err)
+			}
 		}()
 	}}
+}
+
+// endWatches lets etcd's Go client send its first request. If gRPC is repeating the stream, and finds it ended
+// as it sends that again, it reports io.EOF in place of err, and the client gives up its watches.
+func endWatches(s *transport.Stream, err error) {
+	if s.EtcdClient() {
+		s.AwaitRequest(shortestStream)
+	}
+	s.Finish(err)
 }
 
 type watchStreamKey struct{}

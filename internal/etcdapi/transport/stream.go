@@ -134,6 +134,22 @@ func (s *Stream) Recv() ([]byte, error) {
 	}
 }
 
+// AwaitRequest waits until the client has begun its first request, for patience at most.
+func (s *Stream) AwaitRequest(patience time.Duration) {
+	c, overdue := s.conn, false
+	defer time.AfterFunc(patience, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		overdue = true
+		s.changed.Broadcast()
+	}).Stop()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s.requests == 0 && len(s.unread) == 0 && !s.halfClosed && !s.over() && !overdue {
+		s.changed.Wait()
+	}
+}
+
 // Poll is Recv for a method without a goroutine. It finds nothing while the client has much to read, either. Wake then
 // gets a goroutine when that may have changed.
 func (s *Stream) Poll(wake func()) (message []byte, found bool, err error) {

@@ -1,0 +1,15 @@
+# B240: a new watch beside a removed member could end with EOF
+
+**Found by** `steadyhand.TestARemovedMembersVoidTokenFailsNoCall`, which failed in 3 of 150 runs on a crowded machine. `bf228cc` had one of the three.
+
+**How it showed.** A new watch of etcd's Go client ended for good with "EOF", although one of its endpoints was healthy.
+
+**Cause.** By reading gRPC: it repeats a stream that was refused unread ([B145](b145-watch-in-step.md)), and sends its request again. If the second stream has ended by then, it reports `io.EOF` in place of the
+status, and etcd's client takes that as final. A removed member ended a stream as soon as it had the headers.
+
+**Fix.** That client's watch stream is not ended until its first request has come, or a second has passed. The test then passed 300 times. Two replicas that both refuse a stream unread could still cause it, but they
+now do that only with `--keep-stock-clients`, or to a client that has no endpoint with a quorum.
+
+**Cost.** A refused stream that sends no request lasts a second.
+
+**Test.** `etcdapi.TestAWatchStreamIsNotEndedBeforeItsFirstRequest` fails without the fix.
