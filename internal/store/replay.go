@@ -82,6 +82,9 @@ func (s *Store) CheckReplay() error {
 				return u.doubtError(later)
 			}
 		}
+		if u.shift != "" { // No command followed, but readers and watchers have seen those revisions.
+			return u.shiftError()
+		}
 	}
 	return nil
 }
@@ -263,6 +266,6 @@ func (u *undone) shiftError() error {
 	if u.tookRevision {
 		advice = "If the command took no revision, leave out :revision"
 	}
-	return fmt.Errorf("command %v has run before, and to skip it alters the writes that followed: %s. %s. If this is still refused, "+
+	return fmt.Errorf("command %v has run before, and to skip it alters revisions that clients may have seen: %s. %s. If this is still refused, "+
 		"later writes depend on it, or on another skipped command: add :regardless to give them up", u.place, u.shift, advice)
 }

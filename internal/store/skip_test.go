@@ -88,7 +88,7 @@ func TestASkipKeepsLaterWritesOrIsRefused(t *testing.T) {
 	first := &recording{Store: newStore(t)}
 	first.run(putOf(keyName(0), 1))
 	first.log(&wire.Entry{})
-	if _, err := first.replay(t, "1:1:1"); err != nil {
+	if _, err := first.replay(t, "1:1:1:revision"); err != nil {
 		t.Errorf("with no later write: %v", err)
 	}
 
@@ -385,5 +385,24 @@ func TestASkipThatAnOlderProgramMadeIsNotRefusedAfterwards(t *testing.T) {
 		if _, err := first.replay(t, "2:1:1", added); err == nil {
 			t.Errorf("%s was not checked", added)
 		}
+	}
+}
+
+// A watcher that has seen the command resumes after its revision.
+func TestASkipDoesNotHandItsRevisionToTheNextWrite(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	first.log(&wire.Entry{})
+	if s, err := first.replay(t, "1:1:1"); err == nil {
+		t.Errorf("the revision went from %d to %d, and nothing was said", first.rev, s.rev)
+	}
+	if s, err := first.replay(t, "1:1:1:revision"); err != nil || s.rev != first.rev {
+		t.Errorf("with :revision it went from %d to %d: %v", first.rev, s.rev, err)
+	}
+
+	// A cluster that has served since such a skip gains nothing from a refusal.
+	first.entries = append(first.entries, &wire.Entry{LeaderApplied: 2, LeaderRevision: first.rev - 1, LeaderSkips: []*wire.Place{firstOf(1)}})
+	if _, err := first.replay(t, "1:1:1"); err != nil {
+		t.Errorf("after the repair: %v", err)
 	}
 }
