@@ -314,3 +314,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
 - [B240](b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
 - [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.
+- [B239](b239-skip-flag-stops-restored.md): a `--skip-command` that was left on stopped the replicas of a later restore.

@@ -54,6 +54,11 @@ func SameFounding(a, b uint64) bool {
 	return a >= termsAFounding && a/termsAFounding == b/termsAFounding
 }
 
+// OtherFoundings reports whether two terms are known to come from different FoundingTerms. A later era's show nothing.
+func OtherFoundings(a, b uint64) bool {
+	return min(a, b) >= termsAFounding && max(a, b) < termsAnEra && !SameFounding(a, b)
+}
+
 // A Lineage identifies a history up to one entry. The zero value is the empty history, which
 // begins every other.
 type Lineage struct {

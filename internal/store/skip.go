@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/lineage"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -83,7 +84,8 @@ func (s *Store) CheckSkips() error {
 	s.replay, s.supervision.checked = replayCheck{}, true
 	for _, p := range s.supervision.Skip {
 		// A restored cluster's log begins at such a multiple, and a flag left from the old one means nothing to it.
-		sameLog := p.Index/foundingIndex == s.index/foundingIndex
+		// Two restores of one backup begin at the same multiple, but not in the same terms.
+		sameLog := p.Index/foundingIndex == s.index/foundingIndex && !lineage.OtherFoundings(p.Term, s.term)
 		if sameLog && p.Index <= s.index && !s.skipped.has(p) {
 			return fmt.Errorf("this replica has already applied entry %d, and did not skip command %v; "+
 				"if the others skipped it, empty this data folder; if not, start without the flag", p.Index, p)

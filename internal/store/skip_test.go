@@ -406,3 +406,15 @@ func TestASkipDoesNotHandItsRevisionToTheNextWrite(t *testing.T) {
 		t.Errorf("after the repair: %v", err)
 	}
 }
+
+func TestASkipInOneRestoreDoesNotStopAnother(t *testing.T) {
+	const term, otherRestores = 7 << 20, 9 << 20
+	s := newStore(t)
+	index, _ := s.Refound()
+	s.Apply(index+1, term, entryOf(command(putOf(keyName(0), 1))), nil)
+	for place, refused := range map[Place]bool{{index + 1, otherRestores, 1}: false, {index + 1, term, 1}: true} {
+		if s.Supervise(Supervision{Skip: []Place{place}}); (s.CheckSkips() != nil) != refused {
+			t.Errorf("the skip of %v gave %v", place, s.CheckSkips())
+		}
+	}
+}
