@@ -19,6 +19,10 @@ var (
 	// This copy was not run; an earlier one may have been.
 	ErrForgotten = status.Error(codes.Aborted, "steadyhand: the command is too old to be retried; an earlier attempt may have been applied")
 
+	// ErrNotOwner answers a command whose session is another user's, as when a client's credential has been replaced.
+	// This copy was not run; one that the owner sent may have been.
+	ErrNotOwner = status.Error(codes.Aborted, "steadyhand: the command's identity belongs to another user, whose attempt may have been applied")
+
 	// ErrResultDropped answers a copy of a command that did run, but whose result was too
 	// large to keep, or is not for a caller that now names no user.
 	ErrResultDropped = status.Error(codes.Aborted, "steadyhand: the command was applied, but its result is no longer kept")
@@ -61,5 +65,10 @@ var (
 // Inconclusive reports whether a final error speaks only for the copy of a write that got it. Another
 // replica may still have the result, or a higher limit on size, so the call waits for its other copies.
 func Inconclusive(err error) bool {
-	return errors.Is(err, ErrResultDropped) || errors.Is(err, ErrForgotten) || errors.Is(err, rpctypes.ErrGRPCRequestTooLarge)
+	return errors.Is(err, ErrResultDropped) || Unsettled(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooLarge)
+}
+
+// Unsettled reports whether an error refuses one copy of a write without saying whether another ran. Answer.NotRun may say.
+func Unsettled(err error) bool {
+	return errors.Is(err, ErrForgotten) || errors.Is(err, ErrNotOwner)
 }

@@ -315,7 +315,7 @@ type Answer struct {
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// The write had to queue for the log, so its sender should keep fewer in flight.
 	Congested bool `protobuf:"varint,7,opt,name=congested,proto3" json:"congested,omitempty"`
-	// With ErrForgotten: no copy was applied between this one's forwarding and its refusal. If the sender's other
+	// With ErrForgotten or ErrNotOwner: no copy was applied between this one's forwarding and its refusal. If the sender's other
 	// copies all end so too, or are refused, then the command never ran, and may be sent with a later born.
 	NotRun bool `protobuf:"varint,75,opt,name=not_run,json=notRun,proto3" json:"not_run,omitempty"`
 	// With a refusal for load: a queue had no memory left for a moment, and the replica is not overloaded.

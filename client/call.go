@@ -150,7 +150,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	if c.err != nil && c.mayRun && errors.Is(c.err, rpctypes.ErrGRPCRequestTooLarge) {
 		return r.abandon(c, rpctypes.ErrRequestTooLarge)
 	}
-	if c.err != nil && errors.Is(c.err, api.ErrForgotten) {
+	if c.err != nil && api.Unsettled(c.err) {
 		r.retire(c.session)
 		c.mayRun = true
 		return r.abandon(c, c.err)
@@ -280,6 +280,18 @@ func (c *call) settle() {
 	if c.session != nil {
 		c.session.settle(c.command.Sequence)
 	}
+}
+
+// sessionFor returns the session in which to number c.
+func (r *router) sessionFor(c *call) *session {
+	if c.rebirths > 0 {
+		// Connections that were made before and after a change of certificate would take the next from each other too.
+		return newSession()
+	}
+	if r.session == nil {
+		r.session = newSession()
+	}
+	return r.session
 }
 
 func (r *router) retire(s *session) {

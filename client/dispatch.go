@@ -140,10 +140,16 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 
 // bearAgain gives c a later born, if all its copies were refused as too old and none can have run. That
 // happens when others open sessions so fast that the cluster has forgotten some since c's born.
+// If they were refused because the client is now another user, c gets another session too.
 func (r *router) bearAgain(c *call) bool {
-	if !errors.Is(c.inconclusive, api.ErrForgotten) || c.mayRun || c.route.Copies() > 0 ||
+	if !api.Unsettled(c.inconclusive) || c.mayRun || c.route.Copies() > 0 ||
 		c.session == nil || c.history.Differs(r.history) || c.rebirths == api.MaxRebirths {
 		return false
+	}
+	if errors.Is(c.inconclusive, api.ErrNotOwner) {
+		c.settle()
+		r.retire(c.session)
+		c.session, c.command.Session = nil, 0
 	}
 	c.command.Born, c.inconclusive, c.paid = max(c.command.Born, r.born), nil, true
 	c.rebirths++
@@ -192,10 +198,7 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 // send queues a copy of c on l.
 func (r *router) send(c *call, l *link, now time.Time) {
 	if c.class != read && c.command.Session == 0 {
-		if r.session == nil {
-			r.session = newSession()
-		}
-		c.session, c.history = r.session, r.history
+		c.session, c.history = r.sessionFor(c), r.history
 		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.begin(), r.born
 	}
 	if c.session != nil {
@@ -291,7 +294,7 @@ func (r *router) awaitOthers(c *call, err error, notRun bool) {
 	if c.inconclusive == nil || errors.Is(err, api.ErrResultDropped) {
 		c.inconclusive = err
 	}
-	c.mayRun = c.mayRun || errors.Is(err, api.ErrForgotten) && !notRun
+	c.mayRun = c.mayRun || api.Unsettled(err) && !notRun
 	for _, l := range r.links {
 		if c.route.Awaits(l.endpoint.route) {
 			r.policy.Keep(l.endpoint.route, true)

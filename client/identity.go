@@ -17,7 +17,8 @@ type UnknownOutcomeError struct {
 	// Identity lets the write be retried safely; see WithIdentity.
 	Identity Identity
 	// Cause is why the client stopped trying: usually the context's error. If it is
-	// api.ErrForgotten, the cluster no longer knows the outcome either. If it is ErrHistoryChanged,
+	// api.ErrForgotten, the cluster no longer knows the outcome either. If it is api.ErrNotOwner,
+	// it was first sent as another user, who alone may retry it. If it is ErrHistoryChanged,
 	// the write belongs to a history that has been replaced, and is never retried in the new one.
 	Cause error
 }

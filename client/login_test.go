@@ -3,11 +3,14 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
@@ -42,5 +45,47 @@ func TestAProgramMayChangeItsClientsPassword(t *testing.T) {
 		if _, err := call(); err != nil {
 			t.Fatalf("with a new password %s: %v", password, err)
 		}
+	}
+}
+
+// withUsers starts a replica with authentication on. Each user's password is its name, and all but "guest" have root's role.
+func withUsers(t *testing.T, names ...string) []string {
+	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4"), patience(t)
+	must := func(_ any, err error) { t.Helper(); check(t, err) }
+	cli := connect(t, c.Endpoints()...)
+	for _, name := range append(names, "root") {
+		if must(cli.UserAdd(ctx, name, name)); name != "guest" {
+			must(cli.UserGrantRole(ctx, name, "root"))
+		}
+	}
+	must(cli.AuthEnable(ctx))
+	return c.Endpoints()
+}
+
+func TestAClientGoesOnWritingAsAnotherUser(t *testing.T) {
+	cli, err := client.New(clientv3.Config{Endpoints: withUsers(t, "old", "new"), Logger: zap.NewNop(), Username: "old", Password: "old"})
+	check(t, err)
+	defer cli.Close()
+	ctx := patience(t)
+	must := func(_ any, err error) { t.Helper(); check(t, err) }
+	become := func(name string) {
+		cli.Username, cli.Password = name, name
+		must(cli.Authenticate(ctx, name, name))
+	}
+	lease, err := cli.Grant(ctx, 60)
+	check(t, err)
+	named := metadata.AppendToOutgoingContext(ctx, api.RequestIDKey, "job:1:0")
+	must(cli.Put(named, "k", "first"))
+
+	become("new")
+	if _, err := cli.Put(named, "k", "first"); !errors.As(err, new(*client.UnknownOutcomeError)) {
+		t.Errorf("the retry of a write that ran gave %v", err)
+	}
+	must(cli.Put(ctx, "k", "second"))
+	become("old")
+	must(cli.KeepAliveOnce(ctx, lease.ID))
+	got, err := cli.Get(ctx, "k")
+	if check(t, err); got.Kvs[0].Version != 2 {
+		t.Errorf("two writes left %v", got.Kvs)
 	}
 }

@@ -318,7 +318,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		if c.inconclusive == nil || errors.Is(answer.Err, api.ErrResultDropped) {
 			c.inconclusive = new(answer)
 		}
-		c.mayRun = c.mayRun || errors.Is(answer.Err, api.ErrForgotten) && !answer.NotRun
+		c.mayRun = c.mayRun || api.Unsettled(answer.Err) && !answer.NotRun
 		r.forward(c)
 	default:
 		r.turnedDown(c, l, answer)

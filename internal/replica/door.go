@@ -251,7 +251,8 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	default:
 		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
 		a := c.answerFor(result)
-		a.NotRun = result.Err == api.ErrForgotten && r.sawNoCopyRun(c, b.Commands[i])
+		// A later copy would run if the session's owner had been deleted by then.
+		a.NotRun = result.Err == api.ErrForgotten && r.sawNoCopyRun(c, b.Commands[i]) || result.Err == api.ErrNotOwner && !c.doubted
 		r.answer(c, a)
 	}
 }

@@ -137,8 +137,10 @@ func (s *Store) refuseStranger(c *api.Command) Result {
 	case known == nil && s.sessions.table.len >= maxSessions/2:
 		// Strangers must not crowd users out, and a denial that is not kept would promise too much.
 		return Result{Err: api.ErrForgotten}
-	case known != nil && (known.owner.number() == doorOwner || s.auth.HasID(known.owner.number())):
+	case known != nil && known.owner.number() == doorOwner:
 		return denied
+	case known != nil && s.auth.HasID(known.owner.number()):
+		return Result{Err: api.ErrNotOwner}
 	}
 	switch session, result := s.sessions.admit(c, 0, s.auth, s.index, s.clock); {
 	case session != nil:

@@ -56,7 +56,7 @@ func TestASessionKeepsItsOwner(t *testing.T) {
 	for _, s := range []*Store{transferred(t, s), s} {
 		before := s.Hash()
 		for sequence := range uint64(2) {
-			if r := putAs(s, "other", 1+sequence, 0); r.Err != rpctypes.ErrGRPCPermissionDenied || s.Hash() != before {
+			if r := putAs(s, "other", 1+sequence, 0); r.Err != api.ErrNotOwner || s.Hash() != before {
 				t.Errorf("another user got %v", r)
 			}
 		}
@@ -82,7 +82,7 @@ func TestADeletedUserIsNotToldThatItsWriteWasRefused(t *testing.T) {
 	s := newStore(t)
 	s.SetAuth(twoRoots())
 	putAs(s, "other", 1, 0)
-	if r := putAs(s, "stranger", 1, 0); r.Err != rpctypes.ErrGRPCPermissionDenied {
+	if r := putAs(s, "stranger", 1, 0); r.Err != api.ErrNotOwner {
 		t.Errorf("a stranger got %v", r)
 	}
 	body, _ := proto.Marshal(&pb.AuthUserDeleteRequest{Name: "other"})

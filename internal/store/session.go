@@ -156,7 +156,10 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 	} else {
 		ss.willChange(s)
 		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 && !ss.vacate(s, users) {
-			return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
+			if owner == doorOwner || s.owner.number() == doorOwner {
+				return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
+			}
+			return nil, Result{Err: api.ErrNotOwner}
 		}
 		minBorn = s.minBorn
 		if s.owner.number() != 0 && s.owner.number() != owner {
