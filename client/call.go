@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 
 // maxIdleCalls is how many finished calls a client keeps for reuse.
 const maxIdleCalls = 8
+
+// maxSessions is for how many calls' own tokens a client keeps a session open.
+const maxSessions = 256
 
 // errClosed has the code that clientv3.IsConnCanceled looks for.
 var errClosed = status.Error(codes.Canceled, "steadyhand: the client is closed")
@@ -117,7 +121,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	if err != nil {
 		return err
 	}
-	names, needsLeader := r.cli.Endpoints(), requiresLeader(ctx)
+	names, needsLeader, token := r.cli.Endpoints(), requiresLeader(ctx), tokenIn(ctx)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -131,7 +135,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	c.command.Op, c.command.Body = op, body
 	r.callBytes += len(body)
 	r.beginRouting(c)
-	c.command.Credential, c.logins = r.credential(now), r.account.logins
+	c.command.Credential, c.logins = r.credentialFor(token, now), r.account.logins
 	if identity != nil {
 		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
 		c.command.LowestUnanswered, c.history = identity.lowest, identity.history
@@ -288,16 +292,23 @@ func (r *router) sessionFor(c *call) *session {
 		// Connections that were made before and after a change of certificate would take the next from each other too.
 		return newSession()
 	}
-	if r.session == nil {
-		r.session = newSession()
+	var token string // The client's own may change, but seldom its user.
+	if len(r.account.token) == 0 {
+		token = string(c.command.Credential)
 	}
-	return r.session
+	s := r.sessions[token]
+	if s == nil {
+		if len(r.sessions) >= maxSessions {
+			clear(r.sessions)
+		}
+		s = newSession()
+		r.sessions[token] = s
+	}
+	return s
 }
 
 func (r *router) retire(s *session) {
-	if r.session == s {
-		r.session = nil
-	}
+	maps.DeleteFunc(r.sessions, func(_ string, open *session) bool { return open == s })
 }
 
 // beginRouting starts c afresh under its present ID.

@@ -92,7 +92,8 @@ func (r *router) changeHistory(to api.History, now time.Time) {
 		r.reset(r.links[0])
 	}
 	r.history, r.ledAt, r.revision = to, now, 0
-	r.session, r.changed = nil, true
+	r.changed = true
+	clear(r.sessions)
 	r.directory.MoveTo(to)
 	r.useEndpoints(slices.Concat(r.names, r.directory.Found))
 	for _, e := range r.endpoints {

@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/quarrystone/steadyhand/api"
 )
@@ -53,6 +55,26 @@ func (r *router) credential(now time.Time) []byte {
 		r.startLogin()
 	}
 	return r.account.token
+}
+
+// tokenIn returns the token in a context's metadata, as a replica would find it there.
+func tokenIn(ctx context.Context) string {
+	md, _ := metadata.FromOutgoingContext(ctx)
+	for _, key := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
+		if tokens := md[key]; len(tokens) > 0 {
+			return strings.TrimPrefix(tokens[0], "Bearer ")
+		}
+	}
+	return ""
+}
+
+// credentialFor returns the token to send for a call that brought its own, or an empty one. As in clientv3,
+// the client's comes first, then the call's, and then the certificate.
+func (r *router) credentialFor(given string, now time.Time) []byte {
+	if own := r.credential(now); len(own) > 0 || given == "" {
+		return own
+	}
+	return []byte(given)
 }
 
 // logInFirst waits for as long as timeout, or without end if that is zero.

@@ -3,9 +3,12 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc/metadata"
@@ -87,5 +90,34 @@ func TestAClientGoesOnWritingAsAnotherUser(t *testing.T) {
 	got, err := cli.Get(ctx, "k")
 	if check(t, err); got.Kvs[0].Version != 2 {
 		t.Errorf("two writes left %v", got.Kvs)
+	}
+}
+
+func TestACallRunsAsTheUserWhoseTokenItCarries(t *testing.T) {
+	cli, ctx := connect(t, withUsers(t, "guest", "other")...), patience(t)
+	as := func(name, key, prefix string) context.Context {
+		login, err := cli.Authenticate(ctx, name, name)
+		check(t, err)
+		return metadata.AppendToOutgoingContext(ctx, key, prefix+login.Token)
+	}
+	root, other, guest := as("root", "token", ""), as("other", "authorization", "Bearer "), as("guest", "token", "")
+	events := cli.Watch(root, "k")
+	for _, ctx := range []context.Context{root, other, root} {
+		_, err := cli.Put(ctx, "k", "v")
+		check(t, err)
+	}
+	if resp := <-events; len(resp.Events) == 0 {
+		t.Errorf("root's watch gave %v", resp.Err())
+	}
+	_, getErr := cli.Get(guest, "k")
+	_, deleteErr := cli.Delete(guest, "k")
+	if !errors.Is(getErr, rpctypes.ErrPermissionDenied) || !errors.Is(deleteErr, rpctypes.ErrPermissionDenied) {
+		t.Errorf("the guest's read gave %v, and its delete %v", getErr, deleteErr)
+	}
+	if resp := <-cli.Watch(guest, "k"); resp.Err() == nil || !strings.Contains(resp.Err().Error(), "permission denied") {
+		t.Errorf("the guest's watch gave %v", resp.Err())
+	}
+	if _, err := cli.Put(ctx, "k", "v"); !errors.Is(err, rpctypes.ErrUserEmpty) {
+		t.Errorf("a call with no token gave %v", err)
 	}
 }

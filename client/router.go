@@ -39,11 +39,11 @@ type router struct {
 	unflushed []*link
 	request   api.Request // scratch space for encoding
 
-	history  api.History // zero until a replica has been heard serving
-	born     uint64      // the newest log index that the links have lately told of
-	bornAt   time.Time   // by the wall clock, which goes on while the machine sleeps
-	revision int64       // the highest in any result of this history
-	session  *session
+	history  api.History         // zero until a replica has been heard serving
+	born     uint64              // the newest log index that the links have lately told of
+	bornAt   time.Time           // by the wall clock, which goes on while the machine sleeps
+	revision int64               // the highest in any result of this history
+	sessions map[string]*session // by the token that calls bring, which for most is none
 	account  account
 
 	lastID    uint64
@@ -70,6 +70,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		maxSendBytes: min(cmp.Or(max(cfg.MaxCallSendMsgSize, 0), api.MaxBodyBytes), api.MaxBodyBytes),
 		maxRecvBytes: cmp.Or(max(cfg.MaxCallRecvMsgSize, 0), math.MaxInt32),
 		calls:        map[uint64]*call{},
+		sessions:     map[string]*session{},
 		account:      account{token: []byte(cfg.Token)},
 		watches:      map[uint64]*watch{},
 	}

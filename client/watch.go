@@ -41,6 +41,7 @@ type watch struct {
 	r              *router
 	create         *pb.WatchCreateRequest
 	requireLeader  bool
+	token          string // from its context
 	out            chan clientv3.WatchResponse
 	started        chan struct{} // closed once created or ended
 	wake           chan struct{}
@@ -334,7 +335,7 @@ func (w *watch) attach(l *link) error {
 		api.MarkResumed(w.create)
 	}
 	w.logins = w.r.account.logins
-	err := w.send(&api.WatchControl{Open: true, Credential: w.r.credential(time.Now())}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
+	err := w.send(&api.WatchControl{Open: true, Credential: w.r.credentialFor(w.token, time.Now())}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
 	if err == nil && w.cursor.owed > 0 {
 		err = w.send(&api.WatchControl{}, progressRequest)
 	}

@@ -32,6 +32,7 @@ func newWatcher(r *router, closing func() bool) *watcher {
 // Watch returns once a replica has created the watch, or it has ended.
 func (ws *watcher) Watch(ctx context.Context, key string, opts ...clientv3.OpOption) clientv3.WatchChan {
 	w := newWatch(ws.r, clientv3.OpWatch(key, opts...), requiresLeader(ctx))
+	w.token = tokenIn(ctx)
 	ws.mu.Lock()
 	if ws.ctx.Err() != nil {
 		ws.mu.Unlock()
