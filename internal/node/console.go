@@ -50,6 +50,7 @@ func (n *node) serveConsole() (stop func(), err error) {
 	gateway.AddProbes(mux, probed{n, n.readiness})
 	n.addDiagnostics(mux)
 	server := ports.NewHTTPServer(mux)
+	server.IdleTimeout = time.Minute // Its room is small, and browsers and scrapers repeat a GET.
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -20,8 +20,7 @@ const (
 	maxHTTPHeaderBytes = 16 << 10
 	// maxHTTPHeaderLines bounds their number, since each becomes an entry of a map however short it is.
 	maxHTTPHeaderLines = 100
-	// httpStall is how long a client may take to send a request, to take each writeBytes of a response,
-	// and to begin its next request.
+	// httpStall is how long a client may take to send a request, and to take each writeBytes of a response.
 	httpStall  = time.Minute
 	writeBytes = 64 << 10
 )
@@ -30,7 +29,8 @@ const (
 func NewHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: limitNames(handler), ConnContext: gateway.ConnContext, MaxHeaderBytes: maxHTTPHeaderBytes,
-		ReadHeaderTimeout: GreetingTimeout, ReadTimeout: httpStall, IdleTimeout: httpStall,
+		ReadHeaderTimeout: GreetingTimeout, ReadTimeout: httpStall,
+		IdleTimeout: -1, // To close an idle connection races with its next request, which clients do not repeat.
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if c, ok := conn.(*lineCounter); ok && state != http.StateClosed {
 				c.restart(state != http.StateActive)

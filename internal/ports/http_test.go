@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -74,3 +75,22 @@ func TestNamesOnOneLineAreNotKeptEither(t *testing.T) {
 type closeWriter struct{ net.Conn }
 
 func (c closeWriter) CloseWrite() error { return c.Close() }
+
+func TestAnIdleConnectionTakesItsNextRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewHTTPServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		defer server.Close()
+		client, conn := net.Pipe()
+		ServeHTTP(server, closeWriter{conn})
+		answers := bufio.NewReader(client)
+		for _, idle := range []time.Duration{0, time.Minute, time.Hour} {
+			time.Sleep(idle)
+			_, _ = io.WriteString(client, "POST / HTTP/1.1\r\nHost: a\r\n\r\n")
+			resp, err := http.ReadResponse(answers, nil)
+			if err != nil {
+				t.Fatalf("after %v: %v", idle, err)
+			}
+			resp.Body.Close()
+		}
+	})
+}
