@@ -281,6 +281,7 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		r.nudge(c)
 	case inconclusive(a):
 		r.hearIndex(l, a.Index, now)
+		r.earnRetries(now)
 		r.awaitOthers(c, a.Failure.Err(), a.NotRun)
 	default:
 		r.finish(c, l, a, frames, now)
@@ -322,12 +323,17 @@ func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader
 		r.noteResult(c)
 	}
 	r.hearIndex(l, a.Index, now)
+	r.earnRetries(now)
+	if c.route.Copies() == 0 {
+		r.floors[min(c.class, write)].observe(now.Sub(c.sentAt))
+	}
+}
+
+// earnRetries is told that the cluster has given a command's outcome.
+func (r *router) earnRetries(now time.Time) {
 	for i := range r.lanes {
 		r.lanes[i].budget.succeeded(now)
 		r.release(&r.lanes[i], now)
-	}
-	if c.route.Copies() == 0 {
-		r.floors[min(c.class, write)].observe(now.Sub(c.sentAt))
 	}
 }
 

@@ -75,7 +75,7 @@ func (r *router) reroute(now time.Time) {
 		r.logFailure(e.Value, errSilent)
 	}
 	for _, e := range plan.Close {
-		r.drop(e.Value.link)
+		r.setAside(e.Value.link)
 	}
 	for _, e := range plan.Dial {
 		r.connect(e.Value)

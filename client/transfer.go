@@ -151,20 +151,20 @@ func (r *router) reviewArrival(l *link, a *arrival) {
 		c.arrivesOn = sooner
 		r.policy.Keep(sooner.endpoint.route, true)
 	}
+	r.policy.Reset(l.endpoint.route)
 	r.setAside(l)
 	r.reroute(now)
 }
 
-// setAside is reset for a link that may have a write's only result behind an unwanted answer. Its calls are sent
-// again on another, but it is read for as long as such a write waits.
+// setAside is drop for a link that works, and so may have a write's only result: the cluster keeps no large one, and not
+// all of a burst's. Its calls are sent again on another, but it is read for as long as such a write waits.
 func (r *router) setAside(l *link) {
 	for _, c := range r.calls {
-		if c.class == write && c.route.Awaits(l.endpoint.route) && mayReturnKeys(&c.command) {
+		if c.class == write && c.route.Awaited(l.endpoint.route) && mayReturnKeys(&c.command) {
 			c.asideOn = append(c.asideOn, l)
 		}
 	}
 	l.release() // They may have been gathered.
-	r.policy.Reset(l.endpoint.route)
 	r.unlist(l)
 	r.reviewAside(l)
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -183,6 +184,63 @@ func TestAResultThatIsNotKeptDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
 		err = fmt.Errorf("the write took %v", took)
 	}
 	knownbug.Expect(t, "B123", err)
+}
+
+// The cluster keeps only the last of a burst's results, and a replica whose answers queue on a narrow link looks slow.
+func TestResultsAreReadFromAConnectionThatIsReplaced(t *testing.T) {
+	result := encode(&pb.DeleteRangeResponse{PrevKvs: []*mvccpb.KeyValue{{Value: make([]byte, 400e3)}}})
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(sharing)
+		var ran sync.Map
+		c.follow(func(call *service.Call) {
+			if _, again := ran.LoadOrStore(call.Command.Sequence, true); again {
+				call.Done(service.Answer{Err: api.ErrResultDropped})
+			} else {
+				call.Done(service.Answer{Body: result})
+			}
+		})
+		// Both are replaced before either has brought a result, or been told of one that is not kept.
+		slow := c.connected(cli)
+		var burst sync.WaitGroup
+		for range 20 {
+			burst.Go(func() {
+				if _, err := cli.Delete(t.Context(), "k", clientv3.WithPrevKV()); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		c.update(verdict(slow...))
+		burst.Wait()
+		time.Sleep(time.Minute)
+		for _, r := range slow {
+			if r.server.Clients() > 0 {
+				t.Errorf("%s is still connected", r.name)
+			}
+		}
+	})
+}
+
+func TestRetriesThatFindNoResultDoNotTrickle(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withoutHedging)
+		c.follow(func(call *service.Call) {
+			if call.Repeat {
+				call.Done(service.Answer{Err: api.ErrResultDropped})
+			} else {
+				call.Done(service.Answer{Err: api.ErrNoRoom, Outcome: service.Unknown})
+			}
+		})
+		var burst sync.WaitGroup
+		for range 50 {
+			burst.Go(func() {
+				if _, err := cli.Delete(within(t, 5*time.Second), "k", clientv3.WithPrevKV()); !errors.Is(err, api.ErrResultDropped) {
+					t.Error(err)
+				}
+			})
+		}
+		burst.Wait()
+	})
 }
 
 // Over links of 20 Mbit/s, a leader needs 1.6 s to send a megabyte to four followers.

@@ -109,7 +109,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B5](b05-second-founding.md): an emptied founder founds a second cluster.
 - [B6](b06-other-cluster.md): a new member joins another cluster.
 - [B7](b07-short-log.md): a shortened log file passed for a torn write.
-- [B8](b08-refused-but-applied.md): through a relay, writes that ran were answered "too many requests", and large results are lost (partly open).
+- [B8](b08-refused-but-applied.md): through a relay, writes that ran were answered "too many requests", and large results were lost.
 - [B9](b09-hedge-drops-result.md): a hedge's error was taken for the write's result.
 - [B10](b10-abandoned-campaign.md): an abandoned Campaign undid a Proclaim, and an abandoned Lock came back after Unlock.
 - [B11](b11-late-join.md): a Lock or Campaign that had timed out landed late, and undid its retry.
@@ -228,7 +228,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B122](b122-small-stream-compacted.md): a compaction failed a small `GetStream` with `client.New`.
 - [B123](b123-put-after-timeout.md): on a narrow link, puts waited for all of an abandoned read.
 - [B124](b124-lone-client-stranded.md): a slow replica took a client with one endpoint for one with several.
-- [B125](b125-unused-promises.md): room that was promised and never used failed or stalled other clients' writes (partly open).
+- [B125](b125-unused-promises.md): room that was promised and never used failed or stalled other clients' writes.
 - [B126](b126-crowd-fails-calls.md): a healthy replica with 200 connections failed calls of clients with few retries (open).
 - [B127](b127-damaged-file-kept.md): a damaged file kept a small disk full.
 - [B128](b128-receipts-lapse.md): A receipt let an expired token read for ever.

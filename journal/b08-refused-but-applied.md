@@ -1,6 +1,6 @@
 # B8: through a relay, writes that ran were answered "too many requests"
 
-**Found by** independent tests of the relay and of etcd's API. It is **partly open**.
+**Found by** independent tests of the relay and of etcd's API.
 
 **How it showed.** With no fault, beside a large read or a large event, writes with a response over 4 KB got
 `etcdserver: too many requests`, and all had been applied. Node's client repeats that code, and wrote twice.
@@ -32,19 +32,30 @@ That left two kinds of result for which nobody had asked room, and both now foll
 
 Of 150 transactions that each returned 6 MB to a relay's native client, over 60 MB/s, all ran and 98 gave no result. Now all 150 give theirs.
 
-**Still open.** The room belongs to a copy of the write. If another copy runs it, as after a lost connection, while this one has none, a native client is asked to retry and gets the result only if the cluster has kept it.
-In an independent test, native clients on slow links still got "applied, but its result is no longer kept" for results of 400 KB: 15 of 300 and 59 of 600, in two runs of four. `93a7a42` does the same.
-That is probably the cause, but it was not proved, and no fix was tried, for lack of time.
+Native clients on slow links still got "applied, but its result is no longer kept" for results of 400 KB: 15 of 300 and 59 of 600, in two runs of four. That had two causes, both seen on real processes.
+
+- **The client closed the connection that held them.** A replica whose answers queue looks slow, and is replaced. The client spared its connection only for an answer of over 2 MiB, but of a burst the cluster keeps only the last 64 MiB.
+  In one run it closed a connection with 120 calls unanswered, and 21 results were lost. Such a connection is now [set aside](b123-put-after-timeout.md), and read for as long as a write that may return keys waits for it.
+- **A copy whose client had left always had room.** So after a lost connection its replica ran the rest of the burst at full speed, for nobody, while the client's new copies waited for room elsewhere. Such a copy now ends when its turn comes, at a
+  replica and at a relay (`ResultRoom.Abandoned`). So a costly write is run only for a copy that has both room and a client, and the client waits for that copy whatever the others are told.
+  With every connection cut 2 s into 600 deletes of 400 KB, at 20 MB/s, 262 and 356 results were lost before, and 0 and 116 after. Of 60 results of 6 MB, 22 and 25 before, and 7 and 8 after.
+
+In the first of those runs, 163 callers were not even told so within a minute: a retry that found no result earned no further retry, so they went at one a second. It now earns as a success does.
+
+**What remains** is the limit on kept results. Those that are on a connection when it breaks, or falls silent for 5 s, are lost unless the cluster has kept them.
 An older relay names no room, and an older voter ignores it, so with either a relay's results are as much at risk as before.
 
 **Cost.** While clients leave writes' results unread, a server may hold twice `UnsentBytes` more. That window bounds a relay's rate of
 such writes, unless their results are small ([B121](b121-result-window.md)). While room is short, a costly write may cross the log once more, and times out if it gets no turn in seven eighths of its time (7 s at most), since a later turn could run it too late for its answer. The native client then sends it again.
 A caller whose room is full of its own unread results gets no further write that returns keys, however small, until it reads. A costly write through a relay crosses the log once more, or twice while room is short.
 Each batch on its way may overfill the room by 512 KiB, and a relay's by what `--max-command-cost` is raised. The native request has one more field.
+A connection that has been replaced may go on bringing answers that also come by another. A costly write whose client has hung up or cancelled before its turn no longer runs.
 
 **Test.** `TestAWriteThatRanIsAskedForAgain` and `TestWritesWithLargeResultsWaitBeforeTheyRun` (relay), `TestAWritesResultIsNotDroppedBehindOtherAnswers` (native),
 `TestAnUnnamedWriteThatRanGetsNoCodeThatIsRepeated` (etcdapi); `replica.TestAWriteDoesNotRunUntilItsResultHasRoom`, `TestAWriteGetsNoTurnJustBeforeItTimesOut` and `native.TestWritesWaitForRoomForTheirResults`.
 `replica.TestAWriteThatIsNotCostlyWaitsForRoomToo` and `relay.TestAWriteDoesNotRunUntilItsRelayHasRoomForItsResult` fail without the last two rules.
 `native.TestABurstOfWritesLosesNoLargeResult` had a backend that asked for no room. It now asks, as both real ones do for the copy that runs a write, which made the test weaker.
-Its earlier form is `native.TestABurstOfWritesThatReservedNoRoomLosesNoLargeResult`, which is expected to fail. It shows that the server drops a result that has no room, not how a write comes to run without any.
+Its earlier form, in which nothing asks for room, was removed. It required a server to hold every result of a connection that does not read, which has no bound, and which `TestAWritesResultIsNotDroppedBehindOtherAnswers` forbids.
+The real causes are shown by `client.TestResultsAreReadFromAConnectionThatIsReplaced`, `TestRetriesThatFindNoResultDoNotTrickle`, `replica.TestAnAbandonedCopyOfAWriteGetsNoTurn` and `relay.TestAWriteWhoseClientHasLeftGetsNoMoreRoom`,
+which fail without the fix. `native.TestAWriteIsAbandonedWithItsConnection` and `etcdapi.TestAWriteIsAbandonedWithItsCall` cover the servers' part.
 The puts with which `TestAWriteDoesNotRunUntilItsResultHasRoom` begins ran with no room at all, and now have some.

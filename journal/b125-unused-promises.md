@@ -1,6 +1,6 @@
 # B125: room that was promised and never used failed or stalled other clients' writes
 
-**Found by** an independent test of the fix for [B21](b21-response-bursts.md), which caused it. It is **partly open**.
+**Found by** an independent test of the fix for [B21](b21-response-bursts.md), which caused it.
 
 **How it showed.** At 1 GiB, beside 300 tiny transactions of Kubernetes' kind, a delete of 5 MB with `prev_kv` was applied and ended with `DataLoss`, 20 times of 20. The transactions
 ran at a quarter of their former rate. When a link died amid 300 puts of 100 KB, others' writes stood for 3 s.
@@ -20,8 +20,11 @@ A response that nobody had asked room for still ended with `DataLoss`: at a rela
 Writes with `prev_kv`, those that read in the branch that writes, and all writes that return keys over JSON or under an identity, still take a promise each, so a party has about 25 under way at 1 GiB. A smaller promise
 would leave more results without room, since one batch may return 512 KiB without being deferred. Dead uploads whose own sizes fill the share still stall their party's line for 3 s.
 
-**Still open.** The room belongs to a copy of the write. If another copy runs it, this one may have none. A response that is larger than the overdraft then still ends with `DataLoss`, while promises fill its party's share.
-That has been shown only with a fake backend, though [B8](b08-refused-but-applied.md) has a like loss on real processes. No fix was tried, for lack of time.
+The room belongs to a copy of the write, and a write with a `steadyhand-request-id` may have two. A copy that had been cancelled always had room, so it ran the write while its repetition waited for room at another replica.
+Of 50 deletes of 6 MB that were cancelled after 0.7 s and repeated, over 60 MB/s, 12 ended with `DataLoss`, in two runs of three. A cancelled copy now gets no turn ([B8](b08-refused-but-applied.md)), and a response that had no room set aside
+asks for it as a costly write would, and so may be larger than the overdraft. None ended so in three runs. The 5 to 9 whose responses were already on their way when they were cancelled are told that their results are not kept, as before.
+
+A copy can still find no room if another, whose caller was still waiting, ran the write. That one had the room for the response.
 
 **Cost.** The overdraft is a quarter of the limit on messages, or 1.2% of the budget, and is not taken from any other part. In the script that first showed it the small transactions numbered 65,000, against 59,000 at db2dd87 (one run each, on a busy machine).
 A write that waits for its turn keeps its promise, so beside that burst over JSON, a put with `prev_kv` from the same address waited for up to 7 s.
@@ -29,4 +32,5 @@ A write that waits for its turn keeps its promise, so beside that burst over JSO
 **Test.** `etcdapi.TestWritesWithSmallResponsesHoldRoomOnlyForTheirRequests`, `TestOnlyASwapThatFailedIsRunAgain` and `TestPromisesLeaveRoomForTheResponseOfAWriteThatHasRun` fail without the fix.
 So does `TestCostlyWritesTakeTurnsAtRoomThatIsAllPromised`. `TestABurstOfLargeMessagesIsWaitedOut` has a new case, of large requests that return keys.
 The backend of `TestPromisesCostNoWriteAResponseOfAnySize` now asks for room, as both real ones do for the copy that runs a write. B8 names the tests which show that.
-That made the test weaker. Its earlier form is `TestPromisesCostNoWriteAResponseThatReservedNoRoom`, which is expected to fail.
+That made the test weaker. Its earlier form is `TestPromisesCostNoWriteAResponseThatReservedNoRoom`, which fails without the last rule.
+`TestAWriteWhoseResponseCannotBeHeldIsNotRepeated` required `DataLoss` of such a response beside an empty overdraft. It now fills that first.

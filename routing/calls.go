@@ -80,6 +80,11 @@ func (c *Call[T]) Guess() Guess {
 // Awaits reports whether c has an unanswered copy on e's present connection.
 func (c *Call[T]) Awaits(e *Endpoint[T]) bool { return c.copyOn(e) >= 0 }
 
+// Awaited reports whether c had one on the connection to e that has just been closed. It must come before Prune.
+func (c *Call[T]) Awaited(e *Endpoint[T]) bool {
+	return slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool { return s.to == e && s.generation == e.generation-1 })
+}
+
 // Prune forgets the copies whose connections have closed, and reports whether there were any. They may have run.
 func (c *Call[T]) Prune() bool {
 	before := len(c.copies)

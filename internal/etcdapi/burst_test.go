@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -92,6 +91,7 @@ func TestAWriteWhoseResponseCannotBeHeldIsNotRepeated(t *testing.T) {
 	f := start(t)
 	f.server.LimitMemory(limit, defaultCallBytes)
 	f.hog(t, limit)
+	f.server.limits.Room.Overdraw(share.Holder{Party: 1}, limit, true)
 	kv := pb.NewKVClient(f.dial(t))
 	done := async(func() (any, error) {
 		return kv.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{putOwnKey, getConfig}})
@@ -252,7 +252,28 @@ func TestPromisesCostNoWriteAResponseOfAnySize(t *testing.T) {
 
 // The backend asks for no room, as when another copy of the write has run it.
 func TestPromisesCostNoWriteAResponseThatReservedNoRoom(t *testing.T) {
-	knownbug.Expect(t, "B125", deleteBesidePromises(t, 3<<20, false))
+	if err := deleteBesidePromises(t, 3<<20, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWriteIsAbandonedWithItsCall(t *testing.T) {
+	f := start(t)
+	kv := pb.NewKVClient(f.dial(t))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	async(func() (any, error) { return kv.DeleteRange(ctx, &pb.DeleteRangeRequest{PrevKv: true}) })
+	call := <-f.calls
+	defer call.Done(service.Answer{})
+	if call.Room.Abandoned() {
+		t.Error("it is abandoned while its client waits")
+	}
+	cancel()
+	for began := time.Now(); !call.Room.Abandoned(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("it is never abandoned")
+		}
+	}
 }
 
 func TestSwapsWithLargeRequestsDoNotWaitForEachOther(t *testing.T) {

@@ -140,12 +140,12 @@ func (m *Meter) write(ctx context.Context, run func(context.Context) ([]byte, er
 	if ctx.Err() != nil {
 		return nil, contextError(ctx)
 	}
-	reservation := &transport.Reservation{Room: room, Holder: m.holder}
+	reservation := &transport.Reservation{Room: room, Holder: m.holder, Over: func() bool { return ctx.Err() != nil }}
 	if promised {
 		reservation.Promised = promisedBytes
 	}
 	response, err := run(context.WithValue(ctx, reservationKey{}, reservation))
-	reserved := reservation.Close()
+	reserved := reservation.Close(len(response))
 	if err != nil || m.tryHold(len(response)) {
 		return response, err
 	}

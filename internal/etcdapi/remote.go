@@ -288,7 +288,7 @@ func (c *remoteCommand) submit(err error) {
 func (c *remoteCommand) done(a service.Answer) {
 	defer c.generation.contain(c.abort)
 	c.uncount(a.Outcome == service.Final)
-	reserved := c.reservation != nil && c.reservation.Close()
+	reserved := c.reservation != nil && c.reservation.Close(len(a.Body))
 	if a = c.generation.expiredInstead(&c.command, a); c.awaitRoom(a) {
 		return
 	}

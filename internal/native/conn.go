@@ -372,6 +372,13 @@ func (call *call) Reserve(bytes int) bool {
 	return call.reserved > 0
 }
 
+// Abandoned implements service.ResultRoom.
+func (call *call) Abandoned() bool {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	return call.conn.closed
+}
+
 // unreserve needs the connection's mutex.
 func (call *call) unreserve() (had bool) {
 	if had = call.reserved > 0; had {

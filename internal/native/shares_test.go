@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -299,22 +298,16 @@ func TestABurstOfWritesLosesNoLargeResult(t *testing.T) {
 	})
 }
 
-// The backend asks for no room, as when other copies of the writes have run them.
-func TestABurstOfWritesThatReservedNoRoomLosesNoLargeResult(t *testing.T) {
+func TestAWriteIsAbandonedWithItsConnection(t *testing.T) {
 	simulate(t, func(r rig) {
-		r.server.LimitUnsent(16 << 20)
-		p, result := r.connect(), make([]byte, 5<<20)
-		for range 20 {
-			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Session: 1}}))
+		p := r.connect()
+		p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: &api.Command{Op: api.Op_OP_TXN, Session: 1}}))
+		room := r.calls[0].Room
+		early := room.Abandoned()
+		p.conn.Close()
+		if synctest.Wait(); early || !room.Abandoned() {
+			r.Errorf("abandoned: %v while it is open, and %v afterwards", early, room.Abandoned())
 		}
-		for _, call := range r.calls {
-			call.Done(service.Answer{Body: result})
-		}
-		var lost error
-		for range r.calls {
-			lost = cmp.Or(lost, p.answer().Failure.Err())
-		}
-		knownbug.Expect(r.T, "B8", lost)
 	})
 }
 

@@ -215,11 +215,12 @@ func (r *Relay) forward(c *call) {
 }
 
 // reserveResult reports whether a write may be sent. The voter lets its result be no larger than the room that it has here.
-// That is little at first, since most results are small. A write that finds none waits, but not until it could only run too late.
+// That is little at first, since most results are small. A write that finds none waits, but not until it could only run too late,
+// nor once its client has left, who may be waiting for room elsewhere.
 func (r *Relay) reserveResult(c *call) bool {
 	ordinary, oneValue, most := store.ResultSizes(len(c.Command.Body), store.DefaultMaxCost)
 	patience := cmp.Or(c.Timeout, againFor)
-	late, first := r.now.Sub(c.takenAt) >= patience-patience/latePart, c.resultBytes == 0
+	late, first := r.now.Sub(c.takenAt) >= patience-patience/latePart || c.Room.Abandoned(), c.resultBytes == 0
 	switch {
 	case late:
 	case first && c.reserve(ordinary), !first && (c.reserve(most) || c.resultBytes < oneValue && c.reserve(oneValue)):

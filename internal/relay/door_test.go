@@ -234,6 +234,38 @@ func TestALargeAnswerCrossesARelaysLinkOnce(t *testing.T) {
 	knownbug.Expect(t, "B97", err)
 }
 
+type fakeRoom struct {
+	reserved  int
+	abandoned bool
+}
+
+func (r *fakeRoom) Reserve(bytes int) bool { r.reserved = bytes; return true }
+func (r *fakeRoom) Abandoned() bool        { return r.abandoned }
+
+// passDelete is passWrite for one that returns keys.
+func passDelete(t *testing.T, room *fakeRoom) *passage {
+	p := passWrite(t)
+	body, _ := proto.Marshal(&pb.DeleteRangeRequest{Key: []byte("k"), PrevKv: true})
+	p.Submit(&service.Call{
+		Command: &api.Command{Op: api.Op_OP_DELETE_RANGE, Body: body}, Room: room,
+		Done: func(a service.Answer) { p.answers = append(p.answers, a) },
+	})
+	p.handle(nil)
+	p.dispatch()
+	p.call = p.calls[p.lastID]
+	return p
+}
+
+func TestAWriteWhoseClientHasLeftGetsNoMoreRoom(t *testing.T) {
+	room := new(fakeRoom)
+	p := passDelete(t, room)
+	room.abandoned = true
+	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom)})
+	if p.call.route.Copies() > 0 || len(p.answers) != 1 {
+		t.Errorf("%d copies are out, and the answers are %v", p.call.route.Copies(), p.answers)
+	}
+}
+
 func TestAVotersRefusalStillSaysThatItWasOnlyFull(t *testing.T) {
 	if a := answerOf(&api.Answer{Outcome: api.Outcome_OUTCOME_REFUSED, Full: true}); !a.Full {
 		t.Errorf("it became %+v", a)

@@ -39,6 +39,8 @@ func (r *growingRoom) Reserve(bytes int) bool {
 	return false
 }
 
+func (*growingRoom) Abandoned() bool { return false }
+
 func TestAWriteDoesNotRunUntilItsRelayHasRoomForItsResult(t *testing.T) {
 	c, ctx := localtest.Start(t, 3), patient(t)
 	r, err := relay.New(relay.Config{Endpoints: c.Endpoints(), Log: slog.New(slog.DiscardHandler)})

@@ -88,7 +88,7 @@ func (r *Replica) stepCostly() {
 		return
 	}
 	r.again()
-	r.expireIfLate(d.costly.Peek())
+	r.expireIfFutile(d.costly.Peek())
 	allowance, hasRoom := r.reserveResult(d.costly.Peek())
 	if !hasRoom {
 		d.costly.Postpone(r.now)
@@ -152,10 +152,16 @@ func (r *Replica) outgrewRelay(c *call) bool {
 	return bytes > 0 && c.triedBytes >= min(bytes, oneValue)
 }
 
-// expireIfLate ends a write that might run and then time out, with its result lost. In a long queue every turn would come so late.
-func (r *Replica) expireIfLate(c *call) {
-	if !answered(c) && c.write && c.Room != nil && c.deadline-r.now < (c.deadline-c.takenAt)/latePart {
-		c.deadline = r.now
-		r.expireWrite(c)
+// expireIfFutile ends the copies of a write whose result would be lost if it ran now. One that is late might run and then time
+// out, and in a long queue every turn would come so late. The client of one that is abandoned may be waiting for room elsewhere.
+func (r *Replica) expireIfFutile(c *call) {
+	if answered(c) || !c.write || c.Room == nil {
+		return
 	}
+	for t := c; t != nil; t = t.twin {
+		if t.Room != nil && (t.deadline-r.now < (t.deadline-t.takenAt)/latePart || t.Room.Abandoned()) {
+			t.deadline = r.now
+		}
+	}
+	r.expireWrite(c)
 }

@@ -14,7 +14,12 @@ import (
 	"github.com/quarrystone/steadyhand/internal/store"
 )
 
-type resultRoom struct{ free, reserved int }
+type resultRoom struct {
+	free, reserved int
+	abandoned      bool
+}
+
+func (r *resultRoom) Abandoned() bool { return r.abandoned }
 
 func (r *resultRoom) Reserve(bytes int) bool {
 	if r.reserved = 0; bytes <= r.free {
@@ -84,6 +89,35 @@ func TestAWriteGetsNoTurnJustBeforeItTimesOut(t *testing.T) {
 	room.free = store.DefaultMaxCost
 	if s.runUntil(time.Second, never); answer.Err == nil || n.store.Revision() != before {
 		t.Errorf("it got %v, and made %d revisions", answer.Err, n.store.Revision()-before)
+	}
+}
+
+func TestAnAbandonedCopyOfAWriteGetsNoTurn(t *testing.T) {
+	for _, via := range []string{"r2", "r3"} {
+		s := newScript(t)
+		s.limits.MaxCost = store.DefaultMaxCost
+		s.play(t, "cluster size=3")
+		for i := range 3 {
+			s.asRoot(api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Append(nil, i), Value: make([]byte, 1<<20)})
+		}
+		body, _ := proto.Marshal(&pb.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("9"), PrevKv: true})
+		before, done := s.node("r2").store.Revision(), false
+		submit := func(name string, room *resultRoom) {
+			n, command := s.node(name), &api.Command{Op: api.Op_OP_DELETE_RANGE, Body: body, Session: 7, Sequence: 1, Born: 1}
+			n.replica.Submit(&service.Call{Command: command, Room: room, Done: func(a service.Answer) {
+				if done = !room.abandoned; done && (a.Err != nil || len(a.Body) > room.reserved) {
+					t.Errorf("at %s, with room for %d bytes, the retry got %d and %v", name, room.reserved, len(a.Body), a.Err)
+				}
+			}}, store.Write, n.now)
+		}
+		retry := new(resultRoom)
+		submit("r2", &resultRoom{free: store.DefaultMaxCost, abandoned: true})
+		submit(via, retry)
+		if s.runUntil(time.Second, func() bool { return done }); s.node("r2").store.Revision() != before {
+			t.Fatalf("it ran while its retry at %s had no room", via)
+		}
+		retry.free = store.DefaultMaxCost
+		s.waitFor("the retry", func() bool { return done })
 	}
 }
 

@@ -86,6 +86,8 @@ type ResultRoom interface {
 	// Reserve sets aside so many bytes until the call is done, in place of any that were, and reports whether it could.
 	// It is called as Done is, and never after that.
 	Reserve(bytes int) bool
+	// Abandoned reports whether the client can no longer get this call's answer. It is called as Reserve is.
+	Abandoned() bool
 }
 
 // Holder returns whom the call counts against.

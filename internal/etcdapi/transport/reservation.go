@@ -13,6 +13,8 @@ type Reservation struct {
 	Holder share.Holder
 	// Promised is what the write has been promised already.
 	Promised int
+	// Over reports whether the call has ended.
+	Over func() bool
 
 	mu           sync.Mutex
 	source       *share.Limit
@@ -25,6 +27,10 @@ type Reservation struct {
 func (v *Reservation) Reserve(bytes int) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	return v.reserve(bytes)
+}
+
+func (v *Reservation) reserve(bytes int) bool {
 	v.release()
 	r := v.Room
 	switch loan, cost := min(bytes, int(r.overdraft.Capacity())), r.Cost(bytes); {
@@ -42,10 +48,22 @@ func (v *Reservation) Reserve(bytes int) bool {
 	return true
 }
 
-// Close gives the room back for the response to take, and reports whether there was any.
-func (v *Reservation) Close() (made bool) {
+// Abandoned implements service.ResultRoom.
+func (v *Reservation) Abandoned() bool {
+	over := v.Over()
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	return over || v.closed
+}
+
+// Close gives the room back for a response of so many bytes to take, and reports whether there was any. If none
+// was set aside, as when another copy ran the write, it is asked for now.
+func (v *Reservation) Close(bytes int) (made bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.made {
+		v.reserve(bytes)
+	}
 	made, v.closed = v.made, true
 	v.release()
 	return made
@@ -62,5 +80,11 @@ func (v *Reservation) release() {
 func (s *Stream) NewReservation() *Reservation {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	return &Reservation{Room: s.conn.server.limits.Room, Holder: s.holder, Promised: s.promised, closed: s.over()}
+	return &Reservation{Room: s.conn.server.limits.Room, Holder: s.holder, Promised: s.promised, Over: s.isOver, closed: s.over()}
+}
+
+func (s *Stream) isOver() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.over()
 }
