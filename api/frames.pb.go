@@ -182,7 +182,7 @@ type Request struct {
 	Receipt     []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	WantedScope []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
 	// From a relay: the room that it has set aside for this write's result. A write that needs more
-	// does not run, and gets ErrWantsRoom. Zero means any amount.
+	// does not run, and gets ErrWantsRoom. Zero means any amount, and so does 8 MiB.
 	ResultBytes   uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -321,7 +321,9 @@ type Answer struct {
 	// With a refusal for load: a queue had no memory left for a moment, and the replica is not overloaded.
 	Full bool `protobuf:"varint,160,opt,name=full,proto3" json:"full,omitempty"`
 	// With a token: no quorum has confirmed the users that it rests on, so it may be void already.
-	Unconfirmed   bool `protobuf:"varint,200,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,200,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// With ErrWantsRoom: how much to set aside. An older replica does not say, and is then to be allowed any amount.
+	ResultBytes   uint32 `protobuf:"varint,215,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Answer) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *Answer) GetResultBytes() uint32 {
+	if x != nil {
+		return x.ResultBytes
+	}
+	return 0
 }
 
 // A Failure is a gRPC status.
@@ -1141,7 +1150,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
 	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\"\n" +
-	"\fresult_bytes\x18\xa1\x01 \x01(\rR\vresultBytes\"\xbd\x02\n" +
+	"\fresult_bytes\x18\xa1\x01 \x01(\rR\vresultBytes\"\xe1\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1152,7 +1161,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\tcongested\x18\a \x01(\bR\tcongested\x12\x17\n" +
 	"\anot_run\x18K \x01(\bR\x06notRun\x12\x13\n" +
 	"\x04full\x18\xa0\x01 \x01(\bR\x04full\x12!\n" +
-	"\vunconfirmed\x18\xc8\x01 \x01(\bR\vunconfirmed\"7\n" +
+	"\vunconfirmed\x18\xc8\x01 \x01(\bR\vunconfirmed\x12\"\n" +
+	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\x96\x03\n" +

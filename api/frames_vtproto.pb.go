@@ -180,6 +180,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResultBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultBytes))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Unconfirmed {
 		i--
 		if m.Unconfirmed {
@@ -1004,6 +1011,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Unconfirmed {
 		n += 3
+	}
+	if m.ResultBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResultBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1831,6 +1841,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unconfirmed = bool(v != 0)
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultBytes", wireType)
+			}
+			m.ResultBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -298,7 +298,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B217](b217-one-stream-slow-commits.md): while commits were slow, leases that were renewed on time over one stream expired.
 - [B218](b218-ttl-overstated.md): during a stall, `TimeToLive` promised seconds that the lease did not get.
 - [B219](b219-renewals-behind-calls.md): a new stream of renewals waited in the client behind other calls, and leases expired.
-- [B220](b220-middling-results-crawl.md): a burst of writes that return middling values crawls, and times out (open).
+- [B220](b220-middling-results-crawl.md): a burst of writes that return middling values crawled, and timed out.
 - [B221](b221-login-recursion.md): a login that found no room was told "invalid auth token", and etcd's Go client logged in again without a pause.
 - [B222](b222-marked-static-token.md): a watch with a marked token in `Config.Token` falls silent when the token is revoked (open).
 - [B223](b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls wait at a replica that is cut off (open).

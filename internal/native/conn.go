@@ -29,6 +29,8 @@ const (
 	acceptRiskWait = 30 * time.Second
 	// envelopeBytes is more than an ordinary request has beside its command's body.
 	envelopeBytes = 192
+	// costlyResultBytes is the least room that a write asks for once it has proved costly.
+	costlyResultBytes = 128 << 10
 )
 
 // A conn is one client connection.
@@ -360,7 +362,7 @@ func (call *call) Reserve(bytes int) bool {
 	defer c.mu.Unlock()
 	call.unreserve()
 	var leave int64
-	if bytes >= service.MaxRequestBytes {
+	if bytes >= costlyResultBytes {
 		leave = room.Capacity() / 4
 	}
 	if bytes = min(bytes, int(room.Capacity()/3)); bytes == 0 || c.closed {
@@ -407,7 +409,7 @@ func (call *call) done(a service.Answer) {
 	c.enqueue(outgoing{
 		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws,
 		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun, full: a.Full,
-		unconfirmed: a.Unconfirmed,
+		unconfirmed: a.Unconfirmed, resultBytes: uint32(a.ResultBytes),
 	})
 }
 

@@ -32,6 +32,7 @@ type outgoing struct {
 	outcome     api.Outcome
 	retryAfter  time.Duration
 	index       uint64
+	resultBytes uint32
 	congested   bool
 	notRun      bool
 	full        bool
@@ -233,7 +234,7 @@ func (e *encoder) around(o *outgoing) (before, after []byte) {
 	case api.Kind_KIND_ANSWER:
 		e.answer = api.Answer{
 			Id: o.id, Failure: failure, Outcome: o.outcome, Index: o.index, Congested: o.congested, NotRun: o.notRun, Full: o.full,
-			Unconfirmed:  o.unconfirmed,
+			Unconfirmed: o.unconfirmed, ResultBytes: o.resultBytes,
 			RetryAfterMs: uint32((o.retryAfter + time.Millisecond - 1) / time.Millisecond),
 		}
 		m = &e.answer

@@ -66,7 +66,8 @@ type call struct {
 	upload          upload
 
 	resultBytes int  // the room that was last set aside for its result
-	wantsRoom   bool // more than that, before another copy is sent
+	wantedBytes int  // if that is more, it must be set aside before another copy is sent
+	anyAmount   bool // an older voter has asked for more, and knows no limit above one value
 
 	restUntil    time.Duration   // no further copy before this
 	inconclusive *service.Answer // what to say if the copies that are out do no better
@@ -92,7 +93,9 @@ func (r *Relay) Submit(request *service.Call) {
 	command.Credential = r.credential(command.Credential)
 	c := &call{Call: request, lane: laneOf(command)}
 	c.isRead, c.returnsKeys = command.Op == api.Op_OP_RANGE, c.lane == resultLane
-	c.wantsRoom = c.returnsKeys && c.Room != nil
+	if c.returnsKeys && c.Room != nil {
+		c.wantedBytes = store.FirstRoom(len(command.Body))
+	}
 	if command.Session == 0 && !c.isRead {
 		kind, err := store.Check(command.Op, command.Body)
 		c.isWrite = err == nil && kind == store.Write
@@ -184,7 +187,7 @@ func (r *Relay) forward(c *call) {
 		c.lookAt, r.lookAt = restUntil, min(r.lookAt, restUntil)
 		return
 	}
-	if c.wantsRoom && !r.reserveResult(c) {
+	if c.wantsRoom() && !r.reserveResult(c) {
 		return
 	}
 	var to *route
@@ -218,12 +221,10 @@ func (r *Relay) forward(c *call) {
 // That is little at first, since most results are small. A write that finds none waits, but not until it could only run too late,
 // nor once its client has left, who may be waiting for room elsewhere.
 func (r *Relay) reserveResult(c *call) bool {
-	ordinary, oneValue, most := store.ResultSizes(len(c.Command.Body), store.DefaultMaxCost)
 	patience := cmp.Or(c.Timeout, againFor)
 	late, first := r.now.Sub(c.takenAt) >= patience-patience/latePart || c.Room.Abandoned(), c.resultBytes == 0
-	switch {
-	case late:
-	case first && c.reserve(ordinary), !first && (c.reserve(most) || c.resultBytes < oneValue && c.reserve(oneValue)):
+	if !late && c.Room.Reserve(c.wantedBytes) {
+		c.resultBytes = c.wantedBytes
 		return true
 	}
 	switch {
@@ -241,12 +242,7 @@ func (r *Relay) reserveResult(c *call) bool {
 	return false
 }
 
-func (c *call) reserve(bytes int) bool {
-	if c.wantsRoom = !c.Room.Reserve(bytes); !c.wantsRoom {
-		c.resultBytes = bytes
-	}
-	return !c.wantsRoom
-}
+func (c *call) wantsRoom() bool { return c.wantedBytes > c.resultBytes }
 
 // bearAgain gives a lent identity a later born, if all its copies were refused as too old and none can have run.
 func (c *call) bearAgain() bool {
@@ -268,7 +264,7 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if c.mayRun || hedge {
 		r.request.Command = r.furtherCopy(c)
 	}
-	if c.resultBytes < store.DefaultMaxCost {
+	if !c.anyAmount {
 		r.request.ResultBytes = uint32(c.resultBytes)
 	}
 	out.book(c)
@@ -329,7 +325,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 func answerOf(a *api.Answer) service.Answer {
 	answer := service.Answer{
 		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun, Full: a.Full,
-		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Unconfirmed: a.Unconfirmed,
+		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Unconfirmed: a.Unconfirmed, ResultBytes: int(a.ResultBytes),
 	}
 	switch a.Outcome {
 	case api.Outcome_OUTCOME_FINAL:
@@ -346,8 +342,12 @@ func answerOf(a *api.Answer) service.Answer {
 func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	c.mayRun = c.mayRun || a.Outcome == service.Unknown && !c.isRead
 	wantsRoom := errors.Is(a.Err, api.ErrWantsRoom)
+	if wantsRoom && c.resultBytes > 0 {
+		c.wantedBytes = max(c.wantedBytes, min(cmp.Or(a.ResultBytes, store.DefaultMaxCost), store.DefaultMaxCost))
+		c.anyAmount = c.anyAmount || a.ResultBytes == 0
+	}
 	if wantsRoom {
-		a.Err, c.wantsRoom = rpctypes.ErrGRPCTimeout, c.resultBytes > 0 && c.resultBytes < store.DefaultMaxCost
+		a.Err, a.ResultBytes = rpctypes.ErrGRPCTimeout, 0
 	}
 	again := wantsRoom || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.mayRun && !c.isRead
 	patience := cmp.Or(c.Timeout, againFor)
@@ -356,7 +356,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
 		r.reportNotice(l)
 		r.reroute()
-	case c.inconclusive != nil, wantsRoom && c.wantsRoom:
+	case c.inconclusive != nil, wantsRoom && c.wantsRoom():
 	case c.route.Copies() > 0:
 		return // The other copy may do better.
 	case again && r.now.Sub(c.takenAt) < patience:

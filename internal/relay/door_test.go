@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/store"
 )
 
 // A passage is one write on its way through a relay with two voters. The test is the loop, and the clock.
@@ -263,6 +264,23 @@ func TestAWriteWhoseClientHasLeftGetsNoMoreRoom(t *testing.T) {
 	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom)})
 	if p.call.route.Copies() > 0 || len(p.answers) != 1 {
 		t.Errorf("%d copies are out, and the answers are %v", p.call.route.Copies(), p.answers)
+	}
+}
+
+func TestARelaySetsAsideWhatAVoterAsksFor(t *testing.T) {
+	for asked, want := range map[uint32]struct{ reserved, limit int }{
+		200_000:              {200_000, 200_000},
+		store.DefaultMaxCost: {store.DefaultMaxCost, store.DefaultMaxCost},
+		0:                    {store.DefaultMaxCost, 0}, // an older voter
+	} {
+		room := new(fakeRoom)
+		p := passDelete(t, room)
+		p.answered(p.holder(), &api.Answer{
+			Id: p.call.id, Outcome: api.Outcome_OUTCOME_UNKNOWN, Failure: api.NewFailure(api.ErrWantsRoom), ResultBytes: asked,
+		})
+		if p.call.route.Copies() != 1 || room.reserved != want.reserved || int(p.request.ResultBytes) != want.limit {
+			t.Errorf("asked for %d, it set aside %d and sent %v", asked, room.reserved, &p.request)
+		}
 	}
 }
 

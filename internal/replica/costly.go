@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/admission"
 	"github.com/quarrystone/steadyhand/internal/pace"
+	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
@@ -114,42 +115,46 @@ func (c *call) latestCopy() *call { return cmp.Or(c.twin, c) }
 // reserveOrdinary reports whether a write may go in an ordinary batch. A write that has run cannot run
 // again, and its result may be as large as its cost. So it is allowed no more than its server has room for.
 func (r *Replica) reserveOrdinary(c *call) bool {
-	room := c.latestCopy().Room
-	if room == nil {
+	latest := c.latestCopy()
+	if latest.Room == nil {
 		return true
 	}
-	ordinary, _, _ := store.ResultSizes(len(c.Command.Body), r.limits.MaxCost)
-	if !room.Reserve(ordinary) {
-		return false
-	}
-	c.triedBytes = ordinary
-	return true
+	first := store.FirstRoom(len(c.Command.Body))
+	c.resultBytes = max(first, latest.ResultBytes) // A relay that has set aside more knows that it is needed.
+	return c.resultBytes == first && latest.Room.Reserve(first)
 }
 
-// reserveResult is the same for a call's turn, and returns its allowance: the largest that there is room for, unless that has proved too small.
+// reserveResult is the same for a call's turn, and returns its allowance.
 func (r *Replica) reserveResult(c *call) (allowance int64, hasRoom bool) {
 	if answered(c) || !c.write || c.latestCopy().Room == nil {
 		return math.MaxInt64, true
 	}
 	latest := c.latestCopy()
-	ordinary, oneValue, most := store.ResultSizes(len(c.Command.Body), r.limits.MaxCost)
-	if latest.ResultBytes == 0 && latest.Room.Reserve(most) {
-		return math.MaxInt64, true
+	if latest.isLimitedByRelay() {
+		c.resultBytes = max(latest.ResultBytes, store.FirstRoom(len(c.Command.Body)))
 	}
-	for _, bytes := range [...]int{oneValue, ordinary} {
-		if bytes = min(bytes, cmp.Or(latest.ResultBytes, bytes)); bytes > c.triedBytes && latest.Room.Reserve(bytes) {
-			c.triedBytes = bytes
-			return int64(max(bytes-store.FreeCost(len(c.Command.Body)), 0)), true
-		}
+	if c.resultBytes >= store.DefaultMaxCost {
+		return math.MaxInt64, latest.Room.Reserve(int(cmp.Or(r.limits.MaxCost, store.DefaultMaxCost)))
 	}
-	return 0, false
+	return int64(max(c.resultBytes-store.FreeCost(len(c.Command.Body)), 0)), latest.Room.Reserve(c.resultBytes)
 }
 
-// outgrewRelay reports whether a write that the store has deferred needs more room than its relay has set aside.
-func (r *Replica) outgrewRelay(c *call) bool {
-	_, oneValue, _ := store.ResultSizes(len(c.Command.Body), r.limits.MaxCost)
-	bytes := c.latestCopy().ResultBytes
-	return bytes > 0 && c.triedBytes >= min(bytes, oneValue)
+func (c *call) isLimitedByRelay() bool {
+	return c.ResultBytes > 0 && c.ResultBytes < store.DefaultMaxCost
+}
+
+// deferWrite handles a write that the store has deferred. If its relay has set aside too little, it is that which must send it again.
+func (r *Replica) deferWrite(c *call, needed int) {
+	if c.deferred {
+		return
+	}
+	c.resultBytes = min(store.NextRoom(c.resultBytes, needed), store.DefaultMaxCost)
+	if latest := c.latestCopy(); latest.isLimitedByRelay() && needed > latest.ResultBytes {
+		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
+		r.answer(c, service.Answer{Err: api.ErrWantsRoom, Outcome: service.Unknown, ResultBytes: c.resultBytes})
+		return
+	}
+	r.deferCall(c)
 }
 
 // expireIfFutile ends the copies of a write whose result would be lost if it ran now. One that is late might run and then time

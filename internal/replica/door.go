@@ -88,9 +88,9 @@ type call struct {
 	rebirths      uint8
 	twin          *call // a later copy of the same write, which waits for the same result
 
-	deferred   bool      // it is in door.costly
-	turn       pace.Turn // from there, until it has run
-	triedBytes int       // see reserveResult
+	deferred    bool      // it is in door.costly
+	turn        pace.Turn // from there, until it has run
+	resultBytes int       // the room that its result is to have
 }
 
 func answered(c *call) bool { return c.Call == nil }
@@ -242,11 +242,8 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	case c == nil:
 	case result.Err == api.ErrForgotten && b.Commands[i].Born < c.Command.Born: // c has been born again since
 	case result.Err == store.ErrDeferred && b.Boot != r.boot:
-	case result.Err == store.ErrDeferred && !c.deferred && r.outgrewRelay(c):
-		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})
-		r.answer(c, service.Answer{Err: api.ErrWantsRoom, Outcome: service.Unknown})
 	case result.Err == store.ErrDeferred:
-		r.deferCall(c)
+		r.deferWrite(c, result.Needed)
 	case result.Err == api.ErrForgotten && r.bearAgain(c, b.Commands[i]):
 	default:
 		delete(r.door.calls, identity{c.Command.Session, c.Command.Sequence})

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
@@ -178,5 +177,7 @@ func TestABurstOfMiddlingResultsTakesLittleRoomForEach(t *testing.T) {
 		}}, store.Write, n.now)
 	}
 	s.waitFor("the deletes", func() bool { return done == writes })
-	knownbug.Expect(t, "B220", excess)
+	if excess != nil {
+		t.Error(excess)
+	}
 }

@@ -128,6 +128,8 @@ type Answer struct {
 	NotRun bool
 	// Unconfirmed, with a token, says that no quorum has confirmed the users that it rests on.
 	Unconfirmed bool
+	// ResultBytes, with api.ErrWantsRoom, is how much to set aside.
+	ResultBytes int
 }
 
 // An Outcome classifies an answer by what the client should do next.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -60,15 +58,24 @@ type meter struct {
 // FreeCost is what a command with a body of some size may cost without any allowance. No result is larger than its cost.
 func FreeCost(bodyBytes int) int { return freeCost + freeCostPerByte*bodyBytes }
 
-// ResultSizes are the amounts of room that are tried for a write's result, from the least: for the cost that is free,
-// for one value, and for any cost. A small request's first amount leaves out OrdinaryAllowance, which a whole batch
-// shares. So each batch on its way may overfill the room by that much, and then no further write gets any.
-func ResultSizes(bodyBytes int, maxCost int64) (ordinary, oneValue, most int) {
-	if ordinary = FreeCost(bodyBytes); ordinary >= OrdinaryAllowance {
-		ordinary += OrdinaryAllowance
+// FirstRoom is the room that is set aside for a write's result before anything is known of it. For a small request it leaves out
+// OrdinaryAllowance, which a whole batch shares. So each batch on its way may overfill the room by that much, and then no further write gets any.
+func FirstRoom(bodyBytes int) int {
+	bytes := FreeCost(bodyBytes)
+	if bytes >= OrdinaryAllowance {
+		bytes += OrdinaryAllowance
 	}
-	most = int(cmp.Or(maxCost, DefaultMaxCost))
-	return min(ordinary, most), min(max(ordinary, service.MaxRequestBytes+freeCost), most), most
+	return min(bytes, DefaultMaxCost)
+}
+
+// NextRoom is the room for a write that had some, and was deferred with a Result.Needed. That is about all that a write of
+// one key needs. One of many keys may need far more, so the room grows fast enough to hold any result at the third turn.
+func NextRoom(had, needed int) int {
+	const growth = 8
+	if needed <= had {
+		return had // It was its batch or its entry that had too little left.
+	}
+	return max(needed+needed/4, growth*had)
 }
 
 // newMeter returns the meter for a command with a body of some size, whose cost may exceed what is

@@ -37,6 +37,8 @@ type Result struct {
 	Err error
 	// Excess is what this copy of the command cost beyond what is in proportion to its size.
 	Excess int64
+	// Needed, with ErrDeferred, is the least that the command costs. It was counted only until that proved too much.
+	Needed int
 
 	unbuilt bool // the response would have been too large to keep
 }
@@ -217,6 +219,9 @@ func (s *Store) runCommand(c *api.Command, lent bool) Result {
 	// Deleted keys are not in the estimate, but those that come after pay for them.
 	result.Excess = max(s.meter.excess(), s.writtenSince(firstSeq)*writeCost-s.meter.free)
 	s.ration.spend(result.Excess)
+	if result.Err == ErrDeferred {
+		result.Needed = int(min(s.meter.spent, s.ration.maxCost))
+	}
 	return result
 }
 
