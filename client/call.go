@@ -74,6 +74,7 @@ type call struct {
 	upload       upload
 	arrivesOn    *link   // which is bringing its large answer, so that no further copy is wanted
 	asideOn      []*link // may yet bring its only result; see setAside
+	fetched      bool    // see fetchFromAside
 	inconclusive error   // how it ends if the copies that are out do no better; see api.Inconclusive
 
 	stopped error // why it ended without an answer

@@ -86,6 +86,7 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 			c.done, c.err = true, c.inconclusive
 			signal(c.wake)
 		}
+		r.fetchFromAside(c, now)
 		return time.Time{}
 	}
 	if l := c.arrivesOn; l != nil && !l.closed && l.endpoint.route.State() < routing.Silent {

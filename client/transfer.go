@@ -192,6 +192,22 @@ func (r *router) reviewAside(l *link) {
 	})
 }
 
+// fetchFromAside is for a write whose result the cluster has not kept. If that waits on a link which has been set aside,
+// the same replica can send it on a new one.
+func (r *router) fetchFromAside(c *call, now time.Time) {
+	if c.fetched || len(c.asideOn) == 0 || c.route.Copies() > 0 || c.history.Differs(r.history) {
+		return
+	}
+	to, _ := r.policy.Route(&c.route, r.clock(now), func(e *route) bool {
+		return !e.Value.link.full() && slices.ContainsFunc(c.asideOn, func(l *link) bool { return l.endpoint == e.Value })
+	})
+	if to != nil {
+		c.fetched = true
+		r.send(c, to.Value.link, now)
+		to.Value.link.release()
+	}
+}
+
 // stopAwaiting reports whether c was waiting for l, which has been set aside.
 func (r *router) stopAwaiting(c *call, l *link) bool {
 	i := slices.Index(c.asideOn, l)

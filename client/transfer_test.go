@@ -138,6 +138,11 @@ func TestAWriteDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
 
 // deleteBehindAnAbandonedAnswer makes a write whose result the cluster does not keep, behind 20 s of answer. It calls then after 5 s.
 func deleteBehindAnAbandonedAnswer(t *testing.T, then func(*fakeCluster, *clientv3.Client)) (took time.Duration, err error) {
+	return deleteBehind(t, true, then)
+}
+
+// deleteBehind is the same. A replica that does not hand results over gives each only to the copy that it answered.
+func deleteBehind(t *testing.T, handOver bool, then func(*fakeCluster, *clientv3.Client)) (took time.Duration, err error) {
 	large := encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 20e6)}}})
 	synctest.Test(t, func(t *testing.T) {
 		c := newFakeCluster(t, 1)
@@ -150,6 +155,9 @@ func deleteBehindAnAbandonedAnswer(t *testing.T, then func(*fakeCluster, *client
 				call.Done(service.Answer{Err: api.ErrResultDropped})
 			default:
 				c.calls()[0].Done(service.Answer{Body: large})
+				if !handOver {
+					call.Room = nil
+				}
 				call.Done(service.Answer{})
 			}
 		})
@@ -172,7 +180,7 @@ func TestAResultBehindAnAbandonedAnswerIsAwaitedWhileItMayCome(t *testing.T) {
 		"its connection breaks": {func(c *fakeCluster, _ *clientv3.Client) { c.replicas[0].kill() }, api.ErrResultDropped},
 		"the client is closed":  {func(_ *fakeCluster, cli *clientv3.Client) { cli.Close() }, api.ErrResultDropped},
 	} {
-		if _, err := deleteBehindAnAbandonedAnswer(t, test.then); !errors.Is(err, test.want) {
+		if _, err := deleteBehind(t, false, test.then); !errors.Is(err, test.want) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -183,7 +191,33 @@ func TestAResultThatIsNotKeptDoesNotWaitForAnAbandonedAnswer(t *testing.T) {
 	if err == nil && took > 5*time.Second {
 		err = fmt.Errorf("the write took %v", took)
 	}
-	knownbug.Expect(t, "B123", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAResultIsFetchedFromTheReplicaWhereItWaits(t *testing.T) {
+	large := encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 20e6)}}})
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(sharing, withoutHedging)
+		home := c.home(cli)
+		c.follow(answer(service.Answer{Err: api.ErrResultDropped}))
+		home.follow(func(call *service.Call) {
+			switch calls := home.calls(); len(calls) {
+			case 1: // The read is answered once the write has been read.
+			case 2:
+				calls[0].Done(service.Answer{Body: large})
+				call.Done(service.Answer{})
+			default:
+				call.Done(service.Answer{Err: api.ErrResultDropped})
+			}
+		})
+		go cli.Get(within(t, 300*time.Millisecond), "k")
+		time.Sleep(100 * time.Millisecond)
+		if _, err := cli.Delete(within(t, 5*time.Second), "k", clientv3.WithPrevKV()); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // The cluster keeps only the last of a burst's results, and a replica whose answers queue on a narrow link looks slow.

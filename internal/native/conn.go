@@ -158,6 +158,7 @@ func (c *conn) release() {
 	c.overdrawnBytes = 0
 	c.addUnsent(-c.unsentBytes)
 	c.addSpared(-c.sparedBytes)
+	c.server.results.unlist(c.queue)
 	c.streams, c.stalled, c.queue = nil, nil, nil
 	c.mu.Unlock()
 	for _, s := range streams {
@@ -394,6 +395,11 @@ func (call *call) unreserve() (had bool) {
 func (call *call) done(a service.Answer) {
 	c := call.conn
 	c.server.hedges.Ended(call.class, call.began, c.server.clock())
+	if errors.Is(a.Err, api.ErrResultDropped) {
+		if body, found := c.server.results.find(&call.command); found {
+			a.Body, a.Err = body, nil
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.calls--
@@ -406,8 +412,12 @@ func (call *call) done(a service.Answer) {
 	}
 	// One that passes the share takes none of it, or little would be left for others while it is read.
 	overdraws := len(a.Body) >= c.server.limits.congestedBytes && int64(len(a.Body)) > c.server.unsentRoom.Room(c.holder())
+	var result *resultKey
+	if call.Room != nil && call.command.Session != 0 && a.Err == nil && !c.closed && c.unsentBytes >= c.server.limits.congestedBytes {
+		result = c.server.results.list(&call.command, a.Body)
+	}
 	c.enqueue(outgoing{
-		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws,
+		kind: api.Kind_KIND_ANSWER, id: call.id, body: a.Body, err: a.Err, spared: spared, overdraws: overdraws, result: result,
 		outcome: wireOutcomes[a.Outcome], retryAfter: a.RetryAfter, index: a.Index, congested: a.Congested, notRun: a.NotRun, full: a.Full,
 		unconfirmed: a.Unconfirmed, resultBytes: uint32(a.ResultBytes),
 	})

@@ -74,6 +74,7 @@ type Server struct {
 	allowances                     allowances
 	unsentRoom, frameRoom, streams *share.Limit
 	spareRoom                      *share.Limit // see conn.spare
+	results                        waitingResults
 
 	unsentBytes    atomic.Int64           // over all connections
 	latest         atomic.Pointer[[]byte] // the newest notice

@@ -380,3 +380,37 @@ func TestASlowReaderLeavesRoomForAnothersCostlyWrite(t *testing.T) {
 		other.Done(service.Answer{})
 	})
 }
+
+func TestAWaitingResultGoesOnlyToItsSenderAndOnlyWhileItWaits(t *testing.T) {
+	for name, end := range map[string]func(peer){
+		"it is read":            func(p peer) { p.answer(); p.answer() },
+		"its connection closes": func(p peer) { p.conn.Close() },
+	} {
+		simulate(t, func(r rig) {
+			write := func(p peer, credential string, a service.Answer) {
+				command := &api.Command{Op: api.Op_OP_TXN, Session: 1, Sequence: 1}
+				p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command}))
+				call := r.calls[len(r.calls)-1]
+				if call.Command.Credential = []byte(credential); a.Err == nil {
+					r.calls[0].Done(service.Answer{Body: make([]byte, 2<<20)})
+				}
+				call.Done(a)
+			}
+			retry := func(credential string) string {
+				p := r.connect()
+				write(p, credential, service.Answer{Err: api.ErrResultDropped})
+				return string(p.answer().Body)
+			}
+			p := r.connect()
+			p.request(1)
+			write(p, "own", service.Answer{Body: []byte("result")})
+			if own, other := retry("own"), retry("other"); own != "result" || other != "" {
+				r.Errorf("its sender got %q, and another %q", own, other)
+			}
+			end(p)
+			if synctest.Wait(); retry("own") != "" {
+				r.Errorf("it is held after %s", name)
+			}
+		})
+	}
+}

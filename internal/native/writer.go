@@ -37,8 +37,9 @@ type outgoing struct {
 	notRun      bool
 	full        bool
 	unconfirmed bool
-	spared      bool // see conn.spare
-	overdraws   bool // its body is larger than what was left of its connection's share
+	spared      bool       // see conn.spare
+	overdraws   bool       // its body is larger than what was left of its connection's share
+	result      *resultKey // unless nil, it is among the server's waitingResults
 }
 
 func (o *outgoing) cost() int { return overheadBytes + len(o.body) + len(o.tail) }
@@ -148,6 +149,7 @@ func (c *conn) drain(rest []byte, frames []outgoing) {
 		}
 		frames, err = b.frames, b.writeTo(socket)
 	}
+	c.server.results.unlist(frames)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.server.log.Warn("closing a client that has stopped reading", "client", c.socket.RemoteAddr())
 	}
@@ -165,6 +167,7 @@ func (c *conn) sent(frames []outgoing) {
 			overdrawn += len(frames[i].body)
 		}
 	}
+	c.server.results.unlist(frames)
 	clear(frames)
 	c.mu.Lock()
 	if c.closed { // release settles the account

@@ -1,0 +1,57 @@
+package native
+
+import (
+	"sync"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// A write's result that is too large for the cluster to keep exists only where it waits to be sent. That may be behind a
+// long answer which its client has abandoned. So a copy of the write that comes on another connection gets it from there.
+
+// A resultKey is the same for two copies of a write that may share an answer.
+type resultKey struct {
+	session, sequence uint64
+	credential        string
+}
+
+func keyOf(c *api.Command) resultKey { return resultKey{c.Session, c.Sequence, string(c.Credential)} }
+
+// waitingResults lists the results that are queued on congested connections, each for as long as its frame is.
+type waitingResults struct {
+	mu     sync.Mutex
+	bodies map[resultKey][]byte
+}
+
+// list returns the key for the result's frame, or nil if another frame has it.
+func (w *waitingResults) list(c *api.Command, body []byte) *resultKey {
+	key := keyOf(c)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if _, listed := w.bodies[key]; listed {
+		return nil
+	}
+	if w.bodies == nil {
+		w.bodies = map[resultKey][]byte{}
+	}
+	w.bodies[key] = body
+	return &key
+}
+
+func (w *waitingResults) find(c *api.Command) (body []byte, found bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	body, found = w.bodies[keyOf(c)]
+	return body, found
+}
+
+// unlist is told of frames that have been sent, or never will be.
+func (w *waitingResults) unlist(frames []outgoing) {
+	for i := range frames {
+		if key := frames[i].result; key != nil {
+			w.mu.Lock()
+			delete(w.bodies, *key)
+			w.mu.Unlock()
+		}
+	}
+}
