@@ -237,7 +237,7 @@ func (us *users) steal(r *request) {
 			if a.Outcome != service.Final {
 				return
 			}
-			if c.Reached["another user's identity refused"]++; !errors.Is(a.Err, rpctypes.ErrGRPCPermissionDenied) {
+			if c.Reached["another user's identity refused"]++; !errors.Is(a.Err, api.ErrNotOwner) {
 				c.fail("access", "%s gave root the result of another user's %v: %v", p.name, &r.op, a.Err)
 			}
 		})
