@@ -23,7 +23,7 @@ Changing the leader twice would also tell two narrow links from five, but `TestL
 **What is left, and why.**
 
 - *Very short spells.* They are a few probes long, which any busy leader has too. Halving the limit, to 22 ms, caught spells of 30 ms on eight seeds. It was left out: it only moves the limit,
-  and only quiet real machines can show how often it would accuse a healthy one.
+  and only quiet real machines can show how often it would accuse a healthy one. [A second attempt](#attempts-on-what-is-left) measured that in the simulator.
 - *A fault that has followed the leader.* Until it settles it is the same, message for message, as one that always will. `TestLeaderChangesAreBounded` allows that nine changes a minute, so some leader must stay for over 5 s.
 - *A weak leader while two are out* is promise 4's case. Every quorum then needs the weak replica, whoever leads: with the same delay or quota on a follower, p99 did not recover either.
   If the two have healed and are only on probation, the leader is replaced, and recovery takes 1.2 s.
@@ -35,3 +35,22 @@ Expected to fail: `scenario.TestAMildDelayInVeryShortSpellsIsLeftBehind` and `si
 
 `health.TestASmallDelayIsCaughtInLongSpellsButNotInShortOnes` required that 5 ms of delay for 100 ms in every 300 draw no verdict, which is this bug.
 `TestASmallDelayIsCaughtInLongOrFrequentSpells` replaces it. It requires that verdict, and none for the same spells 5 s apart or for spells of 20 ms.
+
+## Attempts on what is left
+
+**Very short spells.** Shorter spells were allowed to count, if they added up to as much time as three of 45 ms. The fault was 2.2 ms on the leader and a follower, for a third of the time.
+The healthy cluster had cards of 160 MB/s, which its writes of 1 KB nearly filled, for 6 s.
+
+| Least spell | Spells caught, on one seed | Healthy runs that changed leader, at 28,000 writes a second | At 30,000 |
+|---|---|---|---|
+| 45 ms and four probes, as it is | not those of 30 ms | 0 of 19 | 0 of 16 |
+| 22 ms and four probes | 25 and 30 ms, in 0.4 s; not 10 or 20 | 0 of 19 | 1 of 16 |
+| 5 ms and two probes | 10 to 30 ms, in 0.4 s | 3 of 3, one of them twice | not run |
+
+The rule that closes the gap deposes healthy leaders: a few late probes on a busy link look like a step. The one between passes the test, but only moves the limit, and was not free of needless changes.
+Neither was kept. This does not show that no rule can do it. One that asks more of the shorter spells, or looks at how full the link is, was not tried.
+
+**A fault that has followed the leader.** No rule can mend this and keep the bound on changes. `sim.TestAFaultThatSettlesIsOneThatFollowsUntilTheLeaderChanges` plays a delay that follows the lead for ever,
+and one that settles. Every message and its time are the same until a leader has stayed for 5 s. A change then cures the second, and does nothing for the first.
+The fault may settle on any leader, so to meet the 5 s each must go by then, which is at least twelve useless changes a minute, without end.
+Letting no leader with a verdict stay for over 4 s did pass the test of this bug. `TestLeaderChangesAreBounded` then counted 20 changes in its minute, where it allows 9.

@@ -19,3 +19,20 @@ The simulator did find [two late reactions on noisy machines](b86-chosen-seeds.m
 **Cost.** On most real machines a frozen leader is now replaced after about 21 ms of silence, where it was 10 ms at best.
 
 **Test.** `sim.TestWhereMachinesPauseBrieflyALeaderMayPauseLonger`, `sim.TestPathsThatAllGrowLongerAccuseNobody`. Expected to fail: `sim.TestTheFirstPauseOfAllReplacesNoLeader`.
+
+## Why the first pause stays
+
+`sim.TestAPauseIsAFreezeUntilItEnds` plays a pause of 15 ms and a freeze. Every message and its time are the same until the pause ends. That leaves under 3 ms, of the 18 that a freeze may last,
+to agree on a change and hold an election with its two syncs. The silence that is allowed before any pause has been seen was varied, on 40 seeds each, half a second into a new cluster:
+
+| The leader may be overdue by | Paused leaders replaced | Frozen leaders that lasted over 18 ms | The longest |
+|---|---|---|---|
+| As it is, or 8 or 9 ms | 40 | 0 | 18 ms |
+| 10 ms | 36 | 15 | 19 ms |
+| 11 ms | 17 | 36 | 20 ms |
+| 12 ms | 1 | 40 | 21 ms |
+| 13 ms | 0 | 40 | 22 ms |
+| 16 ms | 0 | 40 | 25 ms |
+
+No limit serves both. Always allowing 16 ms would end this bug and remove a rule, at 7 ms more for a freeze on the quietest machines. That is well within promise 3, but fails
+`TestAFrozenLeaderIsReplacedBeforeAnyVerdict`, so it was not done. Allowing it only in a cluster's first second would fit between the two tests, and leave the same bug a second later.

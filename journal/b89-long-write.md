@@ -27,3 +27,12 @@ Each follower may fill its own link once, for up to 250 ms. A leader whose link 
 `TestALargeWriteIsGivenTimeThoughAnEarlierVerdictStands`, `health.TestLinksAreAllNarrowOnceAQuorumsHaveBeenFull`, `TestALargeWriteExcusesNoLinkThatIsKnownToBeFarNarrower` and `sim.TestALeaderSaysWhileALargeWriteIsCrossing`.
 `TestALargeWriteIsGivenTimeToCross` used to require 15 s of the second leader, and now requires it of the third and fourth. It and
 `failover.TestLargeWritesKeepNoSlowLeaderForLongAfterAnotherHasDied` fail under the first rule. `failover.TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader` is expected to fail.
+
+## Why a longer wait cannot mend it
+
+Where the kernel shows nothing, the policy has the same evidence of a sick link as of links that are all narrow. `TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader` gives it that evidence and requires
+4 s. `TestALargeWriteIsGivenTimeToCross` gives it the same, and requires that this leader and the next, which gets half as long, be gone within 5 s. With a wait of 4 s they take 6.
+Giving the first 4 s and the second under one would only move the limit, and no wait within promise 3 serves a write that needs 5 s.
+
+That rules out a fix in package `failover`, and not every fix. The followers could time each other's padding as it *arrives*, which needs no help from the kernel and would see through a proxy.
+It needs a new field in reports, and was not built.
