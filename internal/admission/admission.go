@@ -33,7 +33,8 @@ const (
 	// swampedLasts is that time instead while the cluster is swamped, when refusals are much of its load.
 	// It is also how long that state outlasts its last sign.
 	swampedLasts = 3 * time.Second
-	// A swamped replica holds ordinary calls of only one part in swampedPart of a batch.
+	// A swamped replica holds ordinary calls of only one part in swampedPart of a batch. In each interval
+	// it takes as much again from light clients.
 	swampedPart = 16
 	// Only a crowd swamps a door. Fewer clients can be held to equal shares.
 	crowd = 32
@@ -62,10 +63,12 @@ type Controller struct {
 	saturated    bool
 	swampedUntil time.Duration
 	turnedAway   bool // a call, since that was last put off
+	census       census
 
 	endsAt     time.Duration // of the present interval
 	heldBefore int64         // at its start, less what has been dropped since
 	released   int64         // during it
+	lightBytes int           // taken during it only because their clients were light
 	progressed bool          // a batch was applied during it
 	refused    bool          // a call was refused for overload during it
 
@@ -88,7 +91,7 @@ func New(room Bytes, batchBytes int) *Controller {
 // Admit reports whether a call may be taken. If so it is counted against its holder until Release.
 func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Duration) bool {
 	c.advance(now)
-	if class == Ordinary && c.Swamped(now) && c.Held(Ordinary) > c.window.batchBytes/swampedPart {
+	if class == Ordinary && c.shutsOut(h, bytes, now) {
 		c.turnedAway = true
 		return false
 	}
@@ -97,6 +100,22 @@ func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Dura
 		return false
 	}
 	return c.held[class].Take(h, int64(bytes))
+}
+
+// shutsOut reports whether an ordinary call is beyond what a swamped door takes.
+func (c *Controller) shutsOut(h share.Holder, bytes int, now time.Duration) bool {
+	if !c.Swamped(now) && c.held[Ordinary].Clients() < crowd {
+		return false
+	}
+	light, trickle := c.census.note(h, bytes, now), c.window.batchBytes/swampedPart
+	if !c.Swamped(now) || c.Held(Ordinary) <= trickle {
+		return false
+	}
+	if light && c.lightBytes+bytes <= trickle {
+		c.lightBytes += bytes
+		return false
+	}
+	return true
 }
 
 // Release is told that an admitted call has been answered.
@@ -169,5 +188,5 @@ func (c *Controller) advance(now time.Duration) {
 	}
 	c.overloaded = c.pressure == patience || c.overloaded && c.pressure > 0
 	c.endsAt, c.heldBefore, c.released = now+interval, held, 0
-	c.progressed, c.refused = false, false
+	c.progressed, c.refused, c.lightBytes = false, false, 0
 }

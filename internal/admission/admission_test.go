@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -371,5 +370,27 @@ func TestACrowdThatIsBeingAnsweredShutsOutNoLightClient(t *testing.T) {
 	if c.Swamp(interval); !c.Admit(Ordinary, share.Holder{Client: 50}, callBytes, interval) {
 		err = errors.New("one late renewal had a client that held nothing refused")
 	}
-	knownbug.Expect(t, "B211", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLightClientsGetOnlyATrickleFromASwampedDoor(t *testing.T) {
+	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+	swamp(c)
+	for range 10_000 {
+		c.Admit(Ordinary, share.Holder{}, callBytes, 0)
+	}
+	for _, now := range []time.Duration{0, interval} {
+		if c.Admit(Ordinary, share.Holder{}, callBytes, now) {
+			t.Error("the heavy client was let in")
+		}
+		held := c.Held(Ordinary)
+		for client := range uint64(100) {
+			c.Admit(Ordinary, share.Holder{Client: 1 + client}, callBytes, now)
+		}
+		if taken := c.Held(Ordinary) - held; taken != batchBytes/swampedPart {
+			t.Errorf("at %v, light clients got %d bytes", now, taken)
+		}
+	}
 }
