@@ -97,7 +97,7 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		return time.Time{}
 	}
 	if !r.enterWindow(c, now) {
-		return r.timeOf(r.window.OpensAt())
+		return r.timeOf(r.window.WidensAt(r.clock(now)))
 	}
 	if l := c.failedOn; l != nil && (l.closed || l.endpoint.route.State() > r.policy.Best()) {
 		// The failure was that replica's own, so it is no reason to spare the others.
@@ -309,6 +309,7 @@ func (r *router) awaitOthers(c *call, err error, notRun bool) {
 // finish ends c with a final answer.
 func (r *router) finish(c *call, l *link, a *api.Answer, frames *api.FrameReader, now time.Time) {
 	if c.turn == inWindow {
+		r.window.Took(now.Sub(c.began))
 		// A slow replica's queue is its own, like its refusals.
 		r.window.Answered(a.Congested && l.endpoint.route.State() <= r.policy.Best(), r.clock(now))
 		r.leaveWindow(c)

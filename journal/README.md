@@ -158,7 +158,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B54](b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
 - [B55](b55-receipts.md): Through a relay, waits and watches died with their token.
 - [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock.
-- [B57](b57-starved-overload.md): an overload of starved replicas costs leases (still open).
+- [B57](b57-starved-overload.md): an overload of starved replicas costs leases (partly open).
 - [B58](b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
 - [B59](b59-idle-watchers.md): idle watchers slowed every write.
 - [B60](b60-relay-windows.md): One client held a relay's window.

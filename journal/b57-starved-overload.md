@@ -1,4 +1,4 @@
-# B57: an overload of starved replicas costs leases (still open)
+# B57: an overload of starved replicas costs leases (partly open)
 
 **Found by** an independent test of the admitted limits.
 
@@ -22,11 +22,26 @@ With that version our client lost one lease of 1,500 in one run of six, on a cro
 Since B211 and B212, our client has lost none in seven runs. etcd's lost 5, 53 and 168 of 300 in three runs of eleven, on a crowded machine, and none in the others.
 The first version lost none in three more runs there, so those fixes may have cost something. Which part is not known.
 
-**Still open.** Refusals come from the door, so they cannot help once clients send more than a replica can read: the door then sees no queue. In the simulator, where the same clients write and renew,
-that is so at 25,000 writes a second (90 leases lost, against 230 before) and at 60,000 (nearly all). Reading such connections less would hold up their own renewals, and a relay's.
+**Second fix.** A record of each door's state, second by second, showed four more causes.
+
+6. Under a small quota, one sample of a replica's use is often far below it, since the kernel lets a process overdraw and then stops it. So the swamped state kept lapsing, and each lapse let in megabytes
+   of writes or sent etcd's clients away. A member now counts as saturated for 2 s after it last said so.
+7. A door whose holders had been sent away had no late renewal, so it was never swamped, and its writes swamped the others. Late renewals at any door now count.
+8. Renewals that wait unread in a socket are timed by no door, so expiry did not wait for them. It now lags by the 5 s that the promise allows while a quorum is saturated.
+9. A replica that cannot read marks no answer, so a Go client's window lapsed after 1.5 s and it buried its own renewals in writes. The window now lasts up to 7.5 s unless a write is answered promptly.
+
+With etcd's clients, in eight pairs of runs side by side on a crowded machine, 3 to 268 of 300 leases were lost in six runs before, and none in any after. The longest wait between two answers to one holder was 7.6 s,
+so the margin is small. In the simulator, at 60,000 writes a second, 1,490 of 1,500 were lost before, 20 to 80 with all but the last change, and none with it. The last two causes were seen only there.
+
+**Still open.** What clients send before any can know of the overload must all be read. At 150,000 writes a second that takes the simulated replicas longer than the TTL and the lag, and 890 leases are lost.
+A longer lag would let any client keep a dead holder's lock. Nor does a lag help a holder that uses `KeepAlive`, which gives up after a TTL without an answer.
 
 **Cost.** A client that makes no calls, or gets no prompt answer, can move four times and then once in 30 s. If all its replicas are silent or leaderless it dials every 5 s.
 A swamped cluster answers fewer writes than one that just copes (3,300 a second against 4,650, of 8,000 offered in the simulator), and refused clients stay away for up to 4.5 s after the overload has ended.
+Since the second fix, an abandoned lease ends 5 s later on a saturated cluster: one of 8 s lasted 14 to 16 s in the runs above, against 9 to 13 s (the excess is [B154](b154-slow-lease-clock.md)).
+Doors are swamped for more of an overload, and those runs had 6,600 writes answered on average, against 10,600. After a mark, a client whose writes all take over 1.5 s has a window for up to 7.5 s.
 
 **Test.** `routing.TestAnOverloadOfAllCausesNoStormOfDials`, `scenario.TestStarvedReplicasGoOnAnsweringUnderOverload`, `admission.TestASwampedDoorTakesRenewalsAndLittleElse`, `poll.TestASlowPollerTakesLessFromEachSocket`,
-`health.TestOnlyRecentWordCountsTowardsASaturatedQuorum`, and two cases in `TestTheRemedyFitsTheTrouble`. `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease` shows the rest, and is expected to fail.
+`health.TestOnlyRecentWordCountsTowardsASaturatedQuorum`, and two cases in `TestTheRemedyFitsTheTrouble`.
+For the second fix, `health.TestAQuorumStaysSaturatedThroughALowSample`, `replica.TestLateRenewalsAtOneDoorSwampAnother`, `TestExpiryLagsWhileMostReplicasAreSaturated`, `routing.TestAWindowLapsesOnlyOnceAnswersArePrompt`
+and `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease`. `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` shows the rest, and is expected to fail.

@@ -5,6 +5,9 @@ import "time"
 const (
 	// windowLasts is how long a window outlives the last sign of congestion. It bounds the harm of a wrong one.
 	windowLasts = 1500 * time.Millisecond
+	// It lasts up to unprovenLasts while no write has since been answered promptly. A replica that is too busy to read
+	// marks nothing, and more writes would bury the renewals that share their connections.
+	unprovenLasts = 5 * windowLasts
 	// A window loses this much for each congested answer, so it halves in a round trip in which all are.
 	narrowing = 0.5
 	// With room for only one write, a client's writes would queue behind each other well below the cluster's capacity.
@@ -22,21 +25,29 @@ const (
 type Window struct {
 	size     float64
 	inFlight int
-	opensAt  time.Duration
+	markedAt time.Duration
+	lasts    time.Duration // from then
+	pending  int           // other writes that were in flight then
 }
 
 // Limits reports whether there has been congestion lately. If not, any number of writes may go.
-func (w *Window) Limits(now time.Duration) bool { return now < w.opensAt }
+func (w *Window) Limits(now time.Duration) bool { return now < w.markedAt+w.lasts }
 
-// OpensAt returns when the window will cease to limit writes, unless there is more congestion.
-func (w *Window) OpensAt() time.Duration { return w.opensAt }
+// WidensAt returns when there will be more room even without an answer, unless there is more congestion.
+func (w *Window) WidensAt(now time.Duration) time.Duration {
+	return now + windowLasts - (now-w.markedAt)%windowLasts
+}
 
 // Room returns how many more writes may be sent, up to most.
 func (w *Window) Room(most int, now time.Duration) int {
 	if !w.Limits(now) {
 		return most
 	}
-	return min(most, max(int(w.size)-w.inFlight, 0))
+	size := int(w.size)
+	if probes := int((now - w.markedAt) / windowLasts); probes > 0 { // Those in flight may be slow for reasons of their own.
+		size = max(size, w.pending) + probes
+	}
+	return min(most, max(size-w.inFlight, 0))
 }
 
 // Enter counts a write until Leave.
@@ -58,5 +69,12 @@ func (w *Window) Answered(congested bool, now time.Duration) {
 		used = min(used+1, w.size)
 	}
 	w.size = max(used-narrowing, leastWindow)
-	w.opensAt = now + windowLasts
+	w.markedAt, w.lasts, w.pending = now, unprovenLasts, w.inFlight-1
+}
+
+// Took is told how long a write's result took to come, before Answered.
+func (w *Window) Took(d time.Duration) {
+	if d < windowLasts {
+		w.lasts = min(w.lasts, windowLasts)
+	}
 }

@@ -23,6 +23,7 @@ const (
 	// A process is saturated when it uses this share of its quota or of its cores.
 	saturatedShare = 0.9
 	// Its word for that counts towards a quorum for longer than Freshness, since it is then late with everything.
+	// Nor does its next word undo that: the kernel lets a process overdraw a small quota, and then stops it for whole periods.
 	saturationLasts = 2 * time.Second
 	// A processor is slow once it takes this many times as long as a quorum's. Healthy machines
 	// can differ by two, and so can one machine, with the number of clients that it answers.
@@ -81,15 +82,21 @@ func (d *Detector) Saturated(id uint64) bool {
 	return p.Limit > 0 && p.Used >= saturatedShare*p.Limit || p.Cores > 0 && p.Used >= saturatedShare*p.Cores
 }
 
-// MostSaturated reports whether a quorum is, with this replica among it.
+func (d *Detector) noteSaturation(m *member, now time.Duration) {
+	if d.Saturated(m.id) {
+		m.saturatedUntil = now + saturationLasts
+	}
+}
+
+// MostSaturated reports whether a quorum has lately been, with this replica among it.
 func (d *Detector) MostSaturated() bool {
 	saturated := 0
 	for _, m := range d.members {
-		if d.Saturated(m.id) && d.updated-m.heardAt < saturationLasts {
+		if d.updated < m.saturatedUntil {
 			saturated++
 		}
 	}
-	return saturated >= d.quorum && d.Saturated(d.self.id)
+	return saturated >= d.quorum && d.updated < d.self.saturatedUntil
 }
 
 // usualCapacity returns the quota, the cores and the cost that a quorum has, or betters.

@@ -157,6 +157,7 @@ type member struct {
 	replies, cost        standingDelay
 	distance             distanceGauge
 	narrowing            gauge
+	saturatedUntil       time.Duration // it counts towards a saturated quorum
 	fullUntil            time.Duration // its link counts as lately full
 	replyTail            tail
 	loss, lossInward     lossGauge
@@ -280,6 +281,7 @@ func (d *Detector) Leeway() time.Duration {
 func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
 	m := d.member(id)
 	m.testimony, m.lag, m.heardAt = t, lag, now
+	d.noteSaturation(m, now)
 	m.notePause(t.LoopDelay, now)
 }
 
@@ -343,6 +345,7 @@ func (d *Detector) Paused(length, now time.Duration) {
 // hear at once, and the members whose verdicts have.
 func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, verdicts []uint64) {
 	d.self.testimony, d.self.heardAt = own, now
+	d.noteSaturation(d.self, now)
 	usualCapacity := d.usualCapacity()
 	usualReply := d.UsualReply(now)
 	noise := d.Noise(now)

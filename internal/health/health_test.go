@@ -338,6 +338,22 @@ func TestWhatFollowsANormalPauseIsNoFault(t *testing.T) {
 	}
 }
 
+func TestAQuorumStaysSaturatedThroughALowSample(t *testing.T) {
+	busy := fast
+	busy.capacity.Processor = Processor{Limit: 1, Used: 1}
+	w := newWorld(busy)
+	w.run(time.Second)
+	for i := range w.machines {
+		w.machines[i].capacity.Used = 0.5
+	}
+	if w.run(4 * QuotaPeriod); !w.detectors[0].MostSaturated() {
+		t.Error("a moment's low use ended it")
+	}
+	if w.run(saturationLasts); w.detectors[0].MostSaturated() {
+		t.Error("it has not ended")
+	}
+}
+
 func TestOnlyRecentWordCountsTowardsASaturatedQuorum(t *testing.T) {
 	busy := fast
 	busy.capacity.Processor = Processor{Limit: 1, Used: 1}

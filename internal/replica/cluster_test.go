@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/disk"
+	"github.com/quarrystone/steadyhand/internal/health"
 	"github.com/quarrystone/steadyhand/internal/members"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -31,6 +32,8 @@ type cluster struct {
 	rand     *rand.Rand
 	// replacement lets followers agree to replace an unfit leader. Otherwise only the script does.
 	replacement bool
+	// processor is what every replica's system says.
+	processor health.Processor
 
 	rules    []rule
 	inFlight []packet // to be delivered at once
@@ -215,6 +218,7 @@ func (n *node) startTrusting(trustDisk bool) {
 	cfg := replica.Config{
 		ClusterID: 1, ID: n.id, Name: n.name, Limits: c.limits, Effects: n, TrustDisk: trustDisk,
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(slog.NewTextHandler(n, nil)),
+		Processor: func() health.Processor { return c.processor },
 	}
 	if members.Find(c.founders, n.id) != nil {
 		cfg.Roster = c.founders

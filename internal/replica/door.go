@@ -410,15 +410,22 @@ func (r *Replica) stepDoor() {
 }
 
 // renewalsAreStarved reports whether renewals are late because other work has used up most replicas' processors.
+// They may be at any door, since the writes of one that has none are work for every replica.
 // If their own window is full, it is they that are the load.
 func (r *Replica) renewalsAreStarved() bool {
 	d := &r.door
-	if d.renewalWait <= starvedRenewalWait || d.admission.Room(admission.Renewal) <= 0 || !r.health.MostSaturated() {
+	wait := d.renewalWait
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			wait = max(wait, time.Duration(p.report.RenewalWait))
+		}
+	}
+	if wait <= starvedRenewalWait || d.admission.Room(admission.Renewal) <= 0 || !r.health.MostSaturated() {
 		return false
 	}
 	// Two round trips and two syncs are not the processors' doing, though a sync may include a stop by the quota.
 	path, sync := r.health.UsualReply(r.now)-r.health.UsualQueueing(r.now), max(r.quorumSyncTime()-health.QuotaPeriod, 0)
-	return d.renewalWait > starvedRenewalWait+2*(path+sync)
+	return wait > starvedRenewalWait+2*(path+sync)
 }
 
 // swampedLikeItsPeers reports whether this replica is swamped, and has no fault that would make another a better door.

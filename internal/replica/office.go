@@ -253,6 +253,9 @@ func (r *Replica) nextTick() *wire.Tick {
 		HistoryBytes: r.office.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
 		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
 	}
+	if r.health.MostSaturated() { // Renewals may then wait unread in their sockets, where no door can time them.
+		tick.RenewalWaitMs = store.MaxRenewalWaitMillis
+	}
 	if !r.store.Lineage().Named() {
 		tick.HistoryName = r.boot
 	}

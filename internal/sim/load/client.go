@@ -218,7 +218,7 @@ func (c *client) lookAtAll() {
 func (c *client) dispatch(k *call) time.Duration {
 	now, opensAt := c.now(), routing.Never
 	if k.outside {
-		return c.window.OpensAt()
+		return c.window.WidensAt(now)
 	}
 	if now < k.notUntil {
 		return k.notUntil
@@ -306,6 +306,7 @@ func (c *client) answered(k *call, from *route, a service.Answer) {
 		c.retries[0].succeeded(now)
 		c.retries[1].succeeded(now)
 		if k.inWindow {
+			c.window.Took(now - k.began)
 			c.window.Answered(a.Congested && from.State() <= c.router.Best(), now)
 		}
 		c.end(k, &a)

@@ -41,5 +41,21 @@ func TestAnOverloadOfStarvedReplicasCostsNoLease(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	play(t, allStarved(60_000), func(t *testing.T, r *Result) { knownbug.Expect(t, "B57", lost(r)) })
+	play(t, allStarved(60_000), func(t *testing.T, r *Result) {
+		if err := lost(r); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// What is sent in the first second, before any client can know, takes longer to read than a lease and its lag last.
+func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
+	t.Parallel()
+	play(t, allStarved(150_000), func(t *testing.T, r *Result) {
+		var err error
+		if r.LeasesLost > 0 {
+			err = fmt.Errorf("%d leases were lost", r.LeasesLost)
+		}
+		knownbug.Expect(t, "B57", err)
+	})
 }
