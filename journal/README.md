@@ -318,3 +318,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B238](b238-new-user-denied.md): a client that became another user had every write denied, even those that had run.
 - [B236](b236-call-token-ignored.md): the Go client ignored a token in a call's metadata.
 - [B237](b237-json-idle-race.md): a JSON client that called once a minute had calls fail.
+- [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -413,6 +414,35 @@ func TestABackupFolderThatFailsKeepsNoReplicaFromRestarting(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Otherwise a series of moves could stop the lease clock.
+func TestANewLeaderIsNotMovedAtOnce(t *testing.T) {
+	c := localtest.Start(t, 3, "--keep-stock-clients")
+	var ids []uint64
+	var operators []pb.MaintenanceClient
+	for i, endpoint := range c.Endpoints() {
+		ids, operators = append(ids, inspect(t, c, i).MemberId), append(operators, pb.NewMaintenanceClient(connectGRPC(t, endpoint)))
+	}
+	move := func(from int) error {
+		_, err := operators[from%3].MoveLeader(patient(t), &pb.MoveLeaderRequest{TargetID: ids[(from+1)%3]})
+		return err
+	}
+	for range 8 {
+		eventually(t, func() error {
+			from, err := c.Leader(patient(t))
+			must(t, err)
+			time.Sleep(100 * time.Millisecond)
+			began := time.Now()
+			if err := errors.Join(move(from), move(from+1)); err != nil {
+				return err
+			}
+			if took := time.Since(began); took < 90*time.Millisecond {
+				t.Fatalf("two moves took only %v", took)
+			}
+			return nil
+		})
+	}
 }
 
 func TestTheLeaderMovesUnderLoad(t *testing.T) {

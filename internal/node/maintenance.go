@@ -30,9 +30,12 @@ const (
 	moveAttempts = 5
 	// moveRest is how long each attempt to move the leader has, and so how seldom writes pause.
 	moveRest = time.Second
+	// newInOfficeRest is how often a leader that is too new to move is asked again.
+	newInOfficeRest = 10 * time.Millisecond
 )
 
 var (
+	errNewInOffice    = errors.New("the leader is new in office")
 	errTooManyBackups = status.Error(codes.ResourceExhausted, "steadyhand: this replica is already sending backups; wait, or ask another")
 	errMoveTimeout    = status.Error(codes.Unavailable, "etcdserver: request timed out, leader transfer took too long")
 )
@@ -124,13 +127,19 @@ func (n *node) MoveLeader(ctx context.Context, credential []byte, to uint64) err
 	result := make(chan error, 1)
 	move := func(now time.Duration) {
 		err := n.replica.RequireRoot(credential)
-		if err == nil {
+		if err == nil && n.replica.NewInOffice(now) {
+			err = errNewInOffice
+		} else if err == nil {
 			err = n.replica.MoveLeader(to, now)
 		}
 		result <- err
 	}
 	for attempt := range moveAttempts {
 		err := n.await(ctx, move, result)
+		for errors.Is(err, errNewInOffice) {
+			time.Sleep(newInOfficeRest)
+			err = n.await(ctx, move, result)
+		}
 		// Having lost office to the last attempt, this replica has yet to hear who won.
 		if err != nil && (attempt == 0 || !errors.Is(err, rpctypes.ErrGRPCNotLeader)) {
 			return err

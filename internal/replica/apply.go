@@ -27,9 +27,10 @@ const (
 
 // An applier feeds committed entries to the store.
 type applier struct {
-	tickAt time.Duration // when the logged clock last moved
-	excess int64         // cost of the commands applied in this step
-	marks  []mark        // recent progress, by which others' lag is measured
+	tickAt     time.Duration // when the logged clock last moved
+	tickCameAt time.Duration // when that tick entered the log here, which is no earlier than it was measured
+	excess     int64         // cost of the commands applied in this step
+	marks      []mark        // recent progress, by which others' lag is measured
 }
 
 type mark struct {
@@ -122,7 +123,7 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 	}
 	if decoded.GetTick() != nil {
 		if e.GetIndex() > r.tail.recovered { // or else it ended before this run began
-			r.applier.tickAt = r.now
+			r.applier.tickAt, r.applier.tickCameAt = r.now, r.tail.held(e.GetIndex()).cameAt
 		}
 		r.noteHash(e.GetIndex())
 		r.again() // the leader may owe the next
@@ -134,7 +135,7 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 // noteStateReplaced is told that the store has jumped ahead, perhaps past ticks and past
 // this door's own writes.
 func (r *Replica) noteStateReplaced() {
-	r.applier.tickAt = r.now
+	r.applier.tickAt, r.applier.tickCameAt = r.now, r.now
 	r.adoptRoster(r.store.Roster())
 	r.door.doubtCalls()
 	r.resendCalls()

@@ -214,6 +214,9 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 		r.tail.reset(*record.Reset)
 	}
 	r.tail.append(m.Entries)
+	for _, e := range m.Entries {
+		r.tail.held(e.GetIndex()).cameAt = r.now
+	}
 	if m.Term != nil {
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}

@@ -61,6 +61,13 @@ func (r *Replica) stepExports() {
 	e.Done(chunk, r.store, err)
 }
 
+// NewInOffice reports whether this replica leads, and has yet to run the lease clock for a while. A client's request to move
+// it should wait, or a series of them could stop that clock: each change loses a moment, and all of a term that has no tick.
+func (r *Replica) NewInOffice(now time.Duration) bool {
+	o := &r.office
+	return r.role == raft.StateLeader && !r.unfit() && (o.tickIndex == 0 || now < o.firstTickAt+tickEvery)
+}
+
 // MoveLeader makes one attempt to hand over to another member. Raft's own way stops all writes
 // until that member has caught up or a whole election timeout has passed. Here they pause for
 // handOverLasts at most, and only for a member that looks able.

@@ -50,6 +50,7 @@ type office struct {
 	heartbeatAt time.Duration
 	tickIndex   uint64 // of the latest tick proposed
 	tickedAt    time.Duration
+	firstTickAt time.Duration
 	rejoinsAt   time.Duration
 	changes     changes
 
@@ -220,12 +221,15 @@ func (r *Replica) proposeUpkeep() {
 	}
 	r.propose(&e)
 	if r.drainRaft(); e.Tick != nil {
+		if o.tickIndex == 0 {
+			o.firstTickAt = r.now
+		}
 		o.tickIndex = r.tail.last().Index
 	}
 }
 
 // nextTick returns a tick if one is due. It counts the time since this leader proposed the
-// previous one, or since it applied its predecessor's: never more than has really passed,
+// previous one, or since it received its predecessor's: never more than has really passed,
 // and with next to nothing lost to a change of leader.
 func (r *Replica) nextTick() *wire.Tick {
 	if _, term := r.store.Applied(); r.puller.importing() || term != r.term || r.applied() < r.office.tickIndex {
@@ -240,7 +244,7 @@ func (r *Replica) nextTick() *wire.Tick {
 		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
 		every = min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
 	}
-	since := r.applier.tickAt
+	since := r.applier.tickCameAt
 	if r.office.tickIndex != 0 {
 		if since = r.office.tickedAt; !r.due(since + every) {
 			return nil

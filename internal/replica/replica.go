@@ -116,7 +116,7 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	r.door.calls = map[identity]*call{}
 	room := admission.Bytes{admission.Ordinary: r.limits.DoorBytes, admission.Renewal: r.limits.RenewalBytes}
 	r.door.admission = admission.New(room, r.limits.BatchBytes)
-	r.applier.tickAt, r.gossip.busyAt = now, longAgo
+	r.applier.tickAt, r.applier.tickCameAt, r.gossip.busyAt = now, now, longAgo
 	r.startJournal(from)
 	r.startStanding(from)
 	r.startCheckpoints(from)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -32,7 +34,8 @@ type heldEntry struct {
 	raftForm *raftpb.Entry // nil once dropped
 	term     uint64
 	data     []byte
-	end      int // the running total of bytes, up to and including this entry
+	end      int           // the running total of bytes, up to and including this entry
+	cameAt   time.Duration // unless it was recovered
 }
 
 func (t *tail) last() wal.Position {

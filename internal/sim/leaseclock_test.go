@@ -40,6 +40,22 @@ func TestSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
 	}
 }
 
+func TestChangesOfLeaderDoNotSlowTheLeaseClock(t *testing.T) {
+	c := founded(t, Config{})
+	grant(t, c, 20)
+	slowDisks(c, 60*ms)
+	elections := c.Elections()
+	repeat(c, time.Second, func() {
+		if c.Leader() != nil {
+			_ = moveLeader(c, followers(c)[0])
+		}
+	})
+	if c.Run(20500 * ms); leases(c) == 0 || c.Elections() < elections+15 {
+		t.Fatalf("%d leases are left after %d elections", leases(c), c.Elections()-elections)
+	}
+	within(t, c, 1500*ms, "the expiry", func() bool { return leases(c) == 0 })
+}
+
 // The holder waits for each answer, so it sends next to nothing during the outage.
 func TestALeaseThatIsRenewedOutlastsAnOutage(t *testing.T) {
 	for name, begin := range map[string]func(*Cluster, time.Duration){
