@@ -20,6 +20,10 @@ The two leases above then lasted 23.2 s and 23.9 s.
 
 Another attempt must deal with all three. Reading more of each stream would only move the first to a larger number of leases.
 
+**A second attempt** let only two ticks be on their way, which the slack covers, so that `TimeToLive` stayed true. In the simulator a lease of 60 s then lasted about 71 s in place of 91 s with syncs of 700 ms,
+and 108 s in place of 176 s with repeated stalls. That is still late. And of 1,000 leases on one stream, with syncs of 1 s, all expired, where none does now. It was not kept.
+Any faster clock lowers the number of leases that a stream can keep, unless the leader is told of renewals that replicas and relays have not yet read.
+
 **Cost.** While commits take over 500 ms, a dead holder's keys and locks are freed late.
 
 **Test.** `sim.TestSlowCommitsDoNotSlowTheLeaseClock` is expected to fail. `sim.TestALeaseThatIsRenewedOutlastsAnOutage`, `sim.TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt`
