@@ -1,4 +1,4 @@
-# B211: a few heavy clients had light ones, and /health, refused
+# B211: a few heavy clients had light ones, and /health, refused (partly open)
 
 **Found by** an independent test of the fix for [B57](b57-starved-overload.md), which caused it.
 
@@ -16,11 +16,15 @@ Requiring more clients than recent answers ended that, but B57's overload from e
 So the door stays swamped, but counts the bytes that each client has asked for in the last 3 to 6 s, refused calls included. One that has asked for at most a quarter of the average is light,
 and light clients have a trickle of their own. Counting calls was not enough: a probe may be as frequent as the calls of a client that waits for each answer.
 
-Three bystanders each made up to five calls a second beside B57's overload from etcd's clients, in eight runs of each version (with B57's later fixes too). etcd's client had 128 of 260 calls fail before, and none of 326 after;
+Beside 150 connections of four 16 KB puts each, 43 of 701 calls of three bystanders were refused before, and none of 729 after (three runs each).
+Those bystanders each made up to five calls a second beside B57's overload from etcd's clients, in eight runs of each version (with B57's later fixes too). etcd's client had 128 of 260 calls fail before, and none of 326 after;
 this module's 59 of 323, and none of 624; `/health` 443 of 695, and 34 of 642.
+
+**Still open.** This module's clients stay away when they are told to, so a crowd of them asks for no more than a bystander does. Beside 1,500, 31 of 124 calls from etcd's client and 95 of 147 probes failed.
 
 **Cost.** An overload from fewer clients, or through a relay that the replicas count as one, is met only by equal shares, as before B57's fix.
 A client that asks for more than a quarter of the average still counts as one of the crowd, and so does a probe that is made often enough. While a crowd calls, each call costs an entry in a map.
 
 **Test.** `admission.TestAFewHeavyClientsDoNotSwampADoor` and `TestSwampingEndsWithTheLoadThoughRenewalsStayLate`, which fail without the fix. `TestASwampedDoorTakesRenewalsAndLittleElse` now begins with a crowd.
 `TestACrowdThatIsBeingAnsweredShutsOutNoLightClient` and `TestLightClientsGetOnlyATrickleFromASwampedDoor` fail without the second fix.
+`TestAProbeIsServedBesideACrowdThatStaysAway` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
 
@@ -393,4 +394,18 @@ func TestLightClientsGetOnlyATrickleFromASwampedDoor(t *testing.T) {
 			t.Errorf("at %v, light clients got %d bytes", now, taken)
 		}
 	}
+}
+
+// A crowd that stays away as it is told asks for little, and so lowers the average.
+func TestAProbeIsServedBesideACrowdThatStaysAway(t *testing.T) {
+	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
+	swamp(c)
+	for client := range uint64(500) {
+		c.Admit(Ordinary, share.Holder{Client: client}, 2*callBytes, 0)
+	}
+	var err error
+	if !c.Admit(Ordinary, share.Holder{Client: 500}, callBytes, time.Second) {
+		err = errors.New("a client's one small call was refused")
+	}
+	knownbug.Expect(t, "B211", err)
 }
