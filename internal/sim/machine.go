@@ -148,6 +148,8 @@ func (m *Machine) exit(err error) {
 			m.process.close()
 		}
 		m.Kill()
+	case errors.Is(err, storage.ErrUnowned) && m.flipped && m.Member() == nil:
+		return // Nobody repairs a removed member's folder, so flipped bits add up there, and nobody needs it.
 	default:
 		m.c.fail("no operator", "%s cannot go on: %v", m.name, err)
 	}

@@ -54,6 +54,10 @@ type Recovered struct {
 	Damage []string
 }
 
+// ErrUnowned is Open's refusal of a folder that has lost its identity file and the beginning of every log file.
+var ErrUnowned = errors.New("the data folder has checkpoints, but nothing that says whose they are: " +
+	"empty it, and the replica will fetch the data from its peers")
+
 // Storage is an open data folder.
 type Storage struct {
 	Log         *wal.Log
@@ -89,8 +93,7 @@ func Open(folder disk.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Re
 	got := Recovered{Damage: damage}
 	got.Checkpoint, got.CheckpointBytes = chain.Latest()
 	if label <= labelUnreadable && !log.Owned() && got.CheckpointBytes > 0 {
-		return nil, Recovered{}, errors.New("the data folder has checkpoints, but nothing that says whose they are: " +
-			"empty it, and the replica will fetch the data from its peers")
+		return nil, Recovered{}, ErrUnowned
 	}
 	how, err := got.replay(fs, log, opt, m)
 	if err != nil {
