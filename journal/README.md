@@ -288,7 +288,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B209](b209-lease-memory.md): leases took more memory than the budget counted.
 - [B211](b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused (partly open).
 - [B212](b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.
-- [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out (open).
+- [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out (partly open).
 - [B214](b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
 - [B207](b207-skip-race.md): skipping the winner of a race gave its key to the loser.
 - [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.

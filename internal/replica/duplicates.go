@@ -14,7 +14,7 @@ import (
 // doors. If it does not, the second sends its own again, as it does whatever was lost.
 
 const (
-	// writesKept is how long, at least, a write is remembered. A link's queue is seldom longer.
+	// writesKept is how long, at least, a write is remembered after it has been applied here. Another door's copy may be on its way.
 	writesKept = 50 * time.Millisecond
 	// reusedUpTo is the most writes for which a map is kept. Clearing one costs as much as it has ever held.
 	reusedUpTo = 1 << 14
@@ -30,10 +30,15 @@ type writeKey struct {
 type takenWrites struct {
 	// young and old give, for each write, an index that is no later than its own.
 	young, old map[writeKey]uint64
-	since      time.Duration
+	last       uint64        // of the entries that may hold the old ones
+	since      time.Duration // when that was last seen unapplied, or else when they became old
 }
 
-func (t *takenWrites) age(now time.Duration) {
+// age is given the leader's applied index, and that of its next entry. On a narrow link a large write can be in the log for seconds.
+func (t *takenWrites) age(now time.Duration, applied, next uint64) {
+	if len(t.old) > 0 && applied < t.last {
+		t.since = now
+	}
 	if t.young != nil && now-t.since < writesKept {
 		return
 	}
@@ -41,14 +46,14 @@ func (t *takenWrites) age(now time.Duration) {
 		t.old = map[writeKey]uint64{}
 	}
 	clear(t.old)
-	t.young, t.old, t.since = t.old, t.young, now
+	t.young, t.old, t.last, t.since = t.old, t.young, next, now
 }
 
 // dropDuplicates returns a door's batch without the writes that are on their way to it, and notes the rest.
 // The door had applied the given index when it sent the batch.
 func (r *Replica) dropDuplicates(b *wire.Batch, applied uint64) *wire.Batch {
 	t, next := &r.office.taken, r.tail.last().Index+1
-	t.age(r.now)
+	t.age(r.now, r.applied(), next)
 	var rest []*api.Command // nil until one is dropped
 	for i, c := range b.Commands {
 		duplicate := false
