@@ -17,6 +17,9 @@ Leases also took more than they counted for, which is fixed ([B209](b209-lease-m
 - Dividing the present room for unsent bytes in three. A replica of 512 MiB would have 7 MiB for all native answers, and would turn away ordinary ones, which is B8 and B58 again.
 - Lending only what the keys do not use. A full store could then run no write that returns keys, and under heavy writes no peer could end a copy (B158), which is worse.
 
+Reserving it was then tried, counting the garbage's last eighth towards it. The test passed, but a replica of 512 MiB refused to start, for want of room for keys. The keys' share fell from 376 MiB to 205 at 1 GiB, and from 2.5 GiB to 1.6 at 5 GiB,
+so an upgrade would have put a full store over its limit. `TestFiveGiBHoldTwoMillionKeysAtFullSpeed` and `TestEveryBudgetLeavesRoomForKeys` failed, and the change was not kept.
+
 What is left to try is to refuse these loans while the live heap is near the runtime's limit. That would not make the arithmetic true, since an answer that has been queued cannot be taken back when other queues fill.
 Until then, leave the machine a fifth more memory than the budget, as the default does outside a container.
 
