@@ -36,6 +36,7 @@ Native clients on slow links still got "applied, but its result is no longer kep
 
 - **The client closed the connection that held them.** A replica whose answers queue looks slow, and is replaced. The client spared its connection only for an answer of over 2 MiB, but of a burst the cluster keeps only the last 64 MiB.
   In one run it closed a connection with 120 calls unanswered, and 21 results were lost. Such a connection is now [set aside](b123-put-after-timeout.md), and read for as long as a write that may return keys waits for it.
+  The loss is rare, so runs prove little: 3 of about 70 such bursts lost 21 to 66 results before, and none of 60 after.
 - **A copy whose client had left always had room.** So after a lost connection its replica ran the rest of the burst at full speed, for nobody, while the client's new copies waited for room elsewhere. Such a copy now ends when its turn comes, at a
   replica and at a relay (`ResultRoom.Abandoned`). So a costly write is run only for a copy that has both room and a client, and the client waits for that copy whatever the others are told.
   With every connection cut 2 s into 600 deletes of 400 KB, at 20 MB/s, 262 and 356 results were lost before, and 0 and 116 after. Of 60 results of 6 MB, 22 and 25 before, and 7 and 8 after.
