@@ -10,10 +10,21 @@ by now, so to delete the key could give the lock to two.
 **Fix.** Such a write is seen through (`service.Call.Lasting`). Once it may have run, the replica or relay that lent its identity waits for its outcome for five minutes. The call itself fails after 10 s, and its key is withdrawn when the outcome comes.
 In the same outage no key is left now. A call that brought no lease revokes the one that it was granted, which removes the key, or stops a write that has yet to run.
 
-**Still open.** With the caller's own lease the key stays if the outcome never comes: the replica or relay stops first, the relay loses every replica, or five minutes pass. It goes when the caller asks again, or its lease ends. etcd leaves the key after any such timeout.
-A request identity for each write would let another try to ask, but needs a session for each call, which would crowd out other clients'. A mark in the lease fails when one lease serves several locks. Neither was built.
+A relay that had lost every replica still gave such a write up at once. It now keeps it for the same five minutes, and asks again when a replica is back, unless that has another history.
+With its links cut for 15 s, 23 of 64 calls that failed had left their keys, and with every replica killed and restarted 36 of 63. Now none does, with users or without.
 
-**Cost.** In an outage such a call fails after 10 s, where it took 7, and its write keeps its room at the door until it is answered.
+**Still open.** With the caller's own lease the key stays if the outcome never comes. It goes when the caller asks again, or its lease ends.
+
+- *The replica or relay stops first.* No fix is possible within etcd's API. Let it be killed just before it sends the answer, or just after. The others have the same log either way, and the client sends them nothing
+  but renewals. In the second case it holds the lock, so they must keep the key in both. Having the answer logged only moves the moment. With one replica of three killed under 64 callers, 23 keys stayed. On etcd 3.7.4, 14 did.
+- *Five minutes pass.* That limit is chosen: each such write keeps its room at the door, and a cluster that goes on keeps its result no longer. After an outage of 330 s, 3 of 63 keys stayed. etcd left 49 of 49 after one of 15 s.
+  Through a relay, an expired token's receipt [lapses sooner](b128-receipts-lapse.md), after a minute with no replica.
+
+A request identity for each write would let another try to ask, but needs a session for each call, which would crowd out other clients'. A mark in the lease fails when one lease serves several locks.
+Neither would help a caller that does not ask again, and neither was built.
+
+**Cost.** In an outage such a call fails after 10 s, where it took 7, and its write keeps its room at the door until it is answered. At a relay with no replica it used to fail at once.
 
 **Test.** `steadyhand.TestLockCallsThatFailInAnOutageLeaveNoKeys` and `TestALockCallWithoutALeaseWhoseWriteTimesOutLeavesNoKey`, which fail without the fix. The first was also run through a relay, by hand.
+`relay.TestTheOutcomeOfAJoinIsLearnedAfterEveryVoterWasLost` and the two after it fail without the relay's part.
 `TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey` withholds the outcome for good, and is expected to fail.

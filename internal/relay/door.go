@@ -168,7 +168,8 @@ func (r *Relay) routeCalls(by time.Duration) {
 	r.lookAt = max(r.lookAt, r.clock()+lookSpacing)
 }
 
-// forward sends a copy of c if one is due. It refuses a call that has no copy out and can get none.
+// forward sends a copy of c if one is due. It refuses a call that has no copy out and can get none,
+// unless its outcome must be learned.
 func (r *Relay) forward(c *call) {
 	if c.route.Prune() {
 		c.mayRun = true
@@ -210,6 +211,9 @@ func (r *Relay) forward(c *call) {
 	case to != nil:
 		r.send(c, to.Value.link, left)
 	case lacksRoom, c.route.Copies() > 0:
+	case c.Lasting && c.mayRun && left > 0:
+		c.lookAt = r.clock() + againRest
+		r.lookAt = min(r.lookAt, c.lookAt)
 	case inTime:
 		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 	default:

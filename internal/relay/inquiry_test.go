@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -64,4 +65,47 @@ func TestTheOutcomeOfAJoinIsLearnedAfterItsTokenHasExpired(t *testing.T) {
 			t.Errorf("the client was told %v", &resp)
 		}
 	}
+}
+
+// passJoin is passWrite for a write whose outcome must be learned, and which was on its way when both voters were lost.
+func passJoin(t *testing.T) *passage {
+	p := passWrite(t)
+	p.call.Lasting, p.call.Timeout = true, time.Minute
+	for _, v := range p.voters {
+		p.fail(v.link, errSilent)
+	}
+	p.wait(30 * time.Second)
+	if len(p.answers) > 0 {
+		t.Fatalf("the client was told %v", p.answers)
+	}
+	return p
+}
+
+func TestTheOutcomeOfAJoinIsLearnedAfterEveryVoterWasLost(t *testing.T) {
+	p := passJoin(t)
+	p.policy.Plan(p.clock())
+	attach(p.Relay, p.voters[0], &api.Notice{Serving: true, Leader: 1})
+	p.policy.Plan(p.clock())
+	p.wait(100 * time.Millisecond)
+	p.reply(api.Outcome_OUTCOME_FINAL, nil)
+	if p.expect(service.Final, nil); p.lentSequence != 1 {
+		t.Errorf("it had %d identities", p.lentSequence)
+	}
+}
+
+func TestAJoinThatWaitsForAVoterEndsInTime(t *testing.T) {
+	p := passJoin(t)
+	p.wait(30 * time.Second)
+	p.expect(service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
+}
+
+func TestAJoinThatWaitsForAVoterIsNotCarriedIntoAnotherHistory(t *testing.T) {
+	p := passJoin(t)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel() // so that nothing is dialled
+	p.ctx, p.history = ended, api.History{Cluster: 1, ID: 1}
+	for _, v := range p.voters {
+		_ = p.meetStranger(v, api.History{Cluster: 1, ID: 2})
+	}
+	p.expect(service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
 }

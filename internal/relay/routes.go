@@ -167,6 +167,10 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	}
 	r.history, r.ledAt = history, r.now
 	r.reroute()
+	for _, c := range r.calls {
+		c.Lasting = false // No voter can tell its outcome now.
+		r.forward(c)
+	}
 	return nil
 }
 
