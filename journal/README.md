@@ -293,7 +293,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B207](b207-skip-race.md): skipping the winner of a race gave its key to the loser.
 - [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
 - [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
-- [B215](b215-delayed-lock-request.md): a delayed Lock request can evict its own retry from the line (open).
+- [B215](b215-delayed-lock-request.md): a delayed Lock request could evict its own retry from the line (partly open).
 - [B216](b216-slow-goodbyes.md): etcd's Go client took over 5 s to leave a starved replica.
 - [B217](b217-one-stream-slow-commits.md): while commits were slow, leases that were renewed on time over one stream expired.
 - [B218](b218-ttl-overstated.md): during a stall, `TimeToLive` promised seconds that the lease did not get.
