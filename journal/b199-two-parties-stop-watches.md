@@ -9,9 +9,26 @@
 **Fix.** The last quarter is only for lanes that hold nothing, or up to a sixteenth. And while a lane that holds nothing waits, no lane that holds more than that takes any.
 The reader now has all 60, each within 3 s in two runs. An event that is too large for that quarter waits for the unread streams to end, which takes 10 s.
 
-**Still open:** a reader in the same lane as the unread streams. Through a relay with authentication off, where the three count as one party, the same script's reader had 4 of 60 after 30 s. It now has all 60, but the latest took 30 s. A lane's streams wait in one line, and each that does not read
-keeps its memory for 10 s once it has some. Until then nothing tells it from one that reads, since a relay does not say which of its clients a stream is for. That was not tried.
+A reader in the same lane as the unread streams still waited, since a lane's streams stood in one line, and each that does not read keeps its memory for 10 s. That had two causes.
 
-**Cost.** Busy lanes together have three quarters of the hub's memory, and not all.
+- A response to a relay or to our client stayed on the hub's account until it was credited, although it had been written and its memory was free. It now comes off once it is written (`service.ChargedStream`).
+- Nothing divided a lane's memory among its connections. One that holds nothing now goes first, and has an eighth of the hub's memory that the others may not take.
 
-**Test.** `watch.TestTwoPartiesUnreadEventsLeaveRoomForAThird` and `TestMemoryThatIsFreedGoesToALaneThatHasNone`. `TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn` is expected to fail.
+The latest of 60 events of 1 MB, beside 200 unread streams of the reader's own party, at 1 GiB:
+
+| The unread streams | Before | Now |
+|---|---|---|
+| on two connections to a relay | 20 s | 0.13 s |
+| on 200 connections to a relay | 21 s | 0.20 s |
+| on two gRPC connections to a replica | 80 s | 0.15 s |
+| on 200 gRPC connections to a replica | 80 s | 80 s |
+
+etcd 3.7.4 took 0.3 s in the third case. It has no limit, and grew to 950 MB where the replica had 240.
+
+**Still open:** the last row. Nothing tells a connection that will read from one that will not until it has been given a response, and gRPC's flow control keeps that in the replica's memory. So with limited memory and 10 s for each, some reader must wait
+for the others in turn. One that has read before could be favoured, which would not help a newcomer, nor against clients that read and then froze. That was not built.
+
+**Cost.** Busy lanes together have three quarters of the hub's memory, and not all. A connection that already holds some can add to it only up to five eighths. A relay's peak was 8% higher in the runs above.
+
+**Test.** `watch.TestTwoPartiesUnreadEventsLeaveRoomForAThird` and `TestMemoryThatIsFreedGoesToALaneThatHasNone`. For one lane, `TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn`,
+`TestAReaderDoesNotWaitAtAllForAnotherConnectionsUnreadStreams`, `TestAResponseThatHasBeenWrittenHoldsNoMemory` and `native.TestASourceLearnsThatAPausedStreamHoldsNothing`. `watch.TestAReaderDoesNotWaitForItsPartysUnreadConnections` is expected to fail.

@@ -385,6 +385,39 @@ func TestWatchFlowControl(t *testing.T) {
 	})
 }
 
+// A chargedSource counts how often it is told that its responses have been written.
+type chargedSource struct {
+	*source
+	written int
+}
+
+func (s *chargedSource) Written() { s.written++ }
+
+func TestASourceLearnsThatAPausedStreamHoldsNothing(t *testing.T) {
+	simulate(t, func(r rig) {
+		p := r.connect()
+		p.control(&api.WatchControl{Stream: 1, Open: true})
+		charged := &chargedSource{source: r.sources[0]}
+		sink := charged.WatchSink.(*stream)
+		sink.source = charged
+		written := func() int {
+			sink.conn.mu.Lock()
+			defer sink.conn.mu.Unlock()
+			return charged.written
+		}
+		sink.Send([]byte("h"), nil)
+		p.read(api.Kind_KIND_WATCH_DATA, new(api.WatchData))
+		sink.Send([]byte("h"), make([]byte, api.WatchWindowBytes))
+		if synctest.Wait(); written() != 0 {
+			r.Error("it was told before the response that filled the sink was written")
+		}
+		p.read(api.Kind_KIND_WATCH_DATA, new(api.WatchData))
+		if synctest.Wait(); written() != 1 || len(charged.resumed) != 0 {
+			r.Errorf("it was told %d times, and resumed %d times; want 1 and 0", written(), len(charged.resumed))
+		}
+	})
+}
+
 func TestWatchStreamsAreLimited(t *testing.T) {
 	simulate(t, func(r rig) {
 		r.server.limits.streams = 1

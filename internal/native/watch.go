@@ -29,6 +29,7 @@ type stream struct {
 	// Guarded by conn.mu. Only the reader sets source, once, so it may read it freely.
 	source     service.WatchStream
 	uncredited uint64
+	unsent     int // responses
 	paused     bool
 	ended      bool
 }
@@ -125,11 +126,20 @@ func (s *stream) Send(head, events []byte) (room bool) {
 	if s.ended || c.closed {
 		return false
 	}
-	c.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: s.id, body: head, tail: events})
+	c.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: s.id, body: head, tail: events, from: s})
+	s.unsent++
 	s.uncredited += uint64(len(head) + len(events))
 	room = s.hasRoom()
 	s.paused = s.paused || !room
 	return room
+}
+
+// sent needs conn.mu, which keeps its news ahead of a later resumption, and so from being taken for the next response's.
+func (s *stream) sent() {
+	s.unsent--
+	if source, ok := s.source.(service.ChargedStream); ok && s.paused && s.unsent == 0 {
+		source.Written()
+	}
 }
 
 // End implements service.WatchSink. The stream counts towards the limits until the client closes it.

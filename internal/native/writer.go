@@ -26,8 +26,9 @@ const (
 // An outgoing frame waits in a connection's queue. It refers to its body, which may be shared.
 type outgoing struct {
 	kind        api.Kind
-	id          uint64 // of the request or the stream
-	body, tail  []byte // the body is one followed by the other
+	id          uint64  // of the request or the stream
+	body, tail  []byte  // the body is one followed by the other
+	from        *stream // of a watch's response
 	err         error
 	outcome     api.Outcome
 	retryAfter  time.Duration
@@ -168,8 +169,13 @@ func (c *conn) sent(frames []outgoing) {
 		}
 	}
 	c.server.results.unlist(frames)
-	clear(frames)
 	c.mu.Lock()
+	for i := range frames {
+		if s := frames[i].from; s != nil {
+			s.sent()
+		}
+	}
+	clear(frames)
 	if c.closed { // release settles the account
 		c.mu.Unlock()
 		return

@@ -179,6 +179,13 @@ func (w *watchStream) Resume() {
 	}))
 }
 
+// Written comes at most once for each time that the sink is filled.
+func (w *watchStream) Written() {
+	if !w.refused {
+		w.node.backlog.force(w.holder, w.whileOpen(func() { w.stream.Written() }))
+	}
+}
+
 func (w *watchStream) Close() {
 	if !w.refused {
 		w.node.backlog.force(w.holder, w.whileOpen(w.close))

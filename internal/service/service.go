@@ -180,6 +180,13 @@ type WatchStream interface {
 	Close()
 }
 
+// A ChargedStream is a WatchStream that counts the response which filled its sink against a limit, until Resume.
+type ChargedStream interface {
+	WatchStream
+	// Written ends that sooner. It says that the sink holds nothing, though its client has yet to make room.
+	Written()
+}
+
 // Status is what one replica knows of itself and its cluster.
 type Status struct {
 	ClusterID, MemberID uint64

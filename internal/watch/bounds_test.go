@@ -283,5 +283,65 @@ func TestAReaderDoesNotWaitForItsPartysUnreadStreamsInTurn(t *testing.T) {
 	if got, _ := summarise(reader.take()); len(got) != 2 {
 		late = fmt.Errorf("it has %d of 2 events after %v", len(got), r.now)
 	}
-	knownbug.Expect(t, "B199", late)
+	if late != nil {
+		t.Error(late)
+	}
+}
+
+// lateness reports if a reader of user 2 has to wait for two large events.
+func (r *rig) lateness() error {
+	reader := r.client()
+	reader.For(share.Holder{Party: share.User(2), Client: 1000})
+	reader.watch(on("k/a", 0))
+	for range 2 {
+		r.put("k/a", 400_000)
+		r.run(func() {})
+	}
+	if got, _ := summarise(reader.take()); len(got) != 2 {
+		return fmt.Errorf("it has %d of 2 events", len(got))
+	}
+	return nil
+}
+
+// unreadApart opens a stream on each of 100 connections of user 2.
+func (r *rig) unreadApart() (streams []*Stream) {
+	h := &hoard{buffers: map[*byte]bool{}}
+	for i := range 100 {
+		c := client{Stream: r.Open(h).For(share.Holder{Party: share.User(2), Client: uint64(i)})}
+		c.watch(&pb.WatchCreateRequest{Key: []byte("k/"), RangeEnd: fmt.Append(nil, "k/z", i)})
+		streams = append(streams, c.Stream)
+	}
+	return streams
+}
+
+func TestAReaderDoesNotWaitAtAllForAnotherConnectionsUnreadStreams(t *testing.T) {
+	r := newRig(t, 1000)
+	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
+	r.unread(2, 100, 100)
+	if err := r.lateness(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAResponseThatHasBeenWrittenHoldsNoMemory(t *testing.T) {
+	r := newRig(t, 1000)
+	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
+	streams := r.unreadApart()
+	r.put("k/a", 400_000)
+	for range streams {
+		r.run(func() {})
+		for _, st := range streams {
+			st.Written()
+		}
+	}
+	if err := r.lateness(); err != nil || r.eventBytes != 0 {
+		t.Errorf("%v, with %d bytes held", err, r.eventBytes)
+	}
+}
+
+func TestAReaderDoesNotWaitForItsPartysUnreadConnections(t *testing.T) {
+	r := newRig(t, 1000)
+	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
+	r.unreadApart()
+	knownbug.Expect(t, "B199", r.lateness())
 }

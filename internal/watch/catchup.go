@@ -72,7 +72,7 @@ func (h *Hub) moveHold(w *watcher, position uint64) {
 // enlist gives a stream turns, if it has lagging watchers and can be sent their events.
 func (l *lane) enlist(st *Stream) {
 	if st.inLagging == nil && st.lagging.Len() > 0 && !st.full {
-		unlist(&l.starved, &st.inStarved)
+		l.starved.remove(st)
 		st.inLagging = l.lagging.PushBack(st)
 	}
 }
@@ -221,7 +221,7 @@ func (l *lane) replay(w *watcher, changes []store.Change, through int64) (cost i
 	if w.lag.held != 0 {
 		compacted = 0
 	}
-	count, size := measureBatch(changes, w.view, compacted, l.stepLimit())
+	count, size := measureBatch(changes, w.view, compacted, w.stream.stepLimit())
 	if count == 0 {
 		w.next = changes[0].Revision()
 		if w.next < compacted {

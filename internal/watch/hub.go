@@ -88,7 +88,7 @@ func (h *Hub) Open(sink service.WatchSink) *Stream {
 // Counts returns the number of streams, and of watchers that are reading history.
 func (h *Hub) Counts() (streams, lagging int) {
 	for _, l := range h.lanes {
-		lagging += l.lagging.Len() + l.starved.Len()
+		lagging += l.lagging.Len() + l.starved.streams
 	}
 	return h.streams.Len(), lagging
 }

@@ -22,8 +22,8 @@ const (
 
 // A party is a share.Party that has streams.
 type party struct {
-	lane    *lane
-	streams int
+	lane        *lane
+	connections map[uint64]*connection
 }
 
 // A lane delivers changes to the watchers of one party, at its own pace. It has an equal part of each
@@ -39,8 +39,8 @@ type lane struct {
 	round    round
 
 	lagging   list.List // of *Stream with lagging watchers, in turn; a full one drops out until Resume
-	starved   list.List // of *Stream whose encoding waits for memory
 	unread    list.List // of *Stream that is charged for a response, the oldest first
+	starved   starvation
 	encodings map[encodingKey]*encoding
 	awaiting  *btree.BTreeG[*Stream] // those whose progress requests wait for a revision
 
@@ -77,12 +77,17 @@ func (h *Hub) join(st *Stream) {
 	}
 	p := h.parties[st.holder.Party]
 	if p == nil {
-		p = &party{lane: h.chooseLane()}
+		p = &party{lane: h.chooseLane(), connections: map[uint64]*connection{}}
 		p.lane.parties++
 		h.parties[st.holder.Party] = p
 	}
-	p.streams++
-	st.party, st.lane = p, p.lane
+	c := p.connections[st.holder.Client]
+	if c == nil {
+		c = new(connection)
+		p.connections[st.holder.Client] = c
+	}
+	c.streams++
+	st.party, st.lane, st.connection = p, p.lane, c
 }
 
 func (h *Hub) chooseLane() *lane {
@@ -105,10 +110,12 @@ func (h *Hub) leave(st *Stream) {
 		return
 	}
 	unlist(&l.lagging, &st.inLagging)
-	unlist(&l.starved, &st.inStarved)
-	st.party, st.lane = nil, nil
-	p.streams--
-	if p.streams > 0 {
+	l.starved.remove(st)
+	if st.connection.streams--; st.connection.streams == 0 {
+		delete(p.connections, st.holder.Client)
+	}
+	st.party, st.lane, st.connection = nil, nil, nil
+	if len(p.connections) > 0 {
 		return
 	}
 	delete(h.parties, st.holder.Party)
@@ -305,7 +312,7 @@ func (l *lane) encodeFor(g *group, w *watcher) (_ *batch, cost int) {
 			size += c.EventSize(w.view&prevKV != 0)
 		}
 	}
-	if size > l.stepLimit() {
+	if size > w.stream.stepLimit() {
 		return nil, cost
 	}
 	return encodeBatch(changes, w.view, 0, size), cost + size/bytesPerRecord

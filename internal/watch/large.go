@@ -23,7 +23,8 @@ type encoding struct {
 	encodingKey
 	batch
 	users   int
-	starved []*Stream // those that have waited for its memory
+	owner   *connection // whose stream got its memory
+	starved []*Stream   // those that have waited for its memory
 
 	stage stage
 	next  uint64 // the position that the stage has reached
@@ -79,6 +80,7 @@ func (l *lane) dropEncoding(w *watcher) {
 	delete(l.encodings, e.encodingKey)
 	if e.stage >= filling {
 		l.release(&e.batch)
+		l.starved.hold(e.owner, -1)
 	}
 }
 
@@ -101,11 +103,11 @@ func (l *lane) sendLarge(w *watcher, budget int) (cost int) {
 			// Without a compacted revision, etcd's client would close its channel and give no error.
 			reason := fmt.Sprintf(reasonTooLarge, e.through)
 			l.cancelLagging(w, head{id: w.id, canceled: true, compacted: e.through + 1, reason: reason})
-		} else if e.size <= smallBytes || l.starved.Len() == 0 && l.hasRoom(e.size) {
-			l.allocate(e)
+		} else if e.size <= smallBytes || l.starved.streams == 0 && st.hasRoom(e.size) {
+			l.allocate(e, st)
 		} else {
 			unlist(&l.lagging, &st.inLagging)
-			st.inStarved = l.starved.PushBack(st)
+			l.starved.add(st)
 			e.starved = append(e.starved, st)
 		}
 	case filling:
@@ -139,8 +141,10 @@ func (l *lane) measure(e *encoding, budget int) (cost int) {
 	return cost
 }
 
-func (l *lane) allocate(e *encoding) {
+func (l *lane) allocate(e *encoding, owner *Stream) {
 	l.charge(&e.batch, e.size)
+	e.owner = owner.connection
+	l.starved.hold(e.owner, 1)
 	e.out.Grow(e.size)
 	e.stage = filling
 	// They must not wait behind a stream that needs this memory back.
@@ -186,26 +190,27 @@ func (l *lane) sendEncoding(w *watcher, e *encoding) {
 	st.proceed()
 }
 
-// canFeed reports whether the stream that has waited longest for memory can go on.
+// canFeed reports whether the stream that is first in line for memory can go on.
 func (l *lane) canFeed() bool {
-	if l.starved.Len() == 0 {
+	st := l.starved.first()
+	if st == nil {
 		return false
 	}
-	w := l.starved.Front().Value.(*Stream).encoding
-	return w == nil || w.lag.encoding.stage != waiting || l.hasRoom(w.lag.encoding.size)
+	w := st.encoding
+	return w == nil || w.lag.encoding.stage != waiting || st.hasRoom(w.lag.encoding.size)
 }
 
 func (l *lane) feed() {
-	st := l.starved.Front().Value.(*Stream)
+	st := l.starved.first()
 	l.wake(st)
 	if w := st.encoding; w != nil && w.lag.encoding.stage == waiting {
-		l.allocate(w.lag.encoding)
+		l.allocate(w.lag.encoding, st)
 	}
 }
 
 func (l *lane) wake(st *Stream) {
 	if st.inStarved != nil {
-		unlist(&l.starved, &st.inStarved)
+		l.starved.remove(st)
 		st.inLagging = l.lagging.PushBack(st)
 	}
 }

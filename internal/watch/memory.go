@@ -26,7 +26,7 @@ var errUnread = status.Error(codes.Unavailable,
 // Limits bound a hub's memory.
 type Limits struct {
 	// EventBytes is for large responses being encoded, and for the response that filled each sink,
-	// until the sink has room again. What a sink takes before that is its server's to limit. One
+	// until the sink has room again or has written it. What a sink takes before that is its server's to limit. One
 	// lane may use three quarters, so that is also the largest response.
 	EventBytes int
 	// WatcherBytes is for the watchers themselves. It is divided among parties, and so is a quarter
@@ -49,18 +49,28 @@ func (h *Hub) Limit(l Limits) {
 // Nor do they take back what is freed for one that has none.
 func (l *lane) hasRoom(bytes int) bool {
 	limits, total := l.hub.limits, l.hub.eventBytes+bytes
-	little := l.eventBytes == 0 && bytes <= limits.laneBytes() || l.eventBytes+bytes <= limits.EventBytes/16
-	if little {
+	if l.holdsLittle(bytes) {
 		return total <= limits.EventBytes
 	}
 	return total <= limits.laneBytes() && !slices.ContainsFunc(l.hub.lanes, (*lane).starvesWithNothing)
 }
 
-func (l *lane) starvesWithNothing() bool { return l.eventBytes == 0 && l.starved.Len() > 0 }
+func (l *lane) holdsLittle(more int) bool {
+	limits := l.hub.limits
+	return l.eventBytes == 0 && more <= limits.laneBytes() || l.eventBytes+more <= limits.EventBytes/16
+}
+
+func (l *lane) starvesWithNothing() bool { return l.eventBytes == 0 && l.starved.streams > 0 }
+
+// hasRoom keeps a further eighth for connections that hold nothing.
+func (st *Stream) hasRoom(bytes int) bool {
+	h, l := st.hub, st.lane
+	return l.hasRoom(bytes) && (st.connection.holds == 0 || l.holdsLittle(bytes) || h.eventBytes+bytes <= h.limits.EventBytes/8*5)
+}
 
 // stepLimit is the size of the largest response that may be encoded at once, without asking for memory.
-func (l *lane) stepLimit() int {
-	if l.hasRoom(stepBytes) {
+func (st *Stream) stepLimit() int {
+	if st.hasRoom(stepBytes) {
 		return stepBytes
 	}
 	return smallBytes
@@ -86,6 +96,7 @@ func (l *lane) release(b *batch) {
 
 func (st *Stream) chargeUnread(b *batch) {
 	st.lane.charge(b, len(b.events))
+	st.lane.starved.hold(st.connection, 1)
 	st.unread, st.unreadSince = b, st.hub.now
 	st.inUnread = st.lane.unread.PushBack(st)
 }
@@ -93,6 +104,7 @@ func (st *Stream) chargeUnread(b *batch) {
 func (st *Stream) releaseUnread() {
 	if st.unread != nil {
 		st.lane.release(st.unread)
+		st.lane.starved.hold(st.connection, -1)
 		unlist(&st.lane.unread, &st.inUnread)
 		st.unread = nil
 	}
@@ -102,10 +114,10 @@ func (st *Stream) releaseUnread() {
 // same lane if the lane is at its own limit, and otherwise one of the lane that has the most.
 func (h *Hub) endUnread() {
 	for _, l := range h.lanes {
-		if l.starved.Len() == 0 || l.canFeed() {
+		if l.starved.streams == 0 || l.canFeed() {
 			continue
 		}
-		wanted := l.starved.Front().Value.(*Stream).encoding.lag.encoding.size
+		wanted := l.starved.first().encoding.lag.encoding.size
 		holder := l
 		for _, other := range h.lanes {
 			if l.eventBytes+wanted <= h.limits.laneBytes() && other.eventBytes > holder.eventBytes {

@@ -49,6 +49,8 @@ type Stream struct {
 	party  *party // nil until its first watcher
 	lane   *lane  // the party's
 
+	connection *connection // likewise
+
 	watchers, lagging btree.Map[int64, *watcher]
 	nextID            int64
 	keyBytes          int
@@ -141,6 +143,9 @@ func (st *Stream) Resume() {
 	st.releaseUnread()
 	st.proceed()
 }
+
+// Written says that a sink which is still full no longer holds what it was sent.
+func (st *Stream) Written() { st.releaseUnread() }
 
 // blocked reports whether a response cannot be sent now, unless it is the next fragment.
 func (st *Stream) blocked() bool { return st.full || st.fragmenting != nil }
