@@ -319,3 +319,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B236](b236-call-token-ignored.md): the Go client ignored a token in a call's metadata.
 - [B237](b237-json-idle-race.md): a JSON client that called once a minute had calls fail.
 - [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
+- [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.

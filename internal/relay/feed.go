@@ -115,7 +115,8 @@ type watch struct {
 
 	// Every event before next has been delivered, and there is none from quietFrom up to it. See also feed.place.
 	quietFrom, next int64
-	answers         int // the feed's, at its creation
+	known           int64 // where its client would resume without a notice, if that is its start or follows an event
+	answers         int   // the feed's, at its creation
 }
 
 func (r *Relay) newFeed(s *stream) *feed {
@@ -373,6 +374,7 @@ func (f *feed) take(encoded []byte) error {
 		f.broadcast(encoded)
 	case len(resp.Events) > 0:
 		w.next = resp.Events[len(resp.Events)-1].Kv.GetModRevision() + 1
+		w.known = w.next
 		if w.quietFrom, f.fragmenting = w.next, nil; f.live == 1 {
 			f.freshAt = f.relay.now
 		}
@@ -431,7 +433,9 @@ func (f *feed) answerProgress(revision int64, response []byte) {
 	f.probing, f.answering = false, nil
 	for _, s := range answering {
 		if s.feed == f && s.owed > 0 {
-			if s.owed--; !s.full {
+			if s.owed--; s.leavesWithoutNotice() {
+				s.leave(api.ErrNotServing)
+			} else if !s.full {
 				s.deliver(response)
 			}
 		}

@@ -173,3 +173,14 @@ func (c recorder) Send(head, _ []byte) bool {
 	c[resp.WatchId] = append(c[resp.WatchId], what)
 	return true
 }
+
+func TestAPartingNoticeDoesNotNameTheWatchsLastEvent(t *testing.T) {
+	b := newBench(t, 0)
+	c := b.watchFrom(0)
+	b.settle()
+	b.put("k")
+	b.settle()
+	if c.WatchStream.(*stream).leave(api.ErrNotServing); len(c.responses) != 2 || len(c.responses[1].Events) != 1 {
+		t.Errorf("got %v", c.responses)
+	}
+}

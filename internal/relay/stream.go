@@ -107,7 +107,7 @@ func newWatch(from *pb.WatchCreateRequest) *watch {
 	}
 	return &watch{
 		create: create, id: from.WatchId, numbered: from.WatchId == 0, resumed: api.IsResumed(from),
-		quietFrom: from.StartRevision, next: from.StartRevision,
+		quietFrom: from.StartRevision, next: from.StartRevision, known: from.StartRevision,
 	}
 }
 
@@ -216,11 +216,25 @@ func (s *stream) resumes() bool {
 	return ok && sink.Resumes()
 }
 
-// leave ends the stream, and first tells a client that will resume how far each watch has got, unless it has yet to begin.
+// leavesWithoutNotice reports whether the stream waits for a notice only to leave, and has a watch that must not get one.
+func (s *stream) leavesWithoutNotice() bool {
+	if sink, ok := s.sink.(service.ResumingSink); !ok || !sink.Leaving() || s.full {
+		return false
+	}
+	for _, w := range s.feed.watches {
+		if s.feed.place(w) <= w.known {
+			return true
+		}
+	}
+	return false
+}
+
+// leave ends the stream, and first tells a client that will resume how far each watch has got, unless it has yet to begin
+// or knows already. etcd's older clients resume at a notice's revision, and would get that event again.
 func (s *stream) leave(err error) {
 	if f := s.feed; f != nil && f.fragmenting == nil && s.resumes() {
 		for _, w := range f.watches {
-			if next := f.place(w); !w.ended && !s.full && next > 1 && next-1 <= f.header.GetRevision() {
+			if next := f.place(w); !w.ended && !s.full && next > max(w.known, 1) && next-1 <= f.header.GetRevision() {
 				s.full = !s.sink.Send(f.compose(&pb.WatchResponse{WatchId: w.id}, next-1), nil)
 			}
 		}

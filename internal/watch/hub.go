@@ -99,7 +99,7 @@ func (h *Hub) EndAll(err error) {
 	for h.streams.Len() > 0 {
 		st := h.streams.Front().Value.(*Stream)
 		if sink, ok := st.sink.(service.ResumingSink); ok && sink.Resumes() {
-			st.askedAt = 0 // Whatever revision has been delivered will do.
+			st.ending, st.askedAt = true, 0 // Whatever revision has been delivered will do.
 			st.answerProgress()
 			st.notifyEach()
 		}

@@ -1,6 +1,11 @@
 package watch
 
-import "github.com/tidwall/btree"
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/service"
+)
 
 // A progress request that cannot be answered costs nothing until what it waits for has happened: its
 // lane has reached a revision, or its stream has room again, or has no lagging watcher left.
@@ -48,8 +53,37 @@ func (st *Stream) answerProgress() {
 		st.lane.awaiting.Set(st)
 	default:
 		st.askedAt = 0
+		if sink, ok := st.sink.(service.ResumingSink); ok && (st.ending || sink.Leaving()) && st.anyKnows() {
+			st.notifyOthers()
+			if !st.ending {
+				sink.End(api.ErrNotServing) // Its server closes the stream, which a pump may not do here.
+			}
+			return
+		}
 		st.reply(head{rev: st.lane.revision, id: wholeStream})
 	}
+}
+
+// knows reports whether a watcher would resume right after its lane's revision anyway. It must then get no notice
+// that it did not ask for: etcd's older clients resume at a notice's revision, and would get that event, perhaps again.
+func (w *watcher) knows() bool { return max(w.sent, w.start-1) >= w.stream.lane.revision }
+
+func (st *Stream) anyKnows() (found bool) {
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		found = w.knows()
+		return !found
+	})
+	return found
+}
+
+// notifyOthers gives a notice of its own to each watcher that would learn something from it.
+func (st *Stream) notifyOthers() {
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		if w.group != nil && w.next-1 <= st.lane.revision && !w.knows() {
+			st.reply(head{rev: st.lane.revision, id: w.id})
+		}
+		return true
+	})
 }
 
 // notifyEach stands in for a notice to the whole stream, if that waits for a watcher that starts after this
@@ -58,12 +92,7 @@ func (st *Stream) notifyEach() bool {
 	if st.awaited == 0 || st.latestStart-1 <= st.hub.store.Revision() {
 		return false
 	}
-	st.watchers.Scan(func(_ int64, w *watcher) bool {
-		if w.group != nil && max(w.start, w.next)-1 <= st.lane.revision {
-			st.reply(head{rev: st.lane.revision, id: w.id})
-		}
-		return true
-	})
+	st.notifyOthers()
 	return true
 }
 

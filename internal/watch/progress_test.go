@@ -80,3 +80,23 @@ func TestAStreamThatIsLeavingDoesNotWaitForAWatchThatIsAhead(t *testing.T) {
 		t.Errorf("the stream got %v, and ended with %v", got, c.ended)
 	}
 }
+
+func TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent(t *testing.T) {
+	for _, stops := range []bool{true, false} {
+		r := newRig(t, 1<<20)
+		c := r.client()
+		c.sink = leaving{c}
+		c.watch(on("k", 0))
+		c.watch(on("quiet", 0))
+		c.watch(on("k", r.put("k", 1)+1))
+		r.settle()
+		if c.take(); stops {
+			r.EndAll(errUnread)
+		} else {
+			c.askProgress()
+		}
+		if c.expect(t, &pb.WatchResponse{WatchId: 1}); c.ended == nil {
+			t.Error("the stream has not ended")
+		}
+	}
+}

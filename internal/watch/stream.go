@@ -62,6 +62,7 @@ type Stream struct {
 	doubted    []*pb.WatchRequest // a creation that waits for current users, and all that came behind it
 	catchingUp bool
 
+	ending  bool // by EndAll
 	full    bool
 	waiting [][]byte // responses without events
 	// fragmenting has sent part of a revision. Clients put fragments together by stream, so
@@ -89,6 +90,7 @@ type watcher struct {
 	id     int64
 	start  int64
 	next   int64 // it wants no earlier revision; if lagging, it has had none from here on
+	sent   int64 // the last revision that a response with events has covered
 	view   view
 
 	fragment, progress bool
@@ -230,7 +232,7 @@ func (w *watcher) send(b *batch, fragment bool) {
 	if len(b.events) == 0 || !st.allowed() {
 		return
 	}
-	w.active = true
+	w.active, w.sent = true, b.through
 	st.reached = max(st.reached, b.through)
 	st.full = !st.sink.Send(st.hub.encodeHead(head{rev: b.through, id: w.id, fragment: fragment}), b.events)
 	if st.full {

@@ -1,0 +1,14 @@
+# B232: the notice before a watch was moved made etcd's older clients repeat an event
+
+**Found by** an independent test of the clients. The fix for [B67](b67-blip-ends-watches.md) caused it.
+
+**How it showed.** `etcdctl` 3.4.23 watched a key whose event was the newest revision. When its replica or relay was restarted, or its replica cut off, it printed that event again. On etcd it did not.
+
+**Cause.** A stream that is to move is sent a progress notice that it did not ask for. etcd's Go clients of 3.4 and early 3.5 resume at a notice's revision, and not after it. Their requests do not tell them from later ones of 3.5.
+
+**Fix.** A watch that would resume right after that revision anyway gets no notice: its last event is there, or it starts after it. The stream's other watches each get their own. They have no event at that revision, so either way of resuming is right.
+Replicas and relays both do so. No event is now repeated in those cases.
+
+**Cost.** None measured. A quiet watch still sees a notice that it did not ask for, which is what keeps it from ending as compacted. One whose catching up has just ended at the newest revision gets none, and resumes after its last event, as on etcd.
+
+**Test.** `watch.TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent` and `relay.TestAPartingNoticeDoesNotNameTheWatchsLastEvent`. Both fail without the fix.
