@@ -139,7 +139,7 @@ func (v *visit) absence(s *transport.Stream, sinceLast time.Duration) time.Durat
 func (g *generation) stepsAside(s *transport.Stream, renews bool) bool {
 	v := visitOf(s)
 	sinceLast := v.sawStream(renews)
-	if !g.cannotServe.Load() || !s.EtcdClient() {
+	if !g.cannotServe.Load() || !s.EtcdClient() || s.Proxied() {
 		return false
 	}
 	absence, now := v.absence(s, sinceLast), time.Now()

@@ -34,6 +34,7 @@ type conn struct {
 	ctx    context.Context
 
 	etcdClient, seenOff atomic.Bool // see Farewell
+	proxied             atomic.Bool // see Stream.Proxied
 	tried               atomic.Bool // its trials have reached a finding
 	servedAt, settledAt time.Time
 	dismissed           chan struct{} // closed, under mu, with the first GOAWAY
@@ -105,7 +106,7 @@ func (c *conn) idle(stream uint32) bool { return stream%2 == 0 || stream > c.las
 
 func (c *conn) farewell(f Farewell) {
 	if !c.seenOff.Swap(true) {
-		f(c.socket.RemoteAddr(), c.etcdClient.Load())
+		f(c.socket.RemoteAddr(), c.etcdClient.Load() && !c.proxied.Load())
 	}
 }
 

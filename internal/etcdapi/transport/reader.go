@@ -272,6 +272,9 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 	window := c.streamWindow
 	for p := f.payload; len(p) > 0; p = p[6:] {
 		setting := http2.Setting{ID: http2.SettingID(binary.BigEndian.Uint16(p)), Val: binary.BigEndian.Uint32(p[2:])}
+		if setting.ID == http2.SettingEnablePush {
+			c.proxied.Store(true)
+		}
 		if invalid, ok := errors.AsType[http2.ConnectionError](setting.Valid()); ok {
 			return http2.ErrCode(invalid)
 		}

@@ -176,7 +176,7 @@ func (s *Server) list(leave bool) []*conn {
 }
 
 // A Farewell is called once for each client, before it is first told to go. EtcdClient is as
-// for its latest call.
+// for its latest call, and false for a proxy.
 type Farewell func(remote net.Addr, etcdClient bool)
 
 // GoAway asks every client to make its next calls elsewhere, and to hang up when it has none left

@@ -72,6 +72,10 @@ type Stream struct {
 // EtcdClient reports whether the caller says that it is etcd's Go client.
 func (s *Stream) EtcdClient() bool { return s.etcdClient }
 
+// Proxied reports whether the connection is not one of gRPC's for Go, which unlike others never mentions server push. A call of
+// etcd's client has then come through a proxy. That would put calls on its next connection without waiting for a handshake.
+func (s *Stream) Proxied() bool { return s.conn.proxied.Load() }
+
 // Note returns that of the call's Socket.
 func (s *Stream) Note() any { return s.conn.socket.Note }
 

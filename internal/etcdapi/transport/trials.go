@@ -215,7 +215,7 @@ func (s *Server) AbandonMobile(before Farewell, err error) {
 func (c *conn) isMobile() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.trial.mobile
+	return c.trial.mobile && !c.proxied.Load()
 }
 
 // DismissClient is GoAway for the call's connection.
