@@ -180,7 +180,7 @@ func (g *generation) outOfStep(m transport.Method) transport.Method {
 		visitOf(s).sawToken(tokenOf(s.Values()))
 		if g.stepsAside(s, m.Renews) {
 			if s.DismissClient(g.expectBack); !m.Renews { // which end at their first request
-				go endWatches(s, cmp.Or(g.admit(s.Values()), errTryElsewhere))
+				go endWatches(s, cmp.Or(g.admitBy(s.Values(), g.watchLeader), errTryElsewhere))
 				return
 			}
 		}

@@ -16,14 +16,19 @@ import (
 // over in milliseconds.
 const leaderlessGrace = time.Second
 
-// A leaderMonitor knows whether the replica has lacked a leader for leaderlessGrace.
+// watchGrace is the same for watches, which etcd ends only after three election timeouts. It outlasts the 3 s that
+// a replica may need to find another way to its peers. etcd's Go client reopens its streams meanwhile, so new ones have it too.
+const watchGrace = 4 * time.Second
+
+// A leaderMonitor knows whether the replica has lacked a leader for its grace.
 type leaderMonitor struct {
+	grace time.Duration
 	// lost is closed when that becomes so, and replaced when a leader is found.
 	lost atomic.Pointer[chan struct{}]
 }
 
 func newLeaderMonitor() *leaderMonitor {
-	m := new(leaderMonitor)
+	m := &leaderMonitor{grace: leaderlessGrace}
 	m.lost.Store(new(make(chan struct{})))
 	return m
 }
@@ -39,7 +44,7 @@ func (m *leaderMonitor) run(ctx context.Context, b service.Backend) {
 				m.lost.Store(new(make(chan struct{})))
 			}
 		case graceOver == nil:
-			graceOver = time.After(leaderlessGrace)
+			graceOver = time.After(m.grace)
 		}
 		select {
 		case <-changed:

@@ -252,6 +252,23 @@ func TestRequireLeader(t *testing.T) {
 	}
 }
 
+func TestAWatchOutlastsALackOfALeaderThatFailsOtherCalls(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	watches, strict := pb.NewWatchClient(f.dial(t)), clientv3.WithRequireLeader(t.Context())
+	old, _ := watches.Watch(strict)
+	<-f.watches
+	began := time.Now()
+	f.update(func(s *service.Status) { s.Leader = 0 })
+	<-*f.server.leader.lost.Load()
+	reopened, _ := watches.Watch(strict)
+	for _, stream := range []pb.Watch_WatchClient{reopened, old} {
+		if _, err := stream.Recv(); !errors.Is(err, rpctypes.ErrGRPCNoLeader) || time.Since(began) < 3*time.Second {
+			t.Errorf("after %v the stream ended with %v", time.Since(began), err)
+		}
+	}
+}
+
 func TestBriefLackOfALeaderIsNotReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

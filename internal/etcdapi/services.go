@@ -74,11 +74,13 @@ func (g *generation) register() {
 }
 
 // admit decides whether a new call may start.
-func (g *generation) admit(ctx context.Context) error {
+func (g *generation) admit(ctx context.Context) error { return g.admitBy(ctx, g.leader) }
+
+func (g *generation) admitBy(ctx context.Context, leader *leaderMonitor) error {
 	if g.isRetired() || g.isStrangerTo(ctx) {
 		return errTryElsewhere
 	}
-	if g.leader.isLost() && requiresLeader(ctx) {
+	if leader.isLost() && requiresLeader(ctx) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return nil
@@ -139,8 +141,12 @@ func query[Request any, Response proto.Message](g *generation, name string, answ
 }
 
 func (g *generation) stream(name string, bidirectional bool, serve func(grpc.ServerStream) error) grpc.StreamDesc {
+	leader := g.leader
+	if name == "Watch" {
+		leader = g.watchLeader
+	}
 	handler := func(_ any, stream grpc.ServerStream) error {
-		if err := g.admit(stream.Context()); err != nil {
+		if err := g.admitBy(stream.Context(), leader); err != nil {
 			return err
 		}
 		return serve(stream)
