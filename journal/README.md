@@ -312,6 +312,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B228](b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.
 - [B228](b228-leader-stuck-copying.md): a replica that is elected while it copies the state can wait for ever (open).
 - [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
+- [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (open).
+- [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time.
 - [B234](b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
 - [B240](b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
 - [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.

@@ -6,7 +6,7 @@
 
 **Cause.** A build that logged it showed the replica taking 3.5 to 7.7 s to write its 3,000 goodbyes. Other work made way for only 2 s. Then the loop, and the clients that had been sent away and were dialling again, took most of what CPU there was.
 
-**Fix.** Both make way for up to 5 s. In six runs the recovery took from 2,550 to 4,350 ms. Four failed no call, and two failed one each, of 1.1 million. That one was not traced, and no test shows it.
+**Fix.** Both make way for up to 5 s. In six runs the recovery took from 2,550 to 4,350 ms. Four failed no call, and two failed one each, of 1.1 million. That is [B230](b230-starved-replica-fails-calls.md).
 
 **Cost.** A starved replica with thousands of etcd's clients may accept no connection, and tell its peers nothing, for 5 s, where it was 2.
 

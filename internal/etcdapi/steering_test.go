@@ -165,6 +165,32 @@ func TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway(t *testing.T) {
 	}
 }
 
+func TestAStarvedReplicaReadsThoseWhoStayDuringItsGoodbyes(t *testing.T) {
+	t.Parallel()
+	healthy, starved := start(t), start(t)
+	healthy.answerAll(t, service.Answer{})
+	starved.answerAll(t, service.Answer{})
+	both, stays := stockClient(t, healthy, starved), pb.NewKVClient(starved.dial(t))
+	if _, err := stays.Put(t.Context(), new(pb.PutRequest)); err != nil {
+		t.Fatal(err)
+	}
+	starved.server.Adopt(Deflecting) // which tries clients, and leaves the goodbyes to the test
+	var unread error
+	for n, said := 0, false; !said; n++ {
+		if _, err := both.Put(t.Context(), "k", fmt.Sprint(n)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond)
+		starved.server.current.transport.AbandonMobile(func(net.Addr, bool) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, unread = stays.Put(ctx, new(pb.PutRequest))
+			said = true
+		}, errTryElsewhere)
+	}
+	knownbug.Expect(t, "B230", unread)
+}
+
 // stranded puts a key, and reports if its client is left in the lobby meanwhile.
 func (f *fixture) stranded(t *testing.T, cli *clientv3.Client) error {
 	done := async(func() (any, error) { return cli.Put(t.Context(), "k", "v") })

@@ -1,0 +1,14 @@
+# B233: behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time
+
+**Found by** an independent test of the clients.
+
+**How it showed.** etcd's Go client had one endpoint, HAProxy in HTTP/2 mode, before three replicas. One follower stood still for 50 ms in every 100. In 30 s, 31 calls timed out and 1,516 were answered. On etcd none failed.
+
+**Cause.** The proxy took a bounced call to another replica, so its connection passed its trial ([B66](b66-slow-replica-refuses.md)), and was sent away. Its next waited in the lobby. But a proxy, unlike gRPC, puts calls on a connection that has had no handshake.
+
+**Fix.** A connection whose settings mention server push is taken for a proxy's, since gRPC for Go never does that. Its calls are bounced as before, but it is not sent away from a replica that is slow or cut off, and never has a place in the lobby.
+In the same run 6,497 calls were answered, the slowest in 195 ms, and none failed. HAProxy and Go's reverse proxy were tried.
+
+**Cost.** A proxy goes on dealing calls to a slow replica, as it would to etcd. No replica steps aside for a client behind it ([B201](b201-renewals-in-step.md)). It can still take the place of a Go client on its own host, as in B66.
+
+**Test.** `etcdapi.TestASlowReplicaKeepsNoProxyInItsLobby` fails without the fix.
