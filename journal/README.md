@@ -323,3 +323,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B237](b237-json-idle-race.md): a JSON client that called once a minute had calls fail.
 - [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
 - [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
+- [B241](b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes.
+- [B242](b242-short-disk-and-pause.md): with one disk short of room, a short pause of another replica failed puts and dropped the history.

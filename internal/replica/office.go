@@ -54,8 +54,9 @@ type office struct {
 	rejoinsAt   time.Duration
 	changes     changes
 
-	diskLimit     diskLimit
-	warnOfDisksAt time.Duration
+	diskLimit       diskLimit
+	warnOfDisksAt   time.Duration
+	fewerDisksSince time.Duration // since when the limit has been tighter for want of a voter, or zero
 
 	readRequests []readRequest // at most one for each replica
 	readRounds   []leaderRound

@@ -17,6 +17,8 @@ const (
 	// shortageLasts is how long a loss of room must last to be acted on. Until then calls wait, as for a disk that hangs.
 	shortageLasts    = 15 * time.Second
 	shortageMeasures = int(shortageLasts / measureEvery)
+	// absenceLasts is how long puts wait for a voter with room, before the quorum makes do with one that has none.
+	absenceLasts = time.Second
 	// leastCapacity is less than any disk has, unless something else has filled it.
 	leastCapacity    = 1 << 20
 	measureEvery     = 100 * time.Millisecond
@@ -93,20 +95,22 @@ func (r *Replica) awaitsRoom() bool {
 	return !r.checkpoints.disk.baseMayFit && !r.noRoomForBase() && r.cfg.Effects.DiskRoom() > 2*r.minLogBytes()
 }
 
-// limitByDisks is the leader's decision. Less history is kept first, then growth is refused, and
+// limitByDisks is what a quorum's disks allow. Less history is kept first, then growth is refused, and
 // if the log is all that can still be written, its room is saved for deletes and renewals.
-func (r *Replica) limitByDisks() diskLimit {
+// With everyone, a voter that is absent or cannot acknowledge counts as it last reported.
+func (r *Replica) limitByDisks(everyone bool) diskLimit {
 	var room [8]int64
-	holds, withRoom := room[:0], 0
-	count := func(bytes int64, noRoom bool) {
-		if holds = append(holds, cmp.Or(bytes, math.MaxInt64)); !noRoom {
+	holds, withRoom, short := room[:0], 0, false
+	count := func(bytes int64, noRoom, acknowledges bool) {
+		holds, short = append(holds, cmp.Or(bytes, math.MaxInt64)), short || noRoom
+		if !noRoom && (everyone || acknowledges) {
 			withRoom++
 		}
 	}
-	count(r.diskHolds(), r.noRoomForBase())
+	count(r.diskHolds(), r.noRoomForBase(), r.diskDelay() < absenceLasts)
 	for _, p := range r.peers {
-		if p.attends(r.now) {
-			count(p.report.DiskHolds, p.report.NoRoomForBase)
+		if p.attends(r.now) || everyone && !p.Learner {
+			count(p.report.DiskHolds, p.report.NoRoomForBase, p.acknowledges())
 		}
 	}
 	if len(holds) < r.quorum {
@@ -115,16 +119,40 @@ func (r *Replica) limitByDisks() diskLimit {
 	slices.Sort(holds)
 	most, state := holds[len(holds)-r.quorum], r.store.ExportBytes()
 	history := min(max(state/64, int64(r.limits.BatchBytes)), r.limits.HistoryBytes) // the least
-	if withRoom < r.quorum {
+	if short && withRoom < r.quorum {
 		return diskLimit{noGrowth: true, noPuts: true, historyBytes: history}
 	}
 	// The history's limit lags by a tick, so it has only half of what is left.
 	return diskLimit{noGrowth: state+state/24 >= most, historyBytes: min(max((most-state)/2, history), r.limits.HistoryBytes)}
 }
 
+// acknowledges reports whether p, by its last report, can help to commit an entry.
+func (p *peer) acknowledges() bool {
+	return p.report.Standing != wire.Standing_STANDING_UNCONFIRMED && !p.report.Importing && time.Duration(p.report.DiskDelay) < absenceLasts
+}
+
+// decideDiskLimit is patient when a small disk matters only because another voter is out.
+// Puts are refused soon, since renewals may be waiting for that disk. History cannot be had back, so it goes last.
+func (r *Replica) decideDiskLimit() diskLimit {
+	o := &r.office
+	limit, all := r.limitByDisks(false), r.limitByDisks(true)
+	if limit == all || limit == (diskLimit{historyBytes: r.limits.HistoryBytes}) {
+		o.fewerDisksSince = 0
+		return limit
+	}
+	o.fewerDisksSince = cmp.Or(o.fewerDisksSince, r.now)
+	switch lasted := r.now - o.fewerDisksSince; {
+	case lasted < absenceLasts:
+		return all
+	case lasted < shortageLasts:
+		limit.historyBytes = all.historyBytes
+	}
+	return limit
+}
+
 func (r *Replica) stepDiskLimit() {
 	o := &r.office
-	limit := r.limitByDisks()
+	limit := r.decideDiskLimit()
 	if limit.noGrowth && !o.diskLimit.noGrowth && r.now >= o.warnOfDisksAt {
 		o.warnOfDisksAt = r.now + warnOfDisksEvery
 		r.log.Warn("a quorum's disks are too small for more data, so growth is refused: delete some, or give them room",

@@ -684,3 +684,60 @@ func TestPutsResumeWhenFullDisksHaveRoomAgain(t *testing.T) {
 		}
 	}
 }
+
+// besideAShortDisk returns three replicas, of which one follower has long had no room for a base, and the other follower.
+func besideAShortDisk(t *testing.T) (c *Cluster, short, roomy *Machine) {
+	t.Helper()
+	cfg := tight()
+	cfg.Replicas, cfg.Load, cfg.Limits.HistoryBytes = 3, Load{}, 16<<20
+	cfg.Limits.MinLogBytes, cfg.Limits.MaxLogBytes = 16<<20, 16<<20 // or increments would fill the disk
+	c = founded(t, cfg)
+	put := func(key int) error { return persist(t, c, putOf(key, 10<<10)) }
+	mustPutAll(t, put, 200)
+	c.Run(time.Second)
+	short, roomy = followers(c)[0], followers(c)[1]
+	short.Disk.SetCapacity(short.Disk.Used() + 1<<20)
+	c.Run(35 * time.Second)
+	return c, short, roomy
+}
+
+func TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete(t *testing.T) {
+	for name, fault := range map[string]func(*Machine){
+		"restart":   func(m *Machine) { m.PowerOff(); m.Start() },
+		"hung disk": func(m *Machine) { m.HangDisk(time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, short, roomy := besideAShortDisk(t)
+			for key := 0; short.store.Revision()+3 > c.Leader().store.Revision(); key++ { // until it stops taking entries
+				if err := persist(t, c, putOf(key, 10<<10)); err != nil || key > 200 {
+					t.Fatalf("put %d gave %v", key, err)
+				}
+				c.Run(20 * ms)
+			}
+			fault(roomy)
+			began := c.Now()
+			err := persist(t, c, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")}))
+			if took := c.Now() - began; err != nil || took > 5*time.Second {
+				t.Fatalf("the delete gave %v after %v", err, took)
+			}
+		})
+	}
+}
+
+func TestAPauseBesideAShortDiskRefusesNoPutAndKeepsTheHistory(t *testing.T) {
+	c, _, roomy := besideAShortDisk(t)
+	leader := c.Leader()
+	history := leader.store.HistoryLimit()
+	roomy.Pause(600 * ms)
+	c.Run(400 * ms)
+	if err := persist(t, c, putOf(0, 10)); err != nil {
+		t.Errorf("a put gave %v", err)
+	}
+	c.Run(time.Second)
+	roomy.Pause(5 * time.Second)
+	for range 60 {
+		if c.Run(100 * ms); leader.store.HistoryLimit() < history {
+			t.Fatalf("the history's limit fell from %d to %d", history, leader.store.HistoryLimit())
+		}
+	}
+}
