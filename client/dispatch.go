@@ -296,7 +296,7 @@ func (r *router) awaitOthers(c *call, err error, notRun bool) {
 	if c.inconclusive == nil || errors.Is(err, api.ErrResultDropped) {
 		c.inconclusive = err
 	}
-	c.mayRun = c.mayRun || api.Unsettled(err) && !notRun
+	c.mayRun = c.mayRun || errors.Is(err, api.ErrResultDropped) || api.Unsettled(err) && !notRun
 	for _, l := range r.links {
 		if c.route.Awaits(l.endpoint.route) {
 			r.policy.Keep(l.endpoint.route, true)

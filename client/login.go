@@ -21,6 +21,8 @@ const (
 	minRenewDelay = time.Second
 	// maxLogins is how often one call or watch may have its token refused.
 	maxLogins = 3
+	// maxTokenBytes is far more than any real token has.
+	maxTokenBytes = 4 << 10
 	// noToken is refused whenever authentication is on.
 	noToken = "none"
 )
@@ -62,7 +64,10 @@ func tokenIn(ctx context.Context) string {
 	md, _ := metadata.FromOutgoingContext(ctx)
 	for _, key := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
 		if tokens := md[key]; len(tokens) > 0 {
-			return strings.TrimPrefix(tokens[0], "Bearer ")
+			if token := strings.TrimPrefix(tokens[0], "Bearer "); token != "" && len(token) <= maxTokenBytes {
+				return token
+			}
+			return noToken // An empty one must not leave the call to the certificate.
 		}
 	}
 	return ""

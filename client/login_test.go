@@ -121,3 +121,13 @@ func TestACallRunsAsTheUserWhoseTokenItCarries(t *testing.T) {
 		t.Errorf("a call with no token gave %v", err)
 	}
 }
+
+// With no token at all, the error is that the user's name is empty, or the call runs as its certificate's user.
+func TestAnEmptyOrHugeTokenIsRefusedAsAToken(t *testing.T) {
+	cli, ctx := connect(t, withUsers(t)...), patience(t)
+	for _, token := range []string{"", "Bearer ", strings.Repeat("x", 5<<20)} {
+		if _, err := cli.Put(metadata.AppendToOutgoingContext(ctx, "token", token), "k", "v"); !errors.Is(err, rpctypes.ErrInvalidAuthToken) {
+			t.Errorf("a token of %d bytes gave %v", len(token), err)
+		}
+	}
+}

@@ -325,3 +325,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
 - [B241](b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes.
 - [B242](b242-short-disk-and-pause.md): with one disk short of room, a short pause of another replica failed puts and dropped the history.
+- [B243](b243-empty-token.md): a call with an empty token ran with its certificate's rights.

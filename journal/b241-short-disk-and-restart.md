@@ -13,6 +13,6 @@ The leader [waits a second](b242-short-disk-and-pause.md) before it acts. On rea
 **Cost.** Such a restart stalls writes for a second, and puts are then refused until the replica is confirmed. Beside a short disk, puts are also refused while another's syncs take over a second.
 
 **What remains.** The short replica must be able to log. In the simulator, writes still stop after such a restart if its disk has become quite full (its own increments can do that), or if it is so far behind that it needs a copy, which does not fit.
-Two of three are then out, and the restarted one cannot be confirmed until there is room.
+Two of three are then out, and the restarted one cannot be confirmed until there is room. That is the known limit that, with a majority out, the cluster waits for every member.
 
 **Test.** `sim.TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete`.

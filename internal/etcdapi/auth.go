@@ -27,18 +27,27 @@ func credentialOf(ctx context.Context) []byte {
 	if p, ok := peer.FromContext(ctx); ok {
 		caller = service.CallerAt(p.Addr)
 	}
-	return caller.Credential([]byte(tokenOf(ctx)))
+	token, given := findToken(ctx)
+	if given && token == "" {
+		token = "none" // It is refused, as in etcd, and does not leave the call to the certificate.
+	}
+	return caller.Credential([]byte(token))
 }
 
 func tokenOf(ctx context.Context) string {
+	token, _ := findToken(ctx)
+	return token
+}
+
+func findToken(ctx context.Context) (token string, given bool) {
 	tokens := metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)
 	if len(tokens) == 0 {
 		tokens = metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameSwagger)
 	}
 	if len(tokens) == 0 {
-		return ""
+		return "", false
 	}
-	return strings.TrimPrefix(tokens[0], "Bearer ")
+	return strings.TrimPrefix(tokens[0], "Bearer "), true
 }
 
 type credentialKey struct{}

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -170,5 +171,13 @@ func TestAWatchEndsForItsTokenOnlyIfAQuorumConfirmedTheLogin(t *testing.T) {
 	}
 	if err := <-ended; err == nil || !strings.Contains(err.Error(), "invalid auth token") {
 		t.Errorf("with a confirmed token, the watch ended with %v", err)
+	}
+}
+
+func TestAnEmptyTokenIsNotTakenForNone(t *testing.T) {
+	for _, md := range []metadata.MD{{"token": {""}}, {"authorization": {"Bearer "}}} {
+		if got := credentialOf(metadata.NewIncomingContext(t.Context(), md)); len(got) == 0 {
+			t.Errorf("%v leaves the call to its certificate", md)
+		}
 	}
 }

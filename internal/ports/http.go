@@ -25,7 +25,7 @@ const (
 	writeBytes = 64 << 10
 )
 
-// NewHTTPServer returns a server for ServeHTTP, on which no client can hold much for long.
+// NewHTTPServer returns a server for ServeHTTP, on which no request can hold much for long.
 func NewHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: limitNames(handler), ConnContext: gateway.ConnContext, MaxHeaderBytes: maxHTTPHeaderBytes,
