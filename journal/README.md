@@ -285,14 +285,14 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B204](b204-void-token-remains.md): a void token still failed KeepAliveOnce, and stalled watches.
 - [B205](b205-forgotten-leader.md): a forgotten leader undid a second restore.
 - [B206](b206-kept-folder-trusted.md): with `--trust-disk`, a kept folder still blocked a restored majority.
+- [B207](b207-skip-race.md): skipping the winner of a race gave its key to the loser.
+- [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
 - [B209](b209-lease-memory.md): leases took more memory than the budget counted.
+- [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
 - [B211](b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused (partly open).
 - [B212](b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.
 - [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out (partly open).
 - [B214](b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
-- [B207](b207-skip-race.md): skipping the winner of a race gave its key to the loser.
-- [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
-- [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
 - [B215](b215-delayed-lock-request.md): a delayed Lock request could evict its own retry from the line (partly open).
 - [B216](b216-slow-goodbyes.md): etcd's Go client took over 5 s to leave a starved replica.
 - [B217](b217-one-stream-slow-commits.md): while commits were slow, leases that were renewed on time over one stream expired.
@@ -300,29 +300,25 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B219](b219-renewals-behind-calls.md): a new stream of renewals waited in the client behind other calls, and leases expired.
 - [B220](b220-middling-results-crawl.md): a burst of writes that return middling values crawled, and timed out.
 - [B221](b221-login-recursion.md): a login that found no room was told "invalid auth token", and etcd's Go client logged in again without a pause.
-- [B222](b222-marked-static-token.md): a watch with a marked token in `Config.Token` falls silent when the token is revoked (open).
-- [B223](b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls wait at a replica that is cut off (open).
-- [B224](b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed.
 - [B222](b222-marked-static-token.md): a watch with a marked token in `Config.Token` fell silent when the token was revoked.
 - [B223](b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls waited at a replica that was cut off.
-- [B224](b224-remove-lossy-detour.md): the member that carries a detour round a lossy link can be removed (open).
+- [B224](b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed.
 - [B225](b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.
 - [B226](b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
 - [B227](b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
 - [B228](b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.
-- [B228](b228-leader-stuck-copying.md): a replica that is elected while it copies the state can wait for ever (open).
 - [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
 - [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (open).
-- [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time.
-- [B234](b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
-- [B240](b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
-- [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.
-- [B239](b239-skip-flag-stops-restored.md): a `--skip-command` that was left on stopped the replicas of a later restore.
-- [B238](b238-new-user-denied.md): a client that became another user had every write denied, even those that had run.
-- [B236](b236-call-token-ignored.md): the Go client ignored a token in a call's metadata.
-- [B237](b237-json-idle-race.md): a JSON client that called once a minute had calls fail.
 - [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
 - [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
+- [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time.
+- [B234](b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
+- [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.
+- [B236](b236-call-token-ignored.md): the Go client ignored a token in a call's metadata.
+- [B237](b237-json-idle-race.md): a JSON client that called once a minute had calls fail.
+- [B238](b238-new-user-denied.md): a client that became another user had every write denied, even those that had run.
+- [B239](b239-skip-flag-stops-restored.md): a `--skip-command` that was left on stopped the replicas of a later restore.
+- [B240](b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
 - [B241](b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes.
 - [B242](b242-short-disk-and-pause.md): with one disk short of room, a short pause of another replica failed puts and dropped the history.
 - [B243](b243-empty-token.md): a call with an empty token ran with its certificate's rights.
