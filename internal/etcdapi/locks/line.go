@@ -37,9 +37,6 @@ const (
 	withdrawEvery, withdrawFor = 500 * time.Millisecond, 5 * time.Minute
 	// retryGrace is how long a service that stops leaves a key for its caller to ask again elsewhere, and so keep its place.
 	retryGrace = 250 * time.Millisecond
-	// offerGrace is how long a call that gives up leaves a shared key for another to claim. Three that wait would
-	// take each other's claims for offers without end, so each makes at most maxClaims.
-	offerGrace, maxClaims = 500 * time.Millisecond, 8
 	// strictJoins is how many of a call's writes depend on the history, which may be shorter than a write takes.
 	strictJoins = 4
 )
@@ -113,8 +110,6 @@ type place struct {
 
 	created int64 // the key's create revision
 	written int64 // the revision of this call's last write to the key
-	version int64 // the key's, after that write
-	claims  int
 	// yields says that nobody can have been told of this key's turn before that write.
 	yields bool
 	// ownLease says that the lease was granted for this call alone, and doubted that a write may have run unanswered.
@@ -132,9 +127,6 @@ type outcome struct {
 // With a caller's lease nothing can be done about a write until its outcome is known, since it looks just like a retry's.
 func (p *place) revokes() bool { return p.ownLease && p.doubted }
 
-// shared reports whether another call, with the same lease, may be waiting with this key.
-func (p *place) shared() bool { return p.written != p.created }
-
 // takeTurn joins a line and waits to be at its head. It returns a header from that moment.
 //
 // A call that fails gives up its place, and must not take with it a turn that a retry has been
@@ -143,11 +135,6 @@ func (p *place) shared() bool { return p.written != p.created }
 //
 // Nor may a call that its client has given up undo what the retry has done since. Any of its writes
 // may land late, so each depends on the state of the key that the call last saw.
-//
-// The whole call may be late, and then its write is the latest although the retry still waits. So a
-// call that found the key there offers it before withdrawing it, by writing it a second time. A waiter
-// that sees two writes since its own claims the key with a third. One write alone is left unanswered,
-// or an abandoned call would take the key back from its retry.
 func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, error) {
 	if err := s.begin(); err != nil {
 		return nil, err
@@ -179,8 +166,8 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		late := *p
 		late.ownLease = false // That is revoked below, but a token that has expired may only delete the key.
 		s.calls.Go(s.afterCall(ctx, p, func() {
-			if late.awaitOutcome(); late.yields {
-				s.giveUp(ctx, &late)
+			if _, _, _ = late.note(<-late.late); late.yields && !s.withdraw(ctx, &late) && s.Lifetime != nil {
+				s.keepWithdrawing(ctx, &late)
 			}
 		}))
 	}
@@ -189,9 +176,6 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 		return nil, err
 	case err == nil || !p.yields && !p.revokes():
 		return header, err
-	case p.shared() && !p.ownLease:
-		s.calls.Go(s.afterCall(ctx, p, func() { s.giveUp(ctx, p) }))
-		return nil, err
 	case s.stopping.Err() != nil && !p.ownLease:
 		s.calls.Go(s.afterCall(ctx, p, func() {
 			time.Sleep(retryGrace)
@@ -309,14 +293,6 @@ func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, c
 	}
 }
 
-// awaitOutcome sees through the write that writeIf has stopped waiting for, if any.
-func (p *place) awaitOutcome() {
-	if p.late != nil {
-		_, _, _ = p.note(<-p.late)
-		p.late = nil
-	}
-}
-
 // note is told the outcome of writeIf's transaction.
 func (p *place) note(o outcome) (_ *pb.TxnResponse, first bool, _ error) {
 	resp, err := o.resp, o.err
@@ -326,7 +302,7 @@ func (p *place) note(o outcome) (_ *pb.TxnResponse, first bool, _ error) {
 	if found(resp, 1) == nil {
 		return nil, false, errBadResponse
 	}
-	p.created, p.version, p.written = found(resp, 1).GetCreateRevision(), found(resp, 1).GetVersion(), resp.Header.Revision
+	p.created, p.written = found(resp, 1).GetCreateRevision(), resp.Header.Revision
 	first = found(resp, 2).GetCreateRevision() == p.created
 	p.yields = !first || p.created == p.written
 	return resp, first, nil
@@ -345,45 +321,19 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 	switch own, ahead := found(resp, 0), found(resp, 1); {
 	case own.GetCreateRevision() != p.created:
 		return nil, false, errPlaceLost
-	case ahead != nil && own.GetVersion() >= p.version+2 && p.claims < maxClaims:
-		p.claims++
-		resp, first, err = s.rewrite(ctx, p, modifiedAt(p.key, own.GetModRevision()))
-		return resp.GetHeader(), first, err
 	case ahead != nil:
 		// Watching only the key just ahead wakes one waiter at a time.
 		deletion := func(key []byte) *pb.WatchCreateRequest {
 			return &pb.WatchCreateRequest{Key: key, StartRevision: resp.Header.Revision + 1,
 				Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}}
 		}
-		change := deletion(p.key)
-		if p.claims < maxClaims {
-			change.Filters = nil
-		}
-		return nil, false, s.watch(ctx, func(*pb.ResponseHeader, *mvccpb.Event) bool { return false }, deletion(ahead.Key), change)
+		return nil, false, s.watch(ctx, func(*pb.ResponseHeader, *mvccpb.Event) bool { return false }, deletion(ahead.Key), deletion(p.key))
 	case own.ModRevision != p.written:
-		resp, first, err = s.rewrite(ctx, p, createdAt(p.key, p.created))
+		// This changes neither the value, which may have been proclaimed, nor a key that has been unlocked.
+		resp, first, err = s.writeIf(ctx, p, &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true}, createdAt(p.key, p.created))
 		return resp.GetHeader(), first, err
 	}
 	return resp.Header, true, nil
-}
-
-// rewrite changes neither the value, which may have been proclaimed, nor a key that has been unlocked.
-func (s *Service) rewrite(ctx context.Context, p *place, condition *pb.Compare) (_ *pb.TxnResponse, first bool, _ error) {
-	return s.writeIf(ctx, p, &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true}, condition)
-}
-
-// giveUp withdraws a key that yields, after its call has ended, unless another call claims it.
-// Nobody has been told of its turn before the offer either, since that follows this call's write directly.
-func (s *Service) giveUp(ctx context.Context, p *place) {
-	if before := p.written; p.shared() {
-		_, _, _ = s.rewrite(ctx, p, modifiedAt(p.key, before))
-		if p.awaitOutcome(); p.written != before {
-			time.Sleep(offerGrace)
-		}
-	}
-	if !s.withdraw(ctx, p) && s.Lifetime != nil {
-		s.keepWithdrawing(ctx, p)
-	}
 }
 
 // keepWithdrawing is for a server that is catching up, or cut off. However late, it takes nothing from a retry that has written the key.
