@@ -310,7 +310,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
 - [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (open).
 - [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
-- [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
+- [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event (partly open).
 - [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time.
 - [B234](b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
 - [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.
@@ -319,6 +319,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B238](b238-new-user-denied.md): a client that became another user had every write denied, even those that had run.
 - [B239](b239-skip-flag-stops-restored.md): a `--skip-command` that was left on stopped the replicas of a later restore.
 - [B240](b240-watch-ends-with-eof.md): a new watch beside a removed member could end with EOF.
-- [B241](b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes.
+- [B241](b241-short-disk-and-restart.md): with one disk short of room, a restart of another replica stopped all writes (partly open).
 - [B242](b242-short-disk-and-pause.md): with one disk short of room, a short pause of another replica failed puts and dropped the history.
 - [B243](b243-empty-token.md): a call with an empty token ran with its certificate's rights.
+- [B244](b244-offer-two-holders.md): a fix let two clients hold one lock, and was undone.
+- [B245](b245-bump-spares-watch.md): a fix let a watch outlive a restore, and was undone.
+- [B246](b246-tick-storm.md): sparing leases under saturation kept the replicas saturated.
+- [B247](b247-slow-beside-short.md): a slow disk beside a short one had puts refused and the history dropped.

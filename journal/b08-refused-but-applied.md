@@ -60,3 +60,5 @@ Its earlier form, in which nothing asks for room, was removed. It required a ser
 The real causes are shown by `client.TestResultsAreReadFromAConnectionThatIsReplaced`, `TestRetriesThatFindNoResultDoNotTrickle`, `replica.TestAnAbandonedCopyOfAWriteGetsNoTurn` and `relay.TestAWriteWhoseClientHasLeftGetsNoMoreRoom`,
 which fail without the fix. `native.TestAWriteIsAbandonedWithItsConnection` and `etcdapi.TestAWriteIsAbandonedWithItsCall` cover the servers' part.
 The puts with which `TestAWriteDoesNotRunUntilItsResultHasRoom` begins ran with no room at all, and now have some.
+
+**Cancelled writes.** Only one from etcd's client at a replica is sure not to run once its caller has gone. From this module's client, or through a relay, it may still run, as any write of unknown outcome may.

@@ -34,3 +34,5 @@ So does `TestCostlyWritesTakeTurnsAtRoomThatIsAllPromised`. `TestABurstOfLargeMe
 The backend of `TestPromisesCostNoWriteAResponseOfAnySize` now asks for room, as both real ones do for the copy that runs a write. B8 names the tests which show that.
 That made the test weaker. Its earlier form is `TestPromisesCostNoWriteAResponseThatReservedNoRoom`, which fails without the last rule.
 `TestAWriteWhoseResponseCannotBeHeldIsNotRepeated` required `DataLoss` of such a response beside an empty overdraft. It now fills that first.
+
+**Cancelled writes.** Only one from etcd's client at a replica is sure not to run once its caller has gone. From this module's client, or through a relay, it may still run, as any write of unknown outcome may.

@@ -18,3 +18,5 @@ These were weighed, and none was built:
 **Cost.** The waiter gets a misleading error, and loses its place. It can ask again with the same lease.
 
 **Test.** `steadyhand.TestADelayedLockRequestDoesNotEvictItsRetry`, which is expected to fail.
+
+**A later attempt** had a failed call offer its key to the other waiters for 0.5 s before it withdrew it. That ended the evictions (30 of 30 before, as on etcd, and none after), but [let two hold a lock](b244-offer-two-holders.md), and was undone.

@@ -17,3 +17,5 @@ On real processes, with half of the link's packets lost or with the flapping abo
 That matters only where three or more voters remain, and the leader's own links do not reach a quorum of them. A link that stays up for over 4.8 s at a time counts as mended.
 
 **Test.** `sim.TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved`.
+
+**Limits.** An independent test had the removal accepted beside a link whose outages last half a second. Puts then fell to a third or a half, and waited 0.57 s at most.

@@ -12,3 +12,5 @@ Replicas and relays both do so. No event is now repeated in those cases.
 **Cost.** None measured. A quiet watch still sees a notice that it did not ask for, which is what keeps it from ending as compacted. One whose catching up has just ended at the newest revision gets none, and resumes after its last event, as on etcd.
 
 **Test.** `watch.TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent` and `relay.TestAPartingNoticeDoesNotNameTheWatchsLastEvent`. Both fail without the fix.
+
+**Still open.** An independent test found that the fix withholds the notice from a watch that has just caught up, since `sent` is how far its batch reached and not its last event. At a relay, merged streams share one `known`, so one can go without its notice, or still get an event twice. The fix stays, because a repeated event is worse than a watch that ends with an error. `watch.TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves` is expected to fail.

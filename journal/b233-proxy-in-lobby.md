@@ -12,3 +12,5 @@ In the same run 6,497 calls were answered, the slowest in 195 ms, and none faile
 **Cost.** A proxy goes on dealing calls to a slow replica, as it would to etcd. No replica steps aside for a client behind it ([B201](b201-renewals-in-step.md)). It can still take the place of a Go client on its own host, as in B66.
 
 **Test.** `etcdapi.TestASlowReplicaKeepsNoProxyInItsLobby` fails without the fix.
+
+**Still open.** Since no proxy is sent away, [B201](b201-renewals-in-step.md) remains behind one. With a password, two proxied endpoints and one member cut off or removed, 9 to 13 of 24 leases were lost in each of four runs. `bf228cc` and etcd lose leases there too. No test shows it yet.

@@ -12,3 +12,4 @@ A review found that a copy whose result was dropped did not count as having run,
 **Cost.** A write that is in flight at the change may end with an unknown outcome. While a client has connections under both certificates, some writes take a second round trip and a session of their own. No state changes, so neither does any format.
 
 **Test.** `client.TestAClientGoesOnWritingAsAnotherUser`, which fails without the fix. `store.TestASessionKeepsItsOwner` and `TestADeletedUserIsNotToldThatItsWriteWasRefused` required the old error, and now require the new one. So does the simulator, when root sends a copy of a user's write.
+So do `steadyhand.TestNobodyUsesAnothersSession` and the simulator's check of a stolen identity.

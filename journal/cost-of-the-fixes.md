@@ -64,3 +64,18 @@ With etcd's client through two relays, three runs there were clean, with no reco
 | `6f3b754` | 3,550, 2,650, 5,100 | 128, 3, 143 |
 | `1a2041d`, with two lines of logging | 3,650, 2,550, 5,000, 7,750, 5,550, 3,650 | 0, 65, 121, 1,724, 306, 433 |
 | `61b7333`, with the fix for [B216](b216-slow-goodbyes.md) | 4,350, 4,300, 2,550, 2,600, 2,650, 3,000 | 0, 1, 1, 0, 0, 0 |
+
+## After the third set of fixes
+
+One run each at `a276dbd`, all clean. That is before the fixes for B67 and B215 were undone, and before B246 and B247. During `slow-leader`, `slow-follower` and `two-slow` the host kept the processors waiting for 166, 65 and 53 s in all, against under 7 in the others.
+
+| Workload | Healthy p50 | Healthy p99 | Slowest recovery | Cores, all five | Largest replica, MiB |
+|---|--:|--:|--:|--:|--:|
+| `writes` | 4.58 | 9.12 | | 10.57 | 3,123 |
+| `mixed` | 3.42 | 5.99 | | 10.12 | 3,026 |
+| `slow-leader` | 6.24 | 13.86 | 100 | 9.75 | 3,163 |
+| `slow-follower` | 5.60 | 16.08 | 0 | 8.99 | 3,129 |
+| `two-slow` | 3.31 | 5.69 | 200 | 9.11 | 3,194 |
+| `peak` | 3.17 | 5.65 | 200 | 9.62 | 3,068 |
+
+`writes` took a ninth more processor time than at `6f3b754`, and its p99 was a quarter higher. One run cannot say whether the fixes caused that.

@@ -39,5 +39,7 @@ The known bugs' kinds of request and fault were in the soaks: hedged and relayed
 |---|---|---|
 | `93a7a42` | 16 soaks on new seeds, with 2.5 million requests; 115 rounds with a lasting fault; staged cases | No lost write, and no wrong read but B5's. Found B153 to B157 and B192. B89 and B150 showed. |
 | `1a2041d` | Two soaks on new seeds, with 509,000 requests, and one of 86,000 with changes of members | Clean. Staged cases found B217 to B225. |
+| `bf228cc` | Ten soaks with 1.15 million requests, on 1 to 7 replicas; 119 rounds of faults amid copies; 38 runs of the operator's procedures | No lost write or wrong read. Found B231 to B239, B241 and B242. |
+| `bd045c6` | Six soaks on new seeds, with 789,000 requests, and 13 staged cases | Clean. Tests of the fixes found B243 to B247. |
 
 Further fixes came after the last of these, so it is not a check of the newest code.

@@ -423,3 +423,8 @@ These came with [noisy-machines.md](noisy-machines.md), and have had no separate
 | The tests of `SilenceLimit`, `TestTheBudgetRecovers`, `TestALateReplicaIsBusyOnlyIfItHasItsPeersCapacity` | They follow new signatures. In the last, machines with a quota now have eight cores, and there are three more cases. |
 | The simulator's client | Like the real one, it does not throttle on a slow replica's refusal. |
 | The lab's generator | It does not collect just before the load, unless its heap is meant to last the whole run. |
+
+## A removed member's damaged folder
+
+Seed 168 of `sim.TestSeedsWithChangingMembers` came to flip bits in the identity file and every log header of a replica that had been removed, which then rightly refused its folder.
+The simulator now allows that one refusal, of a machine that is no member and has had a bit flipped. An independent check judged this a narrow loosening, and acceptable.

@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,42 +120,6 @@ func TestStockClientsLeaveAReplicaThatIsCutOff(t *testing.T) {
 			t.Fatalf("the watch saw %d of %d writes", seen, writes)
 		}
 		seen += len(resp.Events)
-	}
-}
-
-// The watch cannot resume until the others have compacted past the revision at which its replica was cut off.
-func TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed(t *testing.T) {
-	c, cutOff := startWithValves(t)
-	var streams atomic.Int32
-	compacted := make(chan struct{})
-	hold := func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-		if streams.Add(1) > 1 {
-			select {
-			case <-compacted:
-			case <-ctx.Done():
-			}
-		}
-		return open(ctx, desc, cc, method, opts...)
-	}
-	ctx, cli, others := patient(t), connectStock(t, c.Endpoints()[:1], grpc.WithChainStreamInterceptor(hold)), connect(t, c.Endpoints()[1:]...)
-	events := cli.Watch(ctx, "quiet", clientv3.WithCreatedNotify())
-	<-events
-	cutOff(0)
-	var revision int64
-	for began := time.Now(); time.Since(began) < time.Second || streams.Load() < 2; time.Sleep(50 * time.Millisecond) {
-		resp, err := others.Put(ctx, "other", "v")
-		must(t, err)
-		revision = resp.Header.Revision
-	}
-	_, err := others.Compact(ctx, revision)
-	must(t, err)
-	cli.SetEndpoints(c.Endpoints()[1:]...)
-	close(compacted)
-	_, err = others.Put(ctx, "quiet", "v")
-	must(t, err)
-	for resp := (clientv3.WatchResponse{}); len(resp.Events) == 0; {
-		resp = <-events
-		must(t, errors.Join(resp.Err(), ctx.Err()))
 	}
 }
 

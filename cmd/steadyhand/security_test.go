@@ -255,8 +255,8 @@ func TestNobodyUsesAnothersSession(t *testing.T) {
 		if resp, err := swap("alice", replica); err != nil || string(resp.PrevKv.GetValue()) != "secret" {
 			t.Fatalf("the owner got %v, %v", resp, err)
 		}
-		says(t, "another user", failure(swap("bob", replica)), denied)
-		says(t, "even root", failure(swap("root", replica)), denied)
+		says(t, "another user", failure(swap("bob", replica)), "belongs to another user")
+		says(t, "even root", failure(swap("root", replica)), "belongs to another user")
 	}
 }
 

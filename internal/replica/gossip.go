@@ -38,7 +38,6 @@ type peer struct {
 	differs bool // its state's hash was not ours when last compared
 	history peerHistory
 	former  []formerRun
-	trail   trail
 
 	arrivingUntil time.Duration // a long message of its counts as on its way
 
@@ -155,7 +154,6 @@ func (r *Replica) stepGossip() {
 	if len(r.peers) > 0 && r.due(g.probedAt+min(every, g.interval)) {
 		g.probedAt, g.interval = r.now, every
 		r.due(r.now + every)
-		r.followTrails()
 		r.broadcast(wire.Log)
 	}
 }

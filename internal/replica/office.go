@@ -237,7 +237,7 @@ func (r *Replica) nextTick() *wire.Tick {
 		return nil
 	}
 	every := idleTickEvery
-	if r.store.Behind() && r.usualRenewalWait() < tickEvery { // or else they are being spared
+	if r.store.Behind() && r.usualRenewalWait() < tickEvery && !r.health.MostSaturated() { // or else they are being spared
 		every = time.Millisecond
 	} else if r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows() {
 		every = tickEvery / 10

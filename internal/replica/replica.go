@@ -105,7 +105,7 @@ func New(cfg Config, st *store.Store, from storage.Recovered, now time.Duration)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
 	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
 	r.watches.Limit(cmp.Or(r.limits.Watches, watch.DefaultLimits()))
-	r.watches.CatchUp, r.watches.MayHaveMoved = r.catchUp, r.mayHaveMoved
+	r.watches.CatchUp = r.catchUp
 	if cfg.WatchProgressEvery > 0 {
 		r.watches.ProgressEvery = cfg.WatchProgressEvery
 	}

@@ -107,7 +107,7 @@ func (r *Replica) limitByDisks(everyone bool) diskLimit {
 			withRoom++
 		}
 	}
-	count(r.diskHolds(), r.noRoomForBase(), r.diskDelay() < absenceLasts)
+	count(r.diskHolds(), r.noRoomForBase(), true)
 	for _, p := range r.peers {
 		if p.attends(r.now) || everyone && !p.Learner {
 			count(p.report.DiskHolds, p.report.NoRoomForBase, p.acknowledges())
@@ -128,7 +128,7 @@ func (r *Replica) limitByDisks(everyone bool) diskLimit {
 
 // acknowledges reports whether p, by its last report, can help to commit an entry.
 func (p *peer) acknowledges() bool {
-	return p.report.Standing != wire.Standing_STANDING_UNCONFIRMED && !p.report.Importing && time.Duration(p.report.DiskDelay) < absenceLasts
+	return p.report.Standing != wire.Standing_STANDING_UNCONFIRMED && !p.report.Importing
 }
 
 // decideDiskLimit is patient when a small disk matters only because another voter is out.

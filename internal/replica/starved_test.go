@@ -50,3 +50,17 @@ func TestLateRenewalsAtOneDoorSwampAnother(t *testing.T) {
 		t.Error("a door with a crowd was not swamped, since it had no renewals of its own")
 	}
 }
+
+func TestLeasesThatAreSparedForSaturationCauseNoStormOfTicks(t *testing.T) {
+	s := newScript(t)
+	s.processor = health.Processor{Limit: 1, Used: 1}
+	s.play(t, "cluster size=3")
+	s.asRoot(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{TTL: 2})
+	never := func() bool { return false }
+	s.runUntil(5*time.Second, never)
+	before, _ := s.node("r1").store.Applied()
+	s.runUntil(time.Second, never)
+	if after, _ := s.node("r1").store.Applied(); after-before > 110 {
+		t.Errorf("%d entries were logged in a second", after-before)
+	}
+}

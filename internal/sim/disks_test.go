@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/history"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/replica"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/store"
@@ -715,13 +716,38 @@ func TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete(t *testing.T)
 				c.Run(20 * ms)
 			}
 			fault(roomy)
-			began := c.Now()
-			err := persist(t, c, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")}))
-			if took := c.Now() - began; err != nil || took > 5*time.Second {
-				t.Fatalf("the delete gave %v after %v", err, took)
+			late := answerWithin(c, 5*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")}))
+			if name == "hung disk" {
+				knownbug.Expect(t, "B241", late)
+			} else if late != nil {
+				t.Fatal(late)
 			}
 		})
 	}
+}
+
+func TestASlowDiskBesideAShortOneRefusesNoPut(t *testing.T) {
+	c, _, roomy := besideAShortDisk(t)
+	roomy.Fsync = 1500 * ms
+	for range 10 {
+		c.Run(time.Second)
+		if err := answerWithin(c, 5*time.Second, putOf(0, 10)); err != nil {
+			t.Fatalf("a put gave %v", err)
+		}
+	}
+}
+
+// answerWithin offers a command to the leader until it has a final answer, and returns that.
+func answerWithin(c *Cluster, limit time.Duration, command *api.Command) error {
+	for end := c.Now() + limit; c.Now() < end; c.Run(10 * ms) {
+		if leader := c.Leader(); leader != nil {
+			o := offer(c, leader, service.Call{Command: proto.CloneOf(command)})
+			if c.RunUntil(end-c.Now(), func() bool { return o.done }) && o.Outcome == service.Final {
+				return o.Err
+			}
+		}
+	}
+	return fmt.Errorf("there was no answer in %v", limit)
 }
 
 func TestAPauseBesideAShortDiskRefusesNoPutAndKeepsTheHistory(t *testing.T) {

@@ -34,9 +34,6 @@ type Hub struct {
 	ProgressEvery time.Duration
 	// CatchUp, unless nil, calls done once the store has all that was committed before, or that has failed.
 	CatchUp func(_ share.Holder, done func(current bool))
-	// MayHaveMoved, unless nil, reports whether a replica may have just sent its watches away at a revision.
-	// One that starts right after it counts as resumed, if its client resumes watches without saying so.
-	MayHaveMoved func(revision int64) bool
 
 	store  *store.Store
 	header func() (clusterID, memberID, term uint64)

@@ -1,11 +1,14 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 func TestProgressRequestsThatMustWaitCostAPumpNothing(t *testing.T) {
@@ -99,4 +102,22 @@ func TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent(t *testing.T) {
 			t.Error("the stream has not ended")
 		}
 	}
+}
+
+func TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves(t *testing.T) {
+	r := newRig(t, 1<<20)
+	first := r.put("k", 1)
+	r.put("other", 1)
+	r.settle()
+	c := r.client()
+	c.sink = leaving{c}
+	c.watch(on("k", first))
+	r.settle()
+	c.take()
+	r.EndAll(errUnread)
+	var untold error
+	if len(c.take()) == 0 {
+		untold = errors.New("the watch will resume from its last event, which may have been compacted")
+	}
+	knownbug.Expect(t, "B232", untold)
 }

@@ -283,9 +283,6 @@ func newWatcher(st *Stream, r *pb.WatchCreateRequest) *watcher {
 		start: r.StartRevision, next: r.StartRevision, fragment: r.Fragment, progress: r.ProgressNotify,
 		resumed: api.IsResumed(r),
 	}
-	if sink, ok := st.sink.(service.ResumingSink); ok && sink.Resumes() && st.hub.MayHaveMoved != nil {
-		w.resumed = w.resumed || st.hub.MayHaveMoved(w.start-1)
-	}
 	if w.key == "" {
 		w.key = "\x00" // the least key there can be
 	}

@@ -321,29 +321,6 @@ func TestAMovedWatchOutlivesACompactionThatTookNothingOfIts(t *testing.T) {
 	c.expect(t, &pb.WatchResponse{})
 }
 
-func TestOnlyAWatchThatMayHaveMovedIsExcusedACompaction(t *testing.T) {
-	r := newRig(t, 0)
-	before, stood := r.put("other", 1), r.put("other", 1)
-	r.put("other", 1)
-	last := r.put("other", 1)
-	r.apply(api.Op_OP_COMPACT, &pb.CompactionRequest{Revision: last})
-	r.MayHaveMoved = func(revision int64) bool { return revision == stood }
-	for _, want := range []struct {
-		resumes          bool
-		after, compacted int64
-	}{{true, stood, 0}, {true, before, last}, {false, stood, last}} {
-		c := r.client()
-		if want.resumes {
-			c.sink = resuming{c}
-		}
-		c.watch(on("quiet", want.after+1))
-		r.settle()
-		if _, compacted := summarise(c.take()); compacted != want.compacted {
-			t.Errorf("%+v: compacted at %d", want, compacted)
-		}
-	}
-}
-
 func TestUnreadRepliesCountAgainstTheirParty(t *testing.T) {
 	const limit = 1 << 20
 	r := newRig(t, 0)
