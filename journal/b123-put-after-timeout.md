@@ -21,4 +21,4 @@ Where the client cannot connect to that replica again, or prefers others, the wr
 **Test.** `client.TestAWriteDoesNotWaitForAnAbandonedAnswer`, `TestAResultThatIsNotKeptDoesNotWaitForAnAbandonedAnswer`, `TestAResultIsFetchedFromTheReplicaWhereItWaits` and `native.TestAWaitingResultGoesOnlyToItsSenderAndOnlyWhileItWaits`.
 `TestAResultBehindAnAbandonedAnswerIsAwaitedWhileItMayCome` now has a replica that hands no result over, as an older one does not.
 
-**Still open.** A result is handed over only if the server's own queue is congested, and what the kernel has buffered counts as sent. With one endpoint, a result of 2.25 MB behind an abandoned read of 3 or 4 MB took 10.2 s, and was lost to a deadline of 8 s in five runs of five. No test shows it yet.
+**A second fix.** At first a result was handed over only if the server's own queue was congested, and what the kernel has buffered counts as sent. With one endpoint, a result of 2.25 MB behind an abandoned read of 3 or 4 MB took 10.2 s, and was lost to a deadline of 8 s in five runs of five. Now a large result counts itself, and that case took 5.3 s, in one run. `native.TestALargeResultIsHandedOverThoughNothingIsQueuedAheadOfIt` fails without this.

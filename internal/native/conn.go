@@ -413,7 +413,8 @@ func (call *call) done(a service.Answer) {
 	// One that passes the share takes none of it, or little would be left for others while it is read.
 	overdraws := len(a.Body) >= c.server.limits.congestedBytes && int64(len(a.Body)) > c.server.unsentRoom.Room(c.holder())
 	var result *resultKey
-	if call.Room != nil && call.command.Session != 0 && a.Err == nil && !c.closed && c.unsentBytes >= c.server.limits.congestedBytes {
+	// A large one may wait behind what the kernel has already taken.
+	if call.Room != nil && call.command.Session != 0 && a.Err == nil && !c.closed && c.unsentBytes+len(a.Body) >= c.server.limits.congestedBytes {
 		result = c.server.results.list(&call.command, a.Body)
 	}
 	c.enqueue(outgoing{

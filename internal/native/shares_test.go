@@ -414,3 +414,19 @@ func TestAWaitingResultGoesOnlyToItsSenderAndOnlyWhileItWaits(t *testing.T) {
 		})
 	}
 }
+
+// What is ahead of it may all be in the kernel's buffer.
+func TestALargeResultIsHandedOverThoughNothingIsQueuedAheadOfIt(t *testing.T) {
+	simulate(t, func(r rig) {
+		write := func(a service.Answer) peer {
+			p, command := r.connect(), &api.Command{Op: api.Op_OP_TXN, Session: 1, Sequence: 1}
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command}))
+			r.calls[len(r.calls)-1].Done(a)
+			return p
+		}
+		write(service.Answer{Body: make([]byte, 3<<20)})
+		if a := write(service.Answer{Err: api.ErrResultDropped}).answer(); len(a.Body) != 3<<20 {
+			r.Errorf("the retry got %v", a.Failure)
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -183,4 +184,20 @@ func TestAPartingNoticeDoesNotNameTheWatchsLastEvent(t *testing.T) {
 	if c.WatchStream.(*stream).leave(api.ErrNotServing); len(c.responses) != 2 || len(c.responses[1].Events) != 1 {
 		t.Errorf("got %v", c.responses)
 	}
+}
+
+func TestAPartingNoticeDoesNotNameAMergedWatchsLastEvent(t *testing.T) {
+	b := newBench(t, 0)
+	b.put("k")
+	b.settle()
+	b.watchFrom(0)
+	b.settle()
+	c := b.watchFrom(2)
+	b.settle()
+	before := len(c.responses)
+	var repeated error
+	if c.WatchStream.(*stream).leave(api.ErrNotServing); len(c.responses) > before && len(c.responses[before-1].Events) == 1 {
+		repeated = fmt.Errorf("got %v", c.responses)
+	}
+	knownbug.Expect(t, "B232", repeated)
 }

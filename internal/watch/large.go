@@ -60,7 +60,7 @@ func (l *lane) joinEncoding(w *watcher, revision int64, from uint64) {
 	}
 	e := l.encodings[key]
 	if e == nil {
-		e = &encoding{encodingKey: key, batch: batch{through: revision}, next: from}
+		e = &encoding{encodingKey: key, batch: batch{through: revision, last: revision}, next: from}
 		l.encodings[key] = e
 	}
 	e.users++

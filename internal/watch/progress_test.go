@@ -1,14 +1,11 @@
 package watch
 
 import (
-	"errors"
 	"fmt"
 	"math/bits"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 func TestProgressRequestsThatMustWaitCostAPumpNothing(t *testing.T) {
@@ -115,9 +112,7 @@ func TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves(t *testing.T) {
 	r.settle()
 	c.take()
 	r.EndAll(errUnread)
-	var untold error
 	if len(c.take()) == 0 {
-		untold = errors.New("the watch will resume from its last event, which may have been compacted")
+		t.Error("the watch will resume from its last event, which may have been compacted")
 	}
-	knownbug.Expect(t, "B232", untold)
 }

@@ -90,7 +90,7 @@ type watcher struct {
 	id     int64
 	start  int64
 	next   int64 // it wants no earlier revision; if lagging, it has had none from here on
-	sent   int64 // the last revision that a response with events has covered
+	sent   int64 // the revision of the last change in a response with events
 	view   view
 
 	fragment, progress bool
@@ -232,7 +232,7 @@ func (w *watcher) send(b *batch, fragment bool) {
 	if len(b.events) == 0 || !st.allowed() {
 		return
 	}
-	w.active, w.sent = true, b.through
+	w.active, w.sent = true, b.last
 	st.reached = max(st.reached, b.through)
 	st.full = !st.sink.Send(st.hub.encodeHead(head{rev: b.through, id: w.id, fragment: fragment}), b.events)
 	if st.full {
