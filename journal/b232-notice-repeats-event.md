@@ -13,6 +13,6 @@ Replicas and relays both do so. No event is now repeated in those cases.
 
 **Test.** `watch.TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent` and `relay.TestAPartingNoticeDoesNotNameTheWatchsLastEvent`. Both fail without the fix.
 
-**A second fix.** An independent test found that a watch that had just caught up went without its notice, since `sent` was how far its batch reached. It is now the batch's last change. `watch.TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves` fails without this.
+**A second fix.** An independent test found that a watch that had just caught up went without its notice, since `sent` was how far its batch reached. So did one whose filter had dropped the newest write. It is now the last event's revision. `watch.TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves` and `TestAWatchWhoseFilterDroppedTheNewestWriteIsToldHowFarWhenItLeaves` fail without this.
 
 **Still open.** At a relay, merged streams share one `known`, so one can go without its notice, or still get an event twice. The fix stays, because a repeated event is worse than a watch that ends with an error. `relay.TestAPartingNoticeDoesNotNameAMergedWatchsLastEvent` is expected to fail.

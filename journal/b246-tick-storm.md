@@ -6,7 +6,7 @@
 
 **Cause.** Leases that were being spared counted as a backlog of expiries, for which the leader ticks every millisecond.
 
-**Fix.** It does not while most replicas are saturated.
+**Fix.** It does not while most replicas are saturated. That left a tick every 10 ms, which a further test found enough to keep replicas of a fifth of a core saturated. So only leases that are past their sparing now hasten a tick.
 
 **Cost.** A real backlog clears more slowly under saturation. Replicas so small that they use up their quotas when idle always end leases 5 s late.
 

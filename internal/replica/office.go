@@ -236,10 +236,14 @@ func (r *Replica) nextTick() *wire.Tick {
 	if _, term := r.store.Applied(); r.puller.importing() || term != r.term || r.applied() < r.office.tickIndex {
 		return nil
 	}
+	var spared int64
+	if r.health.MostSaturated() { // Renewals may then wait unread in their sockets, where no door can time them.
+		spared = store.MaxRenewalWaitMillis
+	}
 	every := idleTickEvery
-	if r.store.Behind() && r.usualRenewalWait() < tickEvery && !r.health.MostSaturated() { // or else they are being spared
+	if r.store.Behind() && r.usualRenewalWait() < tickEvery && spared == 0 { // or else they are being spared
 		every = time.Millisecond
-	} else if r.store.Overdue() || r.historyCrowdsDisks() || r.historyOverflows() {
+	} else if r.store.OverdueAfter(spared) || r.historyCrowdsDisks() || r.historyOverflows() {
 		every = tickEvery / 10
 	} else if r.store.Leases() > 0 {
 		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
@@ -258,8 +262,8 @@ func (r *Replica) nextTick() *wire.Tick {
 		HistoryBytes: r.office.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
 		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
 	}
-	if r.health.MostSaturated() { // Renewals may then wait unread in their sockets, where no door can time them.
-		tick.RenewalWaitMs = store.MaxRenewalWaitMillis
+	if spared > 0 {
+		tick.RenewalWaitMs = spared
 	}
 	if !r.store.Lineage().Named() {
 		tick.HistoryName = r.boot

@@ -60,7 +60,7 @@ func TestLeasesThatAreSparedForSaturationCauseNoStormOfTicks(t *testing.T) {
 	s.runUntil(5*time.Second, never)
 	before, _ := s.node("r1").store.Applied()
 	s.runUntil(time.Second, never)
-	if after, _ := s.node("r1").store.Applied(); after-before > 110 {
+	if after, _ := s.node("r1").store.Applied(); after-before > 15 {
 		t.Errorf("%d entries were logged in a second", after-before)
 	}
 }

@@ -93,7 +93,12 @@ func (ls *leases) remove(l lease) {
 func (s *Store) Leases() int { return len(s.leases.byID) }
 
 // Overdue reports whether expired leases, or a deletion, are waiting for the next tick.
-func (s *Store) Overdue() bool { return s.leaseExpired(s.clock) || len(s.deletions) > 0 }
+func (s *Store) Overdue() bool { return s.OverdueAfter(0) }
+
+// OverdueAfter is Overdue for a tick that spares leases for so many milliseconds.
+func (s *Store) OverdueAfter(spared int64) bool {
+	return s.leaseExpired(s.clock-spared) || len(s.deletions) > 0
+}
 
 // Behind reports whether a lease ran out so long ago that ticks should follow each other without a pause.
 func (s *Store) Behind() bool { return s.leaseExpired(s.clock - leaseSlackMillis) }

@@ -79,7 +79,7 @@ func (v view) admits(c store.Change) bool {
 type batch struct {
 	events  []byte // empty if the view admits none of the changes
 	through int64  // the last revision covered
-	last    int64  // that of the last change, which is earlier if a watcher has caught up beyond it
+	last    int64  // that of the last event, after which a client resumes
 	changes int    // how many are covered
 
 	charged int // bytes counted against the lane, while there are holders
@@ -110,10 +110,10 @@ func measureBatch(changes []store.Change, v view, compacted int64, limit int) (c
 // encodeBatch encodes the changes that measureBatch has chosen.
 func encodeBatch(changes []store.Change, v view, compacted int64, size int) *batch {
 	b := &batch{events: make([]byte, 0, size), through: changes[len(changes)-1].Revision(), changes: len(changes)}
-	b.last = b.through
 	for _, c := range changes {
 		if v.admits(c) {
 			b.events = c.AppendEvent(b.events, v&prevKV != 0 && c.Revision() > compacted)
+			b.last = c.Revision()
 		}
 	}
 	return b

@@ -116,3 +116,20 @@ func TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves(t *testing.T) {
 		t.Error("the watch will resume from its last event, which may have been compacted")
 	}
 }
+
+func TestAWatchWhoseFilterDroppedTheNewestWriteIsToldHowFarWhenItLeaves(t *testing.T) {
+	r := newRig(t, 1<<20)
+	create := on("k", r.put("k", 1))
+	create.Filters = []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}
+	r.delete("k", "")
+	r.put("k", 1)
+	r.settle()
+	c := r.client()
+	c.sink = leaving{c}
+	c.watch(create)
+	r.settle()
+	c.take()
+	if r.EndAll(errUnread); len(c.take()) == 0 {
+		t.Error("the watch will resume from its last event, which may have been compacted")
+	}
+}

@@ -90,7 +90,7 @@ type watcher struct {
 	id     int64
 	start  int64
 	next   int64 // it wants no earlier revision; if lagging, it has had none from here on
-	sent   int64 // the revision of the last change in a response with events
+	sent   int64 // the revision of its last event
 	view   view
 
 	fragment, progress bool
