@@ -310,7 +310,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
 - [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (open).
 - [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
-- [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event (partly open).
+- [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
 - [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time.
 - [B234](b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
 - [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.

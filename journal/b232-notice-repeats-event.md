@@ -9,10 +9,13 @@
 **Fix.** A watch that would resume right after that revision anyway gets no notice: its last event is there, or it starts after it. The stream's other watches each get their own. They have no event at that revision, so either way of resuming is right.
 Replicas and relays both do so. No event is now repeated in those cases.
 
-**Cost.** None measured. A quiet watch still sees a notice that it did not ask for, which is what keeps it from ending as compacted. One whose catching up has just ended at the newest revision gets none, and resumes after its last event, as on etcd.
+**Cost.** None measured. A quiet watch still sees a notice that it did not ask for, which is what keeps it from ending as compacted.
 
 **Test.** `watch.TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent` and `relay.TestAPartingNoticeDoesNotNameTheWatchsLastEvent`. Both fail without the fix.
 
 **A second fix.** An independent test found that a watch that had just caught up went without its notice, since `sent` was how far its batch reached. So did one whose filter had dropped the newest write. It is now the last event's revision. `watch.TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves` and `TestAWatchWhoseFilterDroppedTheNewestWriteIsToldHowFarWhenItLeaves` fail without this.
 
-**Still open.** At a relay, merged streams share one `known`, so one can go without its notice, or still get an event twice. The fix stays, because a repeated event is worse than a watch that ends with an error. `relay.TestAPartingNoticeDoesNotNameAMergedWatchsLastEvent` is expected to fail.
+**A third fix.** At a relay, streams that were merged into one feed shared one `known`, the first stream's. One that had joined could go without its notice and end as compacted, or still get its event twice.
+The feed's watch now keeps what each stream knew when it joined, until the next event reaches them all, and a stream that is split off takes its own along. That costs a map entry for each merged stream.
+With real processes and a restart of the relay, `etcdctl` 3.4.23 printed `v1 v1 v2` before and `v1 v2` after, and a quiet watch of 3.7.4 that had ended as compacted went on.
+`relay.TestAPartingNoticeDoesNotNameAMergedWatchsLastEvent` and `TestAPartingNoticeGoesByWhatEachMergedStreamKnows` fail without this.

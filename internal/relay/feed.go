@@ -117,6 +117,16 @@ type watch struct {
 	quietFrom, next int64
 	known           int64 // where its client would resume without a notice, if that is its start or follows an event
 	answers         int   // the feed's, at its creation
+
+	joined map[*stream]int64 // in place of known, for the streams that have joined since its last event
+}
+
+// knownTo returns where the client of s would resume w without a notice.
+func (w *watch) knownTo(s *stream) int64 {
+	if known, ok := w.joined[s]; ok {
+		return known
+	}
+	return w.known
 }
 
 func (r *Relay) newFeed(s *stream) *feed {
@@ -136,17 +146,23 @@ func (f *feed) place(w *watch) int64 {
 
 // split gives one of the streams that share f a feed of its own, at the same place.
 func (f *feed) split(s *stream) {
+	watches := map[int64]*watch{}
+	for id, w := range f.watches {
+		copied := *w
+		copied.next, copied.known, copied.answers, copied.joined = f.place(w), w.knownTo(s), 0, nil
+		watches[id] = &copied
+	}
 	f.remove(s)
 	own := f.relay.newFeed(s)
-	own.live, own.nextID, own.header, own.asking = f.live, f.nextID, f.header, slices.Repeat([]*stream{s}, s.owed)
-	for id, w := range f.watches {
-		own.watches[id] = new(*w)
-		own.watches[id].next, own.watches[id].answers = f.place(w), 0
-	}
+	own.watches, own.live, own.nextID, own.header = watches, f.live, f.nextID, f.header
+	own.asking = slices.Repeat([]*stream{s}, s.owed)
 }
 
 func (f *feed) remove(s *stream) {
 	delete(f.streams, s)
+	for _, w := range f.watches {
+		delete(w.joined, s)
+	}
 	if s.feed = nil; len(f.streams) == 0 {
 		f.shut()
 		f.unshare()
@@ -374,7 +390,7 @@ func (f *feed) take(encoded []byte) error {
 		f.broadcast(encoded)
 	case len(resp.Events) > 0:
 		w.next = resp.Events[len(resp.Events)-1].Kv.GetModRevision() + 1
-		w.known = w.next
+		w.known, w.joined = w.next, nil
 		if w.quietFrom, f.fragmenting = w.next, nil; f.live == 1 {
 			f.freshAt = f.relay.now
 		}
@@ -496,7 +512,12 @@ func (f *feed) unshare() {
 
 // absorb takes over the streams of a feed whose next event is the same as f's.
 func (f *feed) absorb(other *feed) {
+	w, theirs := f.only(), other.only()
+	if w.joined == nil {
+		w.joined = map[*stream]int64{}
+	}
 	for s := range other.streams {
+		w.joined[s] = theirs.knownTo(s)
 		other.remove(s)
 		s.feed, f.streams[s] = f, struct{}{}
 		for range s.owed {

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 	"github.com/quarrystone/steadyhand/internal/share"
 )
@@ -199,5 +198,54 @@ func TestAPartingNoticeDoesNotNameAMergedWatchsLastEvent(t *testing.T) {
 	if c.WatchStream.(*stream).leave(api.ErrNotServing); len(c.responses) > before && len(c.responses[before-1].Events) == 1 {
 		repeated = fmt.Errorf("got %v", c.responses)
 	}
-	knownbug.Expect(t, "B232", repeated)
+	if repeated != nil {
+		t.Error(repeated)
+	}
+}
+
+func TestAPartingNoticeGoesByWhatEachMergedStreamKnows(t *testing.T) {
+	for name, test := range map[string]struct {
+		start, joinerStart int64 // the key is written at revision 2
+		others             int   // writes after that
+		later              bool  // the key is written again once they have merged
+		want               [2]int64
+	}{
+		"the joiner's event is old":    {start: 5, joinerStart: 2, others: 2, want: [2]int64{0, 4}},
+		"the other's event is old":     {start: 2, joinerStart: 5, others: 2, want: [2]int64{4, 0}},
+		"the joiner's event is newest": {start: 0, joinerStart: 2, want: [2]int64{2, 0}},
+		"both have a later event":      {start: 5, joinerStart: 2, others: 2, later: true},
+	} {
+		for _, split := range []bool{false, true} {
+			b := newBench(t, 0)
+			b.put("k")
+			for range test.others {
+				b.put("other")
+			}
+			var clients [2]*resumer
+			for i, start := range []int64{test.start, test.joinerStart} {
+				clients[i] = b.watchFrom(start)
+				b.settle()
+			}
+			if len(b.feeds) != 1 {
+				t.Fatalf("%s: %d feeds", name, len(b.feeds))
+			}
+			if test.later {
+				b.put("k")
+				b.settle()
+			}
+			if s := clients[1].WatchStream.(*stream); split {
+				s.feed.split(s)
+			}
+			var got [2]int64
+			for i, c := range clients {
+				c.responses = nil
+				if c.WatchStream.(*stream).leave(api.ErrNotServing); len(c.responses) > 0 {
+					got[i] = c.responses[0].Header.Revision
+				}
+			}
+			if got != test.want {
+				t.Errorf("%s, split %v: notices of %v, want %v", name, split, got, test.want)
+			}
+		}
+	}
 }

@@ -222,7 +222,7 @@ func (s *stream) leavesWithoutNotice() bool {
 		return false
 	}
 	for _, w := range s.feed.watches {
-		if s.feed.place(w) <= w.known {
+		if s.feed.place(w) <= w.knownTo(s) {
 			return true
 		}
 	}
@@ -234,7 +234,7 @@ func (s *stream) leavesWithoutNotice() bool {
 func (s *stream) leave(err error) {
 	if f := s.feed; f != nil && f.fragmenting == nil && s.resumes() {
 		for _, w := range f.watches {
-			if next := f.place(w); !w.ended && !s.full && next > max(w.known, 1) && next-1 <= f.header.GetRevision() {
+			if next := f.place(w); !w.ended && !s.full && next > max(w.knownTo(s), 1) && next-1 <= f.header.GetRevision() {
 				s.full = !s.sink.Send(f.compose(&pb.WatchResponse{WatchId: w.id}, next-1), nil)
 			}
 		}
