@@ -279,7 +279,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B195](b195-password-field.md): `client.New` ignored `Client.Password`, and emptied `Client.Username`.
 - [B199](b199-two-parties-stop-watches.md): unread watches at two addresses stopped everyone's large events (partly open).
 - [B200](b200-born-after-rollback.md): after a rollback of every folder, a relay's Go client could not write.
-- [B201](b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member.
+- [B201](b201-renewals-in-step.md): with a password and two endpoints, renewals never left a removed or cut-off member (partly open).
 - [B202](b202-two-removed-cycle.md): watches went round in a cycle beside two removed members.
 - [B203](b203-expiry-without-quorum.md): without a quorum, an expired token was never reported.
 - [B204](b204-void-token-remains.md): a void token still failed KeepAliveOnce, and stalled watches.
@@ -311,7 +311,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (open).
 - [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
 - [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
-- [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time.
+- [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time (partly open).
 - [B234](b234-blip-cancels-watch.md): a one-way fault of 2 s ended a watch that required a leader.
 - [B235](b235-skip-reuses-revision.md): a skip gave its revision to the next write, which watchers missed.
 - [B236](b236-call-token-ignored.md): the Go client ignored a token in a call's metadata.

@@ -20,7 +20,11 @@ Now there are two more signs (`etcdapi/aside.go`):
 Beside two such members that still lost leases. The login for a stream of renewals requires a leader, and its refusal made the client rest for half a second more. It is now bounced first, and refused if it comes back.
 No lease then expired in any of those cases, nor through a relay, with `KeepAliveOnce`, with leases of 5 s, or with 600 clients.
 
-By reading, the second sign is missed if the healthy member takes half a second over each login, and 0.75 s may be too short if it takes a quarter. That was not tried.
+**Still open.** While users are off, the second sign is missed if the healthy member takes over half a second for each login. Beside a cut-off member, 14 of 48 leases expired with logins of 600 ms, and 9 with 900 ms.
+None did with 300 ms, with users on, or beside a removed member. `TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff` is expected to fail. So is a test of clients [behind proxies](b233-proxy-in-lobby.md).
+
+Taking a stream within 2 s for the sign, and keeping its client out for 3 s, was tried, and lost no lease at 900 ms. But a client with three endpoints and no password also comes back every 1.5 s when none has a quorum. Each of ten such clients
+then had a serializable read wait, for up to 3 s, where none had waited over 90 ms. That would bring [B229](b229-sent-away-in-outage.md) to the commonest client, and only move the boundary for a rare one, so it was left out.
 
 **Cost.** A client that is sent away reconnects once, and is without that endpoint for 3 s at most, or until the replica can serve. Another client on its host may take its place in the lobby ([B66](b66-slow-replica-refuses.md)).
 One with no better endpoint may be sent away once, even if it has no password: see [B229](b229-sent-away-in-outage.md).

@@ -13,4 +13,11 @@ In the same run 6,497 calls were answered, the slowest in 195 ms, and none faile
 
 **Test.** `etcdapi.TestASlowReplicaKeepsNoProxyInItsLobby` fails without the fix.
 
-**Still open.** Since no proxy is sent away, [B201](b201-renewals-in-step.md) remains behind one. With a password, two proxied endpoints and one member cut off or removed, 9 to 13 of 24 leases were lost in each of four runs. `bf228cc` and etcd lose leases there too. No test shows it yet.
+**Still open.** Since no proxy is sent away, [B201](b201-renewals-in-step.md) remains behind one. With a password, two proxied endpoints and one member cut off or removed, 9 to 13 of 24 leases were lost in each of eight runs, and some watches fell silent.
+`bf228cc` and etcd lose leases there too. None was lost with three such endpoints, or with one proxy before all the members. `etcdapi.TestRenewalsWithAPasswordGetPastACutOffMemberBehindAProxy` is expected to fail.
+
+No rule in a replica can end it. The client's stream goes to the endpoint after the one that answered its login, and a proxy stays in its rotation whatever becomes of the member. So renewals reach the healthy member only if
+the other answers a login, which a dead one cannot. With that member killed, 13 of 24 leases were lost, and 13 on etcd.
+
+**What was tried.** A healthy replica bounced half of the logins that came through a proxy and required a leader, as those for renewals do, and one that could not serve took most of them. With users on, no lease was then lost beside a cut-off or a removed member.
+But 12 of 24 still were with users off, 12 with the member killed, and 23 after a change of password. And healthy replicas would bounce logins behind every proxy, also where nothing is lost today. It was left out.

@@ -166,6 +166,25 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff(t *testing.T)
 	}
 }
 
+func TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff(t *testing.T) {
+	t.Parallel()
+	healthy, cutOff := start(t), start(t)
+	off := service.Answer{Err: rpctypes.ErrGRPCAuthNotEnabled}
+	cutOff.answerAll(t, off)
+	go func() {
+		for takes := time.Duration(0); ; takes = 1500 * time.Millisecond {
+			select {
+			case c := <-healthy.calls:
+				time.Sleep(takes)
+				c.Done(off)
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	knownbug.Expect(t, "B201", renewalsGetPast(t, cutOff, healthy.address, cutOff.address))
+}
+
 // A login that is refused for want of a leader costs the client half a second, and its streams then seem to be going round.
 func TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,14 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -53,4 +61,45 @@ func TestASlowReplicaKeepsNoProxyInItsLobby(t *testing.T) {
 			t.Fatalf("%v, with %d in the lobby", err, slow.inLobby())
 		}
 	}
+}
+
+func TestRenewalsWithAPasswordGetPastACutOffMemberBehindAProxy(t *testing.T) {
+	t.Parallel()
+	healthy, cutOff := start(t), start(t)
+	healthy.answerAll(t, tokenAnswer("confirmed"))
+	cutOff.answerAll(t, tokenAnswer("old"))
+	knownbug.Expect(t, "B233", renewalsGetPast(t, cutOff, balance(t, healthy), balance(t, cutOff)))
+}
+
+// renewalsGetPast gives etcd's client a password and two endpoints, and cuts off the member behind the second as a stream of renewals
+// ends there. It opens the next few as that client does, and returns nil once one goes to the first endpoint.
+func renewalsGetPast(t *testing.T, cutOff *fixture, first, second string) error {
+	cli, err := clientv3.New(clientv3.Config{Endpoints: []string{first}, Username: "u", Password: "p", Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cli.Close()
+	cli.SetEndpoints(first, second)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(t.Context()), time.Minute)
+	defer cancel()
+	for _, endpoint := range []string{second, first, second} {
+		for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != endpoint && ctx.Err() == nil; {
+			_, _ = healthpb.NewHealthClient(cli.ActiveConnection()).Check(ctx, new(healthpb.HealthCheckRequest), grpc.Peer(reached))
+		}
+	}
+	cutOff.keepAdopting(t, CutOff)
+	const attempts, rest = 3, 500 * time.Millisecond
+	for range attempts {
+		stream, err := pb.NewLeaseClient(cli.ActiveConnection()).LeaseKeepAlive(ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if reached, _ := peer.FromContext(stream.Context()); reached.Addr.String() == first {
+			return nil
+		}
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})
+		_, _ = stream.Recv()
+		time.Sleep(rest)
+	}
+	return fmt.Errorf("%d streams in a row went to the member that is cut off", attempts)
 }
