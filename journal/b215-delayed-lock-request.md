@@ -1,22 +1,27 @@
-# B215: a delayed Lock request can evict its own retry from the line (open)
+# B215: a delayed Lock request could evict its own retry from the line (partly open)
 
 **Found by** an independent test of the fix for [B11](b11-late-join.md).
 
 **How it showed.** Callers with short deadlines repeated Lock with the same lease, at any replica. 7 of 330,000 calls got "session is expired" while their leases lived, two of them with no fault.
-The test below gets that answer every time from one replica. That those seven had this cause is likely, but was not shown.
+That those seven had this cause is likely, but was not shown. With one endpoint 200 ms away, a call to it given up after 50 ms, and a retry at a near one, 30 retries of 30 got that answer, as on etcd 3.7.4.
 
 **Cause.** An abandoned call reaches its replica, or reads the key, only after its retry has written it, and before the news that its caller has left. It looks like the newer call, so it writes the key,
 and withdraws it when that news comes. The retry finds its key gone. Only a key that is still waiting can be withdrawn so: a holder loses nothing, and no two hold the lock.
 
-**Why it is open.** A Lock request has only a name and a lease, so nothing says which of two calls is the later. A retry that takes over and then gives up, while the earlier call still seems to wait, leaves the same history, and there the key must go.
-These were weighed, and none was built:
+**Fix.** A call that finds its key there already sends its client an HTTP/2 PING, and writes only after the answer (`transport.Stream.Echo`). The client cancelled the call before it sent the retry,
+so the cancellation comes ahead of that answer, and the call ends without a write. None of the 30 fails now, at a replica or through a relay. The fix only holds a write back: when a turn is given, or a key withdrawn, is as it was.
 
-- A waiter whose key has gone joins again. It has still lost its place, and an abandoned call would do the same, and take a lock that its client has given up or unlocked.
+**Still open.** A proxy answers a PING itself, and HTTP/1.1, which JSON uses, has none. There the news may still come too late. And if a caller really has two calls open for one key, the later takes the key with it when it gives up.
+
+A request has only a name and a lease, so both leave the same history as a retry that gives up while its abandoned call still seems to wait, and there the key must go. These were weighed, and none was built:
+
+- A waiter whose key has gone joins again. It has still lost its place, and an abandoned call would do the same, and take a lock that its client has given up or unlocked. That blocks the line for as long as the lease lives, which is worse than an error.
 - A waiter writes its key again whenever another call has. Two such calls would write without end, and the withdrawal can still come first.
 - Only the call that created a key withdraws it. A retry that gave up would block the line for as long as its lease lived (B11).
 
-**Cost.** The waiter gets a misleading error, and loses its place. It can ask again with the same lease.
+One was built: a failed call offered its key to the other waiters for 0.5 s before it withdrew it. That [let two hold a lock](b244-offer-two-holders.md), and was undone.
 
-**Test.** `steadyhand.TestADelayedLockRequestDoesNotEvictItsRetry`, which is expected to fail.
+**Cost.** A Lock or Campaign that is repeated while its key is there takes one more round trip to its client, which also comes out of the 250 ms in which a stopping replica keeps a place. A first call takes none.
 
-**A later attempt** had a failed call offer its key to the other waiters for 0.5 s before it withdrew it. That ended the evictions (30 of 30 before, as on etcd, and none after), but [let two hold a lock](b244-offer-two-holders.md), and was undone.
+**Test.** `steadyhand.TestALockRequestThatWasGivenUpOnItsWayLeavesItsRetryAlone`, which fails without the fix, and `transport.TestAnEchoNeedsAPingThatFollowsIt`.
+`steadyhand.TestADelayedLockRequestDoesNotEvictItsRetry` gives up its second call only after that has written. It shows what is open, and is expected to fail.

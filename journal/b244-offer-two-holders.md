@@ -8,6 +8,6 @@
 
 **Fix.** It was undone before any release.
 
-**Cost.** B215 is open again.
+**Cost.** B215 was open again, until it was narrowed in another way.
 
 **Test.** None, since the code is gone.

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,7 +21,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/knownbug"
@@ -284,6 +289,62 @@ func TestALockCallThatMayNotRevokeItsLeaseWithdrawsItsLateKey(t *testing.T) {
 	if must(t, err); len(leases.Leases) == 0 {
 		t.Error("the key stayed until its lease ended")
 	}
+}
+
+// A slowLink keeps what a client sends, once it is told to hold, for the test to pass on.
+type slowLink struct {
+	net.Conn
+	holds atomic.Bool
+	held  chan []byte
+}
+
+func (l *slowLink) Write(b []byte) (int, error) {
+	if !l.holds.Load() {
+		return l.Conn.Write(b)
+	}
+	l.held <- bytes.Clone(b)
+	return len(b), nil
+}
+
+// A call is given up while its request is on its way, and its retry arrives first by another connection.
+func TestALockRequestThatWasGivenUpOnItsWayLeavesItsRetryAlone(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli := patient(t), connect(t, c.Endpoints()...)
+	socket, err := net.Dial("tcp", strings.TrimPrefix(c.Endpoints()[0], "http://"))
+	must(t, err)
+	link := &slowLink{Conn: socket, held: make(chan []byte, 100)}
+	conn, err := grpc.NewClient("passthrough:///slow", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return link, nil }))
+	must(t, err)
+	defer conn.Close()
+	service, slow := v3lockpb.NewLockClient(connectGRPC(t, c.Endpoints()[0])), v3lockpb.NewLockClient(conn)
+	held, err := slow.Lock(ctx, lockRequest(t, cli))
+	must(t, err)
+
+	req, ended := lockRequest(t, cli), make(chan error, 1)
+	body, err := proto.Marshal(req)
+	must(t, err)
+	link.holds.Store(true)
+	first, abandon := context.WithCancel(ctx)
+	go func() { _, err := slow.Lock(first, req); ended <- err }()
+	var request []byte
+	for !bytes.Contains(request, body) {
+		request = append(request, <-link.held...)
+	}
+	abandon()
+	<-ended
+	go func() { _, err := service.Lock(ctx, req); ended <- err }()
+	awaitWrites(t, cli, req.Lease, 1)
+
+	_, err = socket.Write(request)
+	must(t, err)
+	time.Sleep(300 * time.Millisecond) // for the request to be served
+	_, err = socket.Write(<-link.held)
+	must(t, err)
+	time.Sleep(100 * time.Millisecond) // for a withdrawal
+	_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	must(t, err)
+	must(t, <-ended)
 }
 
 // The earlier call's request is delayed until its retry waits, and the news that its caller has left until it has written.

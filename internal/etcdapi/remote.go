@@ -62,7 +62,8 @@ func (g *generation) offer(name string, m method) transport.Method {
 		return s.SendMsg(response)
 	}
 	cost := handlerBytes
-	if _, ok := m.service.(*locks.Service); ok {
+	_, contends := m.service.(*locks.Service)
+	if contends {
 		cost = lockHandlerBytes
 	}
 	few := name == pb.Maintenance_Snapshot_FullMethodName
@@ -70,6 +71,9 @@ func (g *generation) offer(name string, m method) transport.Method {
 		go func() {
 			defer g.contain(s.Finish)
 			ctx := withRoom(s.NewContext(), streamRoom{s})
+			if contends {
+				ctx = locks.WithEcho(ctx, s.Echo)
+			}
 			if resumed {
 				ctx = context.WithValue(ctx, watchStreamKey{}, s)
 				defer visitOf(s).sawStream(false)

@@ -223,6 +223,25 @@ type outcomeKey struct{}
 // NeedsOutcome reports whether a call is a write that may put a key in a line, which must be withdrawn if it does.
 func NeedsOutcome(ctx context.Context) bool { return ctx.Value(outcomeKey{}) != nil }
 
+type echoKey struct{}
+
+// WithEcho gives a call a way to hear from its caller. The channel must be closed only once all that the caller had
+// sent when echo was called has arrived, and so after the end of ctx, if the caller had left by then.
+func WithEcho(ctx context.Context, echo func() <-chan struct{}) context.Context {
+	return context.WithValue(ctx, echoKey{}, echo)
+}
+
+// callerWaits reports whether the caller has yet to give the call up. Without an echo, the news may be on its way.
+func callerWaits(ctx context.Context) bool {
+	if echo, ok := ctx.Value(echoKey{}).(func() <-chan struct{}); ok {
+		select {
+		case <-echo():
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
 // txn runs a transaction, and checks that the response answers it. That is not a given: under a request
 // identity the store returns a kept result, and the caller chooses the identity.
 func (s *Service) txn(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -253,6 +272,9 @@ func (s *Service) join(ctx context.Context, p *place) (_ *pb.ResponseHeader, fir
 	atFirst := found(resp, 0)
 	for tries := 0; ctx.Err() == nil; tries++ {
 		own, write := found(resp, 0), &pb.PutRequest{Key: p.key, Value: p.value, Lease: p.lease}
+		if own != nil && !callerWaits(ctx) {
+			break // The key may be its retry's, which a write would entitle it to withdraw.
+		}
 		if own.GetVersion() > 1 && (atFirst == nil || !bytes.Equal(own.Value, atFirst.Value)) {
 			write.Value, write.IgnoreValue = nil, true // It has been given a newer value than this call's.
 		}

@@ -52,6 +52,7 @@ type conn struct {
 	wasted         int // bytes that a stranger has sent for calls that were refused
 	controlAccount controlAccount
 	trial          trial
+	echoes         echoes
 	greetedAt      time.Time // when the client first acknowledged our settings
 	passedOn       bool      // the latest call that Method.PassOn applied to
 	odd            bool      // see Stream.EveryOther

@@ -308,6 +308,8 @@ func (c *conn) applyPing(f frame) http2.ErrCode {
 	case !f.flags.Has(http2.FlagPingAck):
 		c.control = appendFrame(c.control, http2.FramePing, http2.FlagPingAck, 0, f.payload)
 		c.wakeLocked()
+	case binary.BigEndian.Uint64(f.payload) == echoPayload:
+		c.echoed()
 	default:
 		c.pingAnswered(binary.BigEndian.Uint64(f.payload))
 	}

@@ -366,6 +366,31 @@ func TestCallsThatOnlyOpenShareALimit(t *testing.T) {
 // bandwidthProbe is the PING that grpc-go sends whenever it receives data.
 const bandwidthProbe = "\x02\x04\x10\x10\x09\x0e\x07\x07"
 
+// An answer that was on its way when an echo was asked for says nothing of what the client has sent since.
+func TestAnEchoNeedsAPingThatFollowsIt(t *testing.T) {
+	f := start(t, testLimits, true)
+	c := f.play(t, opening().call(1, "/t/Hold", nil))
+	s := <-f.held
+	defer s.Finish(nil)
+	first, ping := s.Echo(), next[*http2.PingFrame](t, c).Data
+	second, third := s.Echo(), s.Echo()
+	answer := script{}.frame(http2.FramePing, http2.FlagPingAck, 0, ping[:])
+	_, _ = c.Write(answer)
+	<-first
+	next[*http2.PingFrame](t, c)
+	select {
+	case <-second:
+		t.Error("an earlier PING's answer counted")
+	default:
+	}
+	_, _ = c.Write(answer.ping("are you?"))
+	<-second
+	<-third
+	if !next[*http2.PingFrame](t, c).IsAck() {
+		t.Error("two echoes did not share a PING")
+	}
+}
+
 func TestEveryPingIsAnswered(t *testing.T) {
 	c := start(t, testLimits, true).play(t, opening().ping(bandwidthProbe).ping("are you?"))
 	if ack := next[*http2.PingFrame](t, c); string(ack.Data[:]) != bandwidthProbe {
