@@ -55,7 +55,9 @@ type call struct {
 	out           response
 
 	began            time.Time
-	logins, refusals int // the account's when it got its token; and of its tokens
+	logins, refusals int      // the account's when it got its token; and of its tokens
+	renewals         int      // of its token, beside other copies; see outlivesToken
+	login            *attempt // for which its next copy waits
 
 	route    routing.Call[*endpoint] // its unanswered copies
 	sentAt   time.Time               // of the latest

@@ -81,6 +81,9 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 		// The delay between dials limits how often this can happen, so it needs no budget.
 		c.mayRun, c.paid = true, c.route.Copies() == 0
 	}
+	if c.login != nil {
+		return time.Time{}
+	}
 	if c.inconclusive != nil && !r.bearAgain(c) {
 		if c.route.Copies() == 0 && len(c.asideOn) == 0 {
 			c.done, c.err = true, c.inconclusive
@@ -284,6 +287,8 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 		r.hearIndex(l, a.Index, now)
 		r.earnRetries(now)
 		r.awaitOthers(c, a.Failure.Err(), a.NotRun)
+	case r.outlivesToken(c, a):
+		r.renewToken(c)
 	default:
 		r.finish(c, l, a, frames, now)
 	}

@@ -114,6 +114,11 @@ func (r *router) logIn(at *attempt, request *pb.AuthenticateRequest) {
 	defer r.mu.Unlock()
 	r.account.pending, at.err = nil, r.account.take(resp, err)
 	close(at.done)
+	for _, c := range r.calls {
+		if c.login == at {
+			r.resumeWithToken(c)
+		}
+	}
 }
 
 // take keeps the token from a login's outcome, or returns why there is none.
@@ -154,6 +159,29 @@ func (r *router) awaitLogin(ctx context.Context, before int) error {
 	return nil
 }
 
+// outlivesToken reports whether an answer refuses the token of a write whose only result may yet come by another copy.
+// That was sent earlier, perhaps in time, and logInAgain would stop listening for it.
+func (r *router) outlivesToken(c *call, a *api.Answer) bool {
+	return a.Failure != nil && refusesToken(a.Failure.Err()) && r.account.hasPassword && c.renewals < maxLogins &&
+		c.class == write && (c.route.Copies() > 0 || len(c.asideOn) > 0) && mayReturnKeys(&c.command)
+}
+
+// renewToken has c's further copies wait for a newer token. Those that are out may still end it.
+func (r *router) renewToken(c *call) {
+	if c.renewals++; c.logins == r.account.logins {
+		c.login = r.startLogin()
+	} else {
+		r.resumeWithToken(c)
+	}
+}
+
+// resumeWithToken also follows a login that has failed. The call is then refused again, and in the end logInAgain says why.
+func (r *router) resumeWithToken(c *call) {
+	c.command.Credential, c.logins, c.login = r.account.token, r.account.logins, nil
+	c.fetched, c.paid = false, c.route.Copies() == 0
+	r.nudge(c)
+}
+
 // logInAgain reopens a call whose token was refused, under the same identity, or returns why not.
 func (r *router) logInAgain(ctx context.Context, c *call) error {
 	if c.refusals++; c.refusals > maxLogins || !r.account.hasPassword {
@@ -163,7 +191,7 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 	c.mayRun = c.mayRun || c.route.Copies() > 0
 	delete(r.calls, c.id)
 	r.lastID++
-	c.id, c.asideOn = r.lastID, nil
+	c.id, c.asideOn, c.login = r.lastID, nil, nil
 	r.beginRouting(c)
 	r.calls[c.id] = c
 	if err := r.awaitLogin(ctx, c.logins); err != nil {

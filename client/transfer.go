@@ -224,7 +224,7 @@ func (r *router) answeredAside(l *link, a *api.Answer, frames *api.FrameReader) 
 	if c == nil || c.done || !r.stopAwaiting(c, l) || l.notice.History().Differs(r.history) {
 		return
 	}
-	if a.Outcome == api.Outcome_OUTCOME_FINAL && !inconclusive(a) {
+	if a.Outcome == api.Outcome_OUTCOME_FINAL && !inconclusive(a) && !refusesToken(a.Failure.Err()) {
 		r.finish(c, l, a, frames, time.Now())
 	}
 }

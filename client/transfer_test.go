@@ -15,6 +15,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -218,6 +219,88 @@ func TestAResultIsFetchedFromTheReplicaWhereItWaits(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// followWithLogins is follow for a client with a password. Each login takes a moment, and gives a later token of one user.
+// The script is told which login's token a call has, from 1.
+func (c *fakeCluster) followWithLogins(script func(call *service.Call, login int64)) {
+	var logins atomic.Int64
+	expires := time.Now().Add(time.Hour).Unix()
+	c.follow(func(call *service.Call) {
+		if call.Command.Op != api.Op_OP_AUTHENTICATE {
+			token, _ := api.ParseToken(call.Command.Credential)
+			script(call, token.Expires-expires)
+			return
+		}
+		token := api.Token{User: 1, Expires: expires + logins.Add(1)}
+		time.AfterFunc(100*time.Millisecond, func() {
+			call.Done(service.Answer{Body: encode(&pb.AuthenticateResponse{Token: token.String()})})
+		})
+	})
+}
+
+func withPassword(cfg *clientv3.Config, _ *options) { cfg.Username, cfg.Password = "user", "password" }
+
+func TestAResultIsHandedOverThoughItsTokenHasExpired(t *testing.T) {
+	large := encode(&pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: make([]byte, 20e6)}}})
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t, 1)
+		var read atomic.Pointer[service.Call]
+		var ran atomic.Bool
+		c.followWithLogins(func(call *service.Call, login int64) {
+			switch {
+			case call.Command.Op == api.Op_OP_RANGE: // It is answered once the write has been read.
+				read.Store(call)
+			case !ran.Swap(true):
+				read.Load().Done(service.Answer{Body: large})
+				call.Done(service.Answer{})
+			case login == 1:
+				call.Done(service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken})
+			default:
+				call.Done(service.Answer{Err: api.ErrResultDropped})
+			}
+		})
+		cli := c.client(sharing, withPassword)
+		go cli.Get(within(t, 300*time.Millisecond), "k")
+		time.Sleep(100 * time.Millisecond)
+		if _, err := cli.Delete(within(t, 5*time.Second), "k", clientv3.WithPrevKV()); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The first copy is sent in time, and its hedges after the token has expired.
+func TestAHedgeWhoseTokenHasExpiredLeavesTheFirstCopyToAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		first time.Duration // until its result
+		later error         // for a copy with a new token
+	}{
+		"during the login":             {80 * time.Millisecond, api.ErrResultDropped},
+		"after it":                     {900 * time.Millisecond, api.ErrResultDropped},
+		"unless a later copy is first": {time.Hour, nil},
+	} {
+		simulate(t, func(t *testing.T, c *fakeCluster) {
+			var ran atomic.Bool
+			c.followWithLogins(func(call *service.Call, login int64) {
+				switch {
+				case call.Command.Op == api.Op_OP_PUT:
+					c.serveAfter(fakeLatency)(call)
+				case !ran.Swap(true):
+					time.AfterFunc(test.first, func() { call.Done(service.Answer{}) })
+				case login == 1:
+					call.Done(service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken})
+				default:
+					call.Done(service.Answer{Err: test.later})
+				}
+			})
+			cli := c.client(withPassword)
+			offer(cli, 20, 10*time.Millisecond, time.Second)() // so that it knows the usual latency
+			if _, err := cli.Delete(within(t, min(test.first+200*time.Millisecond, time.Second)), "k", clientv3.WithPrevKV()); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			time.Sleep(time.Second) // for the login to end
+		})
+	}
 }
 
 // The cluster keeps only the last of a burst's results, and a replica whose answers queue on a narrow link looks slow.

@@ -326,3 +326,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B245](b245-bump-spares-watch.md): a fix let a watch outlive a restore, and was undone.
 - [B246](b246-tick-storm.md): sparing leases under saturation kept the replicas saturated.
 - [B247](b247-slow-beside-short.md): a slow disk beside a short one had puts refused and the history dropped.
+- [B249](b249-token-loses-result.md): a token that expired between two copies of a write lost its large result.

@@ -12,7 +12,7 @@ The cluster may not keep the result of a write that returns keys: a transaction,
 old connection is *set aside*: it takes no calls, but is read until the write has its answer from either. With one endpoint, 2 MB/s and 3 s each, 7 of 8 transactions sent during a read timed out before, and none after.
 
 If the write had run and its result was too large to keep, the only copy still lay behind the unwanted answer. Now a server lists the results that wait behind a megabyte or more, for as long as they do. When a copy of such a write comes
-with the same credential on another connection, and the cluster has not kept its result, it gets that one (`native.waitingResults`). A client that was told so by another replica asks the first once more, if it has a new connection to it.
+with the same credential (or [a later token](b249-token-loses-result.md)) on another connection, and the cluster has not kept its result, it gets that one (`native.waitingResults`). A client that was told so by another replica asks the first once more, if it has a new connection to it.
 With 2 MB/s and 10 s, a delete of 3 MB just behind an abandoned read of 30 MB lost its result in nine runs of nine: with one endpoint, with three, and through a relay. It now gets it in all nine, in 4.2 to 5.8 s.
 Where the client cannot connect to that replica again, or prefers others, the write waits for the old connection, as before.
 

@@ -12,10 +12,17 @@ import (
 // A resultKey is the same for two copies of a write that may share an answer.
 type resultKey struct {
 	session, sequence uint64
-	credential        string
+	user              uint32 // of a token, which may have been renewed in between
+	credential        string // any other
 }
 
-func keyOf(c *api.Command) resultKey { return resultKey{c.Session, c.Sequence, string(c.Credential)} }
+// keyOf need not check a token's seal: the store does, before it says that a result was dropped.
+func keyOf(c *api.Command) resultKey {
+	if token, ok := api.ParseToken(c.Credential); ok {
+		return resultKey{session: c.Session, sequence: c.Sequence, user: token.User}
+	}
+	return resultKey{session: c.Session, sequence: c.Sequence, credential: string(c.Credential)}
+}
 
 // waitingResults lists the results that are queued on congested connections, each for as long as its frame is.
 type waitingResults struct {

@@ -415,6 +415,25 @@ func TestAWaitingResultGoesOnlyToItsSenderAndOnlyWhileItWaits(t *testing.T) {
 	}
 }
 
+func TestAWaitingResultGoesToAnyTokenOfItsUser(t *testing.T) {
+	simulate(t, func(r rig) {
+		write := func(token api.Token, a service.Answer) peer {
+			p, command := r.connect(), &api.Command{Op: api.Op_OP_TXN, Session: 1, Sequence: 1}
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command}))
+			call := r.calls[len(r.calls)-1]
+			call.Command.Credential = []byte(token.String())
+			call.Done(a)
+			return p
+		}
+		write(api.Token{User: 1, Expires: 1}, service.Answer{Body: make([]byte, 3<<20)})
+		for user, want := range map[uint32]int{1: 3 << 20, 2: 0} {
+			if a := write(api.Token{User: user, Expires: 2}, service.Answer{Err: api.ErrResultDropped}).answer(); len(a.Body) != want {
+				r.Errorf("user %d got %d bytes", user, len(a.Body))
+			}
+		}
+	})
+}
+
 // What is ahead of it may all be in the kernel's buffer.
 func TestALargeResultIsHandedOverThoughNothingIsQueuedAheadOfIt(t *testing.T) {
 	simulate(t, func(r rig) {
