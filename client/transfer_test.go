@@ -303,6 +303,33 @@ func TestAHedgeWhoseTokenHasExpiredLeavesTheFirstCopyToAnswer(t *testing.T) {
 	}
 }
 
+// One replica says that the write ran. Another refuses its token, and the login that follows is another user's.
+func TestAWriteWhoseResultWasDroppedIsNotRepeatedByTheNextUser(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		var session atomic.Uint64
+		c.followWithLogins(func(call *service.Call, login int64) {
+			switch {
+			case call.Command.Op == api.Op_OP_PUT:
+				c.serveAfter(fakeLatency)(call)
+			case session.CompareAndSwap(0, call.Command.Session):
+				time.AfterFunc(50*time.Millisecond, func() { call.Done(service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken}) })
+			case call.Command.Session != session.Load():
+				t.Error("it ran again, in another session")
+				call.Done(service.Answer{})
+			case login == 1:
+				call.Done(service.Answer{Err: api.ErrResultDropped})
+			default:
+				call.Done(service.Answer{Err: api.ErrNotOwner, NotRun: true})
+			}
+		})
+		cli := c.client(withPassword)
+		offer(cli, 20, 10*time.Millisecond, time.Second)() // so that it knows the usual latency
+		if _, err := cli.Delete(within(t, time.Second), "k", clientv3.WithPrevKV()); !errors.As(err, new(*UnknownOutcomeError)) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 // The cluster keeps only the last of a burst's results, and a replica whose answers queue on a narrow link looks slow.
 func TestResultsAreReadFromAConnectionThatIsReplaced(t *testing.T) {
 	result := encode(&pb.DeleteRangeResponse{PrevKvs: []*mvccpb.KeyValue{{Value: make([]byte, 400e3)}}})
