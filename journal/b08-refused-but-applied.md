@@ -57,6 +57,7 @@ A connection that has been replaced may go on bringing answers that also come by
 `replica.TestAWriteThatIsNotCostlyWaitsForRoomToo` and `relay.TestAWriteDoesNotRunUntilItsRelayHasRoomForItsResult` fail without the last two rules.
 `native.TestABurstOfWritesLosesNoLargeResult` had a backend that asked for no room. It now asks, as both real ones do for the copy that runs a write, which made the test weaker.
 Its earlier form, in which nothing asks for room, was removed. It required a server to hold every result of a connection that does not read, which has no bound, and which `TestAWritesResultIsNotDroppedBehindOtherAnswers` forbids.
+`steadyhand.TestEveryWriteOfABurstRunsOnceAndGetsItsLargeResult` takes its place, with a real replica and this module's client: each of 40 writes runs once and gets its 2.25 MB, or, if its connection is broken, is at least told that it ran. With no room set aside, 21 lost their results.
 The real causes are shown by `client.TestResultsAreReadFromAConnectionThatIsReplaced`, `TestRetriesThatFindNoResultDoNotTrickle`, `replica.TestAnAbandonedCopyOfAWriteGetsNoTurn` and `relay.TestAWriteWhoseClientHasLeftGetsNoMoreRoom`,
 which fail without the fix. `native.TestAWriteIsAbandonedWithItsConnection` and `etcdapi.TestAWriteIsAbandonedWithItsCall` cover the servers' part.
 The puts with which `TestAWriteDoesNotRunUntilItsResultHasRoom` begins ran with no room at all, and now have some.
