@@ -11,5 +11,5 @@ A replica with a smaller quota than a quorum's no longer does that.
 
 **Cost.** A crowd of new connections can again take a starved replica's processor time. B57's journal file has the leases lost since.
 
-**Test.** `node.TestConnectionsWaitOnlyWhileAQuotaIsUsedUp` required the pacing, and went with it. No test replaces it, since accepting no longer depends on the quota.
+**Test.** `node.TestConnectionsWaitOnlyWhileAQuotaIsUsedUp` required the pacing, and went with it. `steadyhand.TestAReplicaThatHasUsedUpItsQuotaStillAcceptsProbes` shows a replica a tiny quota that nothing enforces, and fails with the pacing put back. It needs a mount namespace.
 `poll.TestASlowPollerTakesLessFromEachSocket` now also shows that a poller reads no less unless it is told to.
