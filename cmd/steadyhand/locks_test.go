@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 )
 
@@ -126,4 +128,34 @@ func TestAnAbandonedLockCallCannotUndoItsRetry(t *testing.T) {
 	if err := <-ended; err == nil || !strings.Contains(err.Error(), "session is expired") {
 		t.Errorf("a waiter without a lease: %v", err)
 	}
+}
+
+// Unlike a repeated Lock, a Mutex takes the key that it finds without writing it.
+func TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+	service, late := v3lockpb.NewLockClient(conn), lateWithdrawals{conn, make(chan struct{}), make(chan struct{})}
+	held, err := service.Lock(ctx, lockRequest(t, cli))
+	must(t, err)
+	req, ended := lockRequest(t, cli), make(chan struct{})
+	first, abandon := context.WithCancel(ctx)
+	go func() { _, _ = locks.New(late).Lock(first, req); close(ended) }()
+	awaitContenders(t, cli, 2)
+	abandon()
+	<-late.arrived
+	_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	must(t, err)
+
+	session, err := concurrency.NewSession(cli, concurrency.WithLease(clientv3.LeaseID(req.Lease)))
+	must(t, err)
+	defer session.Close()
+	mutex := concurrency.NewMutex(session, "l")
+	must(t, mutex.Lock(ctx))
+	close(late.release)
+	<-ended
+	owns, err := cli.Txn(ctx).If(mutex.IsOwner()).Commit()
+	if must(t, err); !owns.Succeeded {
+		err = errors.New("the holder's key was deleted")
+	}
+	knownbug.Expect(t, "B250", err)
 }
