@@ -168,7 +168,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B64](b64-delete-again-stalls.md): deleting a prefix again stalled every replica.
 - [B65](b65-session-flood.md): a flood of sessions made others' writes fail as forgotten.
 - [B66](b66-slow-replica-refuses.md): a slow replica refused clients that had nowhere else to go.
-- [B67](b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads.
+- [B67](b67-blip-ends-watches.md): a follower's brief cut-off ended quiet watches as compacted, and failed other clients' reads (partly open).
 - [B68](b68-moving-streams.md): A relay ended every stream of two watches that had to move.
 - [B69](b69-second-watch.md): Through a relay, a second watch ended the first.
 - [B70](b70-fan-out.md): one large write ended half of the watches on its key.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix excused from compaction any watch that resumed where a troubled member had stood, and an empty member had stood at revision 1.
 
-**Fix.** It was undone before any release. Another attempt needs a floor at each bump that nothing excuses, and must cover relays.
+**Fix.** It was undone before any release. A later attempt that stayed above the bump still spared an old watch after a restore without one, and [was not kept](b67-blip-ends-watches.md).
 
 **Cost.** B67 is open again.
 

@@ -21,3 +21,16 @@ The watch does end with an error that says why, and it takes a compaction to a r
 **Test.** `watch.TestAClientThatWillResumeIsToldHowFarItHasGot`, `etcdapi.TestAWatchThatIsMovedResumesFromWhereItHadGot` and `TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt` fail without the fix.
 
 **A later attempt** had each replica remember where its troubled peers stood, and serve a watch that resumed from there in spite of a compaction. At replicas it saved every watch, but not at relays. It also [let a watch outlive a restore](b245-bump-spares-watch.md), and was undone.
+
+**A third attempt** began each such record at the replica's present revision, so that none reached below a bump. It saved 90 of 90 watches at replicas, where 27 had been lost, and a bump ended every old watch again. It was not kept.
+After a restore with `--mark-compacted` and no bump, a member was killed just as the new history reached the revision at which six old watchers stood, and the others compacted past it. Without the change all six ended as compacted.
+With it all six went on, and never saw the write that had taken that revision again. Their requests are the same, byte for byte, as those of a watch that the member sent away, and a replica does not know who was at another.
+So no rule that goes by revisions can serve the one and end the other. It also lost 37 to 50 of 90 where a relay was one of the endpoints, as before.
+
+**Narrowed at relays.** A client whose only endpoint was a relay lost all of 90 quiet watches when that relay was cut off for 5 s under frequent compactions: the relay sent them away, and took them for new ones when they came back.
+A relay does know what it has sent away. While it is cut off, and for 10 s afterwards, it remembers each such watch's keys and place (`relay/parted.go`), and takes one that begins there as resumed, like the watches of other clients, which it keeps.
+It forgets them when the history changes, and leaves out a watch that no probe has shown to be caught up, which may be one of the last 2 s. None of 90 is now lost, with users on or off. A key written once meanwhile has its event, and one written twice and compacted ends its watch.
+A restore, with a bump or without, still ends the old watches that it ended before.
+
+That costs up to 262,144 hashes, and a new watch of the very same keys and start is served where it would have been told of the compaction. `relay.TestAWatchThatACutOffRelaySentAwayOutlastsACompaction` fails without it, and
+`TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway` guards the exception. **Still open:** a watch that resumes anywhere but at the relay that sent it away.

@@ -38,6 +38,7 @@ type watches struct {
 	shared   map[shape]*feed  // the one that the others like it will join
 	servedAt time.Time        // when there was last a voter to take a feed
 	alias    int64            // see idAtVoter
+	parted   parted
 
 	watchRoom, requestRoom *share.Limit
 	heldRoom               *share.Ledger

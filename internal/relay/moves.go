@@ -143,6 +143,7 @@ func (r *Relay) endFeeds() {
 			s.end(api.ErrNotServing)
 		}
 	}
+	r.parted = parted{}
 }
 
 // tendFeeds finds the feeds their voters, keeps their places fresh, and merges those that are alike.
@@ -151,7 +152,8 @@ func (r *Relay) tendFeeds() {
 		r.servedAt = r.now
 	}
 	stranded := r.now.Sub(r.servedAt) > strandedAfter
-	cutOff := r.policy.Best() >= routing.Leaderless
+	cutOff := r.cutOff()
+	r.tendParted()
 	for f := range r.feeds {
 		if f.shunned != nil {
 			f.forgive()

@@ -208,7 +208,7 @@ func (r *Relay) publish() {
 	s := &service.Status{
 		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id,
 		Waiting: "this relay reaches no replica that is serving",
-		CutOff:  r.policy.Best() >= routing.Leaderless,
+		CutOff:  r.cutOff(),
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice

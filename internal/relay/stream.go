@@ -121,6 +121,7 @@ func (s *stream) request(q request, charged share.Holder) {
 	r := s.relay
 	if q.create != nil {
 		s.takeOver(charged, bytesOf(q.create.create), 0)
+		q.create.resumed = q.create.resumed || s.resumes() && r.parted.has(q.create)
 	} else {
 		s.takeOver(charged, 0, overheadBytes)
 	}
@@ -204,6 +205,7 @@ func (s *stream) close() {
 		return
 	}
 	if s.closed = true; s.feed != nil {
+		s.relay.rememberParted(s)
 		s.feed.remove(s)
 	}
 	s.release(s.watchBytes, s.requestBytes)
