@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -361,5 +362,25 @@ func TestACutOffReplicaPassesOnOnlyWhatNeedsAQuorum(t *testing.T) {
 		if err := conn.Invoke(ctx, c.method, c.request, new(emptypb.Empty)); errors.Is(err, errTryElsewhere) != c.passedOn {
 			t.Errorf("%s(%v) got %v", c.method, c.request, err)
 		}
+	}
+}
+
+// A stream that gRPC repeats may be refused too: by another replica, or by this one if a third has come in between.
+func TestAWatchStreamIsNotRefusedBeforeItsFirstRequest(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.update(func(s *service.Status) { s.Serving = false })
+	began := time.Now()
+	stream, err := pb.NewWatchClient(f.dial(t)).Watch(asEtcdClient(t, ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stream.Context() // gRPC will not repeat it now, as it does not a second time.
+	time.Sleep(50 * time.Millisecond)
+	if err := stream.Send(new(pb.WatchRequest)); err != nil && time.Since(began) < shortestStream {
+		t.Errorf("the request got %v", err)
+	}
+	if _, err := stream.Recv(); !strings.Contains(fmt.Sprint(err), "REFUSED_STREAM") {
+		t.Errorf("the stream ended with %v", err)
 	}
 }

@@ -71,6 +71,17 @@ func (c *conn) passesOn(s *Stream) bool {
 	return c.passedOn
 }
 
+// refuseAtFirstRequest lets the client send that. If gRPC is already repeating the stream, and finds it refused
+// as it sends the request again, it reports io.EOF, and etcd's client gives up its watches.
+func (s *Stream) refuseAtFirstRequest() {
+	const patience = time.Second
+	s.AwaitRequest(patience)
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.drop()
+	s.finish(nil)
+}
+
 // EveryOther is true and false in turn, for the calls of one connection that ask it.
 func (s *Stream) EveryOther() bool {
 	s.conn.mu.Lock()
@@ -98,9 +109,13 @@ func (c *conn) open(r *request) (started *Stream) {
 		s.deadline = time.Now().Add(timeout)
 	}
 	s.hasLength, s.lengthLeft = r.hasLength, r.length
-	if c.passesOn(s) || !c.admit(s, r.decoded) {
+	passOn := c.passesOn(s)
+	if passOn && method.Renews || !c.admit(s, r.decoded) {
 		c.reset(s.id, http2.ErrCodeRefusedStream)
 		return nil
+	}
+	if passOn {
+		s.method.Start = func(s *Stream) { go s.refuseAtFirstRequest() }
 	}
 	c.streams[s.id] = s
 	switch {

@@ -38,6 +38,7 @@ type Method struct {
 	ResponseBytes int
 	// PassOn, unless nil, says whether every other such call of etcd's Go client is refused unread. gRPC repeats that
 	// once, by itself, on the client's next connection, or on this one if it has no other. It must not block.
+	// Unless the method Renews, the refusal waits for the first request.
 	PassOn func(*Stream) bool
 }
 
