@@ -8,6 +8,6 @@
 
 **Fix.** That part of the rule is gone.
 
-**Cost.** A hung disk beside a short one stops writes again.
+**Cost.** A hung disk beside a short one stopped writes again, until [a narrower rule](b241-short-disk-and-restart.md) took its place.
 
 **Test.** `sim.TestASlowDiskBesideAShortOneRefusesNoPut`, which fails without the fix.

@@ -19,6 +19,8 @@ const (
 	shortageMeasures = int(shortageLasts / measureEvery)
 	// absenceLasts is how long puts wait for a voter with room, before the quorum makes do with one that has none.
 	absenceLasts = time.Second
+	// hangLasts is how long a sync takes before its disk counts as hung. Until then puts are slow, but are served.
+	hangLasts = 3 * time.Second
 	// leastCapacity is less than any disk has, unless something else has filled it.
 	leastCapacity    = 1 << 20
 	measureEvery     = 100 * time.Millisecond
@@ -123,12 +125,38 @@ func (r *Replica) limitByDisks(everyone bool) diskLimit {
 		return diskLimit{noGrowth: true, noPuts: true, historyBytes: history}
 	}
 	// The history's limit lags by a tick, so it has only half of what is left.
-	return diskLimit{noGrowth: state+state/24 >= most, historyBytes: min(max((most-state)/2, history), r.limits.HistoryBytes)}
+	limit := diskLimit{noGrowth: state+state/24 >= most, historyBytes: min(max((most-state)/2, history), r.limits.HistoryBytes)}
+	if short && !everyone && r.commitsAwaitShortDisk() {
+		limit.noGrowth, limit.noPuts = true, true // The history stays, since a disk that seems hung may only be very slow.
+	}
+	return limit
 }
 
 // acknowledges reports whether p, by its last report, can help to commit an entry.
 func (p *peer) acknowledges() bool {
 	return p.report.Standing != wire.Standing_STANDING_UNCONFIRMED && !p.report.Importing
+}
+
+// commitsAwaitShortDisk reports whether, with the hung disks left out, a quorum needs a voter that takes no
+// entries for want of room. Such a voter takes them once puts are refused, and would stop again if they were not.
+func (r *Replica) commitsAwaitShortDisk() bool {
+	logging, holdingBack := 0, 0
+	count := func(delay time.Duration, noRoom, unfit bool) {
+		switch {
+		case delay >= hangLasts:
+		case noRoom && (unfit || r.office.diskLimit.noPuts):
+			holdingBack++
+		default:
+			logging++
+		}
+	}
+	count(r.diskDelay(), r.noRoomForBase(), r.unfit())
+	for _, p := range r.peers {
+		if p.attends(r.now) && p.acknowledges() {
+			count(time.Duration(p.report.DiskDelay), p.report.NoRoomForBase, p.report.Unfit)
+		}
+	}
+	return logging < r.quorum && logging+holdingBack >= r.quorum
 }
 
 // decideDiskLimit is patient when a small disk matters only because another voter is out.

@@ -717,9 +717,7 @@ func TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete(t *testing.T)
 			}
 			fault(roomy)
 			late := answerWithin(c, 5*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")}))
-			if name == "hung disk" {
-				knownbug.Expect(t, "B241", late)
-			} else if late != nil {
+			if late != nil {
 				t.Fatal(late)
 			}
 		})
@@ -735,6 +733,66 @@ func TestASlowDiskBesideAShortOneRefusesNoPut(t *testing.T) {
 			t.Fatalf("a put gave %v", err)
 		}
 	}
+}
+
+// putUntilBehind writes until the short disk has missed so many puts.
+func putUntilBehind(t *testing.T, c *Cluster, short *Machine, puts int64) {
+	t.Helper()
+	for key := 0; short.store.Revision()+puts > c.Leader().store.Revision(); key++ {
+		if err := persist(t, c, putOf(key%200, 10<<10)); err != nil || key > 1000 {
+			t.Fatalf("put %d gave %v", key, err)
+		}
+		c.Run(20 * ms)
+	}
+}
+
+// requirePuts offers a put each second, which must have a prompt answer.
+func requirePuts(t *testing.T, c *Cluster, seconds int, want error) {
+	t.Helper()
+	for i := range seconds {
+		c.Run(time.Second)
+		if err := answerWithin(c, 500*ms, putOf(0, 10)); !errors.Is(err, want) {
+			t.Fatalf("put %d gave %v", i, err)
+		}
+	}
+}
+
+func TestAHungDiskBesideAShortOneRefusesPutsWhileItLastsAndKeepsTheHistory(t *testing.T) {
+	t.Parallel()
+	c, short, roomy := besideAShortDisk(t)
+	history := c.Leader().store.HistoryLimit()
+	putUntilBehind(t, c, short, 3)
+	roomy.HangDisk(26 * time.Second)
+	c.Run(5 * time.Second)
+	requirePuts(t, c, 18, rpctypes.ErrGRPCNoSpace)
+	if limit := c.Leader().store.HistoryLimit(); limit < history {
+		t.Errorf("the history's limit fell from %d to %d", history, limit)
+	}
+	c.Run(4 * time.Second)
+	requirePuts(t, c, 1, nil)
+}
+
+func TestAHungDiskBesideAShortOneThatStillLogsRefusesNoPut(t *testing.T) {
+	t.Parallel()
+	cfg := tight() // Its checkpoints keep the log short.
+	cfg.Replicas, cfg.Load = 3, Load{}
+	c := founded(t, cfg)
+	mustPutAll(t, func(key int) error { return persist(t, c, putOf(key, 10<<10)) }, 200)
+	c.Run(time.Second)
+	short, roomy := followers(c)[0], followers(c)[1]
+	short.Disk.SetCapacity(short.Disk.Used() + 1<<20)
+	c.Run(20 * time.Second)
+	roomy.HangDisk(time.Hour)
+	requirePuts(t, c, 10, nil)
+}
+
+func TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete(t *testing.T) {
+	t.Parallel()
+	c, short, roomy := besideAShortDisk(t)
+	putUntilBehind(t, c, short, 100) // beyond the leader's tail
+	roomy.PowerOff()
+	roomy.Start()
+	knownbug.Expect(t, "B241", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
 }
 
 // answerWithin offers a command to the leader until it has a final answer, and returns that.
