@@ -18,4 +18,18 @@ That matters only where three or more voters remain, and the leader's own links 
 
 **Test.** `sim.TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved`.
 
-**Limits.** An independent test had the removal accepted beside a link whose outages last half a second. Puts then fell to a third or a half, and waited 0.57 s at most.
+## Short outages
+
+An independent test then had the removal accepted beside a link whose outages last half a second. Puts fell to a third or a half, and waited 0.57 s at most.
+A detour begins only after 600 ms of silence, so such a link was seldom routed round.
+
+**Fix** (`detour.Table.Unreliable`). The time for which a link is silent beyond 300 ms, while a third replica reaches both ends, is added up until it has been whole for 4.8 s.
+Once the sum would have begun a detour, the link counts as broken for a removal. The routes are as they were.
+On real processes, with outages of 0.45 and 0.5 s, `a21ef85` accepted the first request. Now all 16 were refused, whether the leader or a follower was to go.
+
+**Cost.** The wait of up to 4.8 s also follows such outages. A leader that is to be removed does not know of them, and may hand over before its successor refuses.
+The lead is then at one end of the bad link, which slows the clients of the other end until it is moved.
+
+**Limits.** Silence of under 300 ms is no evidence against a link, here or anywhere else. Beside outages of 0.25 s the removal is accepted: puts then fell by half, and waited 0.55 s at most.
+
+**Test.** `sim.TestNoRemovalLeavesAQuorumOnALinkWithShortOutages` and `detour.TestShortOutagesAddUpOnlyIfTheyComeTogether`.

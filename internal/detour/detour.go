@@ -40,6 +40,10 @@ type peer struct {
 	holdUntil   time.Duration
 	failedAt    time.Duration // when the direct link was last found not to work
 	via         uint64
+
+	// brokenFor adds up the spells in which it was broken, until there has been none for as long as a detour is held.
+	brokenFor time.Duration
+	brokenAt  time.Duration // the end of the latest
 }
 
 // NewTable returns a table without peers. A link counts as silent after the timeout, so replicas
@@ -99,19 +103,23 @@ func (t *Table) Unheard(now time.Duration) []uint64 {
 	return ids
 }
 
-// Bypassed lists the peers whose messages take a detour.
-func (t *Table) Bypassed() (ids []uint64) {
+// Unreliable lists the peers whose messages take a detour, or would if the link's recent outages had come in one.
+func (t *Table) Unreliable(now time.Duration) (ids []uint64) {
 	for _, p := range t.peers {
-		if p.via != 0 {
+		if t.unreliable(p, now) {
 			ids = append(ids, p.id)
 		}
 	}
 	return ids
 }
 
-// Mending reports whether a link that is still bypassed has worked ever since the given time.
-func (t *Table) Mending(since time.Duration) bool {
-	return slices.ContainsFunc(t.peers, func(p *peer) bool { return p.via != 0 && p.failedAt < since })
+func (t *Table) unreliable(p *peer, now time.Duration) bool {
+	return p.via != 0 || p.brokenFor >= t.timeout && now-p.brokenAt < holdFactor*t.timeout
+}
+
+// Mending reports whether a link that still counts as unreliable has worked ever since the given time.
+func (t *Table) Mending(since, now time.Duration) bool {
+	return slices.ContainsFunc(t.peers, func(p *peer) bool { return t.unreliable(p, now) && p.failedAt < since })
 }
 
 // Via returns the peer that should be given messages for id, or 0 if they go directly.
@@ -153,6 +161,14 @@ func (t *Table) route(to *peer, now time.Duration, avoid func(id uint64) bool) u
 	broken := !direct && via != 0
 	if broken && !to.broken {
 		to.brokenSince = now
+	}
+	if broken {
+		if to.broken {
+			to.brokenFor += now - to.brokenAt
+		} else if now-to.brokenAt >= holdFactor*t.timeout {
+			to.brokenFor = 0
+		}
+		to.brokenAt = now
 	}
 	to.broken = broken
 	// A peer that stops or resumes does so on all its links, but each replica notices at a slightly

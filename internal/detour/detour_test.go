@@ -101,3 +101,18 @@ func TestARemovedPeerCarriesNothing(t *testing.T) {
 		t.Errorf("1 reaches 2 by way of %d", via)
 	}
 }
+
+func TestShortOutagesAddUpOnlyIfTheyComeTogether(t *testing.T) {
+	for gap, want := range map[time.Duration]int{timeout: 1, (holdFactor + 1) * timeout: 0} {
+		n := newNetwork()
+		for range 5 {
+			n.run(gap)
+			n.down[[2]uint64{2, 1}] = true
+			n.run(timeout * 3 / 2)
+			n.down[[2]uint64{2, 1}] = false
+		}
+		if got := n.tables[1].Unreliable(n.now); len(got) != want || n.tables[1].Via(2) != 0 {
+			t.Errorf("with outages %v apart, %v are unreliable, and 1 reaches 2 by way of %d", gap, got, n.tables[1].Via(2))
+		}
+	}
+}

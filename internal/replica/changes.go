@@ -119,8 +119,8 @@ func (r *Replica) decide(c *api.Command, door uint64) {
 	}
 	d, err := members.Decide(r.roster, c.Op, c.Body, view)
 	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
-		// A detour round a link that stays up will soon end, and the change may then be safe.
-		if since := r.rollCallFor(c).since; r.now-since < quorumPatience || r.routes.Mending(since) {
+		// A link that stays up will soon be trusted again, and the change may then be safe.
+		if since := r.rollCallFor(c).since; r.now-since < quorumPatience || r.routes.Mending(since, r.now) {
 			return
 		}
 	}
@@ -167,8 +167,8 @@ func (r *Replica) view() members.View {
 		// Its report is up to a probe old.
 		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < limit+r.now-p.heardAt
 	}
-	// A link that is lossy or flaps is heard now and then, so this replica's own count as broken while it routes round them.
-	unheard := map[uint64][]uint64{r.cfg.ID: append(r.routes.Unheard(r.now), r.routes.Bypassed()...)}
+	// A link that is lossy or flaps is heard now and then, so this replica's own count as broken for a while after.
+	unheard := map[uint64][]uint64{r.cfg.ID: append(r.routes.Unheard(r.now), r.routes.Unreliable(r.now)...)}
 	for _, p := range r.peers {
 		unheard[p.ID] = p.report.Unheard
 	}

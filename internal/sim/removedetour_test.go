@@ -82,3 +82,32 @@ func TestAMemberThatCarriesADetourRoundAFlappingLinkIsNotRemoved(t *testing.T) {
 		t.Fatal(wrong)
 	}
 }
+
+func TestNoRemovalLeavesAQuorumOnALinkWithShortOutages(t *testing.T) {
+	for _, leaves := range []string{"a follower", "the leader"} {
+		t.Run(leaves, func(t *testing.T) {
+			t.Parallel()
+			c := founded(t, Config{Replicas: 3})
+			one, other, third := c.Leader(), followers(c)[0], followers(c)[1]
+			if leaves == "the leader" {
+				one, third = third, one
+			}
+			remove := func() error { return answer(t, c, func(done func(error)) { c.Remove(third, done) }) }
+			cut := func(cut bool) { c.Link(one, other).Cut, c.Link(other, one).Cut = cut, cut }
+			const outages, period = 20, 750 * ms
+			mendedAt := c.Now() + outages*period
+			for i := range time.Duration(outages) {
+				c.After(i*period, func() { cut(true) })
+				c.After(i*period+450*ms, func() { cut(false) })
+			}
+			c.Run(6 * time.Second)
+			if err := remove(); !errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
+				t.Fatalf("the removal gave %v%s", err, c.describe())
+			}
+			c.Run(mendedAt + time.Second - c.Now())
+			if err := remove(); err != nil {
+				t.Fatalf("with the link mended, the removal gave %v", err)
+			}
+		})
+	}
+}
