@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -56,6 +57,7 @@ type culpritTracker struct {
 
 	lastReplayed uint64
 	mapped       []byte
+	gaveUp       bool
 }
 
 func newCulpritTracker(cfg Config, out io.Writer) *culpritTracker {
@@ -81,7 +83,7 @@ func (t *culpritTracker) reportLastRun() {
 func (t *culpritTracker) observe(p store.Place, c *api.Command) {
 	replaying := max(p.Index, t.current.Place.Index) <= t.lastReplayed
 	t.current = application{p, uint64(c.GetOp()), uint64(len(c.GetBody()))}
-	if replaying {
+	if replaying && !t.gaveUp {
 		t.save()
 	}
 	if c != nil && t.before != nil {
@@ -91,16 +93,31 @@ func (t *culpritTracker) observe(p store.Place, c *api.Command) {
 
 // save makes the file only when it is first needed, since a new data folder must be empty.
 func (t *culpritTracker) save() {
+	var err error
 	if t.mapped == nil {
-		var err error
 		t.mapped, err = mapZeros(t.path, applicationBytes)
-		if err != nil {
-			fmt.Fprintf(t.out, "steadyhand: if this run is killed, the next cannot say what it was applying: %v\n", err)
-			t.lastReplayed = 0
-			return
-		}
 	}
+	if err == nil {
+		err = t.writeMapped()
+	}
+	if err != nil {
+		fmt.Fprintf(t.out, "steadyhand: if this run is killed, the next cannot say what it was applying: %v\n", err)
+		t.gaveUp = true
+		_ = os.Remove(t.path) // It may name a command that has since ended well.
+	}
+}
+
+// writeMapped turns a fault into an error. A copy-on-write file system needs room
+// again each time that it has saved the page, and raises a signal if there is none.
+func (t *culpritTracker) writeMapped() (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = fmt.Errorf("%s cannot be written: the disk is full, or has failed", t.path)
+		}
+	}()
 	t.current.encode(t.mapped)
+	return nil
 }
 
 func mapZeros(path string, size int) ([]byte, error) {
