@@ -24,6 +24,9 @@ Another attempt must deal with all three. Reading more of each stream would only
 and 108 s in place of 176 s with repeated stalls. That is still late. And of 1,000 leases on one stream, with syncs of 1 s, all expired, where none does now. It was not kept.
 Any faster clock lowers the number of leases that a stream can keep, unless the leader is told of renewals that replicas and relays have not yet read.
 
+**No third attempt was coded,** for this reason. With commits of *c* seconds, a stream now keeps about 64 × (TTL + 1) / 0.5 leases, whatever *c* is. A true clock with the whole lag of 5 s would keep 64 × (TTL + 6) / *c*.
+For a TTL of 10 s that is fewer once *c* is over 0.73 s. So any bound on lateness ends some leases that live today, unless streams and relays report what they have not read, and a late lease is the lesser harm.
+
 **Cost.** While commits take over 500 ms, a dead holder's keys and locks are freed late.
 
 **Test.** `sim.TestSlowCommitsDoNotSlowTheLeaseClock` is expected to fail. `sim.TestALeaseThatIsRenewedOutlastsAnOutage`, `sim.TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt`

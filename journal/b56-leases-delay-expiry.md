@@ -15,6 +15,17 @@ Nor does it delay a lease of the same user, or of nobody while authentication is
 
 **Still open.** A lease with keys that runs out amid a crowd of such leases still waits with it, if both have one user or authentication is off. Nothing in the log tells them apart.
 
+**An attempt on that, not kept.** Since the lock may be any of the crowd, all must end in time. So a tick was let end a quarter of the leases that had run out, if that is over 750. That passes the test, which counts ticks.
+But each lease is a revision with an event, and a tick holds the loop of every replica at once. On three real replicas, on a crowded machine, with one key to a lease, in two runs each:
+
+| | Leases | The last ended, after its TTL | A bystander's slowest put |
+|---|---|---|---|
+| As it is | 748,000 and 797,000 | 8.7 and 11.2 s | 106 and 66 ms |
+| A quarter in each tick | 797,000 and 611,000 | 3.6 and 3.9 s | 823 and 877 ms |
+
+So anyone who may write could stop everybody for most of a second, and for longer with more leases, which is worse than a late lock. A larger fixed number only moves the limit. So does any order or pace:
+at [2.4 µs a lease](lease-clock.md), a loop that did nothing else would end two million in 5 s, and only memory bounds their number. To keep the promise, the cluster would have to refuse leases with keys beyond some number, which was not tried.
+
 **Cost.** A renewal updates up to three trees, where it updated one, and a lease has 8 more bytes in each. In a backlog, leases do not end in the order of their deadlines. It changes what a logged command does, so keys come first only in entries
 of edition 1 (`version.Rules`), and turns only in edition 2. The state's format is 9.
 

@@ -45,3 +45,36 @@ Doors are swamped for more of an overload, and those runs had 6,600 writes answe
 `health.TestOnlyRecentWordCountsTowardsASaturatedQuorum`, and two cases in `TestTheRemedyFitsTheTrouble`.
 For the second fix, `health.TestAQuorumStaysSaturatedThroughALowSample`, `replica.TestLateRenewalsAtOneDoorSwampAnother`, `TestExpiryLagsWhileMostReplicasAreSaturated`, `routing.TestAWindowLapsesOnlyOnceAnswersArePrompt`
 and `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease`. `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` shows the rest, and is expected to fail.
+
+## Attempts on what is left
+
+None was kept.
+
+**No rule for expiry can mend it.** In a trace of the test, 87 simulated leases ended (870 real ones), each after the whole lag. For 78, a renewal was on its way that no replica had read, and the last of those waited 5.9 s more.
+Seven had had only late hedges read, and two a renewal in their last 0.2 s. A connection is read in order, so until then the replicas have seen just what they would have if the holder had died
+behind the same writes. They must end that lease within 5 s, and so end this one. Only sending less, or sending renewals apart, can help, and that is up to the client.
+
+| Change | Lost of 1,500 at 150,000 writes a second, on two seeds | Why it was left out |
+|---|---|---|
+| None | 870, 580 | |
+| A lag of 10 s | 180, 0 | It breaks the promise of 5 s, and at 200,000 lost 0 and 550. |
+| A write that times out leaves no room in the client's window | 860, 590 | It is too late. |
+| A write that times out closes the window | 810, 590 | The same. |
+| The client sends no write while one has been unanswered for 1.5 s | 520, 410 | The same. |
+| The same, for 0.5 s | 0, 0, and none at 300,000 | Slow disks look the same. With syncs of 1.5 s, 1,670 of about 30,000 writes failed, where none does now. With 0.7 s, p99 went from 1.5 to 2.3 s. |
+
+The last would pass the test, but it fails calls that would have succeeded, against promise 8, and does nothing for etcd's clients. A client could tell a replica that does not read from a slow disk
+if the replies to its pings were marked as such. That was not built. The simulator also lacks the Go client's bypass for renewals, so it may overstate that client's losses.
+
+**On real replicas,** on a crowded machine, with leases of 8 s and one run of each but where two are given:
+
+| Client | Cores each | Writes offered a second | Lost |
+|---|---|---|---|
+| This module's | 0.1 | 50,000 | 0 of 1,500 |
+| This module's, with the writers holding leases too | 0.1 | 30,000 | none |
+| etcd's | 0.1 | 13,000 | 0 of 300 |
+| etcd's, with the writers holding leases too | 0.1 | 12,000 | none |
+| etcd's | 0.05 | 300 | 0 of 300 |
+| etcd's | 0.05 | 21,000 and 14,000 | 224 and 138 of 300 |
+
+In the last row, each lease that was lost is matched by a `KeepAlive` that had given up, which no lag prevents. In the simulator the losses begin at about 80,000 writes a second, with 20 and 50.
