@@ -110,7 +110,7 @@ const (
 	// This copy may be applied yet. Retry only under the same identity.
 	Outcome_OUTCOME_UNKNOWN Outcome = 2
 	// This copy went no further, since it is a hedge and this replica is as late as the first. It is no
-	// failure, and is sent only for a request with waited_us.
+	// failure, and is sent only for a request with waited_us, or a read with result_bytes.
 	Outcome_OUTCOME_DECLINED Outcome = 3
 )
 
@@ -183,6 +183,7 @@ type Request struct {
 	WantedScope []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
 	// From a relay: the room that it has set aside for this write's result. A write that needs more
 	// does not run, and gets ErrWantsRoom. Zero means any amount, and so does 8 MiB.
+	// With a hedge of a read: a larger answer is not wanted, and the hedge is then declined. An older replica sends it anyway.
 	ResultBytes   uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -323,6 +324,7 @@ type Answer struct {
 	// With a token: no quorum has confirmed the users that it rests on, so it may be void already.
 	Unconfirmed bool `protobuf:"varint,200,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// With ErrWantsRoom: how much to set aside. An older replica does not say, and is then to be allowed any amount.
+	// With OUTCOME_DECLINED: the size of the answer that was not wanted.
 	ResultBytes   uint32 `protobuf:"varint,215,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,10 +12,22 @@ half a second to go on a large answer is closed, if another will bring the same 
 
 A relay made the same mistake towards the replicas, and now follows the first rule too. With 16 Mbit/s behind it and 0.8 s a call, all of 10 puts and 10 gets of 1 MB failed before, and 0 and 1 after.
 
-**Still open.** That get was hedged before its answer began, so the answer crossed twice. A relay cannot stop the second copy as the client does, since its link carries every client's calls and watches.
-It would take a protocol that sends answers in pieces and can cancel them. Reads of many keys are never hedged, so this is for one key, or a write that returns keys.
+That get was hedged before its answer began, so the answer crossed twice. A relay cannot stop the second copy as the client does, since its link carries every client's calls and watches.
+
+**A second fix.** A relay notes whether each link's latest large answer took over 100 ms. A hedge of a read on such a link asks for no answer over 64 KB, and the replica declines it if that is what it finds.
+The read is then hedged again, for any answer, only once 100 ms have passed and no large answer is moving on the first copy's link. With 16 Mbit/s behind a relay, and 15 rounds of gets of 1 MB:
+
+| | Crossings for each get, before | After | Median seconds, before | After |
+|---|---|---|---|---|
+| One reader, while every replica pauses for 30 ms | 2.99 | 1.13 | 1.24 | 0.59 |
+| Three readers at once | 2.02 | 1.15 | 1.65 | 1.11 |
+
+**Still open.** A link's first large answer can still be a second copy, and so can that of a transaction, or of a write that returns keys. Reads of many keys are never hedged.
+Limiting every hedge would cover the first case, but would delay large reads by 100 ms on wide links too, whenever a replica stops. The rest would take a protocol that sends answers in pieces and can cancel them.
 `relay.TestALargeAnswerCrossesARelaysLinkOnce` is expected to fail.
 
 **Cost.** A large call to a replica that freezes during the transfer is hedged 100 to 200 ms later. One that trickles waits until its replica is found slow.
+On a relay's narrow link, so is a large read whose replica has stopped before answering. The request's `result_bytes` now has a meaning for a read, which an older replica ignores.
 
 **Test.** `TestALargeCallIsHedgedOnlyIfItsTransferStops`, `TestALargeAnswerCrossesANarrowLinkOnce`. For the relay, `TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled` and `TestARelayHedgesALargeCallOnlyOnceItsTransferStops`.
+`relay.TestAHedgeOfAReadBringsNoLargeAnswerOverANarrowLink` and `native.TestAHedgeOfAReadIsDeclinedIfItsAnswerIsLargerThanWanted` fail without the second fix.

@@ -278,6 +278,7 @@ type call struct {
 	class    hedge.Class
 	began    time.Duration
 	reserved int // see Reserve; the connection's mutex guards it
+	wanted   int // unless zero, the largest answer that this hedge of a read is to get
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
@@ -319,6 +320,8 @@ func (c *conn) submit(message []byte, w waiting) error {
 	}
 	if op := call.command.Op; op == api.Op_OP_PUT || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_TXN {
 		call.Room, call.ResultBytes = call, int(c.request.ResultBytes)
+	} else if op == api.Op_OP_RANGE && c.request.Hedge {
+		call.wanted = int(c.request.ResultBytes)
 	}
 	c.mu.Lock()
 	c.calls++
@@ -404,6 +407,10 @@ func (call *call) done(a service.Answer) {
 	defer c.mu.Unlock()
 	c.calls--
 	c.callBytes -= call.bytes
+	if call.wanted > 0 && len(a.Body) > call.wanted {
+		c.enqueue(outgoing{kind: api.Kind_KIND_ANSWER, id: call.id, outcome: api.Outcome_OUTCOME_DECLINED, resultBytes: uint32(len(a.Body))})
+		return
+	}
 	fits, reserved := c.canHold(len(a.Body)), call.unreserve()
 	// A read can be run again, but this may be the only copy of a write's result.
 	spared := !fits && call.command.Session != 0 && c.spare(len(a.Body), reserved)

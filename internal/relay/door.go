@@ -64,6 +64,7 @@ type call struct {
 	inquired        bool // see furtherCopy
 	rebirths        int
 	upload          upload
+	largeBy         time.Duration // unless zero, a hedge has shown that its answer is large, and that should have begun by then
 
 	resultBytes int  // the room that was last set aside for its result
 	wantedBytes int  // if that is more, it must be set aside before another copy is sent
@@ -271,6 +272,9 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if !c.anyAmount {
 		r.request.ResultBytes = uint32(c.resultBytes)
 	}
+	if hedge && c.Command.Op == api.Op_OP_RANGE && c.largeBy == 0 && out.narrow.Load() {
+		r.request.ResultBytes = largeBytes
+	}
 	out.book(c)
 	if r.showReceipt(&r.request, c.Scope); c.lane == largeReadLane {
 		out = r.sideOf(out)
@@ -303,6 +307,9 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
 	switch {
 	case outcome == routing.Declined:
+		if a.ResultBytes > 0 {
+			c.largeBy = r.clock() + stalledAfter
+		}
 		if r.policy.NeedsCopy(&c.route) {
 			r.forward(c)
 		}

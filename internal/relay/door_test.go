@@ -235,6 +235,38 @@ func TestALargeAnswerCrossesARelaysLinkOnce(t *testing.T) {
 	knownbug.Expect(t, "B97", err)
 }
 
+func TestAHedgeOfAReadBringsNoLargeAnswerOverANarrowLink(t *testing.T) {
+	hedgeRead := func(narrow bool) *passage {
+		p := passWrite(t)
+		p.reply(api.Outcome_OUTCOME_FINAL, nil)
+		for _, v := range p.voters {
+			v.link.narrow.Store(narrow)
+		}
+		body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k")})
+		submit(p.Relay, 10, &api.Command{Op: api.Op_OP_RANGE, Body: body})
+		p.call, p.answers = p.calls[p.lastID], nil
+		p.wait(50 * time.Millisecond)
+		if limited := p.request.ResultBytes != 0; p.call.route.Copies() != 2 || limited != narrow {
+			t.Fatalf("narrow is %v, and the hedge is %v", narrow, &p.request)
+		}
+		return p
+	}
+	hedgeRead(false)
+
+	p := hedgeRead(true)
+	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_DECLINED, ResultBytes: 1e6})
+	for i := range 10 {
+		if p.wait(stalledAfter * 3 / 4); p.call.route.Copies() != 1 {
+			t.Fatalf("it was hedged again after %d waits", i+1)
+		}
+		p.holder().arriving.Store(p.call.id + 1) // Another call's answer is ahead of its own.
+		p.holder().heard.Store(int64(p.clock()))
+	}
+	if p.wait(2 * stalledAfter); p.call.route.Copies() != 2 || p.request.ResultBytes != 0 {
+		t.Errorf("once nothing came, %d copies were out, and the last was %v", p.call.route.Copies(), &p.request)
+	}
+}
+
 type fakeRoom struct {
 	reserved  int
 	abandoned bool

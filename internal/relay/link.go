@@ -70,6 +70,7 @@ type link struct {
 	socket   atomic.Pointer[syscall.RawConn]
 	written  atomic.Int64  // bytes
 	arriving atomic.Uint64 // the ID of the large answer that is being read, or was the last frame
+	narrow   atomic.Bool   // the latest large answer took longer than narrowAfter to arrive
 
 	// The loop's.
 	side     *link // see sideOf
@@ -136,13 +137,17 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 	})
 	for frames := api.NewFrameReader(listener{conn, r.epoch, &l.heard}, api.MaxServerFrameBytes); ; {
 		var arriving uint64
+		var began time.Time
 		if size, _ := frames.NextSize(); size > largeBytes { // Next reports any error.
-			arriving = frames.NextAnswerID()
+			arriving, began = frames.NextAnswerID(), time.Now()
 		}
 		l.arriving.Store(arriving)
 		kind, message, err := frames.Next()
 		if err != nil {
 			return err
+		}
+		if arriving != 0 {
+			l.narrow.Store(time.Since(began) > narrowAfter)
 		}
 		if !r.inbox.Put(event{link: l, kind: kind, message: frames.Keep(message)}, len(message)+overheadBytes) {
 			return nil

@@ -14,6 +14,9 @@ const (
 	largeBytes = 64 << 10
 	// A transfer that has not moved for stalledAfter no longer puts off a hedge.
 	stalledAfter = 100 * time.Millisecond
+	// A hedge on a link that has taken narrowAfter over an answer asks not to be sent a large one. The first copy then has
+	// stalledAfter to begin, which at most doubles the time of a call whose hedge was needed.
+	narrowAfter = stalledAfter
 )
 
 // An upload is a call's latest copy, if that is large.
@@ -44,10 +47,17 @@ func (r *Relay) inTransit(c *call) (until time.Duration) {
 		}
 		until = u.stallsAt
 	}
+	until = max(until, c.largeBy)
 	for _, v := range r.voters {
-		if l := v.link; l != nil && l.arriving.Load() == c.id {
+		if l := v.link; l != nil && l.brings(c) {
 			until = max(until, l.lastHeard()+stalledAfter)
 		}
 	}
 	return until
+}
+
+// brings reports whether the answer that l is reading is c's, or one behind which c's large answer waits.
+func (l *link) brings(c *call) bool {
+	arriving := l.arriving.Load()
+	return arriving == c.id || arriving != 0 && c.largeBy != 0 && c.route.Awaits(l.voter.route)
 }
