@@ -308,7 +308,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B227](b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.
 - [B228](b228-leader-stuck-copying.md): a replica that was elected while it copied the state could wait for ever.
 - [B229](b229-sent-away-in-outage.md): a client with a fixed token was sent away by every replica without a quorum (partly open).
-- [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (open).
+- [B230](b230-starved-replica-fails-calls.md): a starved replica with thousands of etcd's clients fails a few calls (partly open).
 - [B231](b231-leader-churn-lease-clock.md): changes of leader slowed the lease clock, or stopped it.
 - [B232](b232-notice-repeats-event.md): the notice before a watch was moved made etcd's older clients repeat an event.
 - [B233](b233-proxy-in-lobby.md): behind a gRPC load balancer, a slow replica left calls unanswered for 19 s at a time (partly open).

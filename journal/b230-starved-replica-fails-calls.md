@@ -1,4 +1,4 @@
-# B230: a starved replica with thousands of etcd's clients fails a few calls (open)
+# B230: a starved replica with thousands of etcd's clients fails a few calls (partly open)
 
 **Found by** the referee's `slow-leader` with etcd's client. It is what [B216](b216-slow-goodbyes.md) left: one failed call of 1.1 million, in two runs of six.
 
@@ -9,8 +9,15 @@ their calls were not read in time. A starved replica reads from nobody while it 
 
 Two runs at 15,000 a second overloaded the machine, and prove little. They show a second way: about 100 to 200 writes were in flight, and some timed out as the loop made way for the goodbyes. Which of the two failed B216's single calls is not known.
 
-**Fix.** None, and none was tried in code. The connections that stay could be read during the goodbyes, and the others closed in the background. To send them all away would strand those that have no other endpoint ([B66](b66-slow-replica-refuses.md)).
+**Fix, of the second part.** After the goodbyes, the connections of those who left are read, and so closed, only 64 at a time. And writes have their 2 s ahead of new connections from the end of the goodbyes, where the goodbyes used that up.
+With 3,000 clients, 20 more that had no other endpoint, and 5% of a core, four runs failed 41 to 114 calls before, and none after. The referee's `slow-leader` at 15,000 a second was clean in one run, and recovered within 2,150 ms.
 
-**Cost.** None, since nothing changed.
+**Still open.** Those who stay wait for the goodbyes, here for up to 3.7 s in all. With 3% of a core, 151 and 175 calls still failed, against 256 and 315.
+When every client also had a lease and a watch, the 20 had 138 and 151 calls fail, and 11 and 25 `KeepAlive`s of 10 s gave up. An earlier form of the fix did not help there, and this one was not measured.
 
-**Test.** `etcdapi.TestAStarvedReplicaReadsThoseWhoStayDuringItsGoodbyes`, which is expected to fail. It shows the first part of the cause.
+That form also read those who stay during the goodbyes. It made the goodbyes a quarter longer, and the others' recovery at 3% of a core over a second longer, so it was left out.
+
+**Cost.** The loop makes way for about 0.3 s more, at 5% of a core. Connections that were sent away stay open for some seconds longer. New ones may wait for 2 s after the goodbyes, and still for 5 s at most.
+
+**Test.** `transport.TestAbandonedConnectionsAreClosedAFewAtATime` and `etcdapi.TestWritesThatWaitedForTheGoodbyesGoBeforeNewConnections` fail without the fix.
+`etcdapi.TestAStarvedReplicaReadsThoseWhoStayDuringItsGoodbyes` is expected to fail. It shows the first part of the cause.

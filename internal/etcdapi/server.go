@@ -70,6 +70,7 @@ type Server struct {
 	crowd     int // the constant, but in tests
 	goodbyes  chan struct{}
 	starvedAt time.Time
+	toldAt    time.Time // when the goodbyes ended
 	asideAt   time.Time // when a client was last sent away for asideFor
 	briefly   int       // how many have been due to go for brieflyAside,
 	brieflyAt time.Time // since then

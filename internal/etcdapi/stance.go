@@ -48,7 +48,7 @@ const (
 	crowd = 200
 	// GoodbyeTime is the longest that other work makes way for a Starved server's goodbyes.
 	GoodbyeTime = 5 * time.Second
-	// preoccupiedFor is the longest that new connections wait for its writes.
+	// preoccupiedFor is the longest that new connections wait for its writes, which make no progress until the goodbyes are over.
 	preoccupiedFor = 2 * time.Second
 
 	// Clients are let back in movesAtOnce at every moveEvery.
@@ -91,6 +91,9 @@ func (s *Server) Adopt(stance Stance) {
 		s.running.Go(func() {
 			defer close(goodbyes)
 			g.transport.AbandonMobile(s.expectBack, errTryElsewhere)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.toldAt = time.Now()
 		})
 	}
 	hurried := !isClosed(s.goodbyes)
@@ -119,8 +122,8 @@ func (s *Server) Preoccupied() bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	starved := time.Since(s.starvedAt)
-	return s.lobby.places != nil && (starved < GoodbyeTime && !isClosed(s.goodbyes) || starved < preoccupiedFor && s.usher.writes.Load() > 0)
+	owes := !isClosed(s.goodbyes) || time.Since(s.toldAt) < preoccupiedFor && s.usher.writes.Load() > 0
+	return owes && s.lobby.places != nil && time.Since(s.starvedAt) < GoodbyeTime
 }
 
 // A generation is the connections taken between two sheddings, and their calls.

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -414,4 +415,27 @@ func TestGoodbyesThatTakeSecondsStillGoBeforeNewConnections(t *testing.T) {
 			t.Error("new connections wait for nothing")
 		}
 	})
+}
+
+func TestWritesThatWaitedForTheGoodbyesGoBeforeNewConnections(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	if _, err := healthpb.NewHealthClient(f.dial(t)).Check(t.Context(), new(healthpb.HealthCheckRequest)); err != nil {
+		t.Fatal(err)
+	}
+	s := f.server
+	s.usher.writeBegan()
+	began := time.Now()
+	s.Adopt(Starved)
+	s.expectBack(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}, true)
+	<-s.Goodbyes()
+	s.mu.Lock()
+	s.starvedAt = s.starvedAt.Add(-preoccupiedFor) // as if they had taken so long
+	s.mu.Unlock()
+	if !s.Preoccupied() && time.Since(began) < preoccupiedFor {
+		t.Error("those who were sent away come back before the write has had its turn")
+	}
+	if s.usher.writeEnded(true); s.Preoccupied() {
+		t.Error("new connections wait for nothing")
+	}
 }

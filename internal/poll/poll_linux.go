@@ -20,6 +20,8 @@ const (
 	leastReadBytes = 1 << 10
 	// maxReady is how many sockets one system call can report.
 	maxReady = 128
+
+	readable = unix.EPOLLIN | unix.EPOLLRDHUP
 )
 
 // A Poller reads many sockets on one goroutine. C is its user's type for a connection.
@@ -68,7 +70,7 @@ func (p *Poller[C]) Add(s *Socket, conn C) (ok bool) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if ok = p.change(unix.EPOLL_CTL_ADD, s); ok {
+	if ok = p.change(unix.EPOLL_CTL_ADD, s, readable); ok {
 		p.entries[s.fd] = entry[C]{s, conn}
 	}
 	return ok
@@ -82,13 +84,24 @@ func (p *Poller[C]) Remove(s *Socket) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.change(unix.EPOLL_CTL_DEL, s)
+	p.change(unix.EPOLL_CTL_DEL, s, 0)
 	delete(p.entries, s.fd)
 }
 
-func (p *Poller[C]) change(op int, s *Socket) (ok bool) {
+// Mute says whether to leave a socket unread until it fails. It does nothing to one that the poller does not have.
+func (p *Poller[C]) Mute(s *Socket, muted bool) {
+	switch {
+	case p == nil || s == nil:
+	case muted:
+		p.change(unix.EPOLL_CTL_MOD, s, 0)
+	default:
+		p.change(unix.EPOLL_CTL_MOD, s, readable)
+	}
+}
+
+func (p *Poller[C]) change(op int, s *Socket, events uint32) (ok bool) {
 	_ = p.control.Control(func(epoll uintptr) {
-		ok = unix.EpollCtl(int(epoll), op, int(s.fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP, Fd: s.fd}) == nil
+		ok = unix.EpollCtl(int(epoll), op, int(s.fd), &unix.EpollEvent{Events: events, Fd: s.fd}) == nil
 	})
 	return ok
 }

@@ -10,6 +10,7 @@ type Poller[C any] struct{}
 func New[C any](func(C, Input)) *Poller[C] { return nil }
 func (*Poller[C]) Add(*Socket, C) bool     { return false }
 func (*Poller[C]) Remove(*Socket)          {}
+func (*Poller[C]) Mute(*Socket, bool)      {}
 func (*Poller[C]) ReadLessWhenSlow(bool)   {}
 func (*Poller[C]) Run()                    {}
 func (*Poller[C]) Close()                  {}

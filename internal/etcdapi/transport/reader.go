@@ -38,6 +38,14 @@ func (c *conn) park() bool {
 	return !c.closed && c.server.poller.Add(c.raw, c)
 }
 
+func (c *conn) mute(muted bool) {
+	c.mu.Lock() // so that the descriptor is still this connection's
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.server.poller.Mute(c.raw, muted)
+	}
+}
+
 // polled runs on the poller.
 func (c *conn) polled(in poll.Input) {
 	c.server.reading.RLock()

@@ -279,6 +279,36 @@ func TestAbandoningNamesTheCallsThatWereRead(t *testing.T) {
 	}
 }
 
+func TestAbandonedConnectionsAreClosedAFewAtATime(t *testing.T) {
+	const rests = 3
+	f := start(t, testLimits, true)
+	var clients []rawClient
+	for range rests*unmutedAtOnce + 1 {
+		c := f.play(t, opening())
+		next[*http2.SettingsFrame](t, c)
+		clients = append(clients, c)
+	}
+	for _, c := range f.list(false) {
+		c.mu.Lock()
+		c.trial.mobile = true
+		c.mu.Unlock()
+	}
+	began := time.Now()
+	f.AbandonMobile(func(net.Addr, bool) {}, nil)
+	for _, c := range clients {
+		next[*http2.GoAwayFrame](t, c)
+		c.Close()
+	}
+	for deadline := time.Now().Add(time.Minute); f.Conns() > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d are still open", f.Conns())
+		}
+	}
+	if took := time.Since(began); took < rests*unmuteEvery {
+		t.Errorf("all were closed within %v, ahead of any call of those who stay", took)
+	}
+}
+
 func TestATrialWaitsForRequestsThatAreOnTheirWay(t *testing.T) {
 	for name, c := range map[string]struct {
 		then   script

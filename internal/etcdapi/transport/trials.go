@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -33,6 +34,10 @@ const (
 	// A connection is not tried beforehand until it has lasted so long, and its client has had time to make its others. Up to
 	// settledSpread is added, since a call that every replica bounces comes back to the first.
 	settledAfter, settledSpread = time.Second, 3 * time.Second
+
+	// With a twentieth of a core, closing unmutedAtOnce connections takes about unmuteEvery.
+	unmutedAtOnce = 64
+	unmuteEvery   = 50 * time.Millisecond
 )
 
 // A trial is what is known of a client's other endpoints. The connection's mutex guards it.
@@ -194,21 +199,36 @@ func (s *Server) DismissMobile(before Farewell, err error) {
 
 // AbandonMobile is DismissMobile for a process that has no CPU to spare. It tells each client exactly which calls it has read, with
 // one cheap system call, and ignores the others, which gRPC repeats by itself. It returns when every socket has been offered its goodbye.
-// Until then it reads from nobody.
+// Until then it reads from nobody. Afterwards it reads those who have left a few at a time, so that those who stay do not wait
+// while thousands of connections are closed.
 func (s *Server) AbandonMobile(before Farewell, err error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
-	for _, c := range s.list(false) {
-		if c.isMobile() {
-			c.farewell(before)
-			c.abandon()
-			c.recall(err, false)
-		}
+	leaving := slices.DeleteFunc(s.list(false), func(c *conn) bool { return !c.isMobile() })
+	for _, c := range leaving {
+		c.farewell(before)
+		c.abandon()
+		c.recall(err, false)
 	}
 	s.unflushed.Force(nil)
 	select {
 	case <-s.flushed:
 	case <-s.closed:
+	}
+	for _, c := range leaving {
+		c.mute(true)
+	}
+	unmute(leaving)
+}
+
+// unmute has the connections read again, a few now and the others in the background.
+func unmute(conns []*conn) {
+	n := min(len(conns), unmutedAtOnce)
+	for _, c := range conns[:n] {
+		c.mute(false)
+	}
+	if n < len(conns) {
+		time.AfterFunc(unmuteEvery, func() { unmute(conns[n:]) })
 	}
 }
 
