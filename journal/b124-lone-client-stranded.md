@@ -16,3 +16,8 @@ A bounce with `REFUSED_STREAM` has no back-off, but two of them fail a write ([B
 
 **Test.** `transport.TestATrialWaitsForRequestsThatAreOnTheirWay` and `TestARequestThatWasSlowToSendIsNotBounced` fail without the fix. In the script that first showed it the longest silence is now 2.3 s. Many of its puts are refused
 with "too many requests", since 40 MB at once is more than the slow replica takes.
+
+**What was tried since.** A client was sent away only once it had followed its bounced call with a different one. With a back-off of 500 ms, clients that made one call at a time then had no failure in 666 calls, against 9 in 81. But those with concurrent calls
+were stranded as before (746 of 1,596 failed), and a client with default settings and two endpoints that kept reading one key never left, where it now takes a second. Its next read looks just like a late repetition. It was left out.
+
+A client with `MaxUnaryRetries` of 1 never repeats a call, and is stranded likewise.

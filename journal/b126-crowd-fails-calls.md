@@ -15,3 +15,5 @@ stand-in servers. gRPC repeats a call only once, and the second copy bears no ma
 fail calls of every client in a crowd.
 
 **Test.** `etcdapi.TestAHealthyReplicaFailsNoCallOfACrowd` is expected to fail. `TestAStarvedReplicaNeedsNoCallFromACrowdToSendItAway` holds what the trials are for.
+
+**What was tried since.** `REFUSED_STREAM` was built into the trials, and run on three replicas with 220 clients. With one endpoint and one attempt, none of 1,011 puts failed. But with three endpoints and default settings, 197 of 986 did, where none does now. It was left out.

@@ -16,3 +16,7 @@ Tokens that differ at each login would tell them apart, but a relay merges watch
 The lobby cannot tell its guests apart, so they all wait for 3 s while any is meant to.
 
 **Test.** `etcdapi.TestAClientWithNowhereElseIsLeftAloneForTheRestOfAnOutage` fails without the fix. `TestAClientWithNowhereElseIsNeverSentAwayInAnOutage` is expected to fail.
+
+**What was tried since.** GOAWAY with no wait in the lobby costs nothing where there is nowhere else, but beside a cut-off member 11 and 12 of 24 leases expired. Nor did it do to send nobody away, and have healthy replicas bounce half of the
+logins for renewals: 14 of 24 expired with users off, and 20 after a change of password, where none does now. Both were left out. This bug and B201 pull against each other: the test that is expected to fail and
+`TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere` show a cut-off replica the same stream with the same token, and want opposite things.

@@ -21,7 +21,8 @@ What remains:
 - A replica that falls so far behind that it must copy state still sheds until it has.
 - The lobby knows a client only by its host. A new client that dials between another's GOAWAY and its return takes its place, and waits for up to 19 s. So does one whose other endpoints fail
   after its trial, or are all slow too, or that cancels the very call on trial between two attempts. This is open: `etcdapi.TestANewcomerDoesNotTakeThePlaceOfOneWhoWasSentAway` shows the first case.
-  Nothing that a client sends before the handshake says who it is. To let in a host's recent guests whenever it dials once too often would bring a crowd back to a starved replica, so that was not tried.
+  Nothing that a client sends before the handshake says who it is. Two remedies were tried: to keep nobody for over 2 s, and to let in the guests whenever their host dials once too often.
+  Both brought the crowd back. With 1,000 clients, a starved replica and a newcomer every 2 s, p99 then stayed at about 250 to 1,350 ms, where it is now about 30 ms or less after a second. Both were left out.
 - A trial could take a client with one endpoint for one with several, and still does if its back-off is long: see [B124](b124-lone-client-stranded.md).
 - `/readyz` still has `not_slow`, which is a promise. `?exclude=not_slow` leaves it out.
 
