@@ -11,8 +11,8 @@ And where machines pause for 35 ms, the 95 ms of a small quota pass for noise, s
 **Fix.** A shared limit now excuses only a leader whose own link has been full in the last second, and neither gross loss nor a small quota. A leader that has used up a smaller quota than its peers' goes on its verdict.
 
 **Still open.** These machines now and then pause for 60 ms or more, singly or all at once, and that second's p99 is up to twice the pause.
-That takes no fault, but a single machine's counts as a miss if it falls in a fault's last second. [The attempts](#attempts-on-the-pause) are below.
-So **`TestNoisyVMs` still fails on some seeds:** on 218, of 101 to 130 and 201 to 240. Before [its scoring was changed](#the-scoring) it also failed on 107 and 128, where the code before these fixes failed on those and 113. In both the faulty leaders were replaced within 0.32 s.
+That takes no fault, but counts as a miss if it falls in a fault's last second. [The attempts](#attempts-on-the-pause) are below.
+So **`TestNoisyVMs` still fails on some seeds:** on 107 and 128 of the fresh seeds 101 to 130, where the code before these fixes failed on those and 113. In both the faulty leaders were replaced within 0.32 s.
 `TestRandomFaultsAndBursts` passed on the fresh seeds 9001 to 9030, with every recovery within a second.
 
 | Eased check | Now |
@@ -48,9 +48,9 @@ So the flag is a remedy, and the last row would pass the test of the pause. It w
 memory budget reserves only with the flag, and would have to take from the keys. Nor does it mend `TestNoisyVMs`, which still failed on 107 and 128, as it did with the flag.
 Spreading only for 5 s after the leader's link is full failed `narrow-creep` and `two-narrow-from-the-start`, each on one seed of two.
 
-**No system could pass `TestNoisyVMs` on every seed.** The pauses are drawn from the seed alone. On 107 and 128, *all five machines* stop in the last second of the fault that misses, for 67 and 58 ms.
+**No system can pass `TestNoisyVMs` on every seed.** The pauses are drawn from the seed alone. On 107 and 128, *all five machines* stop in the last second of the fault that misses, for 67 and 58 ms.
 On 16569 they stop for 169 ms, where the limit is 68. A tenth of that second's calls are then late before any replica runs again. Of seeds 1 to 100,000, about 450 have such a stop of over 80 ms.
-Five stopped replicas are promise 4's case, which the test's measure did not tell from promise 3's.
+Five stopped replicas are promise 4's case, which the test's measure does not tell from promise 3's. The test is unchanged.
 
 ## The scoring
 
@@ -63,11 +63,7 @@ A later review ran both seeds again, with one thing changed each time. These are
 | With cards without limits | 92 ms, a miss | 68 ms, a miss |
 | With no stops of all machines | 37 ms | 47 ms |
 
-So the scoring was wrong: it charged to a fault what happens without one, in a case for which no latency is promised. The system is not blameless, since its full link makes such a stop cost more. That part has its own test, above.
+So the test charges to a fault what happens without one. The system is not blameless, since its full link makes such a stop cost more. That part has its own test, above.
 
-The test now leaves out the windows that touch a stop of *all* machines that is longer than the healthy p99, and three times its length after it. That time was chosen from these two seeds.
-A whole second of other windows must still be within the limit. Shorter stops and every pause of a single machine count as before, and the machines, load, faults, seed, limits and other checks are the same.
-On its own seed, two windows of the 180 are left out. **It no longer bounds latency in such windows.** No command may fail in them.
-
-It passes on 1, 16569 and 69 of the 70 seeds above. On 218 the leader alone pauses for 109 ms in the last second and is replaced, and that second's p99 is 264 ms, which still counts.
-With the failover policy switched off it fails on 1, 107 and 128, for the same faults as the old scoring. `score.TestOnlyTheWindowsOfAnOutageAreLeftOut` holds its edges.
+A scoring that left out the windows around such stops passed on 69 of the seeds 101 to 130 and 201 to 240. On 218 the leader alone pauses for 109 ms, and that second's p99 is 264 ms.
+It was not kept, since it bounds no latency in those windows, and so is less strict.

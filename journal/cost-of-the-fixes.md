@@ -78,4 +78,14 @@ One run each at `a276dbd`, all clean. That is before the fixes for B67 and B215 
 | `two-slow` | 3.31 | 5.69 | 200 | 9.11 | 3,194 |
 | `peak` | 3.17 | 5.65 | 200 | 9.62 | 3,068 |
 
-`writes` took a ninth more processor time than at `6f3b754`, and its p99 was a quarter higher. One run cannot say whether the fixes caused that.
+`writes` took a ninth more processor time than at `6f3b754`, and its p99 was a quarter higher. The runs below, of `db2dd87` and the end of that set in turn, three times each, do not bear that out. All were clean.
+
+| Before any fault | Code | p50 | p99 | Cores, all five | Largest replica, MiB |
+|---|---|--:|--:|--:|--:|
+| `writes` | `db2dd87` | 4.41 (4.30 to 5.57) | 7.63 (7.14 to 16.65) | 9.48 | 3,082 |
+| | `a21ef85` | 4.45 (4.35 to 4.94) | 7.46 (7.33 to 9.56) | 9.66 | 3,094 |
+| `mixed` | `db2dd87` | 3.48 (3.47 to 3.60) | 6.96 (6.64 to 6.96) | 9.91 | 3,008 |
+| | `a21ef85` | 3.56 (3.48 to 3.63) | 6.88 (6.54 to 7.11) | 10.11 | 3,046 |
+
+So the fixes take about 2% more processor time. With etcd's client at `a21ef85`, three runs through two relays failed no call, with no recovery over 50.
+Three made directly recovered from the CPU fault in 3,500, 2,750 and 3,050, and failed 92, 173 and 173 calls ([B230](b230-starved-replica-fails-calls.md)).

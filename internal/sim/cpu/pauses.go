@@ -8,9 +8,6 @@ import (
 // Pauses is an endless series of stops. Their lengths and the gaps between them are exponential.
 // It is drawn from its own seed, so it is the same whatever the process under it does.
 type Pauses struct {
-	// Drawn, if not nil, is told of each stop before it begins.
-	Drawn func(from, until time.Duration)
-
 	clock     Clock
 	rand      *rand.Rand
 	mean, off time.Duration
@@ -42,9 +39,6 @@ func (s *Pauses) gap(at time.Duration) (from, until time.Duration) {
 			begins := s.drawnTo + s.draw(s.off)
 			s.drawnTo = begins + s.draw(s.mean)
 			s.ahead = append(s.ahead, pause{begins, s.drawnTo})
-			if s.Drawn != nil {
-				s.Drawn(begins, s.drawnTo)
-			}
 		}
 		if at < s.ahead[i].from {
 			return at, s.ahead[i].from

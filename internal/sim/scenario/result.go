@@ -23,7 +23,6 @@ type Result struct {
 	Changes    []Change
 	Victims    []int // of each fault
 	LeasesLost int
-	Stops      []score.Span // of all machines at once
 }
 
 // A Second is what the machines did in one.

@@ -17,7 +17,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/sim/load"
 	"github.com/quarrystone/steadyhand/internal/sim/nic"
-	"github.com/quarrystone/steadyhand/internal/sim/score"
 )
 
 const (
@@ -109,9 +108,6 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	}
 	clients.Drain()
 	r.LeasesLost = clients.LeasesLost()
-	for i, stop := range r.Stops {
-		r.Stops[i] = score.Span{From: stop.From - r.began, To: stop.To - r.began}
-	}
 	return &r.Result, violation
 }
 
@@ -137,7 +133,6 @@ func (r *run) addNoise() {
 	var shared []*cpu.Pauses
 	if n := machines.SharedPauses; n.Share > 0 {
 		shared = append(shared, cpu.NewPauses(c, r.rand.Uint64(), n.Mean, n.Share))
-		shared[0].Drawn = func(from, until time.Duration) { r.Stops = append(r.Stops, score.Span{From: from, To: until}) }
 	}
 	for _, m := range c.Machines {
 		m.Cores.Quota = machines.Quota

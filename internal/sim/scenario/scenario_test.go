@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/invariant"
-	"github.com/quarrystone/steadyhand/internal/sim/score"
 )
 
 var (
@@ -209,26 +208,10 @@ func TestNoisyVMs(t *testing.T) {
 	}
 	for _, s := range []Scenario{calm, faulty} {
 		play(t, s, func(t *testing.T, r *Result) {
-			clean(t, r)
-			for _, f := range r.Faults {
-				if took := r.Sheet.RecoveryOutside(outages(r), 2*r.Healthy(0.99), f.At, f.At+f.For); took > 5*second {
-					t.Errorf("%v: recovery %s, against a limit of 5s", f, text(took))
-				}
-			}
+			recovers(5*second)(t, r)
 			atMostUnprovoked(t, r, 1)
 		})
 	}
-}
-
-// outages are the stops of all machines that outlast the healthy p99, and so would double it whatever the replicas did.
-// That is a slow majority, for which no latency is promised. Each gets three times its length to clear what has gathered.
-func outages(r *Result) (spans []score.Span) {
-	for _, stop := range r.Stops {
-		if length := stop.To - stop.From; length > r.Healthy(0.99) {
-			spans = append(spans, score.Span{From: stop.From, To: stop.To + 3*length})
-		}
-	}
-	return spans
 }
 
 func TestLoadThatCreepsPastSaturation(t *testing.T) {

@@ -3,7 +3,6 @@
 package score
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/latency"
@@ -101,23 +100,4 @@ func (s *Sheet) Recovery(limit, from, to time.Duration) time.Duration {
 		}
 	}
 	return Endless
-}
-
-// A Span is a stretch of time.
-type Span struct{ From, To time.Duration }
-
-// RecoveryOutside is Recovery without the windows that touch some spans. It still takes a whole second of others.
-func (s *Sheet) RecoveryOutside(spans []Span, limit, from, to time.Duration) time.Duration {
-	var kept Sheet
-	var times []time.Duration
-	for at := from; at < to; at += Window {
-		if !slices.ContainsFunc(spans, func(out Span) bool { return out.From < at+Window && at < out.To }) {
-			kept.windows, times = append(kept.windows, *s.at(at)), append(times, at-from)
-		}
-	}
-	took := kept.Recovery(limit, 0, time.Duration(len(times))*Window)
-	if took == Endless {
-		return Endless
-	}
-	return times[took/Window]
 }

@@ -43,14 +43,3 @@ func TestARelapsePutsOffTheRecovery(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyTheWindowsOfAnOutageAreLeftOut(t *testing.T) {
-	outage := []Span{{4450 * ms, 4600 * ms}}
-	for _, c := range []struct {
-		bad, want time.Duration
-	}{{4400 * ms, 0}, {4500 * ms, 0}, {4300 * ms, Endless}, {4600 * ms, Endless}, {3700 * ms, 2800 * ms}, {3800 * ms, Endless}} {
-		if got := sheet(c.bad).RecoveryOutside(outage, 8*ms, time.Second, 5*time.Second); got != c.want {
-			t.Errorf("with failures at %v, recovery is %v, and should be %v", c.bad, got, c.want)
-		}
-	}
-}
