@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
@@ -30,6 +32,13 @@ var everydayCommands = map[string]api.Op{
 	pb.Lease_LeaseTimeToLive_FullMethodName: api.Op_OP_LEASE_TIME_TO_LIVE,
 	pb.Lease_LeaseLeases_FullMethodName:     api.Op_OP_LEASE_LIST,
 	pb.Auth_Authenticate_FullMethodName:     api.Op_OP_AUTHENTICATE, // which comes before every stream
+}
+
+// holdersCalls are those that the holder of a lock makes while others wait for it.
+var holdersCalls = map[string]bool{
+	v3lockpb.Lock_Unlock_FullMethodName:           true,
+	v3electionpb.Election_Proclaim_FullMethodName: true,
+	v3electionpb.Election_Resign_FullMethodName:   true,
 }
 
 // offer makes a handler available to the transport.
@@ -67,7 +76,7 @@ func (g *generation) offer(name string, m method) transport.Method {
 		cost = lockHandlerBytes
 	}
 	few := name == pb.Maintenance_Snapshot_FullMethodName
-	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Few: few, Start: func(s *transport.Stream) {
+	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Few: few, Releases: holdersCalls[name], Start: func(s *transport.Stream) {
 		go func() {
 			defer g.contain(s.Finish)
 			ctx := withRoom(s.NewContext(), streamRoom{s})

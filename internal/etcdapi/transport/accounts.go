@@ -70,6 +70,8 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 		s.source = limits.Renewals
 	case limits.Calls.Take(s.holder, int64(s.cost)):
 		s.source = limits.Calls
+	case s.method.Releases && limits.Renewals != nil && limits.Renewals.TakeLeaving(s.holder, int64(s.cost), limits.Renewals.Capacity()/2):
+		s.source = limits.Renewals
 	default:
 		return false
 	}

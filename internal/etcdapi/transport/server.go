@@ -30,6 +30,9 @@ type Method struct {
 	// HandlerBytes is what the method's goroutines cost. If it is not 0, the latest request that they have
 	// read is charged to the call too. Otherwise the method must pass it to something that has its own limit.
 	HandlerBytes int
+	// Releases marks a brief call for which other calls may be waiting. If they have filled Limits.Calls,
+	// it may use Limits.Renewals, as long as half of that stays free.
+	Releases bool
 	// Renews says that its calls keep leases alive.
 	Renews bool
 	// Few says that the method allows so few calls, each with small responses, that none need give way when it is unread.
@@ -52,7 +55,7 @@ type Limits struct {
 	// Calls bounds, in bytes, what open calls cost in themselves, beyond a few on each connection.
 	// Further ones are refused.
 	Calls *share.Limit
-	// Renewals, unless nil, is more of the same that only calls which keep leases alive may have.
+	// Renewals, unless nil, is more of the same for calls which keep leases alive. See also Method.Releases.
 	Renewals *share.Limit
 	// Bytes bounds the requests that are unread or that handlers keep, and the unsent responses. A call
 	// that would pass its caller's share waits, unless it holds next to nothing.

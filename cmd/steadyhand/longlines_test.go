@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/internal/local"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+)
+
+// crowdLine has one connection wait for the lock "l", which is held, 300 times: more than the smallest budget has room for.
+// It returns the error of the first call that ends.
+func crowdLine(t *testing.T, cli *clientv3.Client, conn *grpc.ClientConn) error {
+	const waiters = 300
+	ctx, ended := patient(t), make(chan error, waiters)
+	for i := range int64(waiters) {
+		req := lockRequest(t, cli)
+		go func() { _, err := v3lockpb.NewLockClient(conn).Lock(ctx, req); ended <- err }()
+		for joined := false; !joined; {
+			if len(ended) > 0 {
+				return fmt.Errorf("after %d waiters: %w", i, <-ended)
+			}
+			line, err := cli.Get(ctx, "l/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+			must(t, err)
+			joined = line.Count == i+2
+		}
+	}
+	return nil
+}
+
+func startSmall(t *testing.T) (context.Context, *clientv3.Client, *grpc.ClientConn) {
+	c := localtest.StartWith(t, local.Config{Replicas: 1, Flags: []string{"--memory-budget=512MiB"}})
+	return patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
+}
+
+// The waiters give back no room until the holder has let go.
+func TestAHolderCanLetGoThoughItsWaitersHaveTakenAllTheRoom(t *testing.T) {
+	ctx, cli, conn := startSmall(t)
+	lock, election := v3lockpb.NewLockClient(conn), v3electionpb.NewElectionClient(conn)
+	won, err := election.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("e")})
+	must(t, err)
+	held, err := lock.Lock(ctx, lockRequest(t, cli))
+	must(t, err)
+	t.Log(crowdLine(t, cli, conn))
+	_, err = election.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won.Leader})
+	must(t, err)
+	_, err = election.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader})
+	must(t, err)
+	_, err = lock.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	must(t, err)
+}
+
+func TestHundredsOfLockCallsCanWaitOnOneConnection(t *testing.T) {
+	ctx, cli, conn := startSmall(t)
+	_, err := v3lockpb.NewLockClient(conn).Lock(ctx, lockRequest(t, cli))
+	must(t, err)
+	knownbug.Expect(t, "B264", crowdLine(t, cli, conn))
+}
+
+func TestAMutexCanJoinAVeryLongLine(t *testing.T) {
+	ctx, cli, _ := startSmall(t)
+	for batch := range 160 {
+		var puts []clientv3.Op
+		for i := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("l/%08x%08x", batch, i), ""))
+		}
+		_, err := cli.Txn(ctx).Then(puts...).Commit()
+		must(t, err)
+	}
+	err := concurrency.NewMutex(sessionWith(t, cli, lockRequest(t, cli).Lease), "l").TryLock(ctx)
+	if errors.Is(err, concurrency.ErrLocked) {
+		err = nil
+	}
+	knownbug.Expect(t, "B264", err)
+}
