@@ -164,7 +164,7 @@ func (k *Keys) parse(files map[string][]byte) (*loaded, error) {
 			return nil, fmt.Errorf("%s: %w", s.CRLFile, err)
 		}
 		if old := k.current.Load(); old != nil {
-			revoked.inherit(old.revoked)
+			revoked.inherit(old.revoked, files[s.TrustedCAFile])
 		}
 	}
 	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
@@ -202,14 +202,48 @@ func decodePEM(data []byte) (blocks [][]byte, rest []byte, err error) {
 	return blocks, rest, nil
 }
 
-// revocations holds the serial numbers of the revoked certificates, for each issuer that has a list.
-type revocations map[string]map[string]bool
+// revocations holds the lists under each issuer's name. Authorities can share one, as when a CA gets a new key.
+type revocations map[string][]revocationList
 
-// inherit keeps the lists that a new file lacks altogether, since one that is cut between two lists looks whole.
-func (r revocations) inherit(old revocations) {
-	for issuer, serials := range old {
-		if r[issuer] == nil {
-			r[issuer] = serials
+type revocationList struct {
+	*x509.RevocationList
+	serials   map[string]bool
+	inherited bool // it is no longer in the file
+}
+
+func (l revocationList) signedBy(ca *x509.Certificate) bool {
+	return ca.CheckSignature(l.SignatureAlgorithm, l.RawTBSRevocationList, l.Signature) == nil
+}
+
+// sameSigner tells namesakes apart by their signatures or, if neither is among cas, by the keys that they name.
+func (l revocationList) sameSigner(other revocationList, cas []*x509.Certificate) bool {
+	for _, ca := range cas {
+		if ca.Subject.String() != l.Issuer.String() {
+			continue
+		}
+		if one, two := l.signedBy(ca), other.signedBy(ca); one || two {
+			return one && two
+		}
+	}
+	return bytes.Equal(l.AuthorityKeyId, other.AuthorityKeyId)
+}
+
+// inherit keeps the lists of authorities that have none in a new file, since one that is cut between two lists looks whole.
+func (r revocations) inherit(old revocations, bundle []byte) {
+	var cas []*x509.Certificate
+	blocks, _, _ := decodePEM(bundle)
+	for _, der := range blocks {
+		if ca, err := x509.ParseCertificate(der); err == nil {
+			cas = append(cas, ca)
+		}
+	}
+	for issuer, lists := range old {
+		inFile := r[issuer]
+		for _, list := range lists {
+			if !slices.ContainsFunc(inFile, func(next revocationList) bool { return list.sameSigner(next, cas) }) {
+				list.inherited = true
+				r[issuer] = append(r[issuer], list)
+			}
 		}
 	}
 }
@@ -231,21 +265,27 @@ func parseRevocations(data []byte) (revocations, error) {
 		if err != nil {
 			return nil, err
 		}
-		issuer := list.Issuer.String()
-		if revoked[issuer] == nil {
-			revoked[issuer] = map[string]bool{}
-		}
+		issuer, serials := list.Issuer.String(), map[string]bool{}
 		for _, entry := range list.RevokedCertificateEntries {
-			revoked[issuer][entry.SerialNumber.String()] = true
+			serials[entry.SerialNumber.String()] = true
 		}
+		revoked[issuer] = append(revoked[issuer], revocationList{RevocationList: list, serials: serials})
 	}
 	return revoked, nil
 }
 
 func (r revocations) check(state tls.ConnectionState) error {
-	for _, cert := range slices.Concat(state.VerifiedChains...) {
-		if len(r) > 0 && r[cert.Issuer.String()][cert.SerialNumber.String()] {
-			return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
+	if len(r) == 0 {
+		return nil
+	}
+	for _, chain := range state.VerifiedChains {
+		for i, cert := range chain {
+			for _, list := range r[cert.Issuer.String()] {
+				// A namesake may use the same serial numbers, and nobody can take an inherited list away.
+				if list.serials[cert.SerialNumber.String()] && (!list.inherited || i+1 == len(chain) || list.signedBy(chain[i+1])) {
+					return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
+				}
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,70 @@
+package secure
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"log/slog"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+// newNamesake makes an authority with the same name, serial numbers and key identifier as every other.
+func newNamesake(t *testing.T) (a authority) {
+	public, private, err := ed25519.GenerateKey(nil)
+	must(t, err)
+	from, to := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	ca := &x509.Certificate{
+		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "authority"}, NotBefore: from, NotAfter: to, SubjectKeyId: []byte{1},
+		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	}
+	der, err := x509.CreateCertificate(rand.Reader, ca, ca, public, private)
+	must(t, err)
+	a.own = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+	user := &x509.Certificate{SerialNumber: big.NewInt(2), Subject: pkix.Name{CommonName: "user"}, NotBefore: from, NotAfter: to}
+	der, err = x509.CreateCertificate(rand.Reader, user, ca, public, private)
+	must(t, err)
+	a.issued, err = x509.ParseCertificate(der)
+	must(t, err)
+	list := func(revoked ...x509.RevocationListEntry) []byte {
+		der, err := x509.CreateRevocationList(rand.Reader,
+			&x509.RevocationList{Number: big.NewInt(1), ThisUpdate: from, NextUpdate: to, RevokedCertificateEntries: revoked}, ca, private)
+		must(t, err)
+		return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der})
+	}
+	a.revoking, a.forgiving = list(x509.RevocationListEntry{SerialNumber: user.SerialNumber, RevocationTime: from}), list()
+	return a
+}
+
+func TestANamesakesListDoesNotReplaceAnAuthoritys(t *testing.T) {
+	old, renewed, stranger := newNamesake(t), newNamesake(t), newNamesake(t)
+	s := Settings{TrustedCAFile: filepath.Join(t.TempDir(), "cas"), CRLFile: filepath.Join(t.TempDir(), "lists")}
+	must(t, os.WriteFile(s.TrustedCAFile, slices.Concat(old.own, renewed.own), 0o600))
+	must(t, os.WriteFile(s.CRLFile, slices.Concat(renewed.forgiving, old.revoking), 0o600))
+	k, err := Load(s, slog.New(slog.DiscardHandler))
+	must(t, err)
+	for _, step := range []struct {
+		name         string
+		file         []byte
+		old, renewed bool // who is let in
+	}{
+		{"the file is cut between the lists", renewed.forgiving, false, true},
+		{"a stranger's list", stranger.forgiving, false, true},
+		{"the namesake revokes", renewed.revoking, false, false},
+		{"the authority's own next list", old.forgiving, true, false},
+		{"the namesake's own next list", renewed.forgiving, true, true},
+	} {
+		must(t, os.WriteFile(s.CRLFile, step.file, 0o600))
+		_, err := k.reload()
+		must(t, err)
+		if a, b := old.admittedBy(k), renewed.admittedBy(k); a != step.old || b != step.renewed {
+			t.Errorf("%s: let in: %t and %t, want %t and %t", step.name, a, b, step.old, step.renewed)
+		}
+	}
+}
