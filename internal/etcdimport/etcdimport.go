@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -170,6 +171,10 @@ func loadAuth(tx *bbolt.Tx, st *store.Store) error {
 		}))
 	if err != nil {
 		return fmt.Errorf("the snapshot is damaged: a user or role is malformed: %w", err)
+	}
+	for _, role := range roles {
+		// etcd 3.4 stored such ranges. They grant nothing there, where the empty key sorts last, but here it sorts first.
+		role.KeyPermission = slices.DeleteFunc(role.KeyPermission, func(p *authpb.Permission) bool { return len(p.Key) == 0 })
 	}
 	var enabled bool
 	var revision uint64

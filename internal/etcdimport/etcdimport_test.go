@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
@@ -82,6 +83,36 @@ func TestHistoryBeyondTheLimitIsTrimmedAsItIsLoaded(t *testing.T) {
 		}
 		if at := st.Compacted(); at < int64(compacted) || at > max(int64(compacted), last-limit/valueBytes/2) {
 			t.Errorf("etcd was compacted at %d, and the store is at %d", compacted, at)
+		}
+	}
+}
+
+func TestAPermissionWithAnEmptyKeyGrantsNothing(t *testing.T) {
+	path := databaseOf(t, nil, 0)
+	db, err := bbolt.Open(path, 0o600, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = db.Update(func(tx *bbolt.Tx) error {
+		users, _ := tx.CreateBucket([]byte("authUsers"))
+		roles, _ := tx.CreateBucket([]byte("authRoles"))
+		user, _ := proto.Marshal(&authpb.User{Name: []byte("u"), Roles: []string{"r"}})
+		role, _ := proto.Marshal(&authpb.Role{Name: []byte("r"), KeyPermission: []*authpb.Permission{
+			{PermType: authpb.Permission_READ, RangeEnd: []byte{0}},
+			{PermType: authpb.Permission_WRITE, RangeEnd: []byte("m")},
+			{PermType: authpb.Permission_READWRITE, Key: []byte("own")},
+		}})
+		return errors.Join(users.Put([]byte("u"), user), roles.Put([]byte("r"), role))
+	})
+	st := store.New()
+	t.Cleanup(st.Close)
+	if err := errors.Join(err, db.Close(), Load(t.Context(), path, st, func(int, int) {})); err != nil {
+		t.Fatal(err)
+	}
+	for key, want := range map[string]bool{"a": false, "own": true, "z": false} {
+		s := st.Auth()
+		if reads, writes := s.MayRead(s.User("u"), []byte(key), nil), s.MayWrite(s.User("u"), []byte(key), nil); reads != want || writes != want {
+			t.Errorf("%q may be read: %t, and written: %t", key, reads, writes)
 		}
 	}
 }
