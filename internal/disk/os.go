@@ -108,6 +108,12 @@ func (o *osFS) Free() int64 {
 	return int64(min(float64(o.usableBlocks(&s))*float64(s.Bsize), 1<<62))
 }
 
+// OutOfInodes reports whether the file system of a folder can make no more files, whatever space it has.
+func OutOfInodes(dir string) bool {
+	var s syscall.Statfs_t
+	return syscall.Statfs(dir, &s) == nil && s.Files > 0 && s.Ffree == 0 // some file systems do not count them
+}
+
 func (o *osFS) Salt() uint64 {
 	var b [8]byte
 	_, _ = rand.Read(b[:]) // documented never to fail

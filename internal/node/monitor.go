@@ -113,6 +113,9 @@ func (n *node) shareFigures(ctx context.Context) {
 	var shared *api.Vitals
 	share := func(v *api.Vitals, status *service.Status) {
 		v.Waiting, v.Troubles = waitingFor(status), status.Troubles
+		if n.noInodes.Load() {
+			v.Troubles = append(slices.Clip(v.Troubles), "the disk has no inodes left, so it can neither write a checkpoint nor restart")
+		}
 		m.heard(status.MemberID, v, n.now())
 		for _, member := range status.Members {
 			if member.ID != status.MemberID {

@@ -70,6 +70,8 @@ type node struct {
 	writer  *writer
 	monitor *monitor
 
+	noInodes atomic.Bool // on the data folder's disk
+
 	backups atomic.Int32 // being sent to clients
 	moving  atomic.Bool  // a client is moving the leader
 

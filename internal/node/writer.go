@@ -163,6 +163,7 @@ func (w *writer) measureCapacity(ctx context.Context) {
 		case <-time.After(measureEvery):
 		}
 		w.capacity.Store(w.files.Capacity())
+		w.node.noInodes.Store(disk.OutOfInodes(w.node.cfg.DataDir))
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	chunksInFlight = 4
 	// checkpointRetry is the pause after a checkpoint has failed, as on a full disk.
 	checkpointRetry = time.Second
+	// troublingFailures is how many checkpoints must fail in a row for an operator to be told.
+	troublingFailures = 5
 	// urgentFactor times the largest log between checkpoints ends the pacing of one. Until then
 	// the log may grow, which is how a busy disk is left to the clients.
 	urgentFactor = 6
@@ -32,6 +34,7 @@ type checkpoints struct {
 	logBytes   int64 // of log written since latest
 	disk       diskMeasure
 	discarded  bool // the chain was given up for a copy, which has yet to replace it
+	failures   int  // of files, since the last that was written
 
 	file    checkpointFile
 	queued  []Chunk // with the disk
@@ -227,11 +230,13 @@ func (r *Replica) ChunkWritten(err error, rest, now time.Duration) {
 	switch {
 	case c.failed:
 	case err != nil:
+		c.failures++
 		if c.failed, c.retryAt = true, now+checkpointRetry; errors.Is(err, disk.ErrFull) {
 			c.disk.ranOut = true
 		}
 		r.log.Warn("a checkpoint failed, and will be tried again", "error", err)
 	case done.Commit != nil:
+		c.failures = 0
 		if c.disk.ranOut = false; c.file.base {
 			c.chainBytes, c.discarded = 0, false
 		}

@@ -55,6 +55,7 @@ type node struct {
 	now          time.Duration
 	clockStopped bool
 	diskHung     bool
+	chunkErr     error // if set, checkpoints fail with it
 
 	replica *replica.Replica // nil while it is down
 	files   *storage.Storage
@@ -266,7 +267,11 @@ func (n *node) writeDisk() (wrote bool) {
 		n.replica.LogSynced(n.lastRecord, n.now)
 	}
 	for _, chunk := range chunks {
-		n.replica.ChunkWritten(chunk.WriteTo(n.files.Checkpoints), 0, n.now)
+		err := n.chunkErr
+		if err == nil {
+			err = chunk.WriteTo(n.files.Checkpoints)
+		}
+		n.replica.ChunkWritten(err, 0, n.now)
 	}
 	return len(records)+len(chunks) > 0
 }

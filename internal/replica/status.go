@@ -83,6 +83,9 @@ func (r *Replica) troubles() (troubles []string) {
 	if j := &r.journal; j.written != j.synced && r.now-j.syncStarted >= stalledAfter {
 		troubles = append(troubles, "the disk is full or hung")
 	}
+	if r.checkpoints.failures >= troublingFailures && r.checkpointDue() {
+		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
+	}
 	for _, a := range r.store.Alarms() {
 		if said := "the alarm " + a.Type.String() + " is raised, and writes are refused"; r.serving && !slices.Contains(troubles, said) {
 			troubles = append(troubles, said)

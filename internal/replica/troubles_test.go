@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/disk"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -66,5 +67,26 @@ func TestAnAlarmIsReported(t *testing.T) {
 	s.asRoot(api.Op_OP_ALARM, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_CORRUPT})
 	if got := s.node("r1").troubles(); got != "" {
 		t.Errorf("afterwards it says %q", got)
+	}
+}
+
+// Without inodes the log grows within its last file, and every measure of room looks well.
+func TestCheckpointsThatKeepFailingAreReported(t *testing.T) {
+	s := newScript(t)
+	s.limits.MinLogBytes = 1 << 10
+	s.play(t, "cluster size=1")
+	r1 := s.node("r1")
+	r1.chunkErr = disk.ErrFull
+	s.asRoot(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 2<<10)})
+	s.play(t, "run 2s")
+	if got := r1.troubles(); got != "" {
+		t.Errorf("after two seconds it says %q", got)
+	}
+	if s.play(t, "run 10s"); !strings.Contains(r1.troubles(), "checkpoints") {
+		t.Errorf("after twelve it says %q", r1.troubles())
+	}
+	r1.chunkErr = nil
+	if s.play(t, "run 3s"); r1.troubles() != "" {
+		t.Errorf("afterwards it says %q", r1.troubles())
 	}
 }
