@@ -6,7 +6,7 @@
 
 **Cause.** The folder was checked at each start, to catch a mistaken flag.
 
-**Fix.** Only a start on an empty data folder fails for it. Any other logs an error, serves, and tries the folder again at least once a minute.
+**Fix.** Only a start on an empty data folder fails for it. Any other logs an error, serves, and tries the folder again at least once a minute. [B263](b263-backup-disk-lost.md) narrowed that to a cluster of one.
 
 **Cost.** A mistaken `--backup-dir` that is added to a running member shows only in its log.
 

@@ -416,6 +416,31 @@ func TestABackupFolderThatFailsKeepsNoReplicaFromRestarting(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatLostBothItsDisksRejoinsAndBacksUpToANewOne(t *testing.T) {
+	mount := filepath.Join(t.TempDir(), "mount")
+	dir := filepath.Join(mount, "backups")
+	c := localtest.Start(t, 3, "--backup-dir", dir, "--backup-interval=1s")
+	putValue(t, c, 0, "v")
+	loseFolder := func() {
+		eventually(t, func() error {
+			if files, _ := filepath.Glob(filepath.Join(dir, "*.snapshot")); len(files) == 0 {
+				return errors.New("there is no backup")
+			}
+			return os.Rename(mount, filepath.Join(t.TempDir(), "lost"))
+		})
+	}
+	loseFolder()
+	loseFolder()
+	for i := range 3 {
+		c.Kill(i)
+	}
+	must(t, os.RemoveAll(mount))
+	must(t, os.WriteFile(mount, nil, 0o600))
+	must(t, errors.Join(c.Wipe(2), c.Restart(0), c.Restart(1), c.Restart(2)))
+	must(t, c.WaitServing(patient(t), 2))
+	requireValue(t, c, "v", 2)
+}
+
 // Otherwise a series of moves could stop the lease clock.
 func TestANewLeaderIsNotMovedAtOnce(t *testing.T) {
 	c := localtest.Start(t, 3, "--keep-stock-clients")

@@ -162,7 +162,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder disk.FS) error {
 	defer closeAll()
 	n.publishIdle("starting: reading the data folder")
 	owner, _ := storage.Owner(folder) // Opening the folder reports any error.
-	if err := n.prepareBackups(owner.MemberID == 0); err != nil {
+	if err := n.prepareBackups(owner.MemberID == 0 && len(c.roster.GetMembers()) == 1); err != nil {
 		return err
 	}
 	stopConsole, err := n.serveConsole()

@@ -29,9 +29,9 @@ type BackupSchedule struct {
 	beforeUse func() // lets a test hang the folder
 }
 
-// prepareBackups fails at a replica's first start, rather than at the first backup, if that could not work.
-// Later the cluster may be waiting for the replica, which then starts without the folder.
-func (n *node) prepareBackups(firstStart bool) error {
+// prepareBackups fails at the founding of a cluster of one, rather than at the first backup, if that could not work.
+// Otherwise others may be waiting for the replica, even one whose disk is empty, so it starts without the folder.
+func (n *node) prepareBackups(foundsAlone bool) error {
 	switch b := n.cfg.Backups; {
 	case b.Dir == "":
 		return nil
@@ -44,7 +44,7 @@ func (n *node) prepareBackups(firstStart bool) error {
 	go func() { prepared <- n.prepareShelf() }()
 	select {
 	case err := <-prepared:
-		if err != nil && firstStart {
+		if err != nil && foundsAlone {
 			return fmt.Errorf("--backup-dir: %w", err)
 		}
 		prepared <- err
@@ -111,6 +111,8 @@ func nextBackup(now time.Time, every time.Duration, st *service.Status) time.Tim
 }
 
 func (n *node) backUpOnSchedule(ctx context.Context) {
+	folder := snapshot.Folder{Dir: n.cfg.Backups.Dir}
+	_ = folder.Check() // This notes its disk. Each backup checks again.
 	for failed := false; ; {
 		st, _ := n.Status()
 		wait := time.Until(nextBackup(time.Now(), n.cfg.Backups.Every, st))
@@ -122,13 +124,8 @@ func (n *node) backUpOnSchedule(ctx context.Context) {
 			return
 		case <-time.After(wait):
 		}
-		began, shelf := time.Now(), n.shelf()
-		path, err := shelf.Add(began, func(w io.Writer) error {
-			if shelf.History == 0 || !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
-				return errors.New("no quorum confirms that this replica is up to date")
-			}
-			return n.backUp(ctx, w, false, func() error { return nil })
-		})
+		began := time.Now()
+		path, err := n.saveBackup(ctx, &folder, began)
 		switch failed = path == ""; {
 		case failed && ctx.Err() == nil:
 			n.log.Error("a scheduled backup failed, and will be tried again", "error", err)
@@ -138,4 +135,17 @@ func (n *node) backUpOnSchedule(ctx context.Context) {
 			n.log.Info("backup saved", "file", path, "took", time.Since(began))
 		}
 	}
+}
+
+func (n *node) saveBackup(ctx context.Context, folder *snapshot.Folder, at time.Time) (path string, err error) {
+	if err := folder.Check(); err != nil {
+		return "", err
+	}
+	shelf := n.shelf()
+	return shelf.Add(at, func(w io.Writer) error {
+		if shelf.History == 0 || !n.isCurrent() { // or a replica that is cut off would replace its good backups with stale ones
+			return errors.New("no quorum confirms that this replica is up to date")
+		}
+		return n.backUp(ctx, w, false, func() error { return nil })
+	})
 }

@@ -1,0 +1,32 @@
+package snapshot
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// A link to another file system stands in for a mount.
+func TestAnUnmountedFolderIsNotMadeOnTheDiskBeneath(t *testing.T) {
+	root := t.TempDir()
+	other, err := os.MkdirTemp("/dev/shm", "steadyhand") //nolint:usetesting // It must be on another file system.
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(other)
+	if devicesAlong(other)[0] == devicesAlong(root)[0] {
+		t.Skip("there is only one file system")
+	}
+	mount := filepath.Join(root, "mount")
+	f := Folder{Dir: filepath.Join(mount, "backups")}
+	if err := errors.Join(os.Symlink(other, mount), f.Check(), os.Remove(mount)); err != nil {
+		t.Fatal(err)
+	}
+	if f.Check() == nil {
+		t.Fatal("the disk beneath is used")
+	}
+	if err := errors.Join(os.Remove(filepath.Join(other, "backups")), os.Symlink(other, mount), f.Check()); err != nil {
+		t.Errorf("with an empty disk mounted: %v", err)
+	}
+}
