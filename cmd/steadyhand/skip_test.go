@@ -212,3 +212,31 @@ func TestASkipOnReplayLosesNoLaterWrite(t *testing.T) {
 		t.Errorf("the skip left %v, %v", got, err)
 	}
 }
+
+// Two of three still have the flag when the cluster is founded anew. The third would acknowledge what they skip.
+func TestALeftoverSkipDoesNotTakeANewCommand(t *testing.T) {
+	c := startPoisonable(t, 3, "panic")
+	for i := range 3 {
+		c.Kill(i)
+		must(t, c.Wipe(i))
+	}
+	for i := range 2 {
+		must(t, os.WriteFile(c.DataDir(i)+".skip", []byte("5000:100:1"), 0o600))
+	}
+	for i := range 3 {
+		must(t, c.Restart(i))
+	}
+	// One is enough to leave the others without a leader, and so unaware.
+	eventually(t, func() error {
+		if c.Crashed() == nil || !strings.Contains(c.Log(0)+c.Log(1), "if it is left from another cluster, start without the flag") {
+			return errors.New("no replica has refused the flag")
+		}
+		return nil
+	})
+	for i := range 2 {
+		c.Kill(i)
+		must(t, errors.Join(os.Remove(c.DataDir(i)+".skip"), c.Restart(i)))
+	}
+	must(t, c.WaitServing(patient(t)))
+	plant(t, c)()
+}

@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -101,6 +102,18 @@ func (r *Replica) tailBytes() int {
 		}
 	}
 	return keep
+}
+
+// StraySkip returns an error if this replica was told to skip a command that the present leader may yet log, or has run.
+// Its owner must then end the run, before the replica acknowledges anything more.
+func (r *Replica) StraySkip() error {
+	if r.leader != raft.None {
+		return r.store.CheckLeader(r.term)
+	}
+	if leader := r.reportedLeader(); leader != nil {
+		return r.store.CheckLeader(leader.report.Term)
+	}
+	return nil
 }
 
 // dropSkippedEntries keeps a skipped command from being sent to anyone, who might not have been told

@@ -94,6 +94,19 @@ func (s *Store) CheckSkips() error {
 	return altered
 }
 
+// CheckLeader returns an error if a command that is still to be skipped is not from before a leader's term. The replicas
+// are all stopped for a skip, so their next leader has a later term. Any other may give that place to a new command,
+// or has already, and those who were not told would run it and acknowledge it.
+func (s *Store) CheckLeader(term uint64) error {
+	for _, p := range s.supervision.Skip {
+		if p.Index > s.index && !s.skipped.has(p) && lineage.MayReach(term, p.Term) {
+			return fmt.Errorf("%v is not from before the present leader's term, %d, so it may name a command that does no harm: "+
+				"if it is left from another cluster, start without the flag; if not, stop every replica before you give it to any", p, term)
+		}
+	}
+	return nil
+}
+
 // Skips lists the commands that have been skipped, and those that are still to be.
 func (s *Store) Skips() (places []*wire.Place) {
 	add := func(p Place) {

@@ -418,3 +418,21 @@ func TestASkipInOneRestoreDoesNotStopAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestASkipMustBeFromBeforeTheLeadersTerm(t *testing.T) {
+	const restored, afterRisk = 7 << 20, 3 << 40
+	for _, c := range []struct {
+		skip, leader uint64
+		refused      bool
+	}{
+		{2, 1, true}, {2, 2, true}, {2, 3, false}, {restored + 1, restored + 1, true},
+		{2, restored + 1, false}, {restored + 1, 2, false}, {restored + 1, restored - 1<<20 + 5, false}, {afterRisk, restored, false},
+	} {
+		s := New()
+		s.Supervise(Supervision{Skip: []Place{{Index: 50, Term: c.skip, Position: 1}}})
+		if err := s.CheckLeader(c.leader); (err != nil) != c.refused {
+			t.Errorf("a skip in term %d, under a leader of term %d, gave %v", c.skip, c.leader, err)
+		}
+		s.Close()
+	}
+}
