@@ -212,9 +212,16 @@ func (r *Replica) mayAddToCopy(donor *peer) bool {
 }
 
 // copyIsOutdated reports whether the leader has begun an era since the donor sent what the store holds.
-func (r *Replica) copyIsOutdated() bool {
-	leader, copied := r.reportedLeader(), r.histories.copied
-	return leader != nil && !copied.Empty() && !lineage.SameEra(copied, leader.history.lineage)
+func (r *Replica) copyIsOutdated() bool { return r.outdated(r.histories.copied) }
+
+// givesOutdatedState reports whether a chunk from p would only make the copy start again.
+func (r *Replica) givesOutdatedState(p *peer) bool {
+	return r.puller.importing() && r.outdated(p.history.lineage)
+}
+
+func (r *Replica) outdated(l lineage.Lineage) bool {
+	leader := r.reportedLeader()
+	return leader != nil && !l.Empty() && !lineage.SameEra(l, leader.history.lineage)
 }
 
 // keepsRestoredState reports whether this replica has just been restored, and must take nothing from a leader yet.

@@ -265,7 +265,7 @@ func (r *Replica) unsuitableDonor(p *peer) bool {
 		}
 	}
 	return p == nil || !p.present(r.now) || p.report.Unfit || p.report.Leading || r.health.Slow(p.ID) ||
-		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < needed || r.needlesslyShort(p)
+		p.report.Standing != wire.Standing_STANDING_CONFIRMED || p.report.Applied < needed || r.needlesslyShort(p) || r.givesOutdatedState(p)
 }
 
 // needlesslyShort reports whether p could offer only state, while the leader has the entries.
@@ -286,7 +286,8 @@ func (r *Replica) nextDonor() (fallback *peer) {
 		if !r.unsuitableDonor(p) {
 			return p
 		}
-		if p.present(r.now) && !p.report.Importing && !r.needlesslyShort(p) && (fallback == nil || p.report.Applied > fallback.report.Applied) {
+		usable := p.present(r.now) && !p.report.Importing && !r.needlesslyShort(p) && !r.givesOutdatedState(p)
+		if usable && (fallback == nil || p.report.Applied > fallback.report.Applied) {
 			fallback = p
 		}
 	}

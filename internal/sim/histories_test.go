@@ -483,3 +483,30 @@ func TestRandomAcceptedRisksLeaveOneHistory(t *testing.T) {
 		})
 	}
 }
+
+// Nothing is committed until the empty member has its copy, so the one that returns has applied as much as the leader.
+func TestACopyAfterAnAcceptedRiskEndsBesideAMemberOfTheOldEra(t *testing.T) {
+	for seed := range uint64(3) {
+		limits := shortTail()
+		limits.BatchBytes, limits.FetchBytes = 256, 256 // so that the copy takes several windows
+		c := founded(t, Config{Replicas: 3, Seed: seed, Limits: limits})
+		last := putMany(t, c, 1, 60)
+		c.Run(100 * ms)
+		for _, m := range c.Machines {
+			m.PowerOff()
+		}
+		kept, empty, returned := c.Machines[0], c.Machines[1], c.Machines[2]
+		empty.Replace(disk.NewMem())
+		kept.Start()
+		empty.Start()
+		c.Link(kept, empty).BulkBytesASecond = 4 << 10
+		c.Run(time.Second)
+		if err := kept.AcceptRisk(); err != nil {
+			t.Fatal(err, c.describe())
+		}
+		within(t, c, time.Second, "the election", func() bool { return kept.Status().Leader != 0 })
+		returned.Start()
+		within(t, c, 10*time.Second, "the copy", c.Whole)
+		requireValue(t, c, 1, last)
+	}
+}
