@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/survey"
 )
 
@@ -40,7 +43,8 @@ func acceptRiskCommand() *cobra.Command {
 		Long: `After most replicas have restarted, the cluster waits for every member, because a restarted
 replica cannot tell whether its disk is old. Bringing the missing members back loses nothing.
 If they cannot come back, this command lets those present, who must be a majority, elect a
-leader. It does nothing unless the cluster is waiting for just that.
+leader. It does nothing unless the cluster is waiting for just that, or while a missing member
+is seen to be starting.
 
 ` + riskWarning,
 		Args: cobra.NoArgs,
@@ -64,6 +68,9 @@ func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
 	if leader := survey.Summarize(answers).Leader; leader != "" {
 		return fmt.Errorf("the cluster is not waiting for an operator: %s leads it", leader)
 	}
+	if err := refuseIfStarting(ctx, target, answers); err != nil {
+		return err
+	}
 	var refusals []string
 	for _, a := range answers {
 		if a.Err != nil {
@@ -82,6 +89,39 @@ func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
 		refusals = append(refusals, a.Endpoint+": "+status.Convert(err).Message())
 	}
 	return fmt.Errorf("no replica confirmed that it will go on:\n  %s", strings.Join(refusals, "\n  "))
+}
+
+// refuseIfStarting looks for a voter that is running, but has yet to load its data folder. To its peers it is missing,
+// so it is asked directly, whether or not it is among the endpoints. It knows no users yet, and says why it waits to anyone.
+func refuseIfStarting(ctx context.Context, target clusterFlags, answers []survey.Answer) error {
+	endpoints, voters := slices.Clone(target.endpoints), map[uint64]string{}
+	var cluster uint64
+	for _, a := range answers {
+		for _, m := range a.Status.GetMembers() {
+			if !m.Learner {
+				cluster, voters[m.Id], endpoints = a.Status.ClusterId, m.Name, append(endpoints, m.ClientUrls...)
+			}
+		}
+	}
+	slices.Sort(endpoints)
+	endpoints = slices.Compact(endpoints)
+	ctx, cancel := context.WithTimeout(ctx, target.timeout)
+	defer cancel()
+	statuses := make(chan *api.Status, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			s, _ := client.Inspect(ctx, endpoint, target.tls) // One that does not answer is missing indeed.
+			statuses <- s
+		}()
+	}
+	for range endpoints {
+		s := <-statuses
+		if name, votes := voters[s.GetMemberId()]; votes && s.ClusterId == cluster && strings.HasPrefix(s.Waiting, node.Starting) {
+			return fmt.Errorf("%s is running, but has not joined the others yet (%s), and may hold writes that they lack: "+
+				"wait for it, or stop it to go on without it", name, s.Waiting)
+		}
+	}
+	return nil
 }
 
 func awaitLeader(ctx context.Context, out io.Writer, target clusterFlags) error {

@@ -24,6 +24,7 @@ import (
 // No real command is known to kill a replica, so these replicas are the test program itself, which dies
 // of any command that has a certain word in it. Files beside a replica's data folder stand for its
 // operator: NAME.skip has its --skip-command, and NAME.immune lets it survive.
+// If the death is "hang", only one with NAME.slow is harmed.
 const (
 	deathVariable = "STEADYHAND_TEST_DEATH"
 	poison        = "hemlock"
@@ -37,6 +38,12 @@ func servePoisonable(death string) {
 		}
 		cfg.BeforeCommand = func(c *api.Command) {
 			if !bytes.Contains(c.Body, []byte(poison)) {
+				return
+			}
+			if death == "hang" {
+				if _, err := os.Stat(self + ".slow"); err == nil {
+					time.Sleep(time.Hour)
+				}
 				return
 			}
 			// Let the news of the commit reach the other replicas, and the disk.

@@ -160,7 +160,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder disk.FS) error {
 		return err
 	}
 	defer closeAll()
-	n.publishIdle("starting: reading the data folder")
+	n.publishIdle(Starting + "reading the data folder")
 	owner, _ := storage.Owner(folder) // Opening the folder reports any error.
 	if err := n.prepareBackups(owner.MemberID == 0 && len(c.roster.GetMembers()) == 1); err != nil {
 		return err
@@ -317,7 +317,7 @@ func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store
 			return files, recovered, err
 		}
 		n.log.Error("the disk is full; waiting for room", "folder", n.cfg.DataDir)
-		n.publishIdle("starting: the disk is full")
+		n.publishIdle(Starting + "the disk is full")
 		st.Reset()
 		select {
 		case <-ctx.Done():
