@@ -332,6 +332,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B251](b251-refused-twice.md): a watch whose stream was refused twice ended with EOF.
 - [B252](b252-endless-copy-after-risk.md): after `accept-risk`, a copy of the state could go on for ever.
 - [B253](b253-leftover-skip.md): a `--skip-command` that was left on skipped a new command.
+- [B254](b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions (open).
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
 - [B262](b262-no-inodes.md): a replica with no inodes left was called healthy.

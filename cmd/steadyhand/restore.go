@@ -21,7 +21,8 @@ them with the same --initial-cluster and --initial-cluster-token. The data folde
 
 Clients that outlive the old cluster may have seen revisions that the file does not have.
 --bump-revision moves the revision past them and compacts the history, so that their watches end
-and their fencing tokens are not given out again. See docs/backup.md.`
+and their fencing tokens are not given out again. If a cluster has been restored since the file
+was made, the bump must also cover that one's bump and writes. See docs/backup.md.`
 
 // foundingFlags describe a member of a new cluster. They are those of `etcdutl snapshot restore`.
 type foundingFlags struct {
