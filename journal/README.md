@@ -302,7 +302,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B221](b221-login-recursion.md): a login that found no room was told "invalid auth token", and etcd's Go client logged in again without a pause.
 - [B222](b222-marked-static-token.md): a watch with a marked token in `Config.Token` fell silent when the token was revoked.
 - [B223](b223-auth-calls-at-cut-off.md): Auth, Alarm and Lock calls waited at a replica that was cut off.
-- [B224](b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed.
+- [B224](b224-remove-lossy-detour.md): the member that carried a detour round a lossy link could be removed (partly open).
 - [B225](b225-copy-tries-far-learner.md): a near follower's copy spent many seconds on a far learner.
 - [B226](b226-ready-too-soon.md): `/readyz` passed while calls were still turned away.
 - [B227](b227-gap-filled-with-cut-batch.md): a follower that asked for a batch could be sent it without its writes.

@@ -1,4 +1,4 @@
-# B224: the member that carried a detour round a lossy link could be removed
+# B224: the member that carried a detour round a lossy link could be removed (partly open)
 
 **Found by** an independent test of the fix for [B157](b157-remove-detour.md).
 
@@ -31,5 +31,6 @@ On real processes, with outages of 0.45 and 0.5 s, `a21ef85` accepted the first 
 The lead is then at one end of the bad link, which slows the clients of the other end until it is moved.
 
 **Limits.** Silence of under 300 ms is no evidence against a link, here or anywhere else. Beside outages of 0.25 s the removal is accepted: puts then fell by half, and waited 0.55 s at most.
+That is open, and `sim.TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages` is expected to fail. A lower threshold was not tried: a busy machine's pauses would look the same, and could keep a sound removal from ever being accepted.
 
 **Test.** `sim.TestNoRemovalLeavesAQuorumOnALinkWithShortOutages` and `detour.TestShortOutagesAddUpOnlyIfTheyComeTogether`.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 )
 
 func TestAMemberThatCarriesANeededDetourIsNotRemoved(t *testing.T) {
@@ -110,4 +112,23 @@ func TestNoRemovalLeavesAQuorumOnALinkWithShortOutages(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages(t *testing.T) {
+	c := founded(t, Config{Replicas: 3})
+	one, other, third := c.Leader(), followers(c)[0], followers(c)[1]
+	cut := func(cut bool) { c.Link(one, other).Cut, c.Link(other, one).Cut = cut, cut }
+	const outages, period = 30, 500 * ms
+	for i := range time.Duration(outages) {
+		c.After(i*period, func() { cut(true) })
+		c.After(i*period+250*ms, func() { cut(false) })
+	}
+	c.Run(6 * time.Second)
+	var accepted error
+	if err := answer(t, c, func(done func(error)) { c.Remove(third, done) }); err == nil {
+		accepted = errors.New("the removal was accepted")
+	} else if !errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
+		t.Fatalf("the removal gave %v%s", err, c.describe())
+	}
+	knownbug.Expect(t, "B224", accepted)
 }
