@@ -32,3 +32,6 @@ Every login at a cut-off replica is now bounced twice, and not only the first in
 
 **Test.** `etcdapi.TestAReplicaThatCannotServeStepsAsideForAClientThatLoggedInElsewhere`, `TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff` and
 `TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused` fail without the fixes. `TestWithoutAQuorumAnywhereNoClientIsSentAway` holds that a marked token sends nobody away.
+
+The second of those failed in up to a tenth of its runs on a busy machine. It opened six streams within a millisecond, before the member had read the first, which etcd's client never does.
+It now waits for each to end. It passed 1,500 runs in a row, and both forms fail 100 of 100 without the fix.

@@ -152,19 +152,19 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberWhileUsersAreOff(t *testing.T)
 		_, _ = healthpb.NewHealthClient(cli.ActiveConnection()).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Peer(reached))
 	}
 	const attempts = 6
-	err = fmt.Errorf("%d streams in a row went to the member that is cut off", attempts)
 	for range attempts {
-		stream, failed := pb.NewLeaseClient(cli.ActiveConnection()).LeaseKeepAlive(ctx)
-		if failed != nil {
-			t.Fatal(failed)
+		stream, err := pb.NewLeaseClient(cli.ActiveConnection()).LeaseKeepAlive(ctx)
+		if err != nil {
+			t.Fatal(err)
 		}
 		if reached, _ := peer.FromContext(stream.Context()); reached.Addr.String() == healthy.address {
-			err = nil
+			return
 		}
+		// As etcd's client does, open the next only when this one has ended. Otherwise all may be open before the member has read any.
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})
+		_, _ = stream.Recv()
 	}
-	if err != nil {
-		t.Error(err)
-	}
+	t.Errorf("%d streams in a row went to the member that is cut off", attempts)
 }
 
 func TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff(t *testing.T) {
