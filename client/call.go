@@ -260,7 +260,7 @@ func (r *router) reasonToStop(c *call) error {
 		return errClosed
 	case c.history.Differs(r.history) && !r.bornAt.IsZero(): // without a leader, the client may yet move
 		return ErrHistoryChanged
-	case c.requireLeader && r.noLeader:
+	case c.requireLeader && r.noLeader && (r.streamsEnd || c.class != renewal && c.command.Op != api.Op_OP_AUTHENTICATE):
 		return rpctypes.ErrNoLeader
 	}
 	return nil

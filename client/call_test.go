@@ -308,6 +308,7 @@ func TestRequireLeader(t *testing.T) {
 		cli := c.client()
 		ctx := clientv3.WithRequireLeader(t.Context())
 		picky, patient := cli.Watch(ctx, "k"), cli.Watch(t.Context(), "k")
+		c.follow(answer(service.Answer{Body: encode(&pb.LeaseKeepAliveResponse{Header: new(pb.ResponseHeader), ID: 1, TTL: 6})}))
 		renewals, _ := cli.KeepAlive(ctx, 1)
 		<-renewals
 		// Replicas look at their status every 20 ms. Lose the leader just after they have.
@@ -317,15 +318,24 @@ func TestRequireLeader(t *testing.T) {
 		c.follow(ignore)
 		start := time.Now()
 		const untold = 200 * time.Millisecond // a replica keeps so short an election to itself
-		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) != untold+noLeaderAfter {
-			t.Errorf("the watch ended with %v after %v", resp.Err(), time.Since(start))
+		if _, err := cli.Get(ctx, "k"); err != rpctypes.ErrNoLeader || time.Since(start) != untold+noLeaderAfter {
+			t.Errorf("a read ended with %v after %v", err, time.Since(start))
 		}
 		if _, err := cli.Put(ctx, "k", "v"); err != rpctypes.ErrNoLeader {
 			t.Errorf("put: %v", err)
 		}
-		if _, open := <-renewals; open || time.Since(start) > 2*time.Second {
+		go func() {
+			if _, err := cli.KeepAliveOnce(ctx, 1); err != rpctypes.ErrNoLeader || time.Since(start) != untold+streamsEndAfter {
+				t.Errorf("a renewal ended with %v after %v", err, time.Since(start))
+			}
+		}()
+		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) != untold+streamsEndAfter {
+			t.Errorf("the watch ended with %v after %v", resp.Err(), time.Since(start))
+		}
+		if _, open := <-renewals; open || time.Since(start) != untold+streamsEndAfter {
 			t.Errorf("the keep-alive went on for %v", time.Since(start))
 		}
+		synctest.Wait()
 		c.follow(nil)
 		c.update(func(s *service.Status) { s.Leader = 1 })
 		put(t, cli, "k", "v")

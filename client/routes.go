@@ -15,6 +15,8 @@ const (
 	leastConnections = 2
 	// noLeaderAfter is how long all replicas must lack a leader before WithRequireLeader takes effect.
 	noLeaderAfter = time.Second
+	// streamsEndAfter is the same for watches, renewals and logins. It outlasts the 3 s that a replica may need to find another way to its peers.
+	streamsEndAfter = 4 * time.Second
 )
 
 var errSilent = errors.New("no notice came from the replica")
@@ -46,6 +48,7 @@ type routes struct {
 	ledAt      time.Time // when a connected replica last knew a leader
 	leaderLost time.Time // since when no connected replica has known a leader
 	noLeader   bool      // and that is noLeaderAfter ago
+	streamsEnd bool      // or even streamsEndAfter
 
 	changed    bool // calls and watches should look again
 	rerouteDue deadline
@@ -173,17 +176,21 @@ func (r *router) trackLeader(now time.Time) {
 		r.ledAt = now
 	}
 	if best := r.policy.Best(); led || best == routing.Absent || best == routing.Silent {
-		r.leaderLost, r.noLeader = time.Time{}, false
+		r.leaderLost, r.noLeader, r.streamsEnd = time.Time{}, false, false
 		return
 	}
 	if r.leaderLost.IsZero() {
 		r.leaderLost = now
 	}
-	if due := r.leaderLost.Add(noLeaderAfter); now.Before(due) {
-		r.rerouteDue.advanceTo(due, now)
-	} else if !r.noLeader {
-		r.noLeader, r.changed = true, true
+	setAfter := func(grace time.Duration, over *bool) {
+		if due := r.leaderLost.Add(grace); now.Before(due) {
+			r.rerouteDue.advanceTo(due, now)
+		} else if !*over {
+			*over, r.changed = true, true
+		}
 	}
+	setAfter(noLeaderAfter, &r.noLeader)
+	setAfter(streamsEndAfter, &r.streamsEnd)
 }
 
 // A deadline runs a function at the earliest time that has been asked for since it last ran.

@@ -186,6 +186,7 @@ func (w *watch) checkFloor(ctx context.Context) error {
 		cancel()
 		w.r.mu.Lock()
 		lost := w.lostHistory(time.Now())
+		again = again || errors.Is(err, rpctypes.ErrNoLeader) && !w.r.streamsEnd
 		w.r.mu.Unlock()
 		switch {
 		case lost:
@@ -262,7 +263,7 @@ func (w *watch) tend(now time.Time) error {
 	switch {
 	case w.lostHistory(now):
 		return ErrHistoryChanged
-	case w.requireLeader && w.r.noLeader:
+	case w.requireLeader && w.r.streamsEnd:
 		return rpctypes.ErrNoLeader
 	case status.Code(w.ended) == codes.ResourceExhausted && w.leaveCrowded(now):
 	case w.ended != nil && status.Code(w.ended) != codes.Unavailable:

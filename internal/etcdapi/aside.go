@@ -71,7 +71,7 @@ func (g *generation) passesLoginOn(s *transport.Stream) bool {
 	defer v.mu.Unlock()
 	cameBack := time.Since(v.loginAt) < loginRound
 	v.login, v.loginAt, v.refusals = noToken, time.Now(), 0
-	return !cameBack && s.EtcdClient() && g.cannotServe.Load() && g.leader.isLost() && requiresLeader(s.Values())
+	return !cameBack && s.EtcdClient() && g.cannotServe.Load() && g.streamLeader.isLost() && requiresLeader(s.Values())
 }
 
 func (v *visit) gaveToken() {
@@ -180,7 +180,7 @@ func (g *generation) outOfStep(m transport.Method) transport.Method {
 		visitOf(s).sawToken(tokenOf(s.Values()))
 		if g.stepsAside(s, m.Renews) {
 			if s.DismissClient(g.expectBack); !m.Renews { // which end at their first request
-				go endWatches(s, cmp.Or(g.admitBy(s.Values(), g.watchLeader), errTryElsewhere))
+				go endWatches(s, cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))
 				return
 			}
 		}

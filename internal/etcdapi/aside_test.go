@@ -192,7 +192,7 @@ func TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused(t *testing.T) {
 	f := start(t)
 	f.update(func(s *service.Status) { s.Leader = 0 })
 	f.keepAdopting(t, CutOff)
-	<-*f.server.leader.lost.Load()
+	<-*f.server.streamLeader.lost.Load()
 	auth, ctx := pb.NewAuthClient(f.dial(t)), clientv3.WithRequireLeader(asEtcdClient(t, ""))
 	_, err := auth.Authenticate(ctx, new(pb.AuthenticateRequest))
 	if !errors.Is(err, errTryElsewhere) {

@@ -23,7 +23,7 @@ const maxPipelinedRenewals = 64
 func (g *generation) keepAlive(stream grpc.ServerStream) error {
 	ctx, release := g.outlast(stream.Context(), api.ScopeOfRenewals())
 	defer release()
-	leaderLost := g.leader.lostFor(ctx)
+	leaderLost := g.streamLeader.lostFor(ctx)
 	pipeline := make(chan (<-chan service.Answer), maxPipelinedRenewals)
 	var readErr error // valid once pipeline is closed
 	go func() {

@@ -16,9 +16,10 @@ import (
 // over in milliseconds.
 const leaderlessGrace = time.Second
 
-// watchGrace is the same for watches, which etcd ends only after three election timeouts. It outlasts the 3 s that
-// a replica may need to find another way to its peers. etcd's Go client reopens its streams meanwhile, so new ones have it too.
-const watchGrace = 4 * time.Second
+// streamGrace is the same for watches and renewals, which etcd ends only after three election timeouts. It outlasts the 3 s that
+// a replica may need to find another way to its peers. etcd's Go client reopens its streams meanwhile, so new ones have it too,
+// and so do the logins that come before them.
+const streamGrace = 4 * time.Second
 
 // A leaderMonitor knows whether the replica has lacked a leader for its grace.
 type leaderMonitor struct {

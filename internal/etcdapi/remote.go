@@ -214,7 +214,7 @@ func (g *generation) submitRequest(request remoteRequest, s *transport.Stream) {
 		c.named = c.command.Session != 0
 	}
 	if err == nil {
-		err = g.admit(ctx)
+		err = g.admitBy(ctx, g.leaderFor(op))
 	}
 	switch {
 	case err != nil:

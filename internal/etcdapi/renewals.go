@@ -40,7 +40,7 @@ func (g *generation) startRenewals(s *transport.Stream) {
 	defer g.contain(s.Finish)
 	r := &renewals{generation: g, stream: s, ctx: pinCredential(s.NewContext()), began: time.Now(), ushered: !s.EtcdClient()}
 	s.MarkRepeatable()
-	if err := g.admit(r.ctx); err != nil {
+	if err := g.admitBy(r.ctx, g.streamLeader); err != nil {
 		s.Finish(err)
 		return
 	}
@@ -51,7 +51,7 @@ func (g *generation) startRenewals(s *transport.Stream) {
 		visitOf(s).sawStream(true)
 		s.Finish(contextError(r.ctx))
 	})
-	if lost := g.leader.lostFor(r.ctx); lost != nil {
+	if lost := g.streamLeader.lostFor(r.ctx); lost != nil {
 		go func() {
 			select {
 			case <-lost:

@@ -46,8 +46,8 @@ type Server struct {
 	usher   *usher
 	lines   *locks.Service
 	ended   sync.Once // the waits in lines
-	// watchLeader is leader for streams of watches.
-	watchLeader *leaderMonitor
+	// streamLeader is leader for streams of watches and renewals, and for logins.
+	streamLeader *leaderMonitor
 	// inquiries never retires, and has no connections. It answers a local call for the status.
 	inquiries *generation
 
@@ -81,8 +81,8 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: transport.Limits{
 		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
-	s.watchLeader = newLeaderMonitor()
-	s.watchLeader.grace = watchGrace
+	s.streamLeader = newLeaderMonitor()
+	s.streamLeader.grace = streamGrace
 	s.limits.Strangers, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -92,7 +92,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.lines.Lifetime, s.lines.Outlast = s.ctx, s.outlast
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
-	s.running.Go(func() { s.watchLeader.run(s.ctx, b) })
+	s.running.Go(func() { s.streamLeader.run(s.ctx, b) })
 	s.running.Go(func() { s.usher.run(s.ctx) })
 	return s
 }

@@ -269,6 +269,26 @@ func TestAWatchOutlastsALackOfALeaderThatFailsOtherCalls(t *testing.T) {
 	}
 }
 
+func TestRenewalsAndLoginsOutlastALackOfALeaderThatFailsOtherCalls(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.answerAll(t, service.Answer{})
+	conn, strict := f.dial(t), clientv3.WithRequireLeader(t.Context())
+	old, _ := pb.NewLeaseClient(conn).LeaseKeepAlive(strict)
+	began := time.Now()
+	f.update(func(s *service.Status) { s.Leader = 0 })
+	<-*f.server.leader.lost.Load()
+	if _, err := pb.NewAuthClient(conn).Authenticate(strict, new(pb.AuthenticateRequest)); err != nil && time.Since(began) < 3*time.Second {
+		t.Errorf("after %v a login got %v", time.Since(began), err)
+	}
+	reopened, _ := pb.NewLeaseClient(conn).LeaseKeepAlive(strict)
+	for _, stream := range []pb.Lease_LeaseKeepAliveClient{reopened, old} {
+		if _, err := stream.Recv(); !errors.Is(err, rpctypes.ErrGRPCNoLeader) || time.Since(began) < 3*time.Second {
+			t.Errorf("after %v the stream ended with %v", time.Since(began), err)
+		}
+	}
+}
+
 func TestBriefLackOfALeaderIsNotReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

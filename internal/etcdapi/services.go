@@ -76,6 +76,13 @@ func (g *generation) register() {
 // admit decides whether a new call may start.
 func (g *generation) admit(ctx context.Context) error { return g.admitBy(ctx, g.leader) }
 
+func (s *Server) leaderFor(op api.Op) *leaderMonitor {
+	if op == api.Op_OP_AUTHENTICATE {
+		return s.streamLeader
+	}
+	return s.leader
+}
+
 func (g *generation) admitBy(ctx context.Context, leader *leaderMonitor) error {
 	if g.isRetired() || g.isStrangerTo(ctx) {
 		return errTryElsewhere
@@ -108,7 +115,7 @@ func (g *generation) command(name string, op api.Op) grpc.MethodDesc {
 		if err := decode(&body); err != nil {
 			return nil, err
 		}
-		if err := g.admit(ctx); err != nil {
+		if err := g.admitBy(ctx, g.leaderFor(op)); err != nil {
 			return nil, err
 		}
 		body, err := g.run(ctx, op, body)
@@ -142,8 +149,8 @@ func query[Request any, Response proto.Message](g *generation, name string, answ
 
 func (g *generation) stream(name string, bidirectional bool, serve func(grpc.ServerStream) error) grpc.StreamDesc {
 	leader := g.leader
-	if name == "Watch" {
-		leader = g.watchLeader
+	if name == "Watch" || name == "LeaseKeepAlive" {
+		leader = g.streamLeader
 	}
 	handler := func(_ any, stream grpc.ServerStream) error {
 		if err := g.admitBy(stream.Context(), leader); err != nil {

@@ -37,7 +37,7 @@ const (
 
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	leaderLost, unconfirmed := g.watchLeader.lostFor(ctx), strings.HasSuffix(tokenOf(ctx), service.Unconfirmed)
+	leaderLost, unconfirmed := g.streamLeader.lostFor(ctx), strings.HasSuffix(tokenOf(ctx), service.Unconfirmed)
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
 	sink.remote = watchStreamOf(ctx)
 	defer sink.close()
