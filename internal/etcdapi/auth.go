@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -97,6 +98,8 @@ func (s *Server) response(op api.Op, a service.Answer, named, etcdClient bool) (
 		return nil, errTryElsewhere
 	case outOfService && !etcdClient:
 		return nil, notServing(st)
+	case etcdClient && errors.Is(a.Err, rpctypes.ErrGRPCTimeout): // which would end the watches that the login is for
+		return nil, errTryElsewhere
 	case a.Err != nil || !etcdClient || !outOfService && !a.Unconfirmed || unmarshal(a.Body, &login) != nil:
 		return a.Body, clientError(a)
 	}

@@ -181,3 +181,31 @@ func TestAnEmptyTokenIsNotTakenForNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchOutlastsALoginThatTimesOut(t *testing.T) {
+	f := start(t)
+	login := func(a service.Answer) {
+		select {
+		case c := <-f.calls:
+			c.Done(a)
+		case <-t.Context().Done():
+		}
+	}
+	go func() {
+		login(service.Answer{})
+		login(service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Refused})
+		login(service.Answer{})
+	}()
+	cli, err := clientv3.New(clientv3.Config{Endpoints: []string{f.address}, Username: "u", Password: "p", Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cli.Close()
+	ended := make(chan clientv3.WatchResponse, 1)
+	go func() { ended <- <-cli.Watch(t.Context(), "k") }()
+	select {
+	case <-f.watches:
+	case resp := <-ended:
+		t.Errorf("the watch ended with %v", resp.Err())
+	}
+}
