@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -107,10 +109,44 @@ func (r *Relay) Submit(request *service.Call) {
 		request.Done(tooBusy)
 		return
 	}
-	if !r.inbox.Force(event{call: c}) {
-		room.Release(request.Holder(), callBytes(request))
-		request.Done(tooBusy)
+	if service.IsBadToken(command.Credential) && (c.isWrite || command.Session != 0) && r.published.Load().AuthEnabled {
+		r.checkToken(c)
+	} else {
+		r.enter(c)
 	}
+}
+
+// enter hands the loop a call that has its room.
+func (r *Relay) enter(c *call) {
+	if !r.inbox.Force(event{call: c}) {
+		r.turnAway(c, tooBusy)
+	}
+}
+
+func (r *Relay) turnAway(c *call, a service.Answer) {
+	r.roomFor(c.Call).Release(c.Holder(), callBytes(c.Call))
+	c.Done(a)
+}
+
+// checkToken sends a read ahead of a write whose token has expired. The write's own refusal could not be passed on while
+// a slow voter had a copy, which would run if authentication were off by then. And it may be off already.
+func (r *Relay) checkToken(c *call) {
+	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	began := time.Now()
+	r.Submit(&service.Call{
+		Command: &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: c.Command.Credential},
+		Party:   c.Party, Client: c.Client, Timeout: c.Timeout, Repeat: c.Repeat,
+		Done: func(a service.Answer) {
+			if a.Err != nil {
+				r.turnAway(c, a)
+				return
+			}
+			if c.Timeout > 0 {
+				c.Timeout = max(c.Timeout-time.Since(began), time.Millisecond)
+			}
+			r.enter(c)
+		},
+	})
 }
 
 func (r *Relay) lend(c *call) {

@@ -27,20 +27,22 @@ type passage struct {
 	answers []service.Answer
 }
 
-func passWrite(t *testing.T) *passage {
+func passWrite(t *testing.T) *passage { return passWriteAs(t, nil) }
+
+func passWriteAs(t *testing.T, credential []byte) *passage {
 	r, err := New(Config{Endpoints: []string{"a:1", "b:1"}, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.policy.Plan(0)
 	for _, v := range r.voters {
-		attach(r, v, &api.Notice{Serving: true, Leader: 1})
+		attach(r, v, &api.Notice{Serving: true, Leader: 1, AuthEnabled: credential != nil})
 	}
 	r.reroute()
 	p := &passage{Relay: r, t: t}
 	body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k")})
 	r.Submit(&service.Call{
-		Command: &api.Command{Op: api.Op_OP_PUT, Body: body}, Timeout: time.Second,
+		Command: &api.Command{Op: api.Op_OP_PUT, Body: body, Credential: credential}, Timeout: time.Second,
 		Done: func(a service.Answer) { p.answers = append(p.answers, a) },
 	})
 	r.handle(nil)
@@ -95,6 +97,28 @@ func TestAWriteThatRanIsAskedForAgain(t *testing.T) {
 			t.Errorf("out of time, the client was told %v", p.answers)
 		}
 	}
+}
+
+func TestAnExpiredTokenIsRefusedThoughOneVoterIsSilent(t *testing.T) {
+	expired := new(service.Caller).Credential([]byte(api.Token{}.String()))
+	p := passWriteAs(t, expired)
+	if p.wait(200 * time.Millisecond); p.call.route.Copies() != 2 {
+		t.Fatalf("there are %d copies", p.call.route.Copies())
+	}
+	p.reply(api.Outcome_OUTCOME_FINAL, rpctypes.ErrGRPCInvalidAuthToken)
+	if p.expect(service.Final, rpctypes.ErrGRPCInvalidAuthToken); p.lentSequence != 0 || p.room.Total() != 0 {
+		t.Errorf("%d writes were sent, and %d bytes are held", p.lentSequence, p.room.Total())
+	}
+
+	p = passWriteAs(t, expired) // Authentication is off, which the relay has yet to hear.
+	p.reply(api.Outcome_OUTCOME_FINAL, nil)
+	p.handle(nil)
+	p.dispatch()
+	if p.call = p.calls[p.lastID]; p.call == nil || p.call.Command.Op != api.Op_OP_PUT {
+		t.Fatal("the write was not sent")
+	}
+	p.reply(api.Outcome_OUTCOME_FINAL, nil)
+	p.expect(service.Final, nil)
 }
 
 func TestOneCopysErrorDoesNotSpeakForAnother(t *testing.T) {
