@@ -215,6 +215,9 @@ func (r *router) send(c *call, l *link, now time.Time) {
 		Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(c.ctx, now), Hedge: hedge, Repeat: c.mayRun || hedge,
 		WaitedUs: uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
+	if c.class == renewal {
+		r.request.Receipt = r.account.receipt
+	}
 	if l.owedSince.IsZero() {
 		l.owedSince = now
 	}

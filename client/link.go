@@ -42,6 +42,7 @@ type link struct {
 	owedSince   time.Time            // when the first request since the last answer was sent
 	unreadAt    time.Duration        // when input was found waiting; it still is while this is later than heard
 	probedAt    time.Time            // when it was pinged to see if it is clogged, unless a notice has come since
+	receiptDue  time.Time            // when it may next be asked for a receipt
 	arrival     *arrival
 	out         *buffer
 	unsentBytes int
@@ -113,6 +114,11 @@ func (l *link) readFrames() error {
 			notice := new(api.Notice)
 			if err = notice.UnmarshalVTUnsafe(frames.Keep(message)); err == nil {
 				l.router.noticed(l, notice)
+			}
+		case api.Kind_KIND_RECEIPT:
+			var given api.Receipt
+			if err = given.UnmarshalVTUnsafe(message); err == nil {
+				l.router.gotReceipt(given.Receipt)
 			}
 		case api.Kind_KIND_GOODBYE:
 			err = goodbye(message)

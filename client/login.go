@@ -36,6 +36,9 @@ type account struct {
 	logins  int       // that have succeeded
 	renewAt time.Time // well before the token expires; zero if it cannot
 	pending *attempt
+
+	keepsReceipt bool
+	receipt      []byte // nil until a replica has given one
 }
 
 // An attempt to log in is shared by all who need it.

@@ -217,6 +217,7 @@ func (r *router) noticed(l *link, n *api.Notice) {
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
 	}, r.clock(now))
 	r.hearNoticedIndex(l, now)
+	r.askReceipt(l, now)
 }
 
 // hearNoticedIndex lets a notice replace what its link has told before, even by less: a relay's connections outlast

@@ -336,7 +336,9 @@ func (w *watch) attach(l *link) error {
 		api.MarkResumed(w.create)
 	}
 	w.logins = w.r.account.logins
-	err := w.send(&api.WatchControl{Open: true, Credential: w.r.credentialFor(w.token, time.Now())}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
+	w.r.keepReceipt(time.Now())
+	open := &api.WatchControl{Open: true, Credential: w.r.credentialFor(w.token, time.Now()), Receipt: w.r.account.receipt}
+	err := w.send(open, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
 	if err == nil && w.cursor.owed > 0 {
 		err = w.send(&api.WatchControl{}, progressRequest)
 	}

@@ -53,6 +53,10 @@ type conn struct {
 	inspected bool        // it has had its free request for the status
 	owner     share.Party // see identify; changed only under the mutex
 
+	// Also the reader's; see keepReceipt.
+	keptToken   []byte
+	releaseKept func()
+
 	// The mutex is taken on the replica's loop. It is never held across I/O or a backend call.
 	mu               sync.Mutex
 	readable         sync.Cond // signalled when the reader may be able to go on
@@ -153,6 +157,7 @@ func (c *conn) close() {
 
 // release returns what a closed connection held.
 func (c *conn) release() {
+	c.dropReceipt()
 	c.mu.Lock()
 	streams := c.streams
 	c.overdrawnBytes = 0
@@ -317,6 +322,9 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Repeat:  c.request.Repeat,
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		Done:    call.done,
+	}
+	if call.command.Op == api.Op_OP_LEASE_RENEW && c.keeps(call.command.Credential) {
+		call.Scope = api.ScopeOfRenewals()
 	}
 	if op := call.command.Op; op == api.Op_OP_PUT || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_TXN {
 		call.Room, call.ResultBytes = call, int(c.request.ResultBytes)

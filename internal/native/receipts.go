@@ -1,6 +1,7 @@
 package native
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 // step of the call that the receipt was given for. The command is nil for a watch.
 func (c *conn) credential(presented, receipt []byte, command *api.Command) []byte {
 	credential := c.caller.Credential(presented)
+	presented = bytes.TrimSuffix(presented, []byte(service.Unconfirmed))
+	if c.keeps(presented) && (command == nil || command.Op == api.Op_OP_LEASE_RENEW) {
+		return presented
+	}
 	lapses, scope := api.LapseOfReceipt(receipt), api.ScopeOfReceipt(receipt)
 	if _, fresh := api.ParseToken(credential); fresh || lapses == 0 || time.Now().Unix() >= lapses {
 		return credential
@@ -30,6 +35,10 @@ func (c *conn) sendReceipt(credential, shown, wantedScope []byte) {
 	if len(shown) > 0 {
 		scope = api.ScopeOfReceipt(shown)
 	}
+	if keeper, ok := c.server.backend.(service.ReceiptKeeper); ok && scope == api.ScopeOfRenewals() {
+		c.keepReceipt(keeper, credential)
+		return
+	}
 	if status, _ := c.server.backend.Status(); scope.Revision() > status.Revision {
 		return // It would show what is written after the token has expired.
 	}
@@ -47,4 +56,22 @@ func (s *Server) receiptFor(token []byte, lapses int64, scope api.Scope) []byte 
 		return issuer.Receipt(token, lapses, scope)
 	}
 	return nil
+}
+
+// keepReceipt is how a relay, which can give no receipt, answers a request for one. It keeps its own, and the connection's
+// watches and renewals outlive that token, as a gRPC stream's do. A connection has one such token at a time.
+func (c *conn) keepReceipt(keeper service.ReceiptKeeper, credential []byte) {
+	if _, ok := api.ParseToken(credential); ok && !c.keeps(credential) {
+		c.dropReceipt()
+		c.keptToken = bytes.Clone(credential)
+		c.releaseKept = keeper.KeepReceipt(c.keptToken, api.ScopeOfRenewals())
+	}
+}
+
+func (c *conn) keeps(token []byte) bool { return c.keptToken != nil && bytes.Equal(token, c.keptToken) }
+
+func (c *conn) dropReceipt() {
+	if c.keptToken != nil {
+		c.releaseKept()
+	}
 }

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -21,6 +22,7 @@ import (
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/local"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 func TestAnExpiredTokenFinishesARangeStreamAndBeginsNoRead(t *testing.T) {
@@ -134,5 +136,45 @@ func TestAStreamOfRenewalsOutlivesItsToken(t *testing.T) {
 	must(t, err)
 	if err := renew(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		t.Errorf("with its token revoked, the open stream got %v", err)
+	}
+}
+
+func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken(t *testing.T) {
+	for _, through := range []string{"replica", "relay"} {
+		t.Run(through, func(t *testing.T) {
+			t.Parallel()
+			c, admin := withRoot(t, 1, "--auth-token-ttl", "5")
+			url, ctx := c.Endpoints()[0], patient(t)
+			if through == "relay" {
+				url, _ = startRelay(t, c)
+			}
+			lease, err := admin.Grant(ctx, 600)
+			must(t, err)
+			login, err := admin.Authenticate(ctx, "root", "root")
+			must(t, err)
+			cli, err := client.New(clientv3.Config{Endpoints: []string{url}, Token: login.Token + service.Unconfirmed, Logger: zap.NewNop()})
+			must(t, err)
+			defer cli.Close()
+			renewed, err := cli.KeepAlive(ctx, lease.ID)
+			must(t, err)
+			<-renewed
+			token, _ := api.ParseToken([]byte(login.Token))
+			time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
+
+			if _, err := cli.KeepAliveOnce(ctx, lease.ID); err != nil {
+				t.Errorf("a renewal got %v", err)
+			}
+			if resp := <-cli.Watch(ctx, "k", clientv3.WithCreatedNotify()); resp.Err() != nil {
+				t.Errorf("a watch got %v", resp.Err())
+			}
+			if _, err := cli.Get(ctx, "k"); !errors.Is(err, rpctypes.ErrInvalidAuthToken) {
+				t.Errorf("a read got %v", err)
+			}
+			_, err = admin.UserChangePassword(ctx, "root", "root")
+			must(t, err)
+			if _, err := cli.KeepAliveOnce(ctx, lease.ID); !errors.Is(err, rpctypes.ErrInvalidAuthToken) {
+				t.Errorf("with its token revoked, a renewal got %v", err)
+			}
+		})
 	}
 }

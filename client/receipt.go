@@ -1,0 +1,43 @@
+package client
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// Over gRPC, watches and renewals outlive the token of their stream. Here renewals are commands, and watches move. So a client
+// with a Config.Token, which cannot log in again, shows a receipt for it; see api.Receipt. A relay gives none, but remembers
+// the connections that have asked.
+
+// receiptRest is how often each connection is asked for a later receipt.
+const receiptRest = api.ReceiptLife / 6
+
+// keepReceipt is told of each watch and each stream of renewals. From the first on, there is a receipt until the client is closed.
+func (r *router) keepReceipt(now time.Time) {
+	if r.config.Token != "" && !r.account.keepsReceipt {
+		r.account.keepsReceipt = true
+		for _, l := range r.links {
+			r.askReceipt(l, now)
+		}
+	}
+}
+
+// askReceipt is also called for each notice.
+func (r *router) askReceipt(l *link, now time.Time) {
+	if a := &r.account; a.keepsReceipt && l.notice.GetServing() && !now.Before(l.receiptDue) {
+		l.receiptDue = now.Add(receiptRest)
+		l.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{
+			Credential: a.token, Receipt: a.receipt, WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes(),
+		})
+	}
+}
+
+func (r *router) gotReceipt(receipt []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if api.LapseOfReceipt(receipt) >= api.LapseOfReceipt(r.account.receipt) {
+		r.account.receipt = bytes.Clone(receipt)
+	}
+}
