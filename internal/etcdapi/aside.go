@@ -51,6 +51,8 @@ type visit struct {
 	token    uint64 // the hash of the latest stream's
 	refusals int    // of that token, since the latest login: see secondChance
 	restEnds time.Time
+
+	watchToken, renewalsToken string // see validToken
 }
 
 type loginResult uint8
@@ -139,7 +141,7 @@ func (v *visit) absence(s *transport.Stream, sinceLast time.Duration) time.Durat
 func (g *generation) stepsAside(s *transport.Stream, renews bool) bool {
 	v := visitOf(s)
 	sinceLast := v.sawStream(renews)
-	if !g.cannotServe.Load() || !s.EtcdClient() || s.Proxied() {
+	if !g.cannotServe.Load() || !s.EtcdClient() || s.Proxied() || g.readmits(s, renews) {
 		return false
 	}
 	absence, now := v.absence(s, sinceLast), time.Now()
@@ -178,6 +180,7 @@ func (g *generation) outOfStep(m transport.Method) transport.Method {
 	}
 	m.Start = func(s *transport.Stream) {
 		visitOf(s).sawToken(tokenOf(s.Values()))
+		visitOf(s).noteValidToken(s, m.Renews)
 		if g.stepsAside(s, m.Renews) {
 			if s.DismissClient(g.expectBack); !m.Renews { // which end at their first request
 				go endWatches(s, cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))

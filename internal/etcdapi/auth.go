@@ -116,15 +116,23 @@ const (
 	secondChanceRest = time.Second
 )
 
+func isUnconfirmed(ctx context.Context) bool {
+	return strings.HasSuffix(tokenOf(ctx), service.Unconfirmed)
+}
+
 // secondChance is for a stream whose token has proved void. etcd's Go client would take that as final, so if the token was given without a
 // quorum, the stream is to end after a rest, and the client logs in again. One that keeps showing that token has no password.
+// A watch that resumes with an expired token is treated alike, so that it finds the server that readmits it.
 func secondChance(s *transport.Stream) (rest time.Duration, given bool) {
-	if s == nil || !s.EtcdClient() || !strings.HasSuffix(tokenOf(s.Values()), service.Unconfirmed) {
+	if s == nil || !s.EtcdClient() {
 		return 0, false
 	}
 	v, now := visitOf(s), time.Now()
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if now.Sub(v.restEnds) > readmitFor {
+		v.refusals, v.restEnds = 0, now
+	}
 	// Streams that are refused together count once.
 	if !now.Before(v.restEnds) {
 		if v.refusals++; v.refusals > 1 {

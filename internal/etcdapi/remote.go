@@ -84,7 +84,7 @@ func (g *generation) offer(name string, m method) transport.Method {
 				ctx = locks.WithEcho(ctx, s.Echo)
 			}
 			if resumed {
-				ctx = context.WithValue(ctx, watchStreamKey{}, s)
+				ctx = context.WithValue(g.pinStream(ctx, s, false), watchStreamKey{}, s)
 				defer visitOf(s).sawStream(false)
 			}
 			if err := serve(remoteStream{s, ctx}); resumed {

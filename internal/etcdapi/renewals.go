@@ -38,7 +38,7 @@ type renewal struct {
 // startRenewals does not block.
 func (g *generation) startRenewals(s *transport.Stream) {
 	defer g.contain(s.Finish)
-	r := &renewals{generation: g, stream: s, ctx: pinCredential(s.NewContext()), began: time.Now(), ushered: !s.EtcdClient()}
+	r := &renewals{generation: g, stream: s, ctx: g.pinStream(s.NewContext(), s, true), began: time.Now(), ushered: !s.EtcdClient()}
 	s.MarkRepeatable()
 	if err := g.admitBy(r.ctx, g.streamLeader); err != nil {
 		s.Finish(err)
@@ -70,7 +70,7 @@ func (r *renewals) step() {
 	defer r.mu.Unlock()
 	for len(r.pipeline) > 0 && r.pipeline[0].answer != nil {
 		a := r.pipeline[0].answer
-		if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) {
+		if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && isUnconfirmed(r.ctx) {
 			if rest, given := secondChance(r.stream); given {
 				r.pipeline[0] = new(renewal) // which is never answered
 				time.AfterFunc(rest, r.bounce)

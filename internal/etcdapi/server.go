@@ -63,6 +63,8 @@ type Server struct {
 
 	cannotServe atomic.Bool // it was cut off or out of service at the latest Adopt
 
+	readmitUntil atomic.Int64 // by the usher's clock; see readmits
+
 	mu        sync.Mutex
 	limits    transport.Limits
 	current   *generation // nil until a client needs one

@@ -60,6 +60,9 @@ const (
 // lets in some of the clients that have been waiting.
 func (s *Server) Adopt(stance Stance) {
 	cannotServe := stance == CutOff || stance != Shedding && s.usersMayBeOld()
+	if stance == CutOff {
+		s.readmitUntil.Store(int64(s.usher.now() + readmitFor))
+	}
 	s.mu.Lock()
 	couldNotServe := s.cannotServe.Swap(cannotServe)
 	previous := s.usher.adopt(stance)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +36,9 @@ const (
 
 func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	leaderLost, unconfirmed := g.streamLeader.lostFor(ctx), strings.HasSuffix(tokenOf(ctx), service.Unconfirmed)
+	leaderLost, unconfirmed := g.streamLeader.lostFor(ctx), isUnconfirmed(ctx)
+	expired := expiredToken(ctx) != ""
+	readmitted := expired && !service.IsBadToken(credentialOf(ctx))
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
 	sink.remote = watchStreamOf(ctx)
 	defer sink.close()
@@ -53,6 +54,9 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	leaving := departure{usher: g.usher, sink: sink, retired: g.retired}
 	if s := movableStream(ctx); s != nil {
 		leaving.dismissed, leaving.again = s.Dismissed(), time.After(shortestStream)
+	}
+	if readmitted {
+		leaving.again = nil // No other server would have it, so it stays at one that is cut off.
 	}
 	for {
 		select {
@@ -78,7 +82,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		}
 		batch, end := sink.take()
 		for _, r := range batch {
-			if unconfirmed && r.refusesToken() && restsForLogin(ctx) {
+			if (unconfirmed || expired && !readmitted && requests.fromRevision.Load()) && r.refusesToken() && restsForLogin(ctx) {
 				return errTryElsewhere
 			}
 			if err := sink.deliver(stream, g.withHeader(r.head, r.events)); err != nil {
@@ -135,7 +139,8 @@ func (d *departure) reconsider(s *transport.Stream) {
 // watchRequests passes requests to the backend. Its reader can outlive the handler, and must
 // not use the stream after that has closed it.
 type watchRequests struct {
-	stream service.WatchStream
+	stream       service.WatchStream
+	fromRevision atomic.Bool // a watch has named its first, as one does that resumes
 
 	mu     sync.Mutex
 	closed bool
@@ -157,6 +162,9 @@ func (w *watchRequests) read(from grpc.ServerStream, sink *watchSink) {
 			case <-from.Context().Done():
 				return
 			}
+		}
+		if req.GetCreateRequest().GetStartRevision() > 0 {
+			w.fromRevision.Store(true)
 		}
 		w.pass(req)
 	}
