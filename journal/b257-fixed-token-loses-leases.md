@@ -1,0 +1,16 @@
+# B257: this module's client lost its leases when a fixed token expired
+
+**Found by** an independent test of the clients.
+
+**How it showed.** Twelve clients had a `Config.Token` that lasted 3 s, and a session. All six made by `client.New` lost it, at replicas and through a relay. Those made by `clientv3.New` kept theirs.
+
+**Cause.** A gRPC stream outlives its token. This module's client sends each renewal as a command, whose token was checked again, as in [B193](b193-renewals-end-at-relay.md). So was that of a watch that moved.
+
+**Fix.** From its first watch or `KeepAlive`, a client with a `Config.Token` keeps a receipt for renewals, which serves for watches too (`client/receipt.go`). A relay can give no receipt. When asked for one, it keeps its own
+for as long as that connection lasts, and believes the token there for the same two purposes. All six then kept their leases and watches for 90 s, at replicas and through a relay, though a replica was killed.
+
+**Limits.** Through a relay that ends with the connection, as a gRPC stream does. A token that is given in a watch's context gets no receipt, so that watch ends if it moves after the expiry.
+
+**Cost.** Such a client sends a small frame on each connection every 10 s. Until it is closed or its token is revoked, it can begin new watches and renewals, as `clientv3` can on its open streams. No frame is new, but an earlier relay ignores the request.
+
+**Test.** `relay.TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken`, which fails without the fix.
