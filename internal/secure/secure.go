@@ -40,7 +40,7 @@ type Settings struct {
 	ClientCertFile, ClientKeyFile string
 	// TrustedCAFile, if set, makes a certificate necessary. CRLFile lists those revoked.
 	TrustedCAFile, CRLFile string
-	// If either of these is set, the certificate of whoever dials must match one entry.
+	// If either of these is set, the certificate of whoever dials, or is dialled, must match one entry.
 	AllowedCNs, AllowedHostnames []string
 
 	// CertAuth makes a certificate's common name a user's name. Proxies are the common names of
@@ -86,6 +86,9 @@ func Load(s Settings, log *slog.Logger) (*Keys, error) {
 	}
 	k := &Keys{settings: s, log: log, base: base, turns: newTurns()}
 	if _, err := k.reload(); err != nil {
+		return nil, err
+	}
+	if err := s.checkOwnNames(k.current.Load()); err != nil {
 		return nil, err
 	}
 	return k, nil
@@ -170,7 +173,7 @@ func (k *Keys) parse(files map[string][]byte) (*loaded, error) {
 	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
 	server.NextProtos = []string{"http/1.1", "h2"}
 	server.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(revoked.check(state), s.checkAllowed(state)) }
-	client.VerifyConnection = revoked.check
+	client.VerifyConnection = server.VerifyConnection // A connection carries messages both ways, whoever made it.
 	return &loaded{files, revoked, server, client}, nil
 }
 
@@ -178,14 +181,24 @@ func (s *Settings) checkAllowed(state tls.ConnectionState) error {
 	if len(s.AllowedCNs)+len(s.AllowedHostnames) == 0 {
 		return nil
 	}
-	if len(state.VerifiedChains) > 0 {
-		cert := state.VerifiedChains[0][0]
-		if slices.Contains(s.AllowedCNs, cert.Subject.CommonName) ||
-			slices.ContainsFunc(s.AllowedHostnames, func(host string) bool { return cert.VerifyHostname(host) == nil }) {
-			return nil
-		}
+	if len(state.VerifiedChains) > 0 && s.allows(state.VerifiedChains[0][0]) {
+		return nil
 	}
 	return errors.New("the certificate has none of the allowed names")
+}
+
+func (s *Settings) allows(cert *x509.Certificate) bool {
+	return slices.Contains(s.AllowedCNs, cert.Subject.CommonName) ||
+		slices.ContainsFunc(s.AllowedHostnames, func(host string) bool { return cert.VerifyHostname(host) == nil })
+}
+
+// checkOwnNames refuses allowed names that cover only the certificate for dialling. Otherwise a cluster that
+// is given them one replica at a time would work until the last, and then no two could connect.
+func (s *Settings) checkOwnNames(own *loaded) error {
+	if s.CertFile != "" && s.allows(own.client.Certificates[0].Leaf) && !s.allows(own.server.Certificates[0].Leaf) {
+		return fmt.Errorf("%s has an allowed name, but %s has none, and peers check both: allow its name too, on every replica", s.ClientCertFile, s.CertFile)
+	}
+	return nil
 }
 
 var errBrokenPEM = errors.New("the file is damaged or cut short")

@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -119,4 +121,45 @@ func TestOnlyAKnownHostsSignatureCounts(t *testing.T) {
 			t.Errorf("%s was believed", name)
 		}
 	}
+}
+
+func TestAllowedNamesBindWhoeverIsCalled(t *testing.T) {
+	ca, err := pki.New(t.TempDir())
+	must(t, err)
+	member, err := ca.Issue("member", "10.0.0.1", "member.example")
+	must(t, err)
+	stranger, err := ca.Issue("stranger", "10.0.0.1")
+	must(t, err)
+	for _, s := range []Settings{{AllowedCNs: []string{"member"}}, {AllowedHostnames: []string{"member.example"}}} {
+		s.CertFile, s.KeyFile, s.TrustedCAFile = member.CertFile, member.KeyFile, ca.File
+		k, err := Load(s, slog.New(slog.DiscardHandler))
+		must(t, err)
+		if err := dialHolderOf(t, k, member); err != nil {
+			t.Errorf("a member cannot be called: %v", err)
+		}
+		if dialHolderOf(t, k, stranger) == nil {
+			t.Error("a stranger at a member's address is let in")
+		}
+		s.CertFile, s.KeyFile, s.ClientCertFile, s.ClientKeyFile = stranger.CertFile, stranger.KeyFile, member.CertFile, member.KeyFile
+		if _, err := Load(s, k.log); err == nil {
+			t.Error("a replica starts that its peers could not call")
+		}
+	}
+}
+
+func dialHolderOf(t *testing.T, k *Keys, cert pki.Certificate) error {
+	l, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{cert.Pair}})
+	must(t, err)
+	defer l.Close()
+	go func() {
+		if conn, err := l.Accept(); err == nil {
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	socket, err := net.Dial("tcp", l.Addr().String())
+	must(t, err)
+	defer socket.Close()
+	_, err = k.Dial(t.Context(), socket, "10.0.0.1:2380")
+	return err
 }
