@@ -18,8 +18,8 @@ With its links cut for 15 s, 23 of 64 calls that failed had left their keys, and
 - *The replica or relay stops first.* No fix is possible within etcd's API. Let it be killed just before it sends the answer, or just after. The others have the same log either way, and the client sends them nothing
   but renewals. In the second case it holds the lock, so they must keep the key in both. Having the answer logged only moves the moment. With one replica of three killed under 64 callers, 23 keys stayed. On etcd 3.7.4, 14 did.
 - *Five minutes pass.* That limit is chosen: each such write keeps its room at the door, and a cluster that goes on keeps its result no longer. After an outage of 330 s, 3 of 63 keys stayed. etcd left 49 of 49 after one of 15 s.
-  A longer limit was weighed, and not built. A replica cannot tell an outage from being cut off, and for as long as it may withdraw a key, it could then [release a lock that a Mutex had taken since](b250-mutex-adopts-key.md), which is now rarer.
-  That would have let two hold a lock for longer, to spare a key that one retry removes.
+  A longer limit was weighed, and not built. A replica cannot tell an outage from being cut off, and for as long as it may withdraw a key, it can [release a lock that a Mutex has taken since](b250-mutex-adopts-key.md).
+  That would let two hold a lock for longer, to spare a key that one retry removes.
   Through a relay, an expired token's receipt [lapses sooner](b128-receipts-lapse.md), after a minute with no replica.
 
 A request identity for each write would let another try to ask, but needs a session for each call, which would crowd out other clients'. A mark in the lease fails when one lease serves several locks.

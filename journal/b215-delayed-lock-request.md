@@ -6,7 +6,7 @@
 That those seven had this cause is likely, but was not shown. With one endpoint 200 ms away, a call to it given up after 50 ms, and a retry at a near one, 30 retries of 30 got that answer, as on etcd 3.7.4.
 
 **Cause.** An abandoned call reaches its replica, or reads the key, only after its retry has written it, and before the news that its caller has left. It looks like the newer call, so it writes the key,
-and withdraws it when that news comes. The retry finds its key gone. Only a key that is still waiting can be withdrawn so: a holder loses nothing, and no two hold the lock, unless the retry is [the `concurrency` package's](b250-mutex-adopts-key.md).
+and withdraws it when that news comes. The retry finds its key gone. Only a key that is still waiting can be withdrawn so: a holder loses nothing, and no two hold the lock.
 
 **Fix.** A call that finds its key there already sends its client an HTTP/2 PING, and writes only after the answer (`transport.Stream.Echo`). The client cancelled the call before it sent the retry,
 so the cancellation comes ahead of that answer, and the call ends without a write. None of the 30 fails now, at a replica or through a relay. The fix only holds a write back: when a turn is given, or a key withdrawn, is as it was.

@@ -1,31 +1,27 @@
-# B250: a failed Lock call could release a lock that a Mutex had taken with the same lease (partly open)
+# B250: a failed Lock call can release a lock that a Mutex has taken with the same lease (open)
 
 **Found by** reading the code, while weighing a longer limit for [B140](b140-unanswered-join.md).
 
 **How it showed.** A Lock waited at a follower that was then cut off, and was given up. Its caller took the lock at another replica, with `concurrency.Mutex` and the same lease. When the follower returned, after 3 s or 26 s,
 the holder's key was deleted, and another client got the lock. It was the same at `db2dd87` and on etcd 3.7.4, in one run of each. A caller that repeated Lock instead kept its lock, except on etcd.
 
-**Cause.** A failed call withdraws its key unless another call has written it since. The package takes a key that it finds without writing it, so the withdrawal still went through.
+**Cause.** A failed call withdraws its key unless another call has written it since. The package takes a key that it finds without writing it, so the withdrawal still goes through.
 
-**Fix.** A replica knows the package's transaction: it creates `NAME/LEASE` with that lease, or else reads it (`store.ContendersKey`). Before that is logged, the replica adds a write of the key, unchanged, to its second branch,
-and it leaves that write out of the response (`node/contenders.go`). So a Mutex or an Election stops an earlier withdrawal just as a repeated Lock does, however late that comes. When a key is withdrawn is as it was,
-so no more keys are left ([B95](b95-lock-ghosts.md)). With the follower paused for 3 s, the holder lost its key in 3 runs of 3 before, and in none of 3 now.
+**A fix was built, and undone.** The keys, and so every comparison, are the same whether or not a Mutex has taken the key. So a replica was made to know the package's transaction, and to add to it a hidden write of the key that it finds.
+That met its aim: in an independent soak that mixed the two ways amid pauses, none of 6,239 holders lost its key, where 1,330 of 7,712 had. But it caused three other bugs:
+
+- For every user of the package, with no fault, locking or campaigning again raised the revision and sent watchers an event, where etcd only reads.
+- A Mutex's abandoned transaction, if served late, stopped the withdrawal of a Lock call that then failed. That key took the lock in 12 rounds of 15, against none before.
+- Beside an older replica, 95 of 56,927 such transactions got a response that they had not asked for, and a stale revision.
+
+The first is of the fix's essence, and gives plain programs answers that etcd does not, to spare a rare one a fault that etcd has too. A Lock that is served late ([B215](b215-delayed-lock-request.md)) could also still release the Mutex.
 
 These were weighed, and not built:
 
-- Never withdraw a key that has reached the head of its line. A caller that has left would then hold the lock for as long as its lease lived, which is B95 and B140 again.
+- Never withdraw a key that has reached the head of its line. A caller that has left would then hold the lock for as long as its lease lived, which is [B95](b95-lock-ghosts.md) and B140 again, and needs no mixing of the two ways.
 - Let a withdrawal lapse after a short time. A Mutex can come sooner than any limit, and a replica that is cut off cannot tell when its caller left.
-- A hidden mark on the key, in place of a write. It needs a new format of the state.
+- A hidden mark on the key, in place of a write. It needs a new format of the state, and would leave the second bug above.
 
-**Still open.** A call that writes the key *after* the package has, while the key still waits, may withdraw it. That takes what [B215](b215-delayed-lock-request.md) takes: an abandoned request that is served late, through a proxy or
-over HTTP/1.1, or a caller that really contends in both ways at once. A Mutex then gets "session is expired", unless its turn comes between that write and the withdrawal. In that case two hold the lock, and
-`If(mutex.IsOwner())` refuses the first. An Election never looks at its key again, so by its code it would be told that it leads in either case. A new lease avoids all this.
+**Cost.** Two hold the lock, and the first is not told. `If(mutex.IsOwner())` does refuse its writes. A caller avoids this by repeating the call at the service, or by taking a new lease.
 
-To the late call, the package's key looks just like that of an earlier Lock, which it must withdraw (B11). It could spare such a key once that is at the head. But every retry that is given up in a fault
-could then keep the lock for as long as its lease lived, and an Election would be no safer.
-
-**Cost.** Where etcd only reads, the revision and the key's version rise, and watchers get an event with the same value. That happens when a session locks or campaigns again while its key is there, whether or not it uses the services,
-and to any other transaction of that shape on such a key. The fix rests on the shape of one library's requests. No format or protocol changes, but an older replica does not add the write for its own clients.
-
-**Test.** `steadyhand.TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease` and `TestOnlyAContenderWritesTheKeyThatItFinds`, which fail without the fix.
-`TestADelayedLockRequestCannotReleaseAMutexWithItsLease` shows what is open, and is expected to fail.
+**Test.** `steadyhand.TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease`, which is expected to fail.

@@ -49,7 +49,6 @@ In etcd 3.7.4. The generator steps around the first two, and a separate test sho
 | Progress request while a watch is catching up | dropped | answered when it has caught up |
 | History | kept until compacted | also trimmed to `--history-bytes` |
 | A full store | an alarm that must be cleared | refuses growth until there is room; its alarm only reports that, and ends by itself |
-| A Mutex or Election whose key is there already | reads it | [writes it again, unchanged](b250-mutex-adopts-key.md) |
 | `Defragment` | rewrites the file | succeeds and does nothing |
 | `Status.version` | its own | "3.7.4", by which Kubernetes chooses features |
 | `MemberAdd` | a voter at once, unless asked for a learner | a learner, promoted when it has caught up |

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
 	"github.com/quarrystone/steadyhand/internal/knownbug"
@@ -131,101 +130,32 @@ func TestAnAbandonedLockCallCannotUndoItsRetry(t *testing.T) {
 	}
 }
 
-// abandonLock gives up a call once it has written its key so many times. Its withdrawal lands when withdraw is called.
-func abandonLock(t *testing.T, cli *clientv3.Client, conn grpc.ClientConnInterface, req *v3lockpb.LockRequest, writes int64) (withdraw func()) {
-	late, ended := lateWithdrawals{conn, make(chan struct{}), make(chan struct{})}, make(chan struct{})
-	ctx, abandon := context.WithCancel(patient(t))
-	go func() { _, _ = locks.New(late).Lock(ctx, req); close(ended) }()
-	awaitWrites(t, cli, req.Lease, writes)
-	abandon()
-	<-late.arrived
-	return func() { close(late.release); <-ended }
-}
-
-func sessionWith(t *testing.T, cli *clientv3.Client, lease int64) *concurrency.Session {
-	session, err := concurrency.NewSession(cli, concurrency.WithLease(clientv3.LeaseID(lease)))
-	must(t, err)
-	t.Cleanup(session.Orphan)
-	return session
-}
-
-// Unlike a repeated Lock, the concurrency package does not ask to write a key that it finds.
+// Unlike a repeated Lock, a Mutex takes the key that it finds without writing it.
 func TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease(t *testing.T) {
 	c := localtest.Start(t, 1)
 	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
-	service := v3lockpb.NewLockClient(conn)
-	for name, take := range map[string]func(*concurrency.Session) error{
-		"Lock":     func(s *concurrency.Session) error { return concurrency.NewMutex(s, "l").Lock(ctx) },
-		"TryLock":  func(s *concurrency.Session) error { return concurrency.NewMutex(s, "l").TryLock(ctx) },
-		"Campaign": func(s *concurrency.Session) error { return concurrency.NewElection(s, "l").Campaign(ctx, "") },
-	} {
-		for _, taker := range []*clientv3.Client{cli, connectStock(t, c.Endpoints())} {
-			held, err := service.Lock(ctx, lockRequest(t, cli))
-			must(t, err)
-			req := lockRequest(t, cli)
-			withdraw := abandonLock(t, cli, conn, req, 1)
-			_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
-			must(t, err)
-			must(t, take(sessionWith(t, taker, req.Lease)))
-			withdraw()
-			left, err := cli.Delete(ctx, "l/", clientv3.WithPrefix())
-			if must(t, err); left.Deleted != 1 {
-				t.Errorf("after %s, the holder's key was deleted", name)
-			}
-		}
-	}
-}
-
-// The call is served only when the Mutex already waits, and nothing tells it in time that its caller has left.
-func TestADelayedLockRequestCannotReleaseAMutexWithItsLease(t *testing.T) {
-	c := localtest.Start(t, 1)
-	ctx, cli, conn := patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
-	service := v3lockpb.NewLockClient(conn)
+	service, late := v3lockpb.NewLockClient(conn), lateWithdrawals{conn, make(chan struct{}), make(chan struct{})}
 	held, err := service.Lock(ctx, lockRequest(t, cli))
 	must(t, err)
-	req, locked := lockRequest(t, cli), make(chan error, 1)
-	mutex := concurrency.NewMutex(sessionWith(t, cli, req.Lease), "l")
-	go func() { locked <- mutex.Lock(ctx) }()
-	awaitWrites(t, cli, req.Lease, 1)
-	withdraw := abandonLock(t, cli, conn, req, 2)
+	req, ended := lockRequest(t, cli), make(chan struct{})
+	first, abandon := context.WithCancel(ctx)
+	go func() { _, _ = locks.New(late).Lock(first, req); close(ended) }()
+	awaitContenders(t, cli, 2)
+	abandon()
+	<-late.arrived
 	_, err = service.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
 	must(t, err)
-	must(t, <-locked)
-	withdraw()
+
+	session, err := concurrency.NewSession(cli, concurrency.WithLease(clientv3.LeaseID(req.Lease)))
+	must(t, err)
+	defer session.Close()
+	mutex := concurrency.NewMutex(session, "l")
+	must(t, mutex.Lock(ctx))
+	close(late.release)
+	<-ended
 	owns, err := cli.Txn(ctx).If(mutex.IsOwner()).Commit()
 	if must(t, err); !owns.Succeeded {
 		err = errors.New("the holder's key was deleted")
 	}
 	knownbug.Expect(t, "B250", err)
-}
-
-func TestOnlyAContenderWritesTheKeyThatItFinds(t *testing.T) {
-	c := localtest.Start(t, 1)
-	ctx, cli := patient(t), connect(t, c.Endpoints()...)
-	lease := lockRequest(t, cli).Lease
-	own, leased := fmt.Sprintf("l/%x", lease), clientv3.WithLease(clientv3.LeaseID(lease))
-	head := []clientv3.Op{clientv3.OpGet("l/", clientv3.WithFirstCreate()...)}
-	for _, txn := range []struct {
-		key    string
-		more   []clientv3.Op
-		writes int64
-	}{{own, nil, 1}, {own, head, 1}, {own, []clientv3.Op{clientv3.OpGet(own)}, 0}, {own + "0", nil, 0}} {
-		put, err := cli.Put(ctx, txn.key, "old", leased)
-		must(t, err)
-		resp, err := cli.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(txn.key), "=", 0)).
-			Then(append([]clientv3.Op{clientv3.OpPut(txn.key, "new", leased)}, txn.more...)...).
-			Else(append([]clientv3.Op{clientv3.OpGet(txn.key)}, txn.more...)...).Commit()
-		must(t, err)
-		now, err := cli.Get(ctx, txn.key)
-		must(t, err)
-		kv := now.Kvs[0]
-		if len(resp.Responses) != 1+len(txn.more) || kv.ModRevision != put.Header.Revision+txn.writes || string(kv.Value) != "old" || kv.Lease != lease {
-			t.Errorf("%v answered %v, and left %v", txn, resp, kv)
-		}
-		for _, op := range resp.Responses {
-			if !proto.Equal(op.GetResponseRange().Kvs[0], kv) {
-				t.Errorf("%v read %v, and left %v", txn, op, kv)
-			}
-		}
-	}
 }

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/local"
@@ -37,6 +40,13 @@ func crowdLine(t *testing.T, cli *clientv3.Client, conn *grpc.ClientConn) error 
 	return nil
 }
 
+func sessionWith(t *testing.T, cli *clientv3.Client, lease int64) *concurrency.Session {
+	session, err := concurrency.NewSession(cli, concurrency.WithLease(clientv3.LeaseID(lease)))
+	must(t, err)
+	t.Cleanup(session.Orphan)
+	return session
+}
+
 func startSmall(t *testing.T) (context.Context, *clientv3.Client, *grpc.ClientConn) {
 	c := localtest.StartWith(t, local.Config{Replicas: 1, Flags: []string{"--memory-budget=512MiB"}})
 	return patient(t), connect(t, c.Endpoints()...), connectGRPC(t, c.Endpoints()[0])
@@ -56,6 +66,27 @@ func TestAHolderCanLetGoThoughItsWaitersHaveTakenAllTheRoom(t *testing.T) {
 	_, err = election.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader})
 	must(t, err)
 	_, err = lock.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	must(t, err)
+}
+
+// A Mutex lets go with a delete or by ending its lease, and its connection's own allowance may be used up too.
+func TestAConnectionCanWriteThoughItsWaitersHaveTakenAllTheRoom(t *testing.T) {
+	ctx, cli, conn := startSmall(t)
+	req := lockRequest(t, cli)
+	held, err := v3lockpb.NewLockClient(conn).Lock(ctx, req)
+	must(t, err)
+	t.Log(crowdLine(t, cli, conn))
+	for range 40 { // which take what the waiters have left
+		_, err := pb.NewWatchClient(conn).Watch(ctx)
+		must(t, err)
+	}
+	for range 40 {
+		_, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
+		must(t, err)
+	}
+	// Its padding makes the call cost more than any of those.
+	ctx = metadata.AppendToOutgoingContext(ctx, "padding", strings.Repeat("x", 12<<10))
+	_, err = pb.NewKVClient(conn).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: held.Key})
 	must(t, err)
 }
 

@@ -101,12 +101,9 @@ func (n *node) Pass(call *service.Call) {
 		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge, Index: status.Applied})
 	case !status.Serving:
 		call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused, Index: status.Applied})
-	default:
-		claimKey(call)
-		if !n.backlog.offer(call.Holder(), task{call: call, kind: kind, at: n.now()}, len(call.Command.Body)) {
-			call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused,
-				RetryAfter: 100 * time.Millisecond, Full: true, Index: status.Applied})
-		}
+	case !n.backlog.offer(call.Holder(), task{call: call, kind: kind, at: n.now()}, len(call.Command.Body)):
+		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused,
+			RetryAfter: 100 * time.Millisecond, Full: true, Index: status.Applied})
 	}
 }
 
