@@ -13,6 +13,8 @@ A contender's transaction writes its key and reads the head of the line, which m
 
 **Fix.** When that limit is full, Unlock, Resign and Proclaim use the room that is kept for streams of renewals, as long as half of it stays free (`transport.Method.Releases`). The documents now give both limits.
 
+An independent test of that fix found a holder still refused if it let go with a delete or a revocation, as a Mutex does, or had to log in first. So on a connection that has waiters, every brief call may now use that room.
+
 **Still open.** Both limits stay. A contender that is refused has not joined, and may try again.
 
 - A waiter took about 80 KB of resident memory, which is more than it is charged. So to admit more would break the budget. To hold further calls back in the client [lost leases](b219-renewals-behind-calls.md) when it was tried for B170.
@@ -20,7 +22,7 @@ A contender's transaction writes its key and reads the head of the line, which m
 - To find the head of a line cheaply takes another index, and to charge less for it a new edition of the rules, since all replicas must refuse the same commands. Neither was built.
   With `--max-command-cost` at 32 MiB a Mutex joined a line of 25,000. At 35,000 `--max-write-keys` refused it, which counts the line once for each branch.
 
-**Cost.** While waiters fill the limit on calls, holders' calls can take up to half of the room for streams of renewals.
+**Cost.** While waiters fill the limit on calls, holders' calls, and others on the waiters' connections, can take up to half of the room for streams of renewals.
 
-**Test.** `steadyhand.TestAHolderCanLetGoThoughItsWaitersHaveTakenAllTheRoom`, which fails without the fix.
+**Test.** `steadyhand.TestAHolderCanLetGoThoughItsWaitersHaveTakenAllTheRoom` and `TestAConnectionCanWriteThoughItsWaitersHaveTakenAllTheRoom`, which fail without the fixes.
 `TestHundredsOfLockCallsCanWaitOnOneConnection` and `TestAMutexCanJoinAVeryLongLine` show what is open, and are expected to fail.

@@ -76,7 +76,8 @@ func (g *generation) offer(name string, m method) transport.Method {
 		cost = lockHandlerBytes
 	}
 	few := name == pb.Maintenance_Snapshot_FullMethodName
-	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Few: few, Releases: holdersCalls[name], Start: func(s *transport.Stream) {
+	waits := name == v3lockpb.Lock_Lock_FullMethodName || name == v3electionpb.Election_Campaign_FullMethodName
+	return transport.Method{Streaming: m.stream != nil, HandlerBytes: cost, Few: few, Releases: holdersCalls[name], Waits: waits, Start: func(s *transport.Stream) {
 		go func() {
 			defer g.contain(s.Finish)
 			ctx := withRoom(s.NewContext(), streamRoom{s})

@@ -70,16 +70,28 @@ func (c *conn) admit(s *Stream, headerBytes int) bool {
 		s.source = limits.Renewals
 	case limits.Calls.Take(s.holder, int64(s.cost)):
 		s.source = limits.Calls
-	case s.method.Releases && limits.Renewals != nil && limits.Renewals.TakeLeaving(s.holder, int64(s.cost), limits.Renewals.Capacity()/2):
+	case c.mayRelease(s.method) && limits.Renewals != nil && limits.Renewals.TakeLeaving(s.holder, int64(s.cost), limits.Renewals.Capacity()/2):
 		s.source = limits.Renewals
 	default:
 		return false
 	}
+	if s.method.Waits {
+		c.waiters++
+	}
 	return true
+}
+
+// mayRelease reports whether other calls may be waiting for such a call. Beside waiters that is any brief one,
+// since a holder may let go with a delete, and have to log in or finish its work first. It needs c.mu.
+func (c *conn) mayRelease(m Method) bool {
+	return m.Releases || c.waiters > 0 && !m.Waits && !m.Streaming
 }
 
 // discharge undoes admit. It needs the connection's mutex.
 func (s *Stream) discharge() {
+	if s.method.Waits {
+		s.conn.waiters--
+	}
 	if s.hasPass {
 		s.conn.server.limits.Room.pass.Store(false)
 	}

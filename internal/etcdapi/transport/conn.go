@@ -57,6 +57,7 @@ type conn struct {
 	passedOn       bool      // the latest call that Method.PassOn applied to
 	odd            bool      // see Stream.EveryOther
 	freeBytesUsed  int       // see freeCallBytes
+	waiters        int       // open calls whose method Waits
 
 	control      []byte    // frames that go ahead of the streams'
 	ready        []*Stream // those that may have something to send, in turn

@@ -33,6 +33,8 @@ type Method struct {
 	// Releases marks a brief call for which other calls may be waiting. If they have filled Limits.Calls,
 	// it may use Limits.Renewals, as long as half of that stays free.
 	Releases bool
+	// Waits marks a call that waits for one which Releases. Beside it, any brief call on its connection may be that.
+	Waits bool
 	// Renews says that its calls keep leases alive.
 	Renews bool
 	// Few says that the method allows so few calls, each with small responses, that none need give way when it is unread.
