@@ -346,4 +346,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B265](b265-going-back-strands-relays.md): the documents did not say that going back to `db2dd87` strands running relays.
 - [B266](b266-learner-readyz.md): the documents had an upgrade wait for a learner's `/readyz`, which never passes.
 - [B267](b267-risk-beside-starting-member.md): `accept-risk` went on without a member that was still reading its folder.
+- [B268](b268-skip-spares-watch.md): a relay spared a watch across a skip that used its revision again.
 - [B272](b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.

@@ -34,3 +34,5 @@ A restore, with a bump or without, still ends the old watches that it ended befo
 
 That costs up to 262,144 hashes, and a new watch of the very same keys and start is served where it would have been told of the compaction. `relay.TestAWatchThatACutOffRelaySentAwayOutlastsACompaction` fails without it, and
 `TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway` guards the exception. **Still open:** a watch that resumes anywhere but at the relay that sent it away.
+
+**After a skip.** That narrowing caused [B268](b268-skip-spares-watch.md).
