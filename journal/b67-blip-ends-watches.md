@@ -28,7 +28,7 @@ With it all six went on, and never saw the write that had taken that revision ag
 So no rule that goes by revisions can serve the one and end the other. It also lost 37 to 50 of 90 where a relay was one of the endpoints, as before.
 
 **Narrowed at relays.** A client whose only endpoint was a relay lost all of 90 quiet watches when that relay was cut off for 5 s under frequent compactions: the relay sent them away, and took them for new ones when they came back.
-A relay does know what it has sent away. While it is cut off, and for 10 s afterwards, it remembers each such watch's keys and place (`relay/parted.go`), and takes one that begins there as resumed, like the watches of other clients, which it keeps.
+A relay does know what it has sent away. While it is cut off, and for a time afterwards, it remembers each such watch's keys and place (`relay/parted.go`), and takes one that begins there as resumed, like the watches of other clients, which it keeps.
 It forgets them when the history changes, and leaves out a watch that no probe has shown to be caught up, which may be one of the last 2 s. None of 90 is now lost, with users on or off. A key written once meanwhile has its event, and one written twice and compacted ends its watch.
 A restore, with a bump or without, still ends the old watches that it ended before.
 
@@ -36,3 +36,9 @@ That costs up to 262,144 hashes, and a new watch of the very same keys and start
 `TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway` guards the exception. **Still open:** a watch that resumes anywhere but at the relay that sent it away.
 
 **After a skip.** That narrowing caused [B268](b268-skip-spares-watch.md).
+
+**Remembered for longer.** An independent test cut a relay off from its clients too, for 20 or 35 s, and all of 30 quiet watches ended as compacted. TCP told the clients of the end of their streams only at its next retransmission,
+up to 26 s after the cut had healed, and the places were kept for 10 s. Each is now kept for 150 s, not counting the time for which the relay is cut off, since Linux retransmits at least every 120 s.
+A later cut-off no longer renews the old places, which would otherwise fill the room. None of 30 was lost after cuts of 20, 35 and 70 s. The places still go when the history changes, so [B245](b245-bump-spares-watch.md) does not return.
+The cost is 8 more bytes for each. "TCP tells it late", in the test above, fails without it, and `TestALaterCutOffDoesNotRenewAPlace` guards the room.
+By reading, a client whose connection breaks before it has heard how far its watch had got resumes from an older revision, and may still end as compacted.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"hash/maphash"
+	"maps"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,15 +15,19 @@ import (
 // remembers where each one stood, and takes it up as if it had been kept: as resumed, and only in the same history.
 
 const (
-	// partedFor is how long they are remembered once the relay is no longer cut off.
-	partedFor = 10 * time.Second
-	maxParted = watchBytes / watchOverheadBytes
+	// partedFor is how long each is remembered, not counting the time for which the relay is cut off. A client that was
+	// cut off too hears that its stream has ended only at TCP's next retransmission, which may be two minutes later.
+	partedFor = 150 * time.Second
+	// partedSweep is how often those that are older are dropped.
+	partedSweep = 10 * time.Second
+	maxParted   = watchBytes / watchOverheadBytes
 )
 
 type parted struct {
-	seed     maphash.Seed
-	places   map[uint64]struct{}
-	cutOffAt time.Time
+	seed          maphash.Seed
+	places        map[uint64]time.Duration // when each was noted, by served
+	served, swept time.Duration            // a clock that stands still while the relay is cut off
+	tendedAt      time.Time
 }
 
 func (p *parted) digest(create *pb.WatchCreateRequest, next int64) uint64 {
@@ -38,12 +43,12 @@ func (r *Relay) rememberParted(s *stream) {
 		return
 	}
 	p, f := &r.parted, s.feed
-	if p.cutOffAt = r.now; p.places == nil {
-		p.seed, p.places = maphash.MakeSeed(), map[uint64]struct{}{}
+	if p.places == nil {
+		*p = parted{seed: maphash.MakeSeed(), places: map[uint64]time.Duration{}, tendedAt: r.now}
 	}
 	for _, w := range f.watches {
 		if !w.ended && (w.resumed || f.answers > w.answers) && len(p.places) < maxParted {
-			p.places[p.digest(w.create, f.place(w))] = struct{}{}
+			p.places[p.digest(w.create, f.place(w))] = p.served
 		}
 	}
 }
@@ -59,9 +64,19 @@ func (p *parted) has(w *watch) bool {
 }
 
 func (r *Relay) tendParted() {
-	if p := &r.parted; r.cutOff() {
-		p.cutOffAt = r.now
-	} else if r.now.Sub(p.cutOffAt) > partedFor {
+	p := &r.parted
+	if p.places == nil {
+		return
+	}
+	if !r.cutOff() {
+		p.served += r.now.Sub(p.tendedAt)
+	}
+	if p.tendedAt = r.now; p.served-p.swept < partedSweep {
+		return
+	}
+	p.swept = p.served
+	maps.DeleteFunc(p.places, func(_ uint64, noted time.Duration) bool { return p.served-noted > partedFor })
+	if len(p.places) == 0 {
 		p.places = nil
 	}
 }

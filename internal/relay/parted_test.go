@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -26,6 +27,7 @@ func TestAWatchThatACutOffRelaySentAwayOutlastsACompaction(t *testing.T) {
 		"the history has changed":      {start: place, compacted: true, meanwhile: (*bench).endFeeds},
 		"a command was skipped":        {start: place, compacted: true, meanwhile: func(b *bench) { b.hearOfSkips(0, 1) }},
 		"one was skipped long before":  {start: place, meanwhile: func(b *bench) { b.hearOfSkips(1, 0, 1) }},
+		"TCP tells it late":            {start: place, meanwhile: func(b *bench) { b.now = b.now.Add(2 * time.Minute); b.tick() }},
 		"the relay has long recovered": {start: place, compacted: true, meanwhile: func(b *bench) { b.now = b.now.Add(partedFor); b.tick() }},
 	} {
 		b := newBench(t, 0)
@@ -48,6 +50,20 @@ func TestAWatchThatACutOffRelaySentAwayOutlastsACompaction(t *testing.T) {
 		}
 		if events != test.events || c.compacted() != test.compacted {
 			t.Errorf("%s: got %v", name, c.responses)
+		}
+	}
+}
+
+// Otherwise a relay that is cut off now and then would fill up with old places, and have no room for new ones.
+func TestALaterCutOffDoesNotRenewAPlace(t *testing.T) {
+	b := newBench(t, 0)
+	b.watchFrom(0)
+	b.settle()
+	for _, want := range []int{1, 0} {
+		b.strand()
+		b.now = b.now.Add(partedFor * 2 / 3)
+		if b.tick(); len(b.parted.places) != want {
+			t.Fatalf("it remembers %d places, want %d", len(b.parted.places), want)
 		}
 	}
 }
