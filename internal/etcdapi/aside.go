@@ -183,7 +183,7 @@ func (g *generation) outOfStep(m transport.Method) transport.Method {
 		visitOf(s).noteValidToken(s, m.Renews)
 		if g.stepsAside(s, m.Renews) {
 			if s.DismissClient(g.expectBack); !m.Renews { // which end at their first request
-				go endWatches(s, cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))
+				go endWatches(s, time.Now(), cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))
 				return
 			}
 		}

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/etcdapi/transport"
 	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
@@ -382,5 +383,29 @@ func TestAWatchStreamIsNotRefusedBeforeItsFirstRequest(t *testing.T) {
 	}
 	if _, err := stream.Recv(); !strings.Contains(fmt.Sprint(err), "REFUSED_STREAM") {
 		t.Errorf("the stream ended with %v", err)
+	}
+}
+
+// gRPC repeats all that the client has sent, such as requests for progress, and reports io.EOF if the stream ends amid them.
+func TestAWatchStreamOutlastsTheRequestsThatGRPCRepeats(t *testing.T) {
+	t.Parallel()
+	for _, refused := range []bool{true, false} {
+		f := start(t)
+		f.update(func(s *service.Status) { s.Serving = !refused })
+		began := time.Now()
+		stream, err := pb.NewWatchClient(f.dial(t)).Watch(asEtcdClient(t, ""))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if stream.Context(); !refused {
+			(<-f.watches).sink.End(api.ErrNotServing)
+		}
+		sent := time.Now()
+		if err := stream.Send(new(pb.WatchRequest)); err != nil {
+			continue // This test was kept from running for a second.
+		}
+		if _, err := stream.Recv(); time.Since(sent) < transport.ReplayTime && time.Since(began) < shortestStream {
+			t.Errorf("the stream ended after %v, with %v", time.Since(sent), err)
+		}
 	}
 }

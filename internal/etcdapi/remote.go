@@ -87,21 +87,23 @@ func (g *generation) offer(name string, m method) transport.Method {
 			if resumed {
 				ctx = context.WithValue(g.pinStream(ctx, s, false), watchStreamKey{}, s)
 				defer visitOf(s).sawStream(false)
-			}
-			if err := serve(remoteStream{s, ctx}); resumed {
-				endWatches(s, err)
+				began := time.Now()
+				endWatches(s, began, serve(remoteStream{s, ctx}))
 			} else {
-				s.Finish(err)
+				s.Finish(serve(remoteStream{s, ctx}))
 			}
 		}()
 	}}
 }
 
-// endWatches lets etcd's Go client send its first request. If gRPC is repeating the stream, and finds it ended
-// as it sends that again, it reports io.EOF in place of err, and the client gives up its watches.
-func endWatches(s *transport.Stream, err error) {
+// endWatches lets etcd's Go client send its first requests. If gRPC is repeating the stream, and finds it ended
+// as it sends them again, it reports io.EOF in place of err, and the client gives up its watches.
+func endWatches(s *transport.Stream, began time.Time, err error) {
 	if s.EtcdClient() {
-		s.AwaitRequest(shortestStream)
+		young := time.Since(began) < shortestStream
+		if s.AwaitRequest(shortestStream); young {
+			s.AwaitReplay()
+		}
 	}
 	s.Finish(err)
 }

@@ -71,11 +71,12 @@ func (c *conn) passesOn(s *Stream) bool {
 	return c.passedOn
 }
 
-// refuseAtFirstRequest lets the client send that. If gRPC is already repeating the stream, and finds it refused
-// as it sends the request again, it reports io.EOF, and etcd's client gives up its watches.
+// refuseAtFirstRequest lets the client send that, and those right behind it. If gRPC is already repeating the stream,
+// and finds it refused as it sends them again, it reports io.EOF, and etcd's client gives up its watches.
 func (s *Stream) refuseAtFirstRequest() {
 	const patience = time.Second
 	s.AwaitRequest(patience)
+	s.AwaitReplay()
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.drop()

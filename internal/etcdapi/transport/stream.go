@@ -24,6 +24,8 @@ const (
 	requestWindow   = uncreditedBytes + creditBytes
 	// sendAheadBytes is how much of a stream may be unsent before Send waits.
 	sendAheadBytes = 64 << 10
+	// ReplayTime is how long AwaitReplay waits. A replay takes microseconds, unless the client is kept from running.
+	ReplayTime = 50 * time.Millisecond
 )
 
 var errEnded = status.Error(codes.Canceled, context.Canceled.Error())
@@ -140,6 +142,15 @@ func (s *Stream) Recv() ([]byte, error) {
 
 // AwaitRequest waits until the client has begun its first request, for patience at most.
 func (s *Stream) AwaitRequest(patience time.Duration) {
+	s.awaitClient(patience, func() bool { return s.requests > 0 || len(s.unread) > 0 })
+}
+
+// AwaitReplay is for a call whose first request has just come. If gRPC is repeating the call, it
+// sends at once all that the client had sent, and nothing shows which request is the last of those.
+func (s *Stream) AwaitReplay() { s.awaitClient(ReplayTime, func() bool { return false }) }
+
+// awaitClient waits until done, which runs under the connection's mutex, or until no more requests can come.
+func (s *Stream) awaitClient(patience time.Duration, done func() bool) {
 	c, overdue := s.conn, false
 	defer time.AfterFunc(patience, func() {
 		c.mu.Lock()
@@ -149,7 +160,7 @@ func (s *Stream) AwaitRequest(patience time.Duration) {
 	}).Stop()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for s.requests == 0 && len(s.unread) == 0 && !s.halfClosed && !s.over() && !overdue {
+	for !done() && !s.halfClosed && !s.over() && !overdue {
 		s.changed.Wait()
 	}
 }
