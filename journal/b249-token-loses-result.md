@@ -12,4 +12,7 @@ And a server handed a waiting result only to a copy with the very same token.
 
 **Cost.** Copies that are refused one after another may cause up to three more logins. The protocol is unchanged. With an older server the write waits for the first connection.
 
+After `auth disable` no seal is checked, so a caller who knows a write's session and sequence gets its waiting result with a forged token. That is left as it is: such a caller may then read any key or change any password,
+and gets the results that the store keeps with no token at all. Once authentication is on again, the forged token is refused, at replicas and relays.
+
 **Test.** `client.TestAResultIsHandedOverThoughItsTokenHasExpired`, `TestAHedgeWhoseTokenHasExpiredLeavesTheFirstCopyToAnswer` and `native.TestAWaitingResultGoesToAnyTokenOfItsUser`. All fail without the fix.

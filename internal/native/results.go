@@ -17,6 +17,7 @@ type resultKey struct {
 }
 
 // keyOf need not check a token's seal: the store does, before it says that a result was dropped.
+// With authentication off it checks nothing, and gives the results that it keeps to any copy too.
 func keyOf(c *api.Command) resultKey {
 	if token, ok := api.ParseToken(c.Credential); ok {
 		return resultKey{session: c.Session, sequence: c.Sequence, user: token.User}
