@@ -15,5 +15,5 @@ gRPC then reports `io.EOF` if it had yet to send the request again, as in [B240]
 
 **More than one request.** An independent test of that fix also called `RequestProgress` on each stream every 20 ms, and one of 90 watches still ended with "EOF", in 3 of 9 runs. gRPC repeats all that the client has sent, and the refusal could land between two requests.
 Nothing shows a server that a stream is a repeat, or which request is its last. So the refusal now waits another 50 ms after the first, and so does the end of that client's watch stream if it is under a second old ([B240](b240-watch-ends-with-eof.md)).
-No watch ended in 12 runs, against 2 of 6 runs beside them without it. A client that is kept from running for 50 ms amid the repeat could still get "EOF".
+No watch ended in 18 runs, against 2 of 6 runs beside them without it. A client that is kept from running for 50 ms amid the repeat could still get "EOF".
 Each such refusal or early end comes 50 ms later. `etcdapi.TestAWatchStreamOutlastsTheRequestsThatGRPCRepeats` fails without it.
