@@ -19,7 +19,7 @@ Of the same kind: a flag that was left over from before a restore stopped the ne
 A later write can also go another way and shift no revision, as a transaction with a put in both branches does. So with `:revision`, the replica also refuses if a later write compares a key
 that the command may have written, or keeps its value or lease (`store/skipkeys.go`). Entries say whether their leader had already skipped the command, so writes since the repair do not count.
 
-**Limits.** [B146](b146-skip-unchecked.md) and [B152](b152-skipped-revocation.md) found holes in these checks, and widened them. That refusal is cautious: the transaction might have gone the same way. Entries that the older program logged replay as they did, with IDs from the hash and no check of revisions.
+**Limits.** [B146](b146-skip-unchecked.md) and [B152](b152-skipped-revocation.md) found holes in these checks, and widened them. That refusal is cautious: the transaction might have gone the same way. Entries that the older program logged replay as they did, with IDs from the hash ([B273](b273-skip-in-old-log.md)) and no check of revisions.
 
 **Cost.** About 12 bytes an entry. With `:revision`, one revision has no event.
 

@@ -50,6 +50,7 @@ type undone struct {
 	next     Place  // the first command that followed
 	doubted  Place  // the first later write that may have needed it
 	unsure   Place  // a write that may have gone another way, until a leader has spoken of that one's revision
+	redrawn  Place  // the first later grant whose lease's ID came from the state's hash
 	shift    string // how the revisions differ, if it may be the cause
 }
 
@@ -76,6 +77,9 @@ func (s *Store) CheckReplay() error {
 	for _, u := range r.undone {
 		if r.madeByOlderProgram(u.place) {
 			continue // Its checks were fewer, but the cluster has served since, and a refusal would bring nothing back.
+		}
+		if u.redrawn != (Place{}) { // Entries that old do not say whether the command ran.
+			return u.redrawnError()
 		}
 		for _, later := range []Place{u.doubted, u.unsure} {
 			if u.ran && later != (Place{}) {
@@ -178,6 +182,15 @@ func (s *Store) noteExpiry() {
 	}
 }
 
+// noteDrawFromHash is told that an old entry draws a lease's ID from the state's hash, which every skip alters.
+func (s *Store) noteDrawFromHash() {
+	for i := range s.replay.undone {
+		if u := &s.replay.undone[i]; !u.regardless && !s.replay.repaired(u.place) {
+			u.redrawn = cmp.Or(u.redrawn, Place{s.index, s.term, s.position})
+		}
+	}
+}
+
 // mayHaveSeen reports whether the present entry is still to be checked against a skip.
 func (r *replayCheck) mayHaveSeen(u *undone) bool {
 	return !u.regardless && u.doubted == (Place{}) && !r.repaired(u.place)
@@ -259,6 +272,11 @@ func (u *undone) doubtError(later Place) error {
 		advice = fmt.Sprintf("if the command took a revision, give every replica %v:revision; otherwise %s", u.place, advice)
 	}
 	return fmt.Errorf("command %v has run before, and the later command %v may depend on what it did, so may now go another way: %s", u.place, later, advice)
+}
+
+func (u *undone) redrawnError() error {
+	return fmt.Errorf("to skip command %v changes the ID of every lease that an older version granted after it, from command %v on, so those leases and their keys would be lost: "+
+		"add :regardless to accept that. It loses nothing if that version was already skipping the command, or never got past it", u.place, u.redrawn)
 }
 
 func (u *undone) shiftError() error {

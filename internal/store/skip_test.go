@@ -436,3 +436,32 @@ func TestASkipMustBeFromBeforeTheLeadersTerm(t *testing.T) {
 		s.Close()
 	}
 }
+
+func TestASkipThatWouldChangeAnOldLeasesIDIsRefused(t *testing.T) {
+	put, drawn, chosen := putOf(keyName(0), 1), &pb.LeaseGrantRequest{TTL: 600}, &pb.LeaseGrantRequest{ID: 7, TTL: 600}
+	for _, c := range []struct {
+		log     []proto.Message
+		skip    string
+		refused bool
+	}{
+		{[]proto.Message{put, drawn}, "1:1:1", true},
+		{[]proto.Message{put, drawn}, "1:1:1:revision", true},
+		{[]proto.Message{chosen, drawn}, "1:1:1", true},
+		{[]proto.Message{put, drawn}, "1:1:1:revision:regardless", false},
+		{[]proto.Message{put, chosen}, "1:1:1:revision", false},
+		{[]proto.Message{drawn, put}, "2:1:1:revision", false},
+	} {
+		var v Supervision
+		if err := v.AddSkip(c.skip); err != nil {
+			t.Fatal(err)
+		}
+		s := newStore(t)
+		s.Supervise(v)
+		for _, request := range c.log {
+			s.Apply(s.index+1, 1, entryOf(command(request)), nil) // with no rules, and no word of the leader's
+		}
+		if err := s.CheckSkips(); (err != nil) != c.refused {
+			t.Errorf("%s of %v gave %v", c.skip, c.log, err)
+		}
+	}
+}
