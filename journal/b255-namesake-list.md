@@ -7,10 +7,10 @@
 **Cause.** Since [B18](b18-short-revocation-list.md) an authority's list stays until it has another, but authorities were told apart by name.
 
 **Fix.** A list replaces only those of the same signer. That is the trusted CA whose key verifies it or, if there is none, as for an intermediate that is not in the bundle, the key identifier in the list.
-A list that has left the file binds only certificates of its own signer.
+At first a list that had left the file bound only certificates of its own signer, which caused [B274](b274-inherited-list-admits.md).
 
-**What remains.** Two namesakes that are both outside the bundle, and whose lists name no key, still count as one. A list that is in the file binds every namesake's certificate with a listed serial number, as before.
+**What remains.** Two namesakes that are both outside the bundle, and whose lists name no key, still count as one. A list binds every namesake's certificate with a listed serial number, as before.
 
-**Cost.** A signature is checked for each list at a reload, and at a handshake whose serial number is on a list that has left the file.
+**Cost.** A signature is checked for each list at a reload.
 
 **Test.** `secure.TestANamesakesListDoesNotReplaceAnAuthoritys` fails without the fix.

@@ -15,8 +15,8 @@ import (
 	"time"
 )
 
-// newNamesake makes an authority with the same name, serial numbers and key identifier as every other.
-func newNamesake(t *testing.T) (a authority) {
+// newNamesake makes an authority with the same name and key identifier as every other. Its user has the given serial number.
+func newNamesake(t *testing.T, serial int64) (a authority) {
 	public, private, err := ed25519.GenerateKey(nil)
 	must(t, err)
 	from, to := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
@@ -27,7 +27,7 @@ func newNamesake(t *testing.T) (a authority) {
 	der, err := x509.CreateCertificate(rand.Reader, ca, ca, public, private)
 	must(t, err)
 	a.own = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
-	user := &x509.Certificate{SerialNumber: big.NewInt(2), Subject: pkix.Name{CommonName: "user"}, NotBefore: from, NotAfter: to}
+	user := &x509.Certificate{SerialNumber: big.NewInt(serial), Subject: pkix.Name{CommonName: "user"}, NotBefore: from, NotAfter: to}
 	der, err = x509.CreateCertificate(rand.Reader, user, ca, public, private)
 	must(t, err)
 	a.issued, err = x509.ParseCertificate(der)
@@ -43,7 +43,7 @@ func newNamesake(t *testing.T) (a authority) {
 }
 
 func TestANamesakesListDoesNotReplaceAnAuthoritys(t *testing.T) {
-	old, renewed, stranger := newNamesake(t), newNamesake(t), newNamesake(t)
+	old, renewed, stranger := newNamesake(t, 2), newNamesake(t, 3), newNamesake(t, 2)
 	s := Settings{TrustedCAFile: filepath.Join(t.TempDir(), "cas"), CRLFile: filepath.Join(t.TempDir(), "lists")}
 	must(t, os.WriteFile(s.TrustedCAFile, slices.Concat(old.own, renewed.own), 0o600))
 	must(t, os.WriteFile(s.CRLFile, slices.Concat(renewed.forgiving, old.revoking), 0o600))
@@ -65,6 +65,26 @@ func TestANamesakesListDoesNotReplaceAnAuthoritys(t *testing.T) {
 		must(t, err)
 		if a, b := old.admittedBy(k), renewed.admittedBy(k); a != step.old || b != step.renewed {
 			t.Errorf("%s: let in: %t and %t, want %t and %t", step.name, a, b, step.old, step.renewed)
+		}
+	}
+}
+
+func TestAListThatLeavesTheFileStillRevokesWhatAnEarlierKeyIssued(t *testing.T) {
+	old, renewed, stranger := newNamesake(t, 2), newNamesake(t, 2), newAuthority(t)
+	s := Settings{TrustedCAFile: filepath.Join(t.TempDir(), "cas"), CRLFile: filepath.Join(t.TempDir(), "lists")}
+	must(t, os.WriteFile(s.TrustedCAFile, slices.Concat(old.own, renewed.own), 0o600))
+	must(t, os.WriteFile(s.CRLFile, renewed.revoking, 0o600))
+	k, err := Load(s, slog.New(slog.DiscardHandler))
+	must(t, err)
+	for i, step := range []struct {
+		file     []byte
+		admitted bool
+	}{{renewed.revoking, false}, {stranger.forgiving, false}, {old.forgiving, false}, {renewed.forgiving, true}} {
+		must(t, os.WriteFile(s.CRLFile, step.file, 0o600))
+		_, err := k.reload()
+		must(t, err)
+		if got := old.admittedBy(k); got != step.admitted {
+			t.Errorf("step %d: let in: %t", i, got)
 		}
 	}
 }

@@ -220,8 +220,7 @@ type revocations map[string][]revocationList
 
 type revocationList struct {
 	*x509.RevocationList
-	serials   map[string]bool
-	inherited bool // it is no longer in the file
+	serials map[string]bool
 }
 
 func (l revocationList) signedBy(ca *x509.Certificate) bool {
@@ -254,7 +253,6 @@ func (r revocations) inherit(old revocations, bundle []byte) {
 		inFile := r[issuer]
 		for _, list := range lists {
 			if !slices.ContainsFunc(inFile, func(next revocationList) bool { return list.sameSigner(next, cas) }) {
-				list.inherited = true
 				r[issuer] = append(r[issuer], list)
 			}
 		}
@@ -291,13 +289,11 @@ func (r revocations) check(state tls.ConnectionState) error {
 	if len(r) == 0 {
 		return nil
 	}
-	for _, chain := range state.VerifiedChains {
-		for i, cert := range chain {
-			for _, list := range r[cert.Issuer.String()] {
-				// A namesake may use the same serial numbers, and nobody can take an inherited list away.
-				if list.serials[cert.SerialNumber.String()] && (!list.inherited || i+1 == len(chain) || list.signedBy(chain[i+1])) {
-					return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
-				}
+	for _, cert := range slices.Concat(state.VerifiedChains...) {
+		// A list binds by name, since a CA may sign with one key the list for what it issued with another.
+		for _, list := range r[cert.Issuer.String()] {
+			if list.serials[cert.SerialNumber.String()] {
+				return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
 			}
 		}
 	}
