@@ -15,6 +15,9 @@ it leaves out disks whose sync has taken 3 s, and refuses puts only if the rest 
 On real processes, with 5 MB free, every write timed out for as long as the other follower's disk hung. Now deletes and renewals go on, whether a follower's disk hangs or the leader's.
 With syncs of 1.2 s, or a hang beside a short replica that still logs, no put is refused.
 
+A later independent test found the rule skipped if the short disk's last sync had taken 3 s, however long ago: a replica that takes no entries makes no syncs, so it counted as hung.
+One that has stopped taking entries for want of room now counts as such whatever its last sync took (`sim.TestAShortDiskWhoseLastSyncWasSlowStillTakesADeleteBesideAHungOne`). On real processes, puts were then refused after 4 s, and no delete or renewal failed.
+
 **Cost.** Such a restart stalls writes for a second, and puts are then refused until the replica is confirmed. A hang stalls them for up to 4 s. A disk whose syncs take over 3 s counts as hung,
 so beside a short one that has stopped logging, puts are refused that might have been served after 3 s or more.
 

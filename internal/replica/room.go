@@ -143,10 +143,9 @@ func (r *Replica) commitsAwaitShortDisk() bool {
 	logging, holdingBack := 0, 0
 	count := func(delay time.Duration, noRoom, unfit bool) {
 		switch {
-		case delay >= hangLasts:
 		case noRoom && (unfit || r.office.diskLimit.noPuts):
-			holdingBack++
-		default:
+			holdingBack++ // whatever its delay, which may be that of a sync long ago
+		case delay < hangLasts:
 			logging++
 		}
 	}

@@ -689,6 +689,13 @@ func TestPutsResumeWhenFullDisksHaveRoomAgain(t *testing.T) {
 // besideAShortDisk returns three replicas, of which one follower has long had no room for a base, and the other follower.
 func besideAShortDisk(t *testing.T) (c *Cluster, short, roomy *Machine) {
 	t.Helper()
+	c, short, roomy = besideANewlyShortDisk(t)
+	c.Run(35 * time.Second)
+	return c, short, roomy
+}
+
+func besideANewlyShortDisk(t *testing.T) (c *Cluster, short, roomy *Machine) {
+	t.Helper()
 	cfg := tight()
 	cfg.Replicas, cfg.Load, cfg.Limits.HistoryBytes = 3, Load{}, 16<<20
 	cfg.Limits.MinLogBytes, cfg.Limits.MaxLogBytes = 16<<20, 16<<20 // or increments would fill the disk
@@ -698,7 +705,6 @@ func besideAShortDisk(t *testing.T) (c *Cluster, short, roomy *Machine) {
 	c.Run(time.Second)
 	short, roomy = followers(c)[0], followers(c)[1]
 	short.Disk.SetCapacity(short.Disk.Used() + 1<<20)
-	c.Run(35 * time.Second)
 	return c, short, roomy
 }
 
@@ -770,6 +776,26 @@ func TestAHungDiskBesideAShortOneRefusesPutsWhileItLastsAndKeepsTheHistory(t *te
 	}
 	c.Run(4 * time.Second)
 	requirePuts(t, c, 1, nil)
+}
+
+// A replica that takes no entries makes no syncs, so it goes on reporting its last.
+func TestAShortDiskWhoseLastSyncWasSlowStillTakesADeleteBesideAHungOne(t *testing.T) {
+	t.Parallel()
+	c, short, roomy := besideANewlyShortDisk(t)
+	usual := short.Fsync
+	short.Fsync = 3500 * ms
+	c.Run(35 * time.Second)
+	putUntilBehind(t, c, short, 3)
+	c.Run(10 * time.Second)
+	short.Fsync = usual
+	c.Run(5 * time.Second)
+	if delay := short.process.replica.Figures().DiskDelay; delay < 3*time.Second {
+		t.Fatalf("its last sync took %v, so the test shows nothing", delay)
+	}
+	roomy.HangDisk(time.Hour)
+	if err := answerWithin(c, 6*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAHungDiskBesideAShortOneThatStillLogsRefusesNoPut(t *testing.T) {
