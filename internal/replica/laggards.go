@@ -34,11 +34,23 @@ func (r *Replica) noteLaggards() {
 		lacksMuch := r.tail.total(r.commit)-r.tail.total(has) > r.limits.BatchBytes
 		was := p.link.laggard
 		// One that is unfit may be unable to fetch.
-		p.link.laggard = lacksMuch && r.lagOf(has) > limit && !p.report.Unfit
+		p.link.laggard = r.lagOf(has) > limit && !p.report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
 		if was && !p.link.laggard && !p.report.Unfit {
 			r.resumeAppends(p)
 		}
 	}
+}
+
+// appendsAwaitDisk reports whether raft keeps committed entries from p until p's disk has synced, as it does once
+// p's window is full. However few they are, p can then get them only by fetching.
+func (r *Replica) appendsAwaitDisk(p *peer) (waiting bool) {
+	if time.Duration(p.report.DiskDelay) <= laggardAfter {
+		return false
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		waiting = waiting || id == p.ID && progress.Next <= r.commit
+	})
+	return waiting
 }
 
 // resumeAppends sends p the last of the entries that raft takes to be on their way. Raft would find out

@@ -32,3 +32,27 @@ func TestLaggardsDoNotAskEachOtherForEver(t *testing.T) {
 		t.Errorf("no write gets through%s", c.describe())
 	}
 }
+
+// Small appends fill the window of a follower that acknowledges none, long before it lacks many bytes.
+func TestAFollowerWithAHungDiskKeepsUpUnderLightLoad(t *testing.T) {
+	t.Parallel()
+	c := founded(t, Config{})
+	leader, hung := c.Leader(), followers(c)[0]
+	hung.HangDisk(time.Hour)
+	for range 9000 { // more appends than a window holds
+		mustPut(t, c, leader, 1)
+	}
+	keepsUp := func() {
+		t.Helper()
+		for _, rest := range []time.Duration{0, 10 * ms, time.Second, 10 * time.Second} {
+			c.Run(rest)
+			mustPut(t, c, c.Leader(), 1)
+			revision := c.Leader().store.Revision()
+			within(t, c, 500*ms, "applying a put", func() bool { return hung.store.Revision() >= revision })
+		}
+	}
+	keepsUp()
+	leader.Stop(leader.Start)
+	c.Run(5 * time.Second)
+	keepsUp()
+}

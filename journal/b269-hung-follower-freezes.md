@@ -1,0 +1,13 @@
+# B269: a follower whose disk was hung or full stopped applying, and its clients lost their leases
+
+**Found by** an independent test of the core.
+
+**How it showed.** One follower's file system was frozen, or filled, under 100 or 200 small puts a second. After 8,192 appends it got entries only in jumps, 5 to 10 s apart, but went on serving.
+Renewals sent there were answered at the next jump. Of etcd's Go clients that only held a session, up to a third of those with every endpoint lost it, and all of those with that replica alone.
+
+**Cause.** Raft sends a follower no more than `windowAppends` that it has not acknowledged, however small they are. The leader told it to fetch instead only once it lacked over `BatchBytes`. Until then nobody sent it entries.
+
+**Fix** (`replica/laggards.go`). A follower that is `laggardAfter` behind also fetches, however little it lacks, if Raft is keeping committed entries from it and its disk is slow.
+On real processes it then stayed about 0.1 s behind, and none of 28 sessions ended, with the disk hung or full.
+
+**Test.** `sim.TestAFollowerWithAHungDiskKeepsUpUnderLightLoad`.
