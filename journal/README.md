@@ -341,7 +341,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B260](b260-expired-token-times-out.md): through a relay with a paused replica, a write whose token had expired timed out.
 - [B261](b261-login-timeout-ends-watch.md): a login that timed out ended the watches of etcd's Go client.
 - [B262](b262-no-inodes.md): a replica with no inodes left was called healthy.
-- [B263](b263-backup-disk-lost.md): the loss of the backups' disk kept an empty replica out, and ended its backups.
+- [B263](b263-backup-disk-lost.md): the loss of the backups' disk kept an empty replica out, and ended its backups (partly open).
 - [B264](b264-long-lines.md): a long line of waiters was refused, and kept its holder from unlocking (partly open).
 - [B265](b265-going-back-strands-relays.md): the documents did not say that going back to `db2dd87` strands running relays.
 - [B266](b266-learner-readyz.md): the documents had an upgrade wait for a learner's `/readyz`, which never passes.

@@ -9,8 +9,13 @@ And when a new disk was mounted in place of a lost one, every backup failed unti
 
 **Fix.** Only the founding of a cluster of one fails for the folder. It is made again before each backup, unless its path now leads to a disk that its own was mounted on: that is an error, since the backups would fill the wrong disk.
 
-**What remains.** A replica that starts with the disk unmounted cannot tell, and saves to the disk beneath.
+At first the disk was noted only once the folder had been usable. An independent test of this fix restarted a replica on a read-only disk and then unmounted it, and the backups went beneath. The disk is now noted at the start, usable or not.
+
+**What remains (open).** A replica that starts with the disk unmounted, or too broken to be looked at, cannot tell, and saves to the disk beneath.
+A note of the mount in the data folder was considered and not built: it would end the backups of a replica that had been moved to other disks on purpose, and an empty data folder would have none.
+To be safe, let the replica's user not write to the bare mount point.
 
 **Cost.** In a cluster of several, a mistaken `--backup-dir` shows only in the log.
 
 **Test.** `steadyhand.TestAReplicaThatLostBothItsDisksRejoinsAndBacksUpToANewOne` fails without the fix. `snapshot.TestAnUnmountedFolderIsNotMadeOnTheDiskBeneath` covers the new check.
+`steadyhand.TestABackupDiskThatFailsAtAStartIsNotReplacedByTheOneBeneath` fails without the second fix. `steadyhand.TestAReplicaThatStartsWithoutItsBackupDiskSavesNothingBeneath` is expected to fail.

@@ -28,6 +28,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/ports"
 	"github.com/quarrystone/steadyhand/internal/queue"
 	"github.com/quarrystone/steadyhand/internal/replica"
+	"github.com/quarrystone/steadyhand/internal/snapshot"
 	"github.com/quarrystone/steadyhand/internal/storage"
 	"github.com/quarrystone/steadyhand/internal/store"
 	"github.com/quarrystone/steadyhand/internal/wire"
@@ -75,7 +76,8 @@ type node struct {
 	backups atomic.Int32 // being sent to clients
 	moving  atomic.Bool  // a client is moving the leader
 
-	shelfPrepared <-chan error // how the first try of the folder of backups ended
+	shelfPrepared <-chan error    // how the first try of the folder of backups ended
+	backupFolder  snapshot.Folder // that try's, and then runBackups's
 
 	readiness    *readiness
 	endorsements endorsements

@@ -40,6 +40,7 @@ func (n *node) prepareBackups(foundsAlone bool) error {
 	case b.Keep < 1:
 		return errors.New("--backup-keep must be at least 1")
 	}
+	n.backupFolder = snapshot.Folder{Dir: n.cfg.Backups.Dir}
 	prepared := make(chan error, 1)
 	go func() { prepared <- n.prepareShelf() }()
 	select {
@@ -89,6 +90,9 @@ func (n *node) prepareShelf() error {
 	if n.cfg.Backups.beforeUse != nil {
 		n.cfg.Backups.beforeUse()
 	}
+	if err := n.backupFolder.Check(); err != nil {
+		return err
+	}
 	return n.shelf().Prepare()
 }
 
@@ -111,8 +115,6 @@ func nextBackup(now time.Time, every time.Duration, st *service.Status) time.Tim
 }
 
 func (n *node) backUpOnSchedule(ctx context.Context) {
-	folder := snapshot.Folder{Dir: n.cfg.Backups.Dir}
-	_ = folder.Check() // This notes its disk. Each backup checks again.
 	for failed := false; ; {
 		st, _ := n.Status()
 		wait := time.Until(nextBackup(time.Now(), n.cfg.Backups.Every, st))
@@ -125,7 +127,7 @@ func (n *node) backUpOnSchedule(ctx context.Context) {
 		case <-time.After(wait):
 		}
 		began := time.Now()
-		path, err := n.saveBackup(ctx, &folder, began)
+		path, err := n.saveBackup(ctx, began)
 		switch failed = path == ""; {
 		case failed && ctx.Err() == nil:
 			n.log.Error("a scheduled backup failed, and will be tried again", "error", err)
@@ -137,8 +139,8 @@ func (n *node) backUpOnSchedule(ctx context.Context) {
 	}
 }
 
-func (n *node) saveBackup(ctx context.Context, folder *snapshot.Folder, at time.Time) (path string, err error) {
-	if err := folder.Check(); err != nil {
+func (n *node) saveBackup(ctx context.Context, at time.Time) (path string, err error) {
+	if err := n.backupFolder.Check(); err != nil {
 		return "", err
 	}
 	shelf := n.shelf()

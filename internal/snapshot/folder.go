@@ -12,7 +12,7 @@ import (
 type Folder struct {
 	Dir string
 
-	beneath []uint64 // the devices that the folder's own was mounted on, when it was last usable
+	beneath []uint64 // the devices that the folder's own was mounted on, when it was last there
 }
 
 // Check makes the folder if it is missing, as on a new disk. But it fails if the folder's disk has been
@@ -26,11 +26,8 @@ func (f *Folder) Check() error {
 	if len(devices) > 0 && slices.Contains(f.beneath, devices[0]) {
 		return fmt.Errorf("the disk of %s is no longer mounted; mount it, or restart the replica to use the disk beneath", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
 	f.beneath = slices.DeleteFunc(slices.Clone(devices), func(d uint64) bool { return d == devices[0] })
-	return nil
+	return os.MkdirAll(dir, 0o700)
 }
 
 // devicesAlong returns the devices of a folder and of those above it, as far as they exist.

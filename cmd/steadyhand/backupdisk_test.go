@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/knownbug"
+	"github.com/quarrystone/steadyhand/internal/local/localtest"
+)
+
+// mountedFolder returns a folder on another file system. A link stands in for the mount, and removing it for the unmount.
+func mountedFolder(t *testing.T) (mount, dir string) {
+	root := t.TempDir()
+	disk, err := os.MkdirTemp("/dev/shm", "steadyhand") //nolint:usetesting // It must be on another file system.
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(disk) })
+	var above, beneath syscall.Stat_t
+	must(t, errors.Join(syscall.Stat(disk, &above), syscall.Stat(root, &beneath)))
+	if above.Dev == beneath.Dev {
+		t.Skip("there is only one file system")
+	}
+	mount = filepath.Join(root, "mount")
+	must(t, os.Symlink(disk, mount))
+	return mount, filepath.Join(mount, "backups")
+}
+
+func hasBackup(dir string) error {
+	if files, _ := filepath.Glob(filepath.Join(dir, "*.snapshot")); len(files) == 0 {
+		return errors.New("there is no backup")
+	}
+	return nil
+}
+
+func TestABackupDiskThatFailsAtAStartIsNotReplacedByTheOneBeneath(t *testing.T) {
+	mount, dir := mountedFolder(t)
+	disk, err := os.Readlink(mount)
+	must(t, err)
+	c := localtest.Start(t, 1, "--backup-dir", dir, "--backup-interval=1s")
+	c.Kill(0)
+	must(t, errors.Join(os.RemoveAll(dir), os.WriteFile(dir, nil, 0o600), c.Restart(0)))
+	must(t, c.WaitServing(patient(t), 0))
+	must(t, errors.Join(os.Remove(mount), os.Remove(filepath.Join(disk, "backups"))))
+	time.Sleep(2500 * time.Millisecond)
+	if _, err := os.Stat(dir); err == nil {
+		t.Fatal("the folder was made on the disk beneath")
+	}
+	must(t, os.Symlink(disk, mount))
+	eventually(t, func() error { return hasBackup(dir) })
+}
+
+func TestAReplicaThatStartsWithoutItsBackupDiskSavesNothingBeneath(t *testing.T) {
+	mount, dir := mountedFolder(t)
+	c := localtest.Start(t, 1, "--backup-dir", dir, "--backup-interval=1s")
+	eventually(t, func() error { return hasBackup(dir) })
+	c.Kill(0)
+	must(t, errors.Join(os.Remove(mount), c.Restart(0)))
+	must(t, c.WaitServing(patient(t), 0))
+	var outcome error
+	for ctx := patient(t); outcome == nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if hasBackup(dir) == nil {
+			outcome = errors.New("a backup was saved to the disk beneath")
+		}
+	}
+	knownbug.Expect(t, "B263", outcome)
+}
