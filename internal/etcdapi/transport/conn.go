@@ -57,6 +57,7 @@ type conn struct {
 	passedOn       bool      // the latest call that Method.PassOn applied to
 	odd            bool      // see Stream.EveryOther
 	freeBytesUsed  int       // see freeCallBytes
+	sentLarge      bool      // a request beyond repeatedBytes
 	waiters        int       // open calls whose method Waits
 
 	control      []byte    // frames that go ahead of the streams'

@@ -279,6 +279,23 @@ func TestAbandoningNamesTheCallsThatWereRead(t *testing.T) {
 	}
 }
 
+func TestTheCallsOfAClientWithLargeRequestsAreNotAbandoned(t *testing.T) {
+	f := start(t, testLimits, true)
+	c := f.play(t, opening().open(1, "/t/Hold").frame(http2.FrameData, 0, 1, binary.BigEndian.AppendUint32([]byte{0}, 300_000)).ping("are you?"))
+	next[*http2.PingFrame](t, c)
+	for _, c := range f.list(false) {
+		c.mu.Lock()
+		c.trial.mobile = true
+		c.mu.Unlock()
+	}
+	f.AbandonMobile(func(net.Addr, bool) {}, nil)
+	if last := next[*http2.GoAwayFrame](t, c).LastStreamID; last != maxStreamID {
+		t.Fatalf("calls after %d are dropped, which gRPC would not repeat", last)
+	}
+	_, _ = c.Write(script{}.call(3, "/t/Hold", nil))
+	<-f.held
+}
+
 func TestAbandonedConnectionsAreClosedAFewAtATime(t *testing.T) {
 	const rests = 3
 	f := start(t, testLimits, true)

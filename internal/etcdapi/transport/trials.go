@@ -38,6 +38,9 @@ const (
 	// With a twentieth of a core, closing unmutedAtOnce connections takes about unmuteEvery.
 	unmutedAtOnce = 64
 	unmuteEvery   = 50 * time.Millisecond
+
+	// gRPC keeps a call for repeating only if it is under 256 KiB. One that comes near may be followed by one that is over.
+	repeatedBytes = 128 << 10
 )
 
 // A trial is what is known of a client's other endpoints. The connection's mutex guards it.
@@ -199,6 +202,7 @@ func (s *Server) DismissMobile(before Farewell, err error) {
 
 // AbandonMobile is DismissMobile for a process that has no CPU to spare. It tells each client exactly which calls it has read, with
 // one cheap system call, and ignores the others, which gRPC repeats by itself. It returns when every socket has been offered its goodbye.
+// A client that has sent a request too large to repeat is only told to go, so that all its calls are still read.
 // Until then it reads from nobody. Afterwards it reads those who have left a few at a time, so that those who stay do not wait
 // while thousands of connections are closed.
 func (s *Server) AbandonMobile(before Farewell, err error) {
@@ -207,9 +211,14 @@ func (s *Server) AbandonMobile(before Farewell, err error) {
 	leaving := slices.DeleteFunc(s.list(false), func(c *conn) bool { return !c.isMobile() })
 	for _, c := range leaving {
 		c.farewell(before)
-		c.abandon()
+		if c.sendsLarge() {
+			c.goAway()
+		} else {
+			c.abandon()
+		}
 		c.recall(err, false)
 	}
+	leaving = slices.DeleteFunc(leaving, (*conn).sendsLarge)
 	s.unflushed.Force(nil)
 	select {
 	case <-s.flushed:
@@ -236,6 +245,12 @@ func (c *conn) isMobile() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.trial.mobile && !c.proxied.Load()
+}
+
+func (c *conn) sendsLarge() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sentLarge
 }
 
 // DismissClient is GoAway for the call's connection.

@@ -180,6 +180,7 @@ func (s *Stream) expectNext() {
 		return
 	}
 	s.expecting, s.uploadBegan = true, time.Now()
+	s.conn.sentLarge = s.conn.sentLarge || n > repeatedBytes
 	request := s.requests
 	room := s.conn.server.limits.Room
 	size := room.Cost(n)
