@@ -351,3 +351,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B272](b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.
 - [B273](b273-skip-in-old-log.md): a skip in a log that `db2dd87` wrote lost every later lease.
 - [B274](b274-inherited-list-admits.md): a list that left the file stopped revoking what the CA's earlier key had issued.
+- [B275](b275-goodbye-fails-large-puts.md): a starved replica's goodbye failed writes of over 256 KiB.
+- [B276](b276-imported-duplicates.md): after an import, narrowing a permission could leave write access.
+- [B277](b277-nameless-member-in-flags.md): a member that had never started kept the next from starting.
+- [B278](b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.

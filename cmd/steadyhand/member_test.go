@@ -82,6 +82,22 @@ func requireValue(t *testing.T, c *local.Cluster, want string, replicas ...int) 
 	}
 }
 
+func TestAReplacementByANamesakeCanBeRunAgain(t *testing.T) {
+	c := localtest.Start(t, 3)
+	next := spare(t, c)
+	flags := joiningFlags.FindString(member(t, c, 0, "add", c.Name(2), "--peer-urls", c.PeerURL(next)))
+	must(t, c.RestartWith(next, strings.Fields(flags)...))
+	must(t, c.WaitServing(patient(t), next))
+	eventually(t, func() error {
+		if list := member(t, c, 0, "list"); strings.Count(list, "voter") != 4 {
+			return errors.New(list)
+		}
+		return nil
+	})
+	member(t, c, 0, "replace", c.Name(2), c.Name(2), "--peer-urls", c.PeerURL(next))
+	awaitRemoved(t, c, 2)
+}
+
 func TestOriginalFlagsStillWorkAfterTheOtherFoundersAreReplaced(t *testing.T) {
 	c := localtest.Start(t, 3)
 	c.Kill(0)

@@ -29,15 +29,15 @@ If it is interrupted, run it again.`
 }
 
 func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []string) error {
-	old, err := r.find(oldName)
-	if err != nil {
-		return err
-	}
 	var next *pb.Member
 	for _, m := range r.members {
 		if slices.ContainsFunc(m.PeerURLs, func(u string) bool { return slices.Contains(peerURLs, u) }) {
 			next = m
 		}
+	}
+	old, err := r.findOld(oldName, next)
+	if err != nil {
+		return err
 	}
 	switch {
 	case next == old:
@@ -58,6 +58,15 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 	}
 	fmt.Fprintf(r.out, "%s has caught up, and votes.\n", name)
 	return r.remove(ctx, old)
+}
+
+// findOld prefers any member to the newcomer, which may have been given the old one's name.
+func (r *roster) findOld(word string, next *pb.Member) (*pb.Member, error) {
+	others := roster{members: slices.DeleteFunc(slices.Clone(r.members), func(m *pb.Member) bool { return m == next })}
+	if old, err := others.find(word); err == nil {
+		return old, nil
+	}
+	return r.find(word)
 }
 
 // awaitVote also asks for the promotion, in case the member was added as a standing learner.

@@ -175,6 +175,7 @@ func loadAuth(tx *bbolt.Tx, st *store.Store) error {
 	for _, role := range roles {
 		// etcd 3.4 stored such ranges. They grant nothing there, where the empty key sorts last, but here it sorts first.
 		role.KeyPermission = slices.DeleteFunc(role.KeyPermission, func(p *authpb.Permission) bool { return len(p.Key) == 0 })
+		role.KeyPermission = mergeDuplicates(role.KeyPermission)
 	}
 	var enabled bool
 	var revision uint64
@@ -188,4 +189,18 @@ func loadAuth(tx *bbolt.Tx, st *store.Store) error {
 		st.SetAuth(auth.Import(enabled, revision, users, roles))
 	}
 	return nil
+}
+
+// mergeDuplicates leaves one permission for each range. etcd can store several, of which a later grant would replace only the first.
+func mergeDuplicates(permissions []*authpb.Permission) (merged []*authpb.Permission) {
+	seen := map[[2]string]*authpb.Permission{}
+	for _, p := range permissions {
+		keys := [2]string{string(p.Key), string(p.RangeEnd)}
+		if first := seen[keys]; first == nil {
+			seen[keys], merged = p, append(merged, p)
+		} else if first.PermType != p.PermType {
+			first.PermType = authpb.Permission_READWRITE
+		}
+	}
+	return merged
 }

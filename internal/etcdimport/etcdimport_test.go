@@ -8,9 +8,11 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/store"
 )
 
@@ -87,7 +89,8 @@ func TestHistoryBeyondTheLimitIsTrimmedAsItIsLoaded(t *testing.T) {
 	}
 }
 
-func TestAPermissionWithAnEmptyKeyGrantsNothing(t *testing.T) {
+// importRole imports the user u, whose role r has those permissions.
+func importRole(t *testing.T, permissions ...*authpb.Permission) *store.Store {
 	path := databaseOf(t, nil, 0)
 	db, err := bbolt.Open(path, 0o600, nil)
 	if err != nil {
@@ -97,11 +100,7 @@ func TestAPermissionWithAnEmptyKeyGrantsNothing(t *testing.T) {
 		users, _ := tx.CreateBucket([]byte("authUsers"))
 		roles, _ := tx.CreateBucket([]byte("authRoles"))
 		user, _ := proto.Marshal(&authpb.User{Name: []byte("u"), Roles: []string{"r"}})
-		role, _ := proto.Marshal(&authpb.Role{Name: []byte("r"), KeyPermission: []*authpb.Permission{
-			{PermType: authpb.Permission_READ, RangeEnd: []byte{0}},
-			{PermType: authpb.Permission_WRITE, RangeEnd: []byte("m")},
-			{PermType: authpb.Permission_READWRITE, Key: []byte("own")},
-		}})
+		role, _ := proto.Marshal(&authpb.Role{Name: []byte("r"), KeyPermission: permissions})
 		return errors.Join(users.Put([]byte("u"), user), roles.Put([]byte("r"), role))
 	})
 	st := store.New()
@@ -109,10 +108,36 @@ func TestAPermissionWithAnEmptyKeyGrantsNothing(t *testing.T) {
 	if err := errors.Join(err, db.Close(), Load(t.Context(), path, st, func(int, int) {})); err != nil {
 		t.Fatal(err)
 	}
+	return st
+}
+
+func TestAPermissionWithAnEmptyKeyGrantsNothing(t *testing.T) {
+	st := importRole(t,
+		&authpb.Permission{PermType: authpb.Permission_READ, RangeEnd: []byte{0}},
+		&authpb.Permission{PermType: authpb.Permission_WRITE, RangeEnd: []byte("m")},
+		&authpb.Permission{PermType: authpb.Permission_READWRITE, Key: []byte("own")})
 	for key, want := range map[string]bool{"a": false, "own": true, "z": false} {
 		s := st.Auth()
 		if reads, writes := s.MayRead(s.User("u"), []byte(key), nil), s.MayWrite(s.User("u"), []byte(key), nil); reads != want || writes != want {
 			t.Errorf("%q may be read: %t, and written: %t", key, reads, writes)
 		}
+	}
+}
+
+func TestARangeIsImportedWithOnePermission(t *testing.T) {
+	st := importRole(t,
+		&authpb.Permission{PermType: authpb.Permission_READ, Key: []byte("a")},
+		&authpb.Permission{PermType: authpb.Permission_READ, Key: []byte("a"), RangeEnd: []byte("b")},
+		&authpb.Permission{PermType: authpb.Permission_WRITE, Key: []byte("a"), RangeEnd: []byte("b")},
+		&authpb.Permission{PermType: authpb.Permission_READ, Key: []byte("a")})
+	request, _ := proto.Marshal(&pb.AuthRoleGetRequest{Role: "r"})
+	response, err := st.Auth().Query(nil, api.Op_OP_AUTH_ROLE_GET, request)
+	var role pb.AuthRoleGetResponse
+	if err := errors.Join(err, proto.Unmarshal(response, &role)); err != nil {
+		t.Fatal(err)
+	}
+	got := role.Perm
+	if len(got) != 2 || got[0].PermType != authpb.Permission_READ || got[1].PermType != authpb.Permission_READWRITE {
+		t.Errorf("the role has %v", got)
 	}
 }

@@ -88,6 +88,9 @@ func (c *Config) parseCluster() (*cluster, error) {
 	owners := map[string]string{}
 	for item := range strings.SplitSeq(cmp.Or(c.InitialCluster, c.aloneCluster()), ",") {
 		name, peerURL, ok := strings.Cut(strings.TrimSpace(item), "=")
+		if ok && name == "" && c.Existing {
+			continue // `etcdctl member add` prints that for a member that has not started yet.
+		}
 		if !ok || name == "" {
 			return nil, fmt.Errorf("--initial-cluster: %q is not name=URL", item)
 		}

@@ -20,6 +20,12 @@ func withFlags(t *testing.T, initialCluster, token string) *node {
 	return n
 }
 
+func TestANewcomersFlagsMayListAMemberThatHasNoNameYet(t *testing.T) {
+	if n := withFlags(t, "a=http://a:1,=http://d:1,b=http://b:1", DefaultToken); len(n.flags.roster.Members) != 2 {
+		t.Errorf("the flags give %v", n.flags.roster)
+	}
+}
+
 func TestAMemberThatLosesItsDiskAtTheUpgradeIsCalledBack(t *testing.T) {
 	n := withFlags(t, "gone=http://a:1,b=http://b:1", DefaultToken)
 	for name, c := range map[string]struct {
