@@ -311,10 +311,11 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if hedge && c.Command.Op == api.Op_OP_RANGE && c.largeBy == 0 && out.narrow.Load() {
 		r.request.ResultBytes = largeBytes
 	}
-	out.book(c)
+	main := out
 	if r.showReceipt(&r.request, c.Scope); c.lane == largeReadLane {
-		out = r.sideOf(out)
+		out = r.sideOf(main)
 	}
+	main.book(c, out != main)
 	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {
 		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
 	}

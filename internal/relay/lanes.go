@@ -74,6 +74,7 @@ type booking struct {
 	holder share.Holder
 	lane   laneKind
 	slots  int64
+	onSide bool // the copy went by the side link
 }
 
 // slots is at most a quarter of a window whose calls may take long, so that one call cannot shut it.
@@ -85,11 +86,11 @@ func (c *call) slots() int64 {
 	return min(1+bytes/slotBytes, slotsAVoter[c.lane]/4)
 }
 
-func (l *link) book(c *call) {
+func (l *link) book(c *call, onSide bool) {
 	if l.bookings == nil {
 		l.bookings = map[uint64]booking{}
 	}
-	b := booking{c.Holder(), c.lane, c.slots()}
+	b := booking{c.Holder(), c.lane, c.slots(), onSide}
 	l.bookings[c.id] = b
 	l.window(b.lane).Force(b.holder, b.slots)
 }

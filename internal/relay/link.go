@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -73,7 +74,8 @@ type link struct {
 	narrow   atomic.Bool   // the latest large answer took longer than narrowAfter to arrive
 
 	// The loop's.
-	side     *link // see sideOf
+	side     *link         // see sideOf
+	sideAt   time.Duration // no side link is dialled before this
 	closed   bool
 	notice   *api.Notice // nil until the first
 	applied  uint64
@@ -93,13 +95,50 @@ func (l *link) enqueue(kind api.Kind, m api.Message) {
 }
 
 // sideOf returns a second connection to l's voter, for reads that may have a huge response. All
-// that follows one on its connection waits for it. The two links end together.
+// that follows one on its connection waits for it. The two links end together, but see leaveSide.
 func (r *Relay) sideOf(l *link) *link {
-	if l.side == nil {
+	if l.side == nil && r.clock() >= l.sideAt {
 		l.side = r.connect(l.ctx, l.voter, *l.remote.Load())
 		l.side.main = l
 	}
-	return l.side
+	return cmp.Or(l.side, l)
+}
+
+// strayed reports whether l is a side link that a load balancer has led to another member than its main link.
+func (l *link) strayed() bool {
+	return l.main != nil && l.notice != nil && l.notice.MemberId != l.main.notice.GetMemberId()
+}
+
+func (r *Relay) sideNoticed(side *link, n *api.Notice) error {
+	if r.history.Differs(n.History()) { // it comes before any answer
+		return errOtherCluster
+	}
+	side.notice = n
+	slow := slices.Contains(n.Slow, n.MemberId) || slices.Contains(side.main.notice.GetSlow(), n.MemberId)
+	if side.strayed() && (!n.Serving || n.Leader == 0 || slow) {
+		r.leaveSide(side.main)
+	}
+	return nil
+}
+
+// leaveSide closes a side link that has strayed to a member in trouble, which is no fault of l's. Its reads
+// are sent again. For sideRest, l itself carries such reads, since the balancer may choose the same member.
+func (r *Relay) leaveSide(l *link) {
+	l.side.cancel()
+	l.side.closed = true
+	l.side, l.sideAt = nil, r.clock()+sideRest
+	for id, b := range l.bookings {
+		if !b.onSide {
+			continue
+		}
+		l.unbook(id)
+		if c := r.calls[id]; c != nil {
+			r.policy.Answered(l.voter.route, id, &c.route, routing.Retry, r.clock())
+			r.forward(c)
+		} else {
+			r.policy.Answered(l.voter.route, id, nil, routing.Retry, r.clock())
+		}
+	}
 }
 
 func (r *Relay) connect(ctx context.Context, v *voter, address string) *link {
@@ -222,7 +261,9 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 	switch kind {
 	case api.Kind_KIND_ANSWER:
 		var a api.Answer
-		if err = a.UnmarshalVTUnsafe(message); err == nil {
+		if err = a.UnmarshalVTUnsafe(message); err == nil && l.strayed() && errors.Is(a.Failure.Err(), api.ErrNotServing) {
+			r.leaveSide(l.main)
+		} else if err == nil {
 			r.answered(cmp.Or(l.main, l), &a)
 		}
 	case api.Kind_KIND_WATCH_DATA:
@@ -234,8 +275,8 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 		n := new(api.Notice)
 		if err = n.UnmarshalVTUnsafe(message); err == nil && l.main == nil {
 			err = r.noticed(l, n)
-		} else if err == nil && r.history.Differs(n.History()) { // it comes before any answer
-			err = errOtherCluster
+		} else if err == nil {
+			err = r.sideNoticed(l, n)
 		}
 	case api.Kind_KIND_RECEIPT:
 		var given api.Receipt

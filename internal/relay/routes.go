@@ -14,6 +14,8 @@ const (
 	dialTimeout = 2500 * time.Millisecond
 	// A voter sends a notice every second, so a side link that has been quiet for this long is dead.
 	sideSilentAfter = 2500 * time.Millisecond
+	// sideRest is how long a link does without a side link, after one has led to a member in trouble.
+	sideRest = 2 * time.Second
 )
 
 var (

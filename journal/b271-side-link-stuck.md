@@ -1,0 +1,16 @@
+# B271: behind a load balancer, a relay kept sending range reads to a removed member
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A relay's one endpoint was a TCP balancer, which led its second connection, for reads of many keys, to another member than its first. That member was removed.
+Every range read then failed for good, and most other calls too. If it was only cut off, every range read timed out.
+
+**Cause.** The relay took both connections to reach one member. It ignored the second's notices, and took a refusal there to mean that the first was not serving. The first's next notice
+cleared that before [B51](b51-balancer-removed.md)'s new dial was due.
+
+**Fix.** If the second connection's notices name another member, it is closed when that member is not serving, has no leader or is slow. Its reads are sent again, and the first connection is left alone.
+No call failed in 40 s in either case. The Go client does not have the mistake: its second connections belong to a router of their own, which reads their notices.
+
+**Cost.** For 2 s such reads go by the first connection, where other calls wait behind a large answer.
+
+**Test.** `relay.TestASideLinkThatABalancerLedToAMemberInTroubleIsLeft`, which fails without the fix.
