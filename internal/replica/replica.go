@@ -75,6 +75,8 @@ type Replica struct {
 	tally       tally
 	traffic     service.Traffic
 
+	keptUpAt time.Duration // the last time at which it was not leftBehind
+
 	stopping      bool
 	serving       bool
 	cutOff        bool

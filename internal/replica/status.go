@@ -13,6 +13,10 @@ import (
 // stalledAfter is how long the log, or one sync, may stand still before an operator is told.
 const stalledAfter = 5 * time.Second
 
+// leftBehindAfter is how long a replica serves while the others go on and its disk keeps it from following.
+// Its clients need the rest of their leases' time to renew them elsewhere.
+const leftBehindAfter = 1500 * time.Millisecond
+
 const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
 
 // whyNotServing returns what keeps the replica from answering, if anything does.
@@ -36,9 +40,14 @@ func (r *Replica) whyNotServing() string {
 		return "restarted: waiting to catch up and be confirmed by the others"
 	case leader != nil && leader.report.FirstIndex > r.tail.last().Index+1:
 		return "catching up: too far behind the leader"
+	case r.leftBehind() && r.now-max(r.keptUpAt, r.applier.tickAt) >= leftBehindAfter:
+		return "catching up: the disk is too slow, or too short of room, to take more of the log"
 	}
 	return ""
 }
+
+// leftBehind reports whether this replica takes no entries because of its disk, while a quorum goes on without it.
+func (r *Replica) leftBehind() bool { return r.diskOverwhelmed() && r.othersHaveItAll() }
 
 // hearsQuorum reports whether this replica is in touch with a majority.
 func (r *Replica) hearsQuorum() bool {
@@ -57,6 +66,9 @@ func (r *Replica) hearsQuorum() bool {
 func (r *Replica) updateServing() {
 	if cutOff := !r.hearsQuorum(); cutOff != r.cutOff {
 		r.cutOff, r.statusChanged = cutOff, true
+	}
+	if !r.leftBehind() {
+		r.keptUpAt = r.now
 	}
 	serving := r.whyNotServing() == ""
 	if serving == r.serving {

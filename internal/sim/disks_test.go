@@ -730,6 +730,26 @@ func TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete(t *testing.T)
 	}
 }
 
+// It could answer no renewal, and clients that only renew or watch would not leave by themselves.
+func TestAShortDiskThatTakesNoEntriesStopsServingUntilItDoes(t *testing.T) {
+	t.Parallel()
+	for name, remedy := range map[string]func(short, roomy *Machine){
+		"it has room":  func(short, _ *Machine) { short.Disk.SetCapacity(0) },
+		"it is needed": func(_, roomy *Machine) { roomy.Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, short, roomy := besideAShortDisk(t)
+			putUntilBehind(t, c, short, 3)
+			within(t, c, 2*time.Second, "leaving service", func() bool { return !short.Status().Serving })
+			remedy(short, roomy)
+			c.Run(5 * time.Second)
+			if _, answered := c.Get(short, 1); !answered {
+				t.Errorf("it answers no read%s", c.describe())
+			}
+		})
+	}
+}
+
 func TestASlowDiskBesideAShortOneRefusesNoPut(t *testing.T) {
 	c, _, roomy := besideAShortDisk(t)
 	roomy.Fsync = 1500 * ms
