@@ -348,6 +348,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B267](b267-risk-beside-starting-member.md): `accept-risk` went on without a member that was still reading its folder.
 - [B268](b268-skip-spares-watch.md): a relay spared a watch across a skip that used its revision again.
 - [B269](b269-hung-follower-freezes.md): a follower whose disk was hung or full stopped applying, and its clients lost their leases.
+- [B270](b270-copy-ends-watches.md): a replica that had to catch up ended the watches and waits of clients that do not resume them (partly open).
 - [B271](b271-side-link-stuck.md): behind a load balancer, a relay kept sending range reads to a removed member.
 - [B272](b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.
 - [B273](b273-skip-in-old-log.md): a skip in a log that `db2dd87` wrote lost every later lease.

@@ -84,6 +84,12 @@ func (g *generation) offer(name string, m method) transport.Method {
 			if contends {
 				ctx = locks.WithEcho(ctx, s.Echo)
 			}
+			if contends && s.EtcdClient() {
+				ctx = context.WithValue(ctx, repeatsKey{}, true)
+			} else if (contends || resumed) && !s.EtcdClient() {
+				g.staying.Add(1)
+				defer g.staying.Add(-1)
+			}
 			if resumed {
 				ctx = context.WithValue(g.pinStream(ctx, s, false), watchStreamKey{}, s)
 				defer visitOf(s).sawStream(false)

@@ -40,7 +40,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	expired := expiredToken(ctx) != ""
 	readmitted := expired && !service.IsBadToken(credentialOf(ctx))
 	sink := &watchSink{wake: make(chan struct{}, 1), limit: g.backlogs, holder: g.holderOf(ctx), resumes: movable(ctx)}
-	sink.remote = watchStreamOf(ctx)
+	sink.remote, sink.stays = watchStreamOf(ctx), stays(ctx)
 	defer sink.close()
 	g.sinks.Store(sink, nil)
 	defer g.sinks.Delete(sink)
@@ -62,6 +62,10 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		select {
 		case <-sink.wake:
 		case <-leaving.retired:
+			if sink.paused.Swap(false) { // It stays until the backend ends it, or the server closes.
+				leaving.retired = g.ctx.Done()
+				continue
+			}
 			if !movable(ctx) {
 				return errTryElsewhere
 			}
@@ -209,6 +213,8 @@ type watchSink struct {
 	remote  *transport.Stream // may be nil
 	resumes bool
 	leaving atomic.Bool
+	stays   bool
+	paused  atomic.Bool
 
 	mu      sync.Mutex
 	queue   []watchResponse
@@ -220,6 +226,11 @@ type watchSink struct {
 
 func (s *watchSink) Resumes() bool { return s.resumes }
 func (s *watchSink) Leaving() bool { return s.leaving.Load() }
+
+func (s *watchSink) Pause() bool {
+	s.paused.Store(s.stays)
+	return s.stays
+}
 
 func (s *watchSink) Send(head, events []byte) (room bool) {
 	r := watchResponse{head, events}

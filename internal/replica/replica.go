@@ -79,6 +79,8 @@ type Replica struct {
 
 	stopping      bool
 	serving       bool
+	pausedIn      uint64        // the history in which the watches were last paused,
+	pausedAt      time.Duration // and when
 	cutOff        bool
 	statusChanged bool
 }

@@ -19,6 +19,15 @@ const leftBehindAfter = 1500 * time.Millisecond
 
 const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
 
+// These reasons for not serving pass by themselves.
+const (
+	copyingReason = "catching up: copying state from a peer"
+	behindReason  = "catching up: too far behind the leader"
+)
+
+// longestPause is how long watches wait for their replica to catch up.
+const longestPause = time.Minute
+
 // whyNotServing returns what keeps the replica from answering, if anything does.
 func (r *Replica) whyNotServing() string {
 	switch leader := r.reportedLeader(); {
@@ -35,11 +44,11 @@ func (r *Replica) whyNotServing() string {
 	case r.mayBeAbandoned():
 		return r.describeConflict()
 	case r.puller.importing():
-		return "catching up: copying state from a peer"
+		return copyingReason
 	case !r.standing.confirmed() || !r.store.Lineage().Named():
 		return "restarted: waiting to catch up and be confirmed by the others"
 	case leader != nil && leader.report.FirstIndex > r.tail.last().Index+1:
-		return "catching up: too far behind the leader"
+		return behindReason
 	case r.leftBehind() && r.now-max(r.keptUpAt, r.applier.tickAt) >= leftBehindAfter:
 		return "catching up: the disk is too slow, or too short of room, to take more of the log"
 	}
@@ -70,14 +79,29 @@ func (r *Replica) updateServing() {
 	if !r.leftBehind() {
 		r.keptUpAt = r.now
 	}
-	serving := r.whyNotServing() == ""
-	if serving == r.serving {
+	why := r.whyNotServing()
+	serving, catchingUp := why == "", why == copyingReason || why == behindReason
+	changed := serving != r.serving
+	r.serving, r.statusChanged = serving, r.statusChanged || changed
+	if r.watches.Paused() {
+		// No watch may go on in another history, where what it has seen may have been undone.
+		switch {
+		case serving && r.store.Lineage().ID() == r.pausedIn:
+			r.watches.Unpause()
+			r.again()
+		case !catchingUp || r.now-r.pausedAt > longestPause:
+			r.watches.EndAll(api.ErrNotServing)
+			r.statusChanged = true
+		}
+	}
+	if serving || !changed {
 		return
 	}
-	r.serving, r.statusChanged = serving, true
-	if !serving {
-		// Writes stay: only their results can tell a client what became of them.
-		r.refuseReads()
+	// Writes stay: only their results can tell a client what became of them.
+	if r.refuseReads(); catchingUp {
+		r.pausedIn, r.pausedAt = r.store.Lineage().ID(), r.now
+		r.watches.Pause(api.ErrNotServing)
+	} else {
 		r.watches.EndAll(api.ErrNotServing)
 	}
 }
@@ -121,7 +145,7 @@ func (r *Replica) Status() *service.Status {
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
 		Commit: r.commit, Applied: r.applied(), Revision: r.store.Revision(),
 		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
-		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff,
+		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.watches.Paused(),
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	s.Lesser = r.health.Lesser(r.cfg.ID)

@@ -66,7 +66,7 @@ func (st *Stream) postpone(r *pb.WatchRequest) {
 // awaitUsers begins a round for the postponed requests, unless one is under way.
 func (st *Stream) awaitUsers() {
 	covered := len(st.doubted) // later requests may rest on later users
-	if covered == 0 || st.catchingUp {
+	if covered == 0 || st.catchingUp || st.hub.paused {
 		return
 	}
 	st.catchingUp = true

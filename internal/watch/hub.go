@@ -52,6 +52,7 @@ type Hub struct {
 	asking   list.List // of *Stream whose progress requests may have become answerable
 	now      time.Duration
 	opened   uint64 // streams, ever
+	paused   bool   // see Pause
 
 	reviewed   *auth.State
 	unreviewed int // streams, from the front, that have yet to be checked against it
@@ -94,15 +95,19 @@ func (h *Hub) Counts() (streams, lagging int) {
 // store is Whole again, a stream ends at its first request.
 func (h *Hub) EndAll(err error) {
 	for h.streams.Len() > 0 {
-		st := h.streams.Front().Value.(*Stream)
-		if sink, ok := st.sink.(service.ResumingSink); ok && sink.Resumes() {
-			st.ending, st.askedAt = true, 0 // Whatever revision has been delivered will do.
-			st.answerProgress()
-			st.notifyEach()
-		}
-		if st.inStreams != nil {
-			st.end(err)
-		}
+		h.streams.Front().Value.(*Stream).dismiss(err)
+	}
+	h.paused = false
+}
+
+func (st *Stream) dismiss(err error) {
+	if sink, ok := st.sink.(service.ResumingSink); ok && sink.Resumes() {
+		st.ending, st.askedAt = true, 0 // Whatever revision has been delivered will do.
+		st.answerProgress()
+		st.notifyEach()
+	}
+	if st.inStreams != nil {
+		st.end(err)
 	}
 }
 
@@ -110,7 +115,10 @@ func (h *Hub) EndAll(err error) {
 // progress notices that are due. It reports whether there is more to do at once. Call it between
 // applying entries and Store.Tidy, after requests and resumptions, and at least every 100 ms.
 func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
-	h.now = now
+	if h.now = now; h.paused {
+		h.hold()
+		return false
+	}
 	more = h.reviewAccess(budget)
 	h.endUnread()
 	busy := 0

@@ -83,7 +83,7 @@ type Stream struct {
 	nextTurn                        int64 // the ID from which to look for a lagging watcher
 }
 
-// A watcher is up to date (group is set), lagging (lag is set) or canceled by compaction.
+// A watcher is up to date (group is set), lagging (lag is set), paused or canceled by compaction.
 type watcher struct {
 	span
 	stream *Stream
@@ -95,6 +95,7 @@ type watcher struct {
 
 	fragment, progress bool
 	resumed            bool // see api.MarkResumed
+	paused             bool
 	active             bool // has had events since the last periodic notice was due
 
 	group *group
@@ -109,6 +110,9 @@ func (st *Stream) request(r *pb.WatchRequest, usersAreCurrent bool) {
 	h := st.hub
 	switch {
 	case st.inStreams == nil:
+		return
+	case h.paused:
+		st.postpone(r)
 		return
 	case !h.store.Whole():
 		st.end(api.ErrNotServing)

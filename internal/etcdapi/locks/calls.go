@@ -115,7 +115,9 @@ func (s *Service) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.E
 	}
 	for {
 		resp, err := s.kv.Range(ctx, line)
-		if err != nil {
+		if err != nil && sent != 0 && s.Outwait(ctx, err) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		var leader *mvccpb.KeyValue
