@@ -42,6 +42,7 @@ type undone struct {
 	place Place
 	footing
 	tookRevision, regardless bool
+	mayTakeRevision          bool  // by its kind
 	before                   int64 // the revision
 	bytes                    int64 // at least what it added to the keys and values
 
@@ -52,13 +53,15 @@ type undone struct {
 	unsure   Place  // a write that may have gone another way, until a leader has spoken of that one's revision
 	redrawn  Place  // the first later grant whose lease's ID came from the state's hash
 	shift    string // how the revisions differ, if it may be the cause
+	reused   bool   // it is skipped regardless, and gives up a revision that it took
 }
 
 // SkipsNeedCheck reports whether the entries after those applied could show that a skip alters other writes.
 func (s *Store) SkipsNeedCheck() bool {
 	return slices.ContainsFunc(s.supervision.Skip, func(p Place) bool {
 		replayed := slices.ContainsFunc(s.replay.undone, func(u undone) bool { return u.place == p })
-		return (replayed || p.Index > s.index) && !slices.Contains(s.supervision.Regardless, p)
+		excused := slices.Contains(s.supervision.Regardless, p) && slices.Contains(s.supervision.TakeRevision, p)
+		return (replayed || p.Index > s.index) && !excused
 	})
 }
 
@@ -77,6 +80,9 @@ func (s *Store) CheckReplay() error {
 	for _, u := range r.undone {
 		if r.madeByOlderProgram(u.place) {
 			continue // Its checks were fewer, but the cluster has served since, and a refusal would bring nothing back.
+		}
+		if u.reused && !r.repaired(u.place) {
+			return u.reuseError()
 		}
 		if u.redrawn != (Place{}) { // Entries that old do not say whether the command ran.
 			return u.redrawnError()
@@ -139,6 +145,7 @@ func (s *Store) noteSkip(p Place, c *api.Command) {
 		r.from = p.Index
 	}
 	u := undone{place: p, before: s.rev, bytes: int64(len(c.GetBody())), tookRevision: wrote, ran: wrote, regardless: slices.Contains(s.supervision.Regardless, p)}
+	u.mayTakeRevision = slices.Contains([]api.Op{api.Op_OP_PUT, api.Op_OP_DELETE_RANGE, api.Op_OP_TXN, api.Op_OP_LEASE_REVOKE}, c.GetOp())
 	if !u.regardless {
 		u.footing = footingOf(c)
 	}
@@ -241,7 +248,13 @@ func (r *replayCheck) compare(index uint64, then, now int64) {
 	excused := slices.ContainsFunc(r.undone, func(u undone) bool { return u.regardless && u.place.Index <= index })
 	for i := range slices.Backward(r.undone) {
 		u := &r.undone[i]
-		if u.regardless || u.place.Index > index {
+		if u.place.Index > index {
+			continue
+		}
+		if u.regardless {
+			if !u.compared {
+				u.compared, u.reused = true, u.mayTakeRevision && !u.tookRevision && now-then < min(r.drift, 0)
+			}
 			continue
 		}
 		if now == then {
@@ -277,6 +290,11 @@ func (u *undone) doubtError(later Place) error {
 func (u *undone) redrawnError() error {
 	return fmt.Errorf("to skip command %v changes the ID of every lease that an older version granted after it, from command %v on, so those leases and their keys would be lost: "+
 		"add :regardless to accept that. It loses nothing if that version was already skipping the command, or never got past it", u.place, u.redrawn)
+}
+
+func (u *undone) reuseError() error {
+	return fmt.Errorf("command %v has run before, and to skip it so would give its revision to another write, which watchers would miss: "+
+		"give every replica %v:revision:regardless. But if the others already serve without :revision, empty this data folder", u.place, u.place)
 }
 
 func (u *undone) shiftError() error {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -271,19 +273,65 @@ func TestASkipIsRefusedOnlyIfALaterWriteMayNeedIt(t *testing.T) {
 }
 
 func TestRevisionsThatOneSkipGivesUpAreNotBlamedOnAnother(t *testing.T) {
-	first := &recording{Store: newStore(t)}
-	for i := range 4 {
-		first.run(putOf(keyName(i), 1))
-	}
-	first.log(&wire.Entry{})
 	for skips, refused := range map[[2]string]bool{
 		{"1:1:1:revision", "2:1:1:regardless"}: false, {"1:1:1", "2:1:1:regardless"}: true,
 		{"1:1:1:regardless", "2:1:1:revision"}: false, {"1:1:1:regardless", "2:1:1"}: true,
 	} {
+		first := &recording{Store: newStore(t)}
+		for i := range 4 {
+			first.run(putOf(keyName(i), 1))
+		}
+		first.log(&wire.Entry{})
+		served := firstOf(2) // Only a skip that the cluster has served under may give up its revision.
+		if skips[0] == "1:1:1:regardless" {
+			served = firstOf(1)
+		}
+		first.entries = append(first.entries, &wire.Entry{LeaderSkips: []*wire.Place{served}})
 		if _, err := first.replay(t, skips[:]...); (err != nil) != refused {
 			t.Errorf("%v gave %v", skips, err)
 		}
 	}
+}
+
+func TestRegardlessDoesNotHandASkipsRevisionToTheNextWrite(t *testing.T) {
+	for name, c := range map[string]struct {
+		skipped proto.Message
+		since   *wire.Entry
+		refused bool
+	}{
+		"a put":                    {putOf(keyName(1), 1), &wire.Entry{}, true},
+		"a delete":                 {&pb.DeleteRangeRequest{Key: keyName(0)}, &wire.Entry{}, true},
+		"a revocation":             {&pb.LeaseRevokeRequest{ID: 7}, &wire.Entry{}, true},
+		"a swap that failed":       {swapOf(keyName(0), 99), &wire.Entry{}, false},
+		"a grant":                  {&pb.LeaseGrantRequest{ID: 8, TTL: 100}, &wire.Entry{}, false},
+		"served since":             {putOf(keyName(1), 1), &wire.Entry{LeaderSkips: []*wire.Place{firstOf(3)}}, false},
+		"served by an old program": {putOf(keyName(1), 1), &wire.Entry{LeaderSkipped: 3}, false},
+	} {
+		first := &recording{Store: newStore(t)}
+		first.run(&pb.LeaseGrantRequest{ID: 7, TTL: 100})
+		first.run(&pb.PutRequest{Key: keyName(0), Lease: 7})
+		first.run(c.skipped)
+		first.log(&wire.Entry{})
+		first.entries = append(first.entries, c.since)
+		if _, err := first.replay(t, "3:1:1:regardless"); (err != nil) != c.refused {
+			t.Errorf("%s: the skip gave %v", name, err)
+		}
+		if s, err := first.replay(t, "3:1:1:revision:regardless"); c.refused && (err != nil || s.rev != first.rev) {
+			t.Errorf("%s: with :revision, the skip ends at %d of %d: %v", name, s.rev, first.rev, err)
+		}
+	}
+}
+
+func TestAWriteThatASkipUndoesDoesNotHandItsRevisionToTheNext(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	first.run(swapOf(keyName(0), first.rev))
+	first.log(&wire.Entry{})
+	var reuse error
+	if s, err := first.replay(t, "1:1:1:revision:regardless"); err == nil && s.rev < first.rev {
+		reuse = fmt.Errorf("clients have seen revision %d, and the next write gets %d", first.rev, s.rev+1)
+	}
+	knownbug.Expect(t, "B279", reuse)
 }
 
 func TestALeaderThatHasNotReachedASkipOrIsCopyingStateCountsAsRepaired(t *testing.T) {
