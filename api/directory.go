@@ -22,8 +22,8 @@ type Directory struct {
 	Found []string
 }
 
-// Hear takes a notice, and reports whether Found has changed.
-func (d *Directory) Hear(configured []string, n *Notice) bool {
+// Hear takes a notice, and reports whether Found has changed. withTLS says whether endpoints without a scheme use TLS.
+func (d *Directory) Hear(configured []string, withTLS bool, n *Notice) bool {
 	// A replica that is catching up or cut off may hold a list from long ago.
 	if len(n.Members) == 0 || !n.Serving || n.Leader == 0 || d.cluster != 0 && (n.ClusterId != d.cluster || n.Applied < d.applied) {
 		return false
@@ -32,7 +32,7 @@ func (d *Directory) Hear(configured []string, n *Notice) bool {
 	var strangers []*Member
 	for _, m := range n.Members {
 		i := slices.IndexFunc(m.ClientUrls, func(url string) bool {
-			return slices.ContainsFunc(configured, func(endpoint string) bool { return authority(endpoint) == authority(url) })
+			return slices.ContainsFunc(configured, func(endpoint string) bool { return standsFor(url, endpoint, withTLS) })
 		})
 		switch {
 		case m.Learner:
@@ -71,6 +71,12 @@ func (d *Directory) MoveTo(h History) {
 // when a departed member's address is given to something else.
 func (d *Directory) Foreign(n *Notice) bool {
 	return d.cluster != 0 && n.ClusterId != 0 && n.ClusterId != d.cluster
+}
+
+// standsFor reports whether an advertised URL is a configured endpoint. One without TLS is not an endpoint with it.
+func standsFor(url, endpoint string, withTLS bool) bool {
+	secure := strings.HasPrefix(endpoint, "https://") || withTLS && !strings.HasPrefix(endpoint, "http://")
+	return authority(url) == authority(endpoint) && (!secure || strings.HasPrefix(url, "https://"))
 }
 
 // authority is an endpoint's host and port.

@@ -32,8 +32,28 @@ func TestWhoIsFound(t *testing.T) {
 		{"a member without TLS", "a:1 b:1", "https://a:1 https://b:1 c:1", ""},
 	} {
 		var d Directory
-		if d.Hear(strings.Fields(c.configured), listing(1, c.members)); !slices.Equal(d.Found, strings.Fields(c.want)) {
+		if d.Hear(strings.Fields(c.configured), false, listing(1, c.members)); !slices.Equal(d.Found, strings.Fields(c.want)) {
 			t.Errorf("%s: found %v", c.why, d.Found)
+		}
+	}
+}
+
+func TestTLSIsNotGivenUpForMembersThatAdvertiseNone(t *testing.T) {
+	for _, c := range []struct {
+		configured    string
+		withTLS       bool
+		members, want string
+	}{
+		{"https://a:1 https://b:1", false, "a:1 b:1 c:1", ""},
+		{"a:1 b:1", true, "a:1 b:1 c:1", ""},
+		{"https://a:1 https://b:1 https://c:1", true, "a:1 https://b:1 https://c:1 https://d:1 https://e:1 f:1", ""},
+		{"a:1 b:1 c:1 d:1", true, "a:1 https://b:1 https://c:1 https://d:1 e:1", ""},
+		{"a:1 https://b:1", true, "https://a:1 https://b:1 https://c:1", "https://c:1"},
+		{"http://a:1 http://b:1", true, "a:1 b:1 c:1", "http://c:1"},
+	} {
+		var d Directory
+		if d.Hear(strings.Fields(c.configured), c.withTLS, listing(1, c.members)); !slices.Equal(d.Found, strings.Fields(c.want)) {
+			t.Errorf("%s, with the members %s, found %v", c.configured, c.members, d.Found)
 		}
 	}
 }
@@ -41,12 +61,12 @@ func TestWhoIsFound(t *testing.T) {
 func TestMembersAreFollowedUntilNoneIsLeft(t *testing.T) {
 	var d Directory
 	configured := []string{"a:1", "b:1", "c:1"}
-	d.Hear(configured, listing(1, "a:1 b:1 c:1"))
-	d.Hear(configured, listing(5, "d:1 e:1 c:1"))
-	d.Hear(configured, listing(9, "f:1 e:1 g:1"))
+	d.Hear(configured, false, listing(1, "a:1 b:1 c:1"))
+	d.Hear(configured, false, listing(5, "d:1 e:1 c:1"))
+	d.Hear(configured, false, listing(9, "f:1 e:1 g:1"))
 	stranger := listing(99, "x:1")
 	stranger.ClusterId = 2
-	if d.Hear(configured, listing(5, "d:1 e:1 c:1")) || d.Hear(configured, stranger) || !d.Foreign(stranger) {
+	if d.Hear(configured, false, listing(5, "d:1 e:1 c:1")) || d.Hear(configured, false, stranger) || !d.Foreign(stranger) {
 		t.Error("an old list, or another cluster's, was believed")
 	}
 	if want := []string{"http://f:1", "http://e:1", "http://g:1"}; !slices.Equal(d.Found, want) {

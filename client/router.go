@@ -206,7 +206,7 @@ func (r *router) noticed(l *link, n *api.Notice) {
 	if len(n.Members) == 0 {
 		n.Members = l.notice.GetMembers() // They may have come while the replica was not to be believed.
 	}
-	if r.directory.Hear(r.names, n) {
+	if r.directory.Hear(r.names, r.config.TLS != nil, n) {
 		if r.useEndpoints(slices.Concat(r.names, r.directory.Found)); l.closed {
 			return
 		}

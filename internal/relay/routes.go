@@ -129,7 +129,7 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 	}
 	l.notice, l.applied, l.voter.failing = n, n.Applied, false
 	r.reportNotice(l)
-	if r.directory.Hear(r.cfg.Endpoints, n) {
+	if r.directory.Hear(r.cfg.Endpoints, r.cfg.TLS != nil, n) {
 		r.followDirectory()
 	}
 	r.reroute()
