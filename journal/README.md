@@ -357,4 +357,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B276](b276-imported-duplicates.md): after an import, narrowing a permission could leave write access.
 - [B277](b277-nameless-member-in-flags.md): a member that had never started kept the next from starting.
 - [B278](b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.
+- [B279](b279-regardless-reuses-revisions.md): a skip with `:regardless` gave out revisions again, and watchers missed those writes.
 - [B281](b281-advertised-http.md): a client with TLS followed members to URLs without it.

@@ -11,7 +11,7 @@ All twelve went on without an error, and never saw that put. On `a21ef85` they e
 A skip still begins no new history: older programs would disagree about its name, and a pending write would lose its answer.
 
 **What remains.** A watch that resumes before any compaction still misses the write, as it did on `a21ef85`, and as after a restore without a bump: its request is that of any other watch. By reading, so does one of this module's client, whatever is compacted.
-Reused revisions are what the replicas refuse without `:regardless`, and [operations.md](../docs/operations.md) now says what they mean for watchers.
+The replicas have since come to refuse a skip that uses revisions again, even with `:regardless`: see [B279](b279-regardless-reuses-revisions.md).
 
 **Cost.** One more field in a notice, which older programs ignore. A relay whose replicas do not send it behaves as before. Any skip, even a harmless one, ends a relay's watch streams once with `Unavailable`, and so does the first notice with the field from a cluster that has skipped before.
 

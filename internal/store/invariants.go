@@ -21,12 +21,12 @@ func (s *Store) assertApplied(before counters) {
 	}
 }
 
-// revisionsSkipped counts those that skipped commands have taken in the latest entry.
+// revisionsSkipped counts those that skips have used up in the latest entry.
 func (s *Store) revisionsSkipped() (n int64) {
 	for _, p := range s.supervision.TakeRevision {
 		if p.Index == s.index && p.Term == s.term {
 			n++
 		}
 	}
-	return n
+	return n + s.advanced
 }

@@ -34,6 +34,7 @@ type replayCheck struct {
 	from      uint64  // the entry of the first revision
 	revisions []int64 // after each entry since the first skip, that no leader has yet spoken of
 	drift     int64   // of this replay's revision from the leader's, when they were last compared
+	advanced  int64   // the revisions that :advance has used up, which are left out so that they hide no shift
 	altered   error
 }
 
@@ -60,8 +61,7 @@ type undone struct {
 func (s *Store) SkipsNeedCheck() bool {
 	return slices.ContainsFunc(s.supervision.Skip, func(p Place) bool {
 		replayed := slices.ContainsFunc(s.replay.undone, func(u undone) bool { return u.place == p })
-		excused := slices.Contains(s.supervision.Regardless, p) && slices.Contains(s.supervision.TakeRevision, p)
-		return (replayed || p.Index > s.index) && !excused
+		return replayed || p.Index > s.index
 	})
 }
 
@@ -96,7 +96,20 @@ func (s *Store) CheckReplay() error {
 			return u.shiftError()
 		}
 	}
-	return nil
+	if r.drift >= 0 {
+		return nil
+	}
+	var short error
+	for _, u := range r.undone {
+		switch {
+		case !u.regardless || !u.compared || r.repaired(u.place):
+		case slices.Contains(s.supervision.Advance, u.place):
+			return short // It does not make up for a skip before it.
+		case short == nil:
+			short = u.shortError(-r.drift)
+		}
+	}
+	return short
 }
 
 // madeByOlderProgram reports whether such a leader's latest skip, of which it logged only the entry, can only have been p.
@@ -232,15 +245,16 @@ func mayBeOverOtherKeys(refusal error) bool {
 }
 
 // applied holds this replay to what an entry says of the first run.
-func (r *replayCheck) applied(e *wire.Entry, rev int64) {
+func (r *replayCheck) applied(e *wire.Entry, rev, advanced int64) {
 	if len(r.undone) == 0 {
 		return
 	}
+	r.advanced += advanced
 	if index := e.GetLeaderApplied(); index >= r.from && index-r.from < uint64(len(r.revisions)) {
 		r.from, r.revisions = index, r.revisions[index-r.from:]
 		r.compare(index, e.LeaderRevision, r.revisions[0])
 	}
-	r.revisions = append(r.revisions, rev)
+	r.revisions = append(r.revisions, rev-r.advanced)
 }
 
 func (r *replayCheck) compare(index uint64, then, now int64) {
@@ -295,6 +309,11 @@ func (u *undone) redrawnError() error {
 func (u *undone) reuseError() error {
 	return fmt.Errorf("command %v has run before, and to skip it so would give its revision to another write, which watchers would miss: "+
 		"give every replica %v:revision:regardless. But if the others already serve without :revision, empty this data folder", u.place, u.place)
+}
+
+func (u *undone) shortError(revisions int64) error {
+	return fmt.Errorf("without command %v, later writes take %d fewer revisions than clients may have seen, and watchers would miss the writes that got them next: "+
+		"give every replica :regardless:advance in place of its :regardless. But if the others already serve without :advance, empty this data folder", u.place, revisions)
 }
 
 func (u *undone) shiftError() error {

@@ -50,6 +50,8 @@ type Supervision struct {
 	TakeRevision []Place
 	// Regardless lists those that are to be skipped even if that alters later writes.
 	Regardless []Place
+	// Advance lists those of them after which the revision keeps up with what the leaders of the first run logged.
+	Advance []Place
 	// Observe, if not nil, is told of each command before it runs, of the entry's other work with a nil
 	// command, and of the zero Place when the entry is done. It must not keep the command.
 	Observe func(Place, *api.Command)
@@ -57,9 +59,13 @@ type Supervision struct {
 	checked bool // CheckSkips has been called
 }
 
-// AddSkip reads a place, which ":revision" and then ":regardless" may follow.
+// AddSkip reads a place, which ":revision" and then ":regardless" or ":regardless:advance" may follow.
 func (v *Supervision) AddSkip(text string) error {
-	text, regardless := strings.CutSuffix(text, ":regardless")
+	text, advance := strings.CutSuffix(text, ":regardless:advance")
+	regardless := advance
+	if !advance {
+		text, regardless = strings.CutSuffix(text, ":regardless")
+	}
 	text, revision := strings.CutSuffix(text, ":revision")
 	place, err := ParsePlace(text)
 	if err != nil {
@@ -70,6 +76,9 @@ func (v *Supervision) AddSkip(text string) error {
 	}
 	if regardless {
 		v.Regardless = append(v.Regardless, place)
+	}
+	if advance {
+		v.Advance = append(v.Advance, place)
 	}
 	return nil
 }
@@ -176,6 +185,18 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 	s.observe(0, nil)
 	s.noteLaterWrite(c, result)
 	return result
+}
+
+// advance uses up the revisions that writes took before a skip, and now do not. Entries that were
+// made under the skip are left alone, so a flag that stays on has no bearing on later skips.
+func (s *Store) advance(e *wire.Entry) {
+	s.advanced = 0
+	for _, p := range s.supervision.Advance {
+		same := func(k *wire.Place) bool { return p == Place{k.GetIndex(), k.GetTerm(), k.GetPosition()} }
+		if e.GetLeaderRevision() > s.rev && s.skipped.has(p) && !slices.ContainsFunc(e.GetLeaderSkips(), same) {
+			s.advanced, s.rev = e.LeaderRevision-s.rev, e.LeaderRevision
+		}
+	}
 }
 
 func (ks skips) has(p Place) bool {

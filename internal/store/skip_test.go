@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -109,7 +107,7 @@ func TestASkipKeepsLaterWritesOrIsRefused(t *testing.T) {
 
 	first.run(swapOf(keyName(0), 2)) // which rests on the skipped command itself
 	first.log(&wire.Entry{})
-	for skip, refused := range map[string]bool{"1:1:1:revision": true, "1:1:1:revision:regardless": false} {
+	for skip, refused := range map[string]bool{"1:1:1:revision": true, "1:1:1:revision:regardless": true, "1:1:1:revision:regardless:advance": false} {
 		if _, err := first.replay(t, skip); (err != nil) != refused {
 			t.Errorf("%s gave %v", skip, err)
 		}
@@ -325,13 +323,28 @@ func TestRegardlessDoesNotHandASkipsRevisionToTheNextWrite(t *testing.T) {
 func TestAWriteThatASkipUndoesDoesNotHandItsRevisionToTheNext(t *testing.T) {
 	first := &recording{Store: newStore(t)}
 	first.run(putOf(keyName(0), 1))
-	first.run(swapOf(keyName(0), first.rev))
-	first.log(&wire.Entry{})
-	var reuse error
-	if s, err := first.replay(t, "1:1:1:revision:regardless"); err == nil && s.rev < first.rev {
-		reuse = fmt.Errorf("clients have seen revision %d, and the next write gets %d", first.rev, s.rev+1)
+	for range 3 {
+		first.run(swapOf(keyName(0), first.rev))
 	}
-	knownbug.Expect(t, "B279", reuse)
+	first.run(putOf(keyName(1), 1))
+	first.log(&wire.Entry{})
+	if _, err := first.replay(t, "1:1:1:revision:regardless"); err == nil {
+		t.Error("a skip that gives out revisions again was not refused")
+	}
+	s, err := first.replay(t, "1:1:1:revision:regardless:advance")
+	if err != nil || s.rev != first.rev || transferred(t, s).Hash() != s.Hash() {
+		t.Fatalf("the skip ends at %d of %d: %v", s.rev, first.rev, err)
+	}
+
+	// Once the cluster has served, a skip replays as it did then, and the flag does nothing more.
+	served := []*wire.Place{firstOf(1)}
+	first.entries = append(first.entries, &wire.Entry{LeaderSkips: served})
+	if old, err := first.replay(t, "1:1:1:revision:regardless"); err != nil || old.rev != first.rev-3 {
+		t.Errorf("without :advance, the replay ends at %d: %v", old.rev, err)
+	}
+	if apply(s, &wire.Entry{LeaderSkips: served, LeaderRevision: 99}); s.rev != first.rev {
+		t.Errorf("an entry that was made under the skip moved the revision to %d", s.rev)
+	}
 }
 
 func TestALeaderThatHasNotReachedASkipOrIsCopyingStateCountsAsRepaired(t *testing.T) {

@@ -79,11 +79,12 @@ type Store struct {
 	defrag    defragmenter
 	awaited   func(*api.Command) bool
 
-	rules   uint32 // of the entry being applied; see version.Rules
-	ration  ration
-	running *api.Command
-	meter   meter // of the running command
-	nested  []nestedField
+	advanced int64  // the revisions that the latest entry used up after a skip
+	rules    uint32 // of the entry being applied; see version.Rules
+	ration   ration
+	running  *api.Command
+	meter    meter // of the running command
+	nested   []nestedField
 
 	supervision Supervision
 	position    uint64 // of the latest command, in its entry
@@ -206,7 +207,8 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if s.rules >= 1 && s.trimBytes(2*(s.added-addedBefore)) {
 		s.trim(0) // A deletion may have been in its way.
 	}
-	s.replay.applied(e, s.rev)
+	s.advance(e)
+	s.replay.applied(e, s.rev, s.advanced)
 	s.observeRest()
 }
 
