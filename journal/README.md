@@ -359,3 +359,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B278](b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.
 - [B279](b279-regardless-reuses-revisions.md): a skip with `:regardless` gave out revisions again, and watchers missed those writes.
 - [B281](b281-advertised-http.md): a client with TLS followed members to URLs without it.
+- [B282](b282-stale-prev-kv.md): a delete event could carry a previous value that a large deletion had already removed.

@@ -30,11 +30,12 @@ func (c Change) previous() *record {
 	if c.r.create == c.r.rev {
 		return nil
 	}
-	r := c.r
+	first, r := c.r, c.r
 	for r.rev == c.r.rev && r.prev != 0 {
-		r = c.t.record(r.prev)
+		first, r = r, c.t.record(r.prev)
 	}
-	if r.rev == c.r.rev || r.deleted() {
+	// If the revision began by creating the key, r was deleted, though perhaps no marker says so yet.
+	if r.rev == c.r.rev || r.deleted() || first.create == first.rev {
 		return nil
 	}
 	return r

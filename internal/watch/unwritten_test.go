@@ -86,3 +86,22 @@ func TestAWatcherOutlastsTheSettlingOfALargeDeletion(t *testing.T) {
 		t.Errorf("got %d events, want %d", events, keys)
 	}
 }
+
+func TestAKeyThatIsPutAndDeletedAtOnceHasNoPreviousValueFromBeforeAnUnwrittenDeletion(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.sliceKeys = 1
+	for _, key := range []string{"a", "b", "c", "d"} {
+		r.put(key, 1)
+	}
+	c := r.client()
+	c.watch(&pb.WatchCreateRequest{Key: []byte("d"), PrevKv: true, StartRevision: r.delete("a", "z") + 1})
+	c.take()
+	r.apply(api.Op_OP_TXN, &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("d")}}},
+		{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte("d"), RangeEnd: []byte{0}}}},
+	}})
+	r.settle()
+	if got := c.take(); len(got) != 1 || len(got[0].Events) != 2 || got[0].Events[1].PrevKv != nil {
+		t.Errorf("got %v, want a put and a deletion without a previous value", got)
+	}
+}
