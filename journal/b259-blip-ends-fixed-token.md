@@ -12,7 +12,7 @@ The others send on a watch that resumes with an expired token, as in [B222](b222
 
 Not to end such streams would have been simpler. But a replica cannot tell them from those of a client with a password, whose token has as a rule expired too, and which is better off elsewhere.
 
-**Limits.** An expired token still opens nothing on a new connection. So such a client's streams end if their replica stops, or is slow and sends it away.
+**Limits.** An expired token still opens nothing on a new connection. So such a client's streams end if their replica stops, or is slow and sends it away. They do on etcd too: when a follower of three was stopped, 4 of 18 such watches ended there, and 7 here.
 
 **Cost.** A watch from a given revision, with an expired token, is refused only after four more attempts at an endpoint, which take 3 s or more. One that has been taken back is silent for as long as its replica is cut off, unless it requires a leader.
 

@@ -9,6 +9,7 @@
 **Fix.** Its login that times out is bounced, and so repeated. No watch ended in that run afterwards, nor with 100 users at a cost of 13, where all had events again within the 90 s observed.
 
 **Limits.** Logins are no faster. Renewals wait for them too, so most leases of 10 s expired in those runs, as before. A login that finds no room at all is still told "too many requests" ([B221](b221-login-recursion.md)), which by reading ends a watch as well.
+etcd did no better in a comparison. Beside 1,500 callers that kept guessing a password, 4 and 10 of 10 new watches ended there in two runs, and none here, though no login of theirs met that refusal.
 
 **Cost.** Such a login now goes on until its caller's deadline, or its last attempt.
 
