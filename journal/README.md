@@ -358,5 +358,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B277](b277-nameless-member-in-flags.md): a member that had never started kept the next from starting.
 - [B278](b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.
 - [B279](b279-regardless-reuses-revisions.md): a skip with `:regardless` gave out revisions again, and watchers missed those writes.
+- [B280](b280-stalled-fetch.md): after a brief loss of its network, a follower's catch-up stalled for 10 s.
 - [B281](b281-advertised-http.md): a client with TLS followed members to URLs without it.
 - [B282](b282-stale-prev-kv.md): a delete event could carry a previous value that a large deletion had already removed.

@@ -76,7 +76,7 @@ type puller struct {
 	firstTook   time.Duration // from then until the first piece
 	nextPiece   uint64
 	askAt       time.Duration // also the deadline of a fetch in progress
-	timeout     time.Duration
+	timeout     time.Duration // for a piece, unless fewRoundTrips take longer
 	tiedTimeout time.Duration // the least, while tied
 	waitingAt   time.Duration // since when the next piece has been awaited
 }
@@ -90,11 +90,18 @@ type copyCourse struct {
 
 func (r *Replica) awaitPiece(timeout time.Duration) {
 	p := &r.puller
-	if timeout = max(timeout, fewRoundTrips*r.roundTrip(p.donor)); p.tied() {
+	if p.tied() {
 		timeout = max(timeout, p.tiedTimeout)
 	}
 	p.timeout = min(max(timeout, minPieceTimeout), maxPieceTimeout)
-	p.waitingAt, p.askAt = r.now, r.now+p.timeout
+	p.waitingAt = r.now
+	p.askAt = r.pieceDeadline()
+}
+
+// pieceDeadline is when the awaited piece is overdue, going by the round trip as it now seems.
+func (r *Replica) pieceDeadline() time.Duration {
+	p := &r.puller
+	return p.waitingAt + min(max(p.timeout, fewRoundTrips*r.roundTrip(p.donor)), maxPieceTimeout)
 }
 
 // roundTrip is how long a healthy p takes to answer. That is its distance, unless this replica's own paths have grown.
@@ -145,10 +152,12 @@ func (r *Replica) stepPuller() {
 		leader := r.reportedLeader()
 		follows := leader != nil && r.standing.admitted() && !leader.report.YouAreBehind
 		if r.role == raft.StateLeader || follows && r.commit >= leader.report.Applied {
-			p.copied = false
+			p.copied, p.timeout = false, 0
 		}
 		if leader == nil || r.gossip.diverged || follows {
-			p.fetching = false
+			if p.fetching {
+				p.fetching, p.askAt = false, r.now
+			}
 		} else if r.hasRoom() && !r.keepsRestoredState() {
 			r.fetch()
 		}
@@ -216,14 +225,15 @@ func (r *Replica) Stranded() (stranded, confirmed bool) {
 // fetch asks for the next window, unless one is on its way.
 func (r *Replica) fetch() {
 	p := &r.puller
-	if p.fetching && r.worthLeaving(p.donor) {
-		p.askAt = r.now
+	if p.fetching {
+		// Just after an outage, a round trip seems as long as the outage was. The next probes put that right.
+		p.askAt = min(p.askAt, r.pieceDeadline())
 	}
-	if !r.due(p.askAt) {
+	if leaves := p.fetching && r.worthLeaving(p.donor); !leaves && !r.due(p.askAt) {
 		return
 	}
-	if p.fetching && r.now >= p.waitingAt+p.timeout {
-		if p.timeout *= 2; p.tied() {
+	if p.fetching && r.now >= p.askAt {
+		if p.timeout = 2 * (p.askAt - p.waitingAt); p.tied() {
 			p.tiedTimeout = p.timeout // or the same silence could cut every attempt short
 		}
 	}
@@ -314,7 +324,7 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		r.resizeWindow()
 	}
 	p.nextPiece++
-	r.awaitPiece(4 * (r.now - p.waitingAt))
+	r.awaitPiece(4 * (min(r.now, p.askAt) - p.waitingAt)) // any longer, and this replica was itself held up
 	if piece.End != wire.Piece_END_NONE {
 		p.fetching, p.askAt = false, r.now
 	}
