@@ -11,9 +11,9 @@ Renewals sent there were answered at the next jump. Of etcd's Go clients that on
 On real processes it then stayed about 0.1 s behind, and none of 28 sessions ended, with the disk hung or full.
 
 **The same with a short disk.** A replica [takes no entries](b45-small-disks.md) while its log crowds a checkpoint, or while `BacklogBytes` wait for its disk. It served all the same, until it was beyond the leader's tail, which light load takes hours to bring about.
-With 5 MB free, 6 of 18 such clients with every endpoint lost their leases. Now it stops serving once that has lasted 1.5 s while a quorum goes on without it (`leftBehind`), and so sends its clients away. None of 18 then lost a lease of 5 s.
-It serves again when it takes entries, or the quorum needs it.
+With 5 MB free, 6 of 18 such clients with every endpoint lost their leases. Now it stops serving once that has lasted 1.5 s while a quorum goes on without it (`noteLeftBehind`), and so sends its clients away. None of 18 then lost a lease of 5 s.
+It serves again when it takes entries, or the quorum needs it. A first version began the 1.5 s again whenever it could have taken some, as it can for a moment when a failing checkpoint fills the disk.
 
-**Cost.** Such a replica is unready, ends its watches and backups, and refuses serializable reads, which it used to answer from its old state. Clients with no other endpoint still lose their leases if it lasts.
+**Cost.** Such a replica is unready, treats its watches as any that is catching up does, ends its backups, and refuses serializable reads, which it used to answer from its old state. Clients with no other endpoint still lose their leases if it lasts.
 
-**Test.** `sim.TestAFollowerWithAHungDiskKeepsUpUnderLightLoad` and `sim.TestAShortDiskThatTakesNoEntriesStopsServingUntilItDoes`.
+**Test.** `sim.TestAFollowerWithAHungDiskKeepsUpUnderLightLoad`, `sim.TestAShortDiskThatTakesNoEntriesStopsServingUntilItDoes` and `sim.TestAShortDiskThatIsFullForMomentsStopsServingToo`.

@@ -75,7 +75,7 @@ type Replica struct {
 	tally       tally
 	traffic     service.Traffic
 
-	keptUpAt time.Duration // the last time at which it was not leftBehind
+	leftBehindAt time.Duration // or zero; see noteLeftBehind
 
 	stopping      bool
 	serving       bool

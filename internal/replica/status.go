@@ -23,6 +23,7 @@ const divergedAdvice = "this replica's state differs from the majority's: stop i
 const (
 	copyingReason = "catching up: copying state from a peer"
 	behindReason  = "catching up: too far behind the leader"
+	diskReason    = "catching up: the disk is too slow, or too short of room, to take more of the log"
 )
 
 // longestPause is how long watches wait for their replica to catch up.
@@ -49,14 +50,24 @@ func (r *Replica) whyNotServing() string {
 		return "restarted: waiting to catch up and be confirmed by the others"
 	case leader != nil && leader.report.FirstIndex > r.tail.last().Index+1:
 		return behindReason
-	case r.leftBehind() && r.now-max(r.keptUpAt, r.applier.tickAt) >= leftBehindAfter:
-		return "catching up: the disk is too slow, or too short of room, to take more of the log"
+	case r.leftBehindAt != 0 && r.now-r.leftBehindAt >= leftBehindAfter:
+		return diskReason
 	}
 	return ""
 }
 
-// leftBehind reports whether this replica takes no entries because of its disk, while a quorum goes on without it.
-func (r *Replica) leftBehind() bool { return r.diskOverwhelmed() && r.othersHaveItAll() }
+// noteLeftBehind times how long this replica has taken no entries because of its disk, while a quorum goes on without it.
+// That it could take some does not end this, since that is so for a moment whenever a checkpoint fills the disk.
+func (r *Replica) noteLeftBehind() {
+	switch {
+	case r.leftBehindAt == 0:
+		if r.diskOverwhelmed() && r.othersHaveItAll() {
+			r.leftBehindAt = r.now
+		}
+	case r.applier.tickAt > r.leftBehindAt || !r.othersHaveItAll():
+		r.leftBehindAt = 0
+	}
+}
 
 // hearsQuorum reports whether this replica is in touch with a majority.
 func (r *Replica) hearsQuorum() bool {
@@ -76,11 +87,9 @@ func (r *Replica) updateServing() {
 	if cutOff := !r.hearsQuorum(); cutOff != r.cutOff {
 		r.cutOff, r.statusChanged = cutOff, true
 	}
-	if !r.leftBehind() {
-		r.keptUpAt = r.now
-	}
+	r.noteLeftBehind()
 	why := r.whyNotServing()
-	serving, catchingUp := why == "", why == copyingReason || why == behindReason
+	serving, catchingUp := why == "", why == copyingReason || why == behindReason || why == diskReason
 	changed := serving != r.serving
 	r.serving, r.statusChanged = serving, r.statusChanged || changed
 	if r.watches.Paused() {

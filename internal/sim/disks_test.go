@@ -750,6 +750,26 @@ func TestAShortDiskThatTakesNoEntriesStopsServingUntilItDoes(t *testing.T) {
 	}
 }
 
+// Each checkpoint that fails fills the disk for a moment, in which the replica would take entries if any came.
+func TestAShortDiskThatIsFullForMomentsStopsServingToo(t *testing.T) {
+	t.Parallel()
+	c, short, _ := besideAShortDisk(t)
+	putUntilBehind(t, c, short, 3)
+	for _, l := range c.Links(short) {
+		l.Delay = 20 * ms // so that none comes
+	}
+	applied, capacity := short.Status().Applied, short.Disk.Used()+1<<20
+	for range 6 {
+		c.Run(500 * ms)
+		short.Disk.SetCapacity(short.Disk.Used())
+		c.Run(10 * ms)
+		short.Disk.SetCapacity(capacity)
+	}
+	if s := short.Status(); s.Serving || s.Applied != applied {
+		t.Errorf("serving: %v, having applied %d more entries", s.Serving, s.Applied-applied)
+	}
+}
+
 func TestASlowDiskBesideAShortOneRefusesNoPut(t *testing.T) {
 	c, _, roomy := besideAShortDisk(t)
 	roomy.Fsync = 1500 * ms
