@@ -514,10 +514,8 @@ type Notice struct {
 	AuthEnabled bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	// For a relay's probes: there is a leader and yet no write has completed for seconds, and the
 	// types of the alarms that are raised, as etcd numbers them.
-	Stalled bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Alarms  []int32 `protobuf:"varint,136,rep,packed,name=alarms,proto3" json:"alarms,omitempty"`
-	// With history_id: how many commands the operator has had skipped. After one, a revision may be used again.
-	Skipped       uint64 `protobuf:"varint,137,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Stalled       bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Alarms        []int32 `protobuf:"varint,136,rep,packed,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,13 +646,6 @@ func (x *Notice) GetAlarms() []int32 {
 		return x.Alarms
 	}
 	return nil
-}
-
-func (x *Notice) GetSkipped() uint64 {
-	if x != nil {
-		return x.Skipped
-	}
-	return 0
 }
 
 type Member struct {
@@ -1176,7 +1167,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb1\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x96\x03\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1193,8 +1184,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12!\n" +
 	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\x12\x19\n" +
 	"\astalled\x18\x87\x01 \x01(\bR\astalled\x12\x17\n" +
-	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\x12\x19\n" +
-	"\askipped\x18\x89\x01 \x01(\x04R\askipped\"\xed\x01\n" +
+	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

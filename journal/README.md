@@ -361,3 +361,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B280](b280-stalled-fetch.md): after a brief loss of its network, a follower's catch-up stalled for 10 s.
 - [B281](b281-advertised-http.md): a client with TLS followed members to URLs without it.
 - [B282](b282-stale-prev-kv.md): a delete event could carry a previous value that a large deletion had already removed.
+- [B283](b283-skip-ends-relay-watches.md): a fix had a harmless skip end a relay's quiet watches as compacted, and was undone.

@@ -25,8 +25,6 @@ func TestAWatchThatACutOffRelaySentAwayOutlastsACompaction(t *testing.T) {
 		"another begins sooner":        {start: place - 2, compacted: true},
 		"another begins later":         {start: place + 1, compacted: true},
 		"the history has changed":      {start: place, compacted: true, meanwhile: (*bench).endFeeds},
-		"a command was skipped":        {start: place, compacted: true, meanwhile: func(b *bench) { b.hearOfSkips(0, 1) }},
-		"one was skipped long before":  {start: place, meanwhile: func(b *bench) { b.hearOfSkips(1, 0, 1) }},
 		"TCP tells it late":            {start: place, meanwhile: func(b *bench) { b.now = b.now.Add(2 * time.Minute); b.tick() }},
 		"the relay has long recovered": {start: place, compacted: true, meanwhile: func(b *bench) { b.now = b.now.Add(partedFor); b.tick() }},
 	} {
@@ -98,16 +96,6 @@ func (b *bench) strand() {
 		b.reportNotice(v.link)
 	}
 	b.reroute()
-}
-
-// hearOfSkips has a voter give each count in turn. The first comes with the relay's first news of the history.
-func (b *bench) hearOfSkips(counts ...uint64) {
-	b.history = api.History{}
-	for _, count := range counts {
-		if err := b.noticed(b.voters[0].link, &api.Notice{Serving: true, Leader: 1, HistoryId: 1, Skipped: count}); err != nil {
-			b.t.Fatal(err)
-		}
-	}
 }
 
 func (b *bench) compact() {

@@ -206,7 +206,7 @@ func (r *Relay) Status() (*service.Status, <-chan struct{}) {
 
 func (r *Relay) publish() {
 	s := &service.Status{
-		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, Skipped: r.skipped, MemberID: r.id,
+		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id,
 		Waiting: "this relay reaches no replica that is serving",
 		CutOff:  r.cutOff(),
 	}

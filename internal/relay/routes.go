@@ -33,7 +33,6 @@ type routes struct {
 	directory api.Directory
 	history   api.History  // zero until a voter has been heard serving
 	ancestry  api.Ancestry // of that history
-	skipped   uint64       // the most commands that a voter of it has said were skipped
 	ledAt     time.Time    // when a voter of that history last knew a leader
 	policy    *routing.Router[*voter]
 	epoch     time.Time // of the policy's clock
@@ -109,13 +108,12 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 	case r.history.Differs(theirs) && n.Serving && n.Leader != 0:
 		err := r.meetStranger(l.voter, theirs)
 		if err == nil {
-			r.ancestry, r.skipped = n.Ancestry, n.Skipped
+			r.ancestry = n.Ancestry
 		}
 		return err
 	case r.history.Differs(theirs):
 		return fmt.Errorf("it is in %v, and this relay serves %v", theirs, r.history)
 	case n.Serving:
-		r.noteSkips(n)
 		r.history, r.ancestry, l.voter.history = r.history.Or(theirs), n.Ancestry, theirs
 	}
 	if n.Leader != 0 {
@@ -134,16 +132,6 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 	}
 	r.reroute()
 	return nil
-}
-
-// noteSkips ends the watch streams after a skip, as the replicas' restart has ended their own. A revision that
-// a watch has passed may have been used again, so the relay can no longer vouch for any place.
-func (r *Relay) noteSkips(n *api.Notice) {
-	if n.Skipped > r.skipped && r.history != (api.History{}) {
-		r.cfg.Log.Warn("the replicas have skipped a command; ending the watch streams")
-		r.endFeeds()
-	}
-	r.skipped = max(r.skipped, n.Skipped)
 }
 
 func (r *Relay) reportNotice(l *link) {

@@ -160,7 +160,6 @@ func (r *Replica) Status() *service.Status {
 	s.Lesser = r.health.Lesser(r.cfg.ID)
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
-		s.Skipped = r.store.Skipped()
 	}
 	s.Members = make([]service.Member, 0, len(r.roster.Members))
 	if r.cutOff {

@@ -197,7 +197,7 @@ type ChargedStream interface {
 // Status is what one replica knows of itself and its cluster.
 type Status struct {
 	ClusterID, MemberID uint64
-	HistoryID, Skipped  uint64 // as in api.Notice
+	HistoryID           uint64 // as in api.Notice
 	Ancestry            api.Ancestry
 	Leader, Term        uint64 // Leader is 0 when none is known
 	Commit, Applied     uint64

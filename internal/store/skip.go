@@ -132,9 +132,6 @@ func (s *Store) Skips() (places []*wire.Place) {
 	return places
 }
 
-// Skipped counts the commands that have been skipped.
-func (s *Store) Skipped() uint64 { return uint64(len(s.skipped)) }
-
 // LastSkipped is the index of the latest entry in which a command was skipped, or zero.
 func (s *Store) LastSkipped() uint64 {
 	if len(s.skipped) == 0 {
