@@ -216,7 +216,15 @@ func (r *Replica) copyIsOutdated() bool { return r.outdated(r.histories.copied) 
 
 // givesOutdatedState reports whether a chunk from p would only make the copy start again.
 func (r *Replica) givesOutdatedState(p *peer) bool {
-	return r.puller.importing() && r.outdated(p.history.lineage)
+	if !r.puller.importing() {
+		return false
+	}
+	if r.reportedLeader() != nil {
+		return r.outdated(p.history.lineage)
+	}
+	// Nobody says which era is wanted, so the copy keeps to its own, but only for as long as chunks arrive.
+	copied := r.histories.copied
+	return !copied.Empty() && !lineage.SameEra(copied, p.history.lineage) && r.now-r.puller.importedAt <= orphanedAfter
 }
 
 func (r *Replica) outdated(l lineage.Lineage) bool {

@@ -510,3 +510,57 @@ func TestACopyAfterAnAcceptedRiskEndsBesideAMemberOfTheOldEra(t *testing.T) {
 		requireValue(t, c, 1, last)
 	}
 }
+
+// With no leader to show which era is wanted, a copy keeps to the one that it began in, unless its donors are gone.
+func TestACopyWithoutALeaderKeepsToOneEra(t *testing.T) {
+	const begun, written = "copying state from a peer, everything=true", "checkpoint written, base=true"
+	for _, donorLeaves := range []bool{false, true} {
+		limits := shortTail()
+		limits.BatchBytes, limits.FetchBytes = 256, 256 // so that the copy takes several windows
+		c := founded(t, Config{Replicas: 5, Seed: 1, Limits: limits})
+		last := putMany(t, c, 1, 60)
+		c.Run(100 * ms)
+		for _, m := range c.Machines {
+			m.PowerOff()
+		}
+		leader, empty, donor := c.Machines[0], c.Machines[1], c.Machines[2]
+		empty.Replace(disk.NewMem())
+		for _, m := range c.Machines {
+			if m != empty {
+				c.Link(m, empty).BulkBytesASecond = 1 << 10
+			}
+		}
+		for _, m := range c.Machines[:3] {
+			m.Start()
+		}
+		c.Run(time.Second)
+		for _, m := range c.Machines[:3] {
+			if err := m.AcceptRisk(); err != nil {
+				t.Fatal(err, c.describe())
+			}
+		}
+		within(t, c, time.Second, "the election", func() bool { return leader.Status().Leader != 0 })
+		if leader.Status().Leader == donor.id {
+			leader, donor = donor, leader
+		}
+		c.Run(500 * ms)
+		leader.PowerOff()
+		c.Machines[3].Start()
+		c.Machines[4].Start()
+		want, bases := 1, c.Reached[written]
+		if donorLeaves {
+			donor.PowerOff()
+			want = 2
+		}
+		within(t, c, 10*time.Second, "the copy", func() bool { return c.Reached[written] > bases })
+		if got := c.Reached[begun]; got != want {
+			t.Fatalf("donor leaves: %v; the copy began %d times, want %d", donorLeaves, got, want)
+		}
+		leader.Start()
+		if donorLeaves {
+			donor.Start()
+		}
+		within(t, c, 20*time.Second, "the recovery", c.Whole)
+		requireValue(t, c, 1, last)
+	}
+}
