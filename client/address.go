@@ -6,8 +6,11 @@ import (
 	"io"
 	"net"
 	"path"
+	"slices"
 	"strings"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/dial"
@@ -36,6 +39,20 @@ func parseAddress(endpoint string, config *tls.Config) address {
 	if !secure {
 		return a
 	}
+	return a.withTLS(config)
+}
+
+// addressOf is parseAddress for a client's endpoint. As in clientv3, one that began with TLS keeps it, whatever Sync brings.
+func addressOf(endpoint string, cfg *clientv3.Config) address {
+	a := parseAddress(endpoint, cfg.TLS)
+	plain := func(first string) bool { return parseAddress(first, cfg.TLS).tls == nil }
+	if a.tls != nil || slices.ContainsFunc(cfg.Endpoints, plain) {
+		return a
+	}
+	return a.withTLS(cfg.TLS)
+}
+
+func (a address) withTLS(config *tls.Config) address {
 	if a.tls = config.Clone(); a.tls == nil {
 		a.tls = new(tls.Config)
 	}

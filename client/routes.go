@@ -162,7 +162,7 @@ func (r *router) useEndpoints(names []string) {
 	})
 	for _, name := range names {
 		if !slices.ContainsFunc(r.endpoints, func(e *endpoint) bool { return e.name == name }) {
-			e := &endpoint{name: name, address: parseAddress(name, r.config.TLS)}
+			e := &endpoint{name: name, address: addressOf(name, &r.config)}
 			e.route = r.policy.Add(e)
 			r.endpoints = append(r.endpoints, e)
 		}

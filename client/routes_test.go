@@ -1,6 +1,8 @@
 package client
 
 import (
+	"crypto/tls"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 func TestHealthyClientHoldsTwoConnectionsAndSendsOnce(t *testing.T) {
@@ -269,6 +272,17 @@ func TestSetEndpointsTakesEffectAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAClientThatBeganWithTLSKeepsIt(t *testing.T) {
+	for first, want := range map[string]bool{"https://a:1": true, "a:1": true, "http://a:1": false} {
+		r := &router{config: clientv3.Config{Endpoints: []string{first}, TLS: new(tls.Config)}}
+		r.policy = routing.New[*endpoint](routing.Config{Connections: leastConnections}, rand.New(rand.NewPCG(1, 2)))
+		r.adoptEndpoints([]string{"http://b:1"})
+		if got := r.endpoints[0].address.tls != nil; got != want {
+			t.Errorf("after %s, http://b:1 is dialled with TLS: %t", first, got)
+		}
+	}
 }
 
 func TestOneClientUsesOneCluster(t *testing.T) {

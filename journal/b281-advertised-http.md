@@ -10,6 +10,8 @@ Both dialled the third in the clear. Where that address took plain connections t
 **Fix.** An endpoint that uses TLS, by its scheme or because it has none and TLS is configured, matches only an `https://` URL. The tap now sees no connection.
 `steadyhand member` already went by the endpoints given. `accept-risk` asks advertised URLs for their status, with no password.
 
+An independent test of that fix found the same leak with `AutoSyncInterval`, which hands the client the advertised URLs as its endpoints. A client whose first endpoints all use TLS now uses it for every later one, as etcd's does.
+
 **Cost.** While members advertise the wrong scheme, such a client keeps to its endpoints. `Directory.Hear` has one more argument.
 
-**Test.** `api.TestTLSIsNotGivenUpForMembersThatAdvertiseNone` fails without the fix.
+**Test.** `api.TestTLSIsNotGivenUpForMembersThatAdvertiseNone` and `client.TestAClientThatBeganWithTLSKeepsIt` fail without the fixes.
