@@ -363,4 +363,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B282](b282-stale-prev-kv.md): a delete event could carry a previous value that a large deletion had already removed.
 - [B283](b283-skip-ends-relay-watches.md): a fix had a harmless skip end a relay's quiet watches as compacted, and was undone.
 - [B284](b284-leaderless-copy-loop.md): after `accept-risk`, a copy of the state began again and again while there was no leader.
+- [B285](b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
 - [B286](b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired (open).

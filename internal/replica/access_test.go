@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -182,5 +184,46 @@ func TestAVoterThatLacksAnAbsentLearnersUsersNamesTheWayOut(t *testing.T) {
 	s.play(t, "restart r2 r3 \n run 1s")
 	if !s.acceptsRisk("r3", "root") {
 		t.Error("root was refused even by a voter that has not heard the learner")
+	}
+}
+
+// A hedge is refused at r1 while r2's copy is on its way to the leader. Neither refusal is kept in the session.
+func TestAnotherDoorsRefusalDoesNotSpeakForACopyOnItsWay(t *testing.T) {
+	for _, tc := range []struct {
+		name       string
+		credential []byte
+		refusal    error
+	}{
+		{"bad token", []byte("void"), rpctypes.ErrGRPCInvalidAuthToken},
+		{"no token", nil, rpctypes.ErrGRPCUserEmpty},
+		{"another user's session", api.Vouch("admin"), api.ErrNotOwner},
+	} {
+		for _, turnedOff := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, authentication turned off %v", tc.name, turnedOff), func(t *testing.T) {
+				s := withUsers(t)
+				write := func(door string, sequence uint64, credential []byte) *service.Answer {
+					answer, n := &service.Answer{Outcome: service.Unknown}, s.node(door)
+					body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k")})
+					command := &api.Command{Op: api.Op_OP_PUT, Body: body, Session: 7, Sequence: sequence, Born: 1, Credential: credential}
+					n.replica.Submit(&service.Call{Command: command, Done: func(a service.Answer) { *answer = a }}, store.Write, n.now)
+					s.play(t, "run 10ms")
+					return answer
+				}
+				must(write("r1", 1, api.Vouch("root")).Err)
+				s.play(t, "hold type=forward")
+				slow := write("r2", 2, tc.credential)
+				if hedge := write("r1", 2, tc.credential); hedge.Err != tc.refusal {
+					t.Fatalf("the hedge got %+v", hedge)
+				}
+				want := tc.refusal
+				if turnedOff {
+					s.asRoot(api.Op_OP_AUTH_DISABLE, &pb.AuthDisableRequest{})
+					want = nil
+				}
+				if s.play(t, "heal \n deliver \n run 10ms"); slow.Outcome != service.Final || slow.Err != want {
+					t.Errorf("the slow copy got %+v, want the error %v", slow, want)
+				}
+			})
+		}
 	}
 }

@@ -42,7 +42,7 @@ const (
 )
 
 // A door takes clients' calls. It forwards writes to the leader in batches, and answers
-// each when any copy of it is applied here. A write may be forwarded any number of times,
+// each when any copy of it has a result here. A write may be forwarded any number of times,
 // since its identity lets it run only once.
 //
 // Only a window of writes is on its way at a time. The rest wait here, where they can still be
@@ -242,6 +242,7 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	case c == nil:
 	case result.Err == api.ErrForgotten && b.Commands[i].Born < c.Command.Born: // c has been born again since
 	case result.Err == store.ErrDeferred && b.Boot != r.boot:
+	case c.forwarded && b.Boot != r.boot && refusesOneCopy(result.Err): // this door's own may yet run, and will answer
 	case result.Err == store.ErrDeferred:
 		r.deferWrite(c, result.Needed)
 	case result.Err == api.ErrForgotten && r.bearAgain(c, b.Commands[i]):
@@ -252,6 +253,13 @@ func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 		a.NotRun = result.Err == api.ErrForgotten && r.sawNoCopyRun(c, b.Commands[i]) || result.Err == api.ErrNotOwner && !c.doubted
 		r.answer(c, a)
 	}
+}
+
+// refusesOneCopy reports whether an error is not kept in the session, so that a later copy may run if the users change.
+func refusesOneCopy(err error) bool { return err != nil && (refusesToken(err) || api.Unsettled(err)) }
+
+func refusesToken(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty)
 }
 
 // bearAgain gives a lent write a later born, if it was refused as too old and no copy can have run.
@@ -266,8 +274,8 @@ func (r *Replica) bearAgain(c *call, logged *api.Command) bool {
 	return true
 }
 
-// sawNoCopyRun reports whether a logged command that was refused as forgotten is the first copy of c to be
-// applied since this door forwarded c, and whether later ones will be refused too. A stranger's, or one from the
+// sawNoCopyRun reports whether a logged command that was refused as forgotten shows that no copy of c has
+// run since this door forwarded c, and whether later ones will be refused too. A stranger's, or one from the
 // future, may not be. A copy that ran earlier came through another door, which tells its sender.
 func (r *Replica) sawNoCopyRun(c *call, logged *api.Command) bool {
 	_, stranger := r.Auth().Identify(logged.Credential)
@@ -278,7 +286,7 @@ func (r *Replica) sawNoCopyRun(c *call, logged *api.Command) bool {
 // refused before any look for an earlier result, and etcd's clients take that as leave to write again.
 // Nor is that refusal kept for a client's own identity, so a later copy runs if authentication is off by then.
 func (c *call) answerFor(result store.Result) service.Answer {
-	if c.doubted && (errors.Is(result.Err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(result.Err, rpctypes.ErrGRPCUserEmpty)) {
+	if c.doubted && refusesToken(result.Err) {
 		return service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown}
 	}
 	return service.Answer{Body: result.Body, Err: result.Err}
@@ -342,7 +350,9 @@ func (r *Replica) endBatches(n int, applied uint64) {
 			} else {
 				again[class] = append(again[class], c)
 			}
-			c.doubted = c.doubted || c.Command.Session != r.boot
+			// What the leader left out of a batch that it logged is gone, unless it is a change, which gets its own entry.
+			gone := b.number == applied && !members.Changes(c.Command.Op)
+			c.doubted = c.doubted || !gone && c.Command.Session != r.boot
 			r.tally.resent++
 		}
 	}
