@@ -318,21 +318,21 @@ func TestRequireLeader(t *testing.T) {
 		c.follow(ignore)
 		start := time.Now()
 		const untold = 200 * time.Millisecond // a replica keeps so short an election to itself
-		if _, err := cli.Get(ctx, "k"); err != rpctypes.ErrNoLeader || time.Since(start) != untold+noLeaderAfter {
+		if _, err := cli.Get(ctx, "k"); err != rpctypes.ErrNoLeader || time.Since(start) != untold+time.Second {
 			t.Errorf("a read ended with %v after %v", err, time.Since(start))
 		}
 		if _, err := cli.Put(ctx, "k", "v"); err != rpctypes.ErrNoLeader {
 			t.Errorf("put: %v", err)
 		}
 		go func() {
-			if _, err := cli.KeepAliveOnce(ctx, 1); err != rpctypes.ErrNoLeader || time.Since(start) != untold+streamsEndAfter {
+			if _, err := cli.KeepAliveOnce(ctx, 1); err != rpctypes.ErrNoLeader || time.Since(start) != untold+4*time.Second {
 				t.Errorf("a renewal ended with %v after %v", err, time.Since(start))
 			}
 		}()
-		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) != untold+streamsEndAfter {
+		if resp := <-picky; resp.Err() != rpctypes.ErrNoLeader || time.Since(start) != untold+4*time.Second {
 			t.Errorf("the watch ended with %v after %v", resp.Err(), time.Since(start))
 		}
-		if _, open := <-renewals; open || time.Since(start) != untold+streamsEndAfter {
+		if _, open := <-renewals; open || time.Since(start) != untold+4*time.Second {
 			t.Errorf("the keep-alive went on for %v", time.Since(start))
 		}
 		synctest.Wait()
@@ -341,6 +341,20 @@ func TestRequireLeader(t *testing.T) {
 		put(t, cli, "k", "v")
 		if resp := <-patient; len(resp.Events) != 1 {
 			t.Errorf("the other watch got %+v", resp)
+		}
+	})
+}
+
+func TestALoginThatRequiresALeaderWaitsAsLongAsAStream(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		c.followWithLogins(func(*service.Call, int64) {})
+		cli := c.client(withPassword)
+		c.update(func(s *service.Status) { s.Leader = 0 })
+		c.follow(ignore)
+		start := time.Now()
+		_, err := cli.Authenticate(clientv3.WithRequireLeader(within(t, time.Minute)), cli.Username, cli.Password)
+		if took := time.Since(start); err != rpctypes.ErrNoLeader || took < 4*time.Second || took > 4300*time.Millisecond {
+			t.Errorf("the login ended with %v after %v", err, took)
 		}
 	})
 }

@@ -12,4 +12,4 @@
 **Cost.** Those who require a leader hear 3 s later that there really is none. A stream of renewals that is not moved, such as another library's, stays that much longer at a replica that is cut off.
 
 **Test.** `etcdapi.TestRenewalsAndLoginsOutlastALackOfALeaderThatFailsOtherCalls` and `client.TestRequireLeader` fail without the fix. The latter required the 1 s of a watch and a lease; it now requires that of a read,
-and exactly 4 s of them. `etcdapi.TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused` waits for the longer grace before it begins.
+and exactly 4 s of them, both as literal times. `client.TestALoginThatRequiresALeaderWaitsAsLongAsAStream` fails without the grace of a login. `etcdapi.TestALoginThatRequiresALeaderIsPassedOnBeforeItIsRefused` waits for the longer grace before it begins.
