@@ -365,3 +365,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B284](b284-leaderless-copy-loop.md): after `accept-risk`, a copy of the state began again and again while there was no leader.
 - [B285](b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
 - [B286](b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired (open).
+- [B287](b287-receipt-flood.md): a client that kept changing its token could fill a relay's memory and stall it.

@@ -55,6 +55,7 @@ type conn struct {
 
 	// Also the reader's; see keepReceipt.
 	keptToken   []byte
+	keptAt      time.Time
 	releaseKept func()
 
 	// The mutex is taken on the replica's loop. It is never held across I/O or a backend call.

@@ -58,12 +58,16 @@ func (s *Server) receiptFor(token []byte, lapses int64, scope api.Scope) []byte 
 	return nil
 }
 
+// keptAtLeast is how long a connection's token stays before another can take its place. Each change is work for the relay's loop,
+// which nothing else paces. This module's client asks less often.
+const keptAtLeast = api.ReceiptLife / 12
+
 // keepReceipt is how a relay, which can give no receipt, answers a request for one. It keeps its own, and the connection's
 // watches and renewals outlive that token, as a gRPC stream's do. A connection has one such token at a time.
 func (c *conn) keepReceipt(keeper service.ReceiptKeeper, credential []byte) {
-	if _, ok := api.ParseToken(credential); ok && !c.keeps(credential) {
+	if _, ok := api.ParseToken(credential); ok && !c.keeps(credential) && time.Since(c.keptAt) >= keptAtLeast {
 		c.dropReceipt()
-		c.keptToken = bytes.Clone(credential)
+		c.keptToken, c.keptAt = bytes.Clone(credential), time.Now()
 		c.releaseKept = keeper.KeepReceipt(c.keptToken, api.ScopeOfRenewals())
 	}
 }

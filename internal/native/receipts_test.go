@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,6 +146,35 @@ func TestNoReceiptIsGivenForAFutureRevision(t *testing.T) {
 		var given api.Receipt
 		if p.read(api.Kind_KIND_RECEIPT, &given); api.ScopeOfReceipt(given.Receipt) != api.ScopeAt(5) {
 			r.Errorf("got %q", given.Receipt)
+		}
+	})
+}
+
+// A keeper is a backend that keeps receipts, as a relay does.
+type keeper struct {
+	*backend
+	kept, released atomic.Int64
+}
+
+func (k *keeper) KeepReceipt([]byte, api.Scope) func() {
+	k.kept.Add(1)
+	return func() { k.released.Add(1) }
+}
+
+func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
+	simulate(t, func(r rig) {
+		k := &keeper{backend: r.backend}
+		r.server = NewServer(k, slog.New(slog.DiscardHandler))
+		defer r.server.Close()
+		p := r.connect()
+		for round := range int64(2) {
+			for user := range uint32(100) {
+				p.control(&api.WatchControl{Credential: tokenOf(100*uint32(round) + user + 1), WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes()})
+			}
+			if k.kept.Load() != round+1 || k.released.Load() != round {
+				r.Errorf("after round %d, %d receipts were kept and %d released", round, k.kept.Load(), k.released.Load())
+			}
+			time.Sleep(5 * time.Second)
 		}
 	})
 }
