@@ -187,6 +187,9 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 	if c.class == write && r.bringsUnwanted(l, now) {
 		return false, now.Add(reviewEvery)
 	}
+	if c.class == renewal && r.shuns(l, now) {
+		return false, now.Add(reviewEvery)
+	}
 	if until := l.awayUntil[c.lane()]; now.Before(until) {
 		return false, until
 	}
@@ -275,10 +278,14 @@ func (r *router) answered(l *link, a *api.Answer, frames *api.FrameReader) {
 	if l.inFlight == 0 {
 		r.policy.Keep(l.endpoint.route, false)
 	}
+	elsewhere := r.triesElsewhere(l, a, now)
+	if elsewhere {
+		a.Outcome = api.Outcome_OUTCOME_REFUSED
+	}
 	c := r.reportAnswer(l, a, now)
 	switch {
 	case c == nil:
-	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
+	case a.Outcome == api.Outcome_OUTCOME_DECLINED || elsewhere:
 		if r.policy.NeedsCopy(&c.route) {
 			c.paid = true
 			r.nudge(c)

@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -42,6 +43,27 @@ func TestKeepAliveOutlastsSlowCommits(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRenewalsKeepToTheConnectionThatBelievesAFixedToken(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(func(cfg *clientv3.Config, _ *options) { cfg.Token = api.Token{User: 1}.String() })
+		refuse := answer(service.Answer{Err: rpctypes.ErrGRPCInvalidAuthToken})
+		c.follow(renewAfter(time.Millisecond, 5))
+		renewals, _ := cli.KeepAlive(t.Context(), 1)
+		<-renewals
+		c.home(cli).follow(refuse)
+		for i := range 30 {
+			if _, err := cli.KeepAliveOnce(within(t, 100*time.Millisecond), 1); err != nil {
+				t.Fatalf("renewal %d got %v", i, err)
+			}
+			time.Sleep(time.Second)
+		}
+		c.follow(refuse)
+		if _, err := cli.KeepAliveOnce(within(t, time.Second), 1); err != rpctypes.ErrInvalidAuthToken {
+			t.Errorf("when all refused the token, a renewal got %v", err)
+		}
+	})
 }
 
 func TestRenewalsEndWithTheirKeepAlive(t *testing.T) {

@@ -43,6 +43,7 @@ type link struct {
 	unreadAt    time.Duration        // when input was found waiting; it still is while this is later than heard
 	probedAt    time.Time            // when it was pinged to see if it is clogged, unless a notice has come since
 	receiptDue  time.Time            // when it may next be asked for a receipt
+	refusedAt   time.Time            // when it last refused the token of a renewal; see shuns
 	arrival     *arrival
 	out         *buffer
 	unsentBytes int

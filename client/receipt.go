@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -40,4 +41,25 @@ func (r *router) gotReceipt(receipt []byte) {
 	if api.LapseOfReceipt(receipt) >= api.LapseOfReceipt(r.account.receipt) {
 		r.account.receipt = bytes.Clone(receipt)
 	}
+}
+
+// shuns reports whether renewals keep off l. A relay believes an expired token only on a connection that showed it in time,
+// so one link's refusal is final only if no other that is as good is left to try.
+func (r *router) shuns(l *link, now time.Time) bool {
+	refused := func(l *link) bool { return now.Sub(l.refusedAt) < receiptRest }
+	return refused(l) && slices.ContainsFunc(r.links, func(other *link) bool {
+		return other.ready() && !refused(other) && other.endpoint.route.State() <= r.policy.Best()
+	})
+}
+
+// triesElsewhere reports whether an answer refuses the fixed token of a renewal that another link may take.
+func (r *router) triesElsewhere(l *link, a *api.Answer, now time.Time) bool {
+	if a.Failure == nil || !r.account.keepsReceipt || !refusesToken(a.Failure.Err()) {
+		return false
+	}
+	if c := r.calls[a.Id]; c == nil || c.class != renewal {
+		return false
+	}
+	l.refusedAt = now
+	return r.shuns(l, now)
 }
