@@ -26,8 +26,13 @@ func expiredToken(ctx context.Context) string {
 	return ""
 }
 
+type shownToken struct {
+	token string
+	since time.Duration // by the usher's clock
+}
+
 // validToken is the latest with which a stream of that kind began in time. It needs v.mu.
-func (v *visit) validToken(renews bool) *string {
+func (v *visit) validToken(renews bool) *shownToken {
 	if renews {
 		return &v.renewalsToken
 	}
@@ -35,24 +40,33 @@ func (v *visit) validToken(renews bool) *string {
 }
 
 // noteValidToken is shown each new stream.
-func (v *visit) noteValidToken(s *transport.Stream, renews bool) {
+func (v *visit) noteValidToken(s *transport.Stream, renews bool, now time.Duration) {
 	credential := credentialOf(s.Values())
 	if _, ok := api.ParseToken(credential); ok && s.EtcdClient() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		*v.validToken(renews) = string(credential)
+		if shown := v.validToken(renews); shown.token != string(credential) {
+			*shown = shownToken{string(credential), now}
+		}
 	}
 }
 
 // readmits reports whether a new stream is taken in spite of its token's expiry.
 func (g *generation) readmits(s *transport.Stream, renews bool) bool {
-	token, v := expiredToken(s.Values()), visitOf(s)
-	if token == "" || g.usher.now() >= time.Duration(g.readmitUntil.Load()) {
+	token, v, until := expiredToken(s.Values()), visitOf(s), time.Duration(g.readmitUntil.Load())
+	if token == "" || g.usher.now() >= until {
 		return false
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return token == *v.validToken(renews)
+	shown := v.validToken(renews)
+	return token == shown.token && shown.since <= until-readmitFor // A fault cannot have ended a stream that began after it.
+}
+
+// holdsPlace reports whether a new stream's connection is one to which its client's watches or renewals can come back.
+// To send that client away would close it.
+func (g *generation) holdsPlace(s *transport.Stream) bool {
+	return g.readmits(s, false) || g.readmits(s, true)
 }
 
 // pinStream is pinCredential for a stream of watches or renewals.

@@ -1,20 +1,20 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
-func TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken(t *testing.T) {
-	t.Parallel()
-	f, token := start(t), api.Token{User: 7, Expires: time.Now().Unix() + 4}
+func (f *fixture) refuseBadTokens(t *testing.T) {
 	go func() {
 		for {
 			select {
@@ -29,6 +29,12 @@ func TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken(t *testing.T) {
 			}
 		}
 	}()
+}
+
+func TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken(t *testing.T) {
+	t.Parallel()
+	f, token := start(t), api.Token{User: 7, Expires: time.Now().Unix() + 4}
+	f.refuseBadTokens(t)
 	ctx, conn := asEtcdClient(t, token.String()), f.dial(t)
 	leases := pb.NewLeaseClient(conn)
 	if err := renewOnce(ctx, leases); err != nil {
@@ -82,5 +88,55 @@ func TestAWatchThatResumesWithAnExpiredTokenIsSentOnBeforeItIsRefused(t *testing
 		if got := sentOn(5); got != (i < secondChances) {
 			t.Errorf("attempt %d was sent on: %t", i, got)
 		}
+	}
+}
+
+// expiredAfterRenewals returns a client's context and connection once the token that it has renewed with has expired.
+func (f *fixture) expiredAfterRenewals(t *testing.T) (context.Context, *grpc.ClientConn) {
+	token := api.Token{User: 7, Expires: time.Now().Unix() + 4}
+	f.refuseBadTokens(t)
+	ctx, conn := asEtcdClient(t, token.String()), f.dial(t)
+	err := errTryElsewhere
+	for errors.Is(err, errTryElsewhere) {
+		err = renewOnce(ctx, pb.NewLeaseClient(conn))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
+	return ctx, conn
+}
+
+func TestAFaultBeforeAStreamBeganDoesNotReadmitIt(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.server.Adopt(CutOff) // as a relay is when it starts
+	f.server.Adopt(Welcoming)
+	ctx, conn := f.expiredAfterRenewals(t)
+	if err := renewOnce(ctx, pb.NewLeaseClient(conn)); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Errorf("a new stream got %v", err)
+	}
+}
+
+func TestAStrayWatchDoesNotCloseTheConnectionThatRenewalsCanComeBackTo(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	ctx, conn := f.expiredAfterRenewals(t)
+	f.server.Adopt(CutOff)
+	// Half of the streams are refused unread, so several are sent.
+	for range 4 {
+		brief, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		if stream, err := pb.NewWatchClient(conn).Watch(brief); err == nil {
+			_, _ = stream.Recv()
+		}
+		cancel()
+	}
+	f.server.Adopt(Welcoming)
+	err := errTryElsewhere
+	for errors.Is(err, errTryElsewhere) {
+		err = renewOnce(ctx, pb.NewLeaseClient(conn))
+	}
+	if err != nil {
+		t.Errorf("the renewals that came back got %v", err)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A call asks for a receipt, or shows one, only within receiptMargin of its token's expiry. The receipt
-	// for a token's watches is kept for as long after its last use, since another stream is likely to follow.
+	// for a token's watches or renewals is kept for as long after its last use, since another stream is likely to follow.
 	receiptMargin = time.Minute
 	// A stream or a wait asks for one up to receiptTries times. It first waits receiptRest, and then twice as long each time.
 	receiptTries = 5
@@ -37,6 +37,8 @@ type purpose struct {
 }
 
 func (p purpose) forWatches() bool { return p.scope == api.Scope{} }
+
+func (p purpose) forStreams() bool { return p.forWatches() || p.scope == api.ScopeOfRenewals() }
 
 type receipts map[purpose]*receipt
 
@@ -72,7 +74,7 @@ func (r *Relay) keepReceipt(credential []byte, scope api.Scope) {
 func (r *Relay) dropReceipt(credential []byte, scope api.Scope) {
 	p := purpose{string(credential), scope}
 	if kept := r.receipts[p]; kept != nil {
-		if kept.keepers, kept.usedAt = kept.keepers-1, r.now; kept.keepers == 0 && (kept.encoded == nil || !p.forWatches()) {
+		if kept.keepers, kept.usedAt = kept.keepers-1, r.now; kept.keepers == 0 && (kept.encoded == nil || !p.forStreams()) {
 			delete(r.receipts, p)
 		}
 	}
