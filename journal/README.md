@@ -335,9 +335,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B254](b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions (open).
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
-- [B257](b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired.
+- [B257](b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired (partly open).
 - [B258](b258-blip-ends-session.md): a one-way fault of 2 s ended a session that required a leader.
-- [B259](b259-blip-ends-fixed-token.md): a one-way fault of 2 s ended the streams of etcd's Go client if its fixed token had expired.
+- [B259](b259-blip-ends-fixed-token.md): a one-way fault of 2 s ended the streams of etcd's Go client if its fixed token had expired (partly open).
 - [B260](b260-expired-token-times-out.md): through a relay with a paused replica, a write whose token had expired timed out.
 - [B261](b261-login-timeout-ends-watch.md): a login that timed out ended the watches of etcd's Go client.
 - [B262](b262-no-inodes.md): a replica with no inodes left was called healthy.

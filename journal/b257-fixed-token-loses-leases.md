@@ -9,8 +9,16 @@
 **Fix.** From its first watch or `KeepAlive`, a client with a `Config.Token` keeps a receipt for renewals, which serves for watches too (`client/receipt.go`). A relay can give no receipt. When asked for one, it keeps its own
 for as long as that connection lasts, and believes the token there for the same two purposes. All six then kept their leases and watches for 90 s, at replicas and through a relay, though a replica was killed.
 
-**Limits.** Through a relay that ends with the connection, as a gRPC stream does. A token that is given in a watch's context gets no receipt, so that watch ends if it moves after the expiry.
+That fix caused [B287](b287-receipt-flood.md), and an independent test showed it to be incomplete. With two relays, of which one restarted, 14 of 24 clients lost their lease, though their connection to the other lasted:
+renewals went to the new connection too, and took its refusal as final. A refused renewal now tries the other connections that are as good, and renewals keep off the one that refused for 10 s. None of 16 then lost its lease. The servers believe no more than before.
+
+**Still open.** Through a relay, watches and renewals end with the last connection that showed the token in time. This client also loses its connections to a relay that is up, but reaches no replica for 5 s: 47 of 48 then lost their leases of 15 s,
+and 16 of 16 after the second fix, while etcd's Go client lost none. A fix needs a relay to hand out receipts, or the client to keep connections that do not serve. Neither was tried.
+Nor are renewals steered to a connection that is judged worse than one that refuses them.
+
+**Limits.** A token that is given in a watch's context gets no receipt, so that watch ends if it moves after the expiry.
 
 **Cost.** Such a client sends a small frame on each connection every 10 s. Until it is closed or its token is revoked, it can begin new watches and renewals, as `clientv3` can on its open streams. No frame is new, but an earlier relay ignores the request.
 
-**Test.** `relay.TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken`, which fails without the fix.
+**Test.** `relay.TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken` and `client.TestRenewalsKeepToTheConnectionThatBelievesAFixedToken`, which fail without their fixes.
+`relay.TestALeaseWithAnExpiredFixedTokenOutlivesItsConnectionToARelay` is expected to fail.

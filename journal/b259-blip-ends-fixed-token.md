@@ -12,8 +12,17 @@ The others send on a watch that resumes with an expired token, as in [B222](b222
 
 Not to end such streams would have been simpler. But a replica cannot tell them from those of a client with a password, whose token has as a rule expired too, and which is better off elsewhere.
 
-**Limits.** An expired token still opens nothing on a new connection. So such a client's streams end if their replica stops, or is slow and sends it away. They do on etcd too: when a follower of three was stopped, 4 of 18 such watches ended there, and 7 here.
+An independent test found three gaps, two of them with the peer traffic of all replicas dropped for 2 s.
+
+- Through one relay, 16 of 16 sessions ended. The relay took the stream back, but had dropped its receipt for renewals with the old one. It now keeps that for a minute, as it does for watches. None of 24 then ended, nor of 24 with two relays.
+- With three replicas as endpoints, 16 of 36 sessions and 10 of 36 watches ended. A replica sent a client away for one kind of stream, and so closed the connection to which the other kind could have come back. It now keeps such a connection. None of 60 then ended.
+- A relay starts as cut off, so in its first minute it took streams back without any fault. The token must now have been shown before the server was last cut off.
+
+**Still open.** An expired token still opens nothing on a new connection. So such a client's streams end if their replica stops, or is slow and sends it away. They do on etcd too: when a follower of three was stopped, 4 of 18 such watches ended there, and 7 here.
+When one of two relays restarted, 8 of 16 sessions and 8 of 16 watches ended.
 
 **Cost.** A watch from a given revision, with an expired token, is refused only after four more attempts at an endpoint, which take 3 s or more. One that has been taken back is silent for as long as its replica is cut off, unless it requires a leader.
 
 **Test.** `etcdapi.TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken` and `TestAWatchThatResumesWithAnExpiredTokenIsSentOnBeforeItIsRefused`, which fail without the fix.
+So do, for the three gaps, `relay.TestTheReceiptForRenewalsIsKeptForAStreamThatComesBack`, `etcdapi.TestAStrayWatchDoesNotCloseTheConnectionThatRenewalsCanComeBackTo` and `TestAFaultBeforeAStreamBeganDoesNotReadmitIt`.
+`relay.TestALeaseOfEtcdsClientWithAnExpiredFixedTokenOutlivesItsServer` is expected to fail.

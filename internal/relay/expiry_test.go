@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/local"
 	"github.com/quarrystone/steadyhand/internal/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -177,4 +178,39 @@ func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALeaseWithAnExpiredFixedTokenOutlivesItsConnectionToARelay(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "B257", renewOnAnotherConnection(t, client.New))
+}
+
+func TestALeaseOfEtcdsClientWithAnExpiredFixedTokenOutlivesItsServer(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "B259", renewOnAnotherConnection(t, clientv3.New))
+}
+
+// renewOnAnotherConnection keeps a lease alive through a relay until its fixed token has expired, and then renews it through another.
+func renewOnAnotherConnection(t *testing.T, dial func(clientv3.Config) (*clientv3.Client, error)) error {
+	c, admin := withRoot(t, 1, "--auth-token-ttl", "5")
+	first, stopFirst := startRelay(t, c)
+	second, _ := startRelay(t, c)
+	ctx := patient(t)
+	lease, err := admin.Grant(ctx, 600)
+	must(t, err)
+	login, err := admin.Authenticate(ctx, "root", "root")
+	must(t, err)
+	cli, err := dial(clientv3.Config{Endpoints: []string{first}, Token: login.Token, Logger: zap.NewNop()})
+	must(t, err)
+	defer cli.Close()
+	renewed, err := cli.KeepAlive(ctx, lease.ID)
+	must(t, err)
+	<-renewed
+	token, _ := api.ParseToken([]byte(login.Token))
+	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
+
+	stopFirst()
+	cli.SetEndpoints(second)
+	_, err = cli.KeepAliveOnce(ctx, lease.ID)
+	return err
 }
