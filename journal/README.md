@@ -353,7 +353,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B272](b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.
 - [B273](b273-skip-in-old-log.md): a skip in a log that `db2dd87` wrote lost every later lease.
 - [B274](b274-inherited-list-admits.md): a list that left the file stopped revoking what the CA's earlier key had issued.
-- [B275](b275-goodbye-fails-large-puts.md): a starved replica's goodbye failed writes of over 256 KiB.
+- [B275](b275-goodbye-fails-large-puts.md): a starved replica's goodbye failed writes of over 256 KiB (partly open).
 - [B276](b276-imported-duplicates.md): after an import, narrowing a permission could leave write access.
 - [B277](b277-nameless-member-in-flags.md): a member that had never started kept the next from starting.
 - [B278](b278-replace-by-namesake.md): `member replace` by a namesake could not be run again.
@@ -366,3 +366,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B285](b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
 - [B286](b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired (open).
 - [B287](b287-receipt-flood.md): a client that kept changing its token could fill a relay's memory and stall it.
+- [B288](b288-spared-crowd.md): a fix had thousands of clients wait at a starved replica, for one large request each.
+- [B289](b289-namesake-removed.md): a fix let `member replace` remove the newcomer, and was undone.
+- [B290](b290-renewal-with-other-name.md): a renewed certificate that peers would refuse was loaded without a word.
+- [B291](b291-unknown-permission-type.md): an import merged a permission of an unknown type into write access.

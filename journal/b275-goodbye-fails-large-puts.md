@@ -1,4 +1,4 @@
-# B275: a starved replica's goodbye failed writes of over 256 KiB
+# B275: a starved replica's goodbye failed writes of over 256 KiB (partly open)
 
 **Found by** an independent test of the fix for [B230](b230-starved-replica-fails-calls.md). The bug is older than that fix.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A starved replica's GOAWAY names the calls that it never read, and leaves it to gRPC to repeat them. gRPC keeps only 256 KiB of a call for that, and etcd's client repeats no write after this error.
 
-**Fix.** A connection that has brought a request of over 128 KiB gets the ordinary GOAWAY, after which all its calls are still read. No such put then failed in four rounds.
+**Fix.** A connection that has brought a request of over 128 KiB in the last minute gets the ordinary GOAWAY, after which all its calls are still read. No such put then failed in four rounds.
 
 **Cost.** Those clients' calls that are under way wait for the starved replica: up to 2.2 s in those rounds.
 
-**Limit.** A replica cannot know of a request that it has not begun to read. So a connection's very first large write can still fail so, unapplied, if it crosses the goodbye.
+**Still open.** At most 64 connections are spared so, since thousands [made small calls time out](b288-spared-crowd.md). And a replica cannot know of a request that it has not begun to read, so a connection's first large write in a minute can still fail, unapplied, if it crosses the goodbye.
 
-**Test.** `transport.TestTheCallsOfAClientWithLargeRequestsAreNotAbandoned` fails without the fix.
+**Test.** `transport.TestTheCallsOfAClientWithLargeRequestsAreNotAbandoned` fails without the fix. `TestNoneOfACrowdWithLargeRequestsIsAbandoned` is expected to fail.

@@ -82,8 +82,10 @@ func requireValue(t *testing.T, c *local.Cluster, want string, replicas ...int) 
 	}
 }
 
-func TestAReplacementByANamesakeCanBeRunAgain(t *testing.T) {
+func TestAReplacementByANamesakeGoesOnOnlyByID(t *testing.T) {
 	c := localtest.Start(t, 3)
+	old, err := connect(t, c.Endpoints()[2]).Status(patient(t), c.Endpoints()[2])
+	must(t, err)
 	next := spare(t, c)
 	flags := joiningFlags.FindString(member(t, c, 0, "add", c.Name(2), "--peer-urls", c.PeerURL(next)))
 	must(t, c.RestartWith(next, strings.Fields(flags)...))
@@ -94,7 +96,11 @@ func TestAReplacementByANamesakeCanBeRunAgain(t *testing.T) {
 		}
 		return nil
 	})
-	member(t, c, 0, "replace", c.Name(2), c.Name(2), "--peer-urls", c.PeerURL(next))
+	// With the old member's URL by mistake, a guess would remove the new one.
+	if _, stderr, _ := steadyhand(t, "member", "--endpoints", c.Endpoints()[0], "replace", c.Name(2), c.Name(2), "--peer-urls", c.PeerURL(2)); !strings.Contains(stderr, "give the ID") {
+		t.Fatalf("it said %q", stderr)
+	}
+	member(t, c, 0, "replace", fmt.Sprintf("%x", old.Header.MemberId), c.Name(2), "--peer-urls", c.PeerURL(next))
 	awaitRemoved(t, c, 2)
 }
 

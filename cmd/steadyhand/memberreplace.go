@@ -23,21 +23,22 @@ func replaceCommand() *cobra.Command {
 to start it, waits for as long as it takes to catch up and get its vote, and only then removes
 the old one. So the cluster never has fewer copies than before, and clients carry on.
 
-If it is interrupted, run it again.`
+If it is interrupted, run it again. If the new member has taken the old one's name by then, give the
+old one's ID, since nothing else says which of the two is to go.`
 	peerURLsFlag(cmd, &peerURLs)
 	return cmd
 }
 
 func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []string) error {
+	old, err := r.find(oldName)
+	if err != nil {
+		return err
+	}
 	var next *pb.Member
 	for _, m := range r.members {
 		if slices.ContainsFunc(m.PeerURLs, func(u string) bool { return slices.Contains(peerURLs, u) }) {
 			next = m
 		}
-	}
-	old, err := r.findOld(oldName, next)
-	if err != nil {
-		return err
 	}
 	switch {
 	case next == old:
@@ -58,15 +59,6 @@ func (r *roster) replace(ctx context.Context, oldName, name string, peerURLs []s
 	}
 	fmt.Fprintf(r.out, "%s has caught up, and votes.\n", name)
 	return r.remove(ctx, old)
-}
-
-// findOld prefers any member to the newcomer, which may have been given the old one's name.
-func (r *roster) findOld(word string, next *pb.Member) (*pb.Member, error) {
-	others := roster{members: slices.DeleteFunc(slices.Clone(r.members), func(m *pb.Member) bool { return m == next })}
-	if old, err := others.find(word); err == nil {
-		return old, nil
-	}
-	return r.find(word)
 }
 
 // awaitVote also asks for the promotion, in case the member was added as a standing learner.

@@ -198,9 +198,14 @@ func mergeDuplicates(permissions []*authpb.Permission) (merged []*authpb.Permiss
 		keys := [2]string{string(p.Key), string(p.RangeEnd)}
 		if first := seen[keys]; first == nil {
 			seen[keys], merged = p, append(merged, p)
-		} else if first.PermType != p.PermType {
+		} else if !grants(first) {
+			first.PermType = p.PermType
+		} else if grants(p) && first.PermType != p.PermType {
 			first.PermType = authpb.Permission_READWRITE
 		}
 	}
 	return merged
 }
+
+// grants is false for a type that etcd stores, but does not know.
+func grants(p *authpb.Permission) bool { return authpb.Permission_Type_name[int32(p.PermType)] != "" }

@@ -141,3 +141,14 @@ func TestARangeIsImportedWithOnePermission(t *testing.T) {
 		t.Errorf("the role has %v", got)
 	}
 }
+
+func TestAPermissionOfAnUnknownTypeAddsNothing(t *testing.T) {
+	s := importRole(t,
+		&authpb.Permission{PermType: authpb.Permission_READ, Key: []byte("a")}, &authpb.Permission{PermType: 3, Key: []byte("a")},
+		&authpb.Permission{PermType: 3, Key: []byte("b")}, &authpb.Permission{PermType: authpb.Permission_READ, Key: []byte("b")}).Auth()
+	for _, key := range []string{"a", "b"} {
+		if reads, writes := s.MayRead(s.User("u"), []byte(key), nil), s.MayWrite(s.User("u"), []byte(key), nil); !reads || writes {
+			t.Errorf("%q may be read: %t, and written: %t", key, reads, writes)
+		}
+	}
+}

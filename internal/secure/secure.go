@@ -88,9 +88,6 @@ func Load(s Settings, log *slog.Logger) (*Keys, error) {
 	if _, err := k.reload(); err != nil {
 		return nil, err
 	}
-	if err := s.checkOwnNames(k.current.Load()); err != nil {
-		return nil, err
-	}
 	return k, nil
 }
 
@@ -128,6 +125,9 @@ func (k *Keys) reload() (changed bool, err error) {
 		return false, nil
 	}
 	next, err := k.parse(files)
+	if err == nil {
+		err = s.checkOwnNames(next)
+	}
 	if err == nil {
 		k.current.Store(next)
 	}

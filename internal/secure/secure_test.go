@@ -147,6 +147,27 @@ func TestAllowedNamesBindWhoeverIsCalled(t *testing.T) {
 	}
 }
 
+func TestARenewalThatPeersCouldNotCallIsNotLoaded(t *testing.T) {
+	ca, err := pki.New(t.TempDir())
+	must(t, err)
+	serving, err := ca.Issue("serving", "10.0.0.1")
+	must(t, err)
+	calling, err := ca.Issue("calling", "10.0.0.1")
+	must(t, err)
+	renewed, err := ca.Issue("renamed", "10.0.0.1")
+	must(t, err)
+	k, err := Load(Settings{
+		CertFile: serving.CertFile, KeyFile: serving.KeyFile, ClientCertFile: calling.CertFile, ClientKeyFile: calling.KeyFile,
+		TrustedCAFile: ca.File, AllowedCNs: []string{"serving", "calling"},
+	}, slog.New(slog.DiscardHandler))
+	must(t, err)
+	must(t, os.Rename(renewed.CertFile, serving.CertFile))
+	must(t, os.Rename(renewed.KeyFile, serving.KeyFile))
+	if changed, err := k.reload(); changed || err == nil {
+		t.Errorf("changed: %t, with %v", changed, err)
+	}
+}
+
 func dialHolderOf(t *testing.T, k *Keys, cert pki.Certificate) error {
 	l, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{cert.Pair}})
 	must(t, err)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -41,6 +40,9 @@ const (
 
 	// gRPC keeps a call for repeating only if it is under 256 KiB. One that comes near may be followed by one that is over.
 	repeatedBytes = 128 << 10
+	// A client is taken to send such requests for largeLasts after its last. Only mostSpared are, since each costs a starved server more.
+	largeLasts = time.Minute
+	mostSpared = 64
 )
 
 // A trial is what is known of a client's other endpoints. The connection's mutex guards it.
@@ -202,23 +204,27 @@ func (s *Server) DismissMobile(before Farewell, err error) {
 
 // AbandonMobile is DismissMobile for a process that has no CPU to spare. It tells each client exactly which calls it has read, with
 // one cheap system call, and ignores the others, which gRPC repeats by itself. It returns when every socket has been offered its goodbye.
-// A client that has sent a request too large to repeat is only told to go, so that all its calls are still read.
+// A few clients whose requests are too large to repeat are only told to go, so that all their calls are still read.
 // Until then it reads from nobody. Afterwards it reads those who have left a few at a time, so that those who stay do not wait
 // while thousands of connections are closed.
 func (s *Server) AbandonMobile(before Farewell, err error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
-	leaving := slices.DeleteFunc(s.list(false), func(c *conn) bool { return !c.isMobile() })
-	for _, c := range leaving {
-		c.farewell(before)
-		if c.sendsLarge() {
+	var leaving []*conn
+	spared := 0
+	for _, c := range s.list(false) {
+		if !c.isMobile() {
+			continue
+		}
+		if c.farewell(before); spared < mostSpared && c.sendsLarge() {
+			spared++
 			c.goAway()
 		} else {
+			leaving = append(leaving, c)
 			c.abandon()
 		}
 		c.recall(err, false)
 	}
-	leaving = slices.DeleteFunc(leaving, (*conn).sendsLarge)
 	s.unflushed.Force(nil)
 	select {
 	case <-s.flushed:
@@ -250,7 +256,7 @@ func (c *conn) isMobile() bool {
 func (c *conn) sendsLarge() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.sentLarge
+	return time.Since(c.sentLargeAt) < largeLasts
 }
 
 // DismissClient is GoAway for the call's connection.

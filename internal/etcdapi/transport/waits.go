@@ -180,7 +180,9 @@ func (s *Stream) expectNext() {
 		return
 	}
 	s.expecting, s.uploadBegan = true, time.Now()
-	s.conn.sentLarge = s.conn.sentLarge || n > repeatedBytes
+	if n > repeatedBytes {
+		s.conn.sentLargeAt = s.uploadBegan
+	}
 	request := s.requests
 	room := s.conn.server.limits.Room
 	size := room.Cost(n)
