@@ -370,3 +370,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B289](b289-namesake-removed.md): a fix let `member replace` remove the newcomer, and was undone.
 - [B290](b290-renewal-with-other-name.md): a renewed certificate that peers would refuse was loaded without a word.
 - [B291](b291-unknown-permission-type.md): an import merged a permission of an unknown type into write access.
+- [B292](b292-changed-words-lose-writes.md): changing a skip's words after a repair lost acknowledged writes.
+- [B293](b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.

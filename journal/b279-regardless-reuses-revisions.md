@@ -14,7 +14,7 @@ On three replicas, the watch now sees every new put in both cases.
 The rule hangs on a new word, and not on a new edition of the rules, which would have ended rolling upgrades. The old flags replay as they did, and an older program refuses the word.
 
 **What remains.** Revisions are known only as far as a leader had logged them, as for any skip. Nothing tells a watcher that a write was undone or went another way, which is what `:regardless` accepts.
-`:advance` is not part of the state. By reading, a replica that lacks it, and applies entries from between the skip and the repair, differs from the others until the next tick stops it.
+`:advance` is not part of the state. That caused [B292](b292-changed-words-lose-writes.md) and [B293](b293-lagging-replica-lacks-word.md).
 
 **Cost.** Up to two more starts. A start with `:regardless` may now load its folder twice.
 

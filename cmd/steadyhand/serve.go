@@ -81,7 +81,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
 	f.StringSliceVar(&skips, "skip-command", nil,
-		"never run the command at INDEX:TERM:POSITION[:revision][:regardless[:advance]], which kills the replicas; give every replica the same")
+		"never run the command at INDEX:TERM:POSITION[:revision][:regardless[:advance]][:unchecked], which kills the replicas; give every replica the same")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
 	f.StringSliceVar(&httpURLs, "listen-client-http-urls", nil, "more places to listen for clients")
 	gatewayFlags(f, &cfg)

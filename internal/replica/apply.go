@@ -120,13 +120,25 @@ func (r *Replica) StraySkip() error {
 // to skip it. Whoever lacks it copies the state instead.
 func (r *Replica) dropSkippedEntries() { r.tail.trim(r.store.LastSkipped(), 0) }
 
+// divergeOverSkip stops serving if err is not nil. Unlike a difference of hashes, that needs no majority.
+func (r *Replica) divergeOverSkip(err error) {
+	if err != nil && !r.gossip.diverged {
+		r.diverge()
+		r.log.Error("this replica has not skipped a command as the others did", "error", err)
+	}
+}
+
 func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 	decoded := decodeEntry(e)
+	r.divergeOverSkip(r.store.CheckRevision(decoded))
 	if r.gossip.diverged {
 		r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
 		return 0
 	}
 	r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, r.answerWrite)
+	if e.GetIndex() > r.tail.recovered {
+		r.divergeOverSkip(r.store.CheckShortfall(decoded))
+	}
 	for _, b := range decoded.GetBatches() {
 		r.noteBatchApplied(b)
 		r.gossip.busyAt, commands = r.now, commands+len(b.Commands)

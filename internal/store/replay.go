@@ -74,6 +74,9 @@ func (s *Store) CheckReplay() error {
 				"give it the flag that the others had, or empty its data folder", p)
 		}
 	}
+	if s.agreement.broken != nil {
+		return s.agreement.broken
+	}
 	if r.altered != nil {
 		return r.altered
 	}
@@ -134,7 +137,7 @@ func (s *Store) beginReplay(e *wire.Entry) {
 		r.olderSkips = append(r.olderSkips, index)
 	}
 	for _, k := range e.GetLeaderSkips() {
-		if p := (Place{k.GetIndex(), k.GetTerm(), k.GetPosition()}); !slices.Contains(r.leaderSkips, p) {
+		if p := (Place{k.GetIndex(), k.GetTerm(), k.GetPosition()}); p.Position != 0 && !slices.Contains(r.leaderSkips, p) {
 			r.leaderSkips = append(r.leaderSkips, p)
 		}
 	}

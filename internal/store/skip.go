@@ -52,6 +52,8 @@ type Supervision struct {
 	Regardless []Place
 	// Advance lists those of them after which the revision keeps up with what the leaders of the first run logged.
 	Advance []Place
+	// Unchecked accepts revisions other than those that leaders logged under the same skips.
+	Unchecked bool
 	// Observe, if not nil, is told of each command before it runs, of the entry's other work with a nil
 	// command, and of the zero Place when the entry is done. It must not keep the command.
 	Observe func(Place, *api.Command)
@@ -59,8 +61,9 @@ type Supervision struct {
 	checked bool // CheckSkips has been called
 }
 
-// AddSkip reads a place, which ":revision" and then ":regardless" or ":regardless:advance" may follow.
+// AddSkip reads a place, which ":revision" and then ":regardless" or ":regardless:advance" may follow, and last ":unchecked".
 func (v *Supervision) AddSkip(text string) error {
+	text, unchecked := strings.CutSuffix(text, ":unchecked")
 	text, advance := strings.CutSuffix(text, ":regardless:advance")
 	regardless := advance
 	if !advance {
@@ -74,6 +77,7 @@ func (v *Supervision) AddSkip(text string) error {
 	if v.Skip = append(v.Skip, place); revision {
 		v.TakeRevision = append(v.TakeRevision, place)
 	}
+	v.Unchecked = v.Unchecked || unchecked
 	if regardless {
 		v.Regardless = append(v.Regardless, place)
 	}
@@ -116,7 +120,7 @@ func (s *Store) CheckLeader(term uint64) error {
 	return nil
 }
 
-// Skips lists the commands that have been skipped, and those that are still to be.
+// Skips lists the commands that have been skipped, and those that are still to be. Position 0 marks an entry with :advance.
 func (s *Store) Skips() (places []*wire.Place) {
 	add := func(p Place) {
 		places = append(places, &wire.Place{Index: p.Index, Term: p.Term, Position: p.Position})
@@ -128,6 +132,10 @@ func (s *Store) Skips() (places []*wire.Place) {
 		if !s.skipped.has(p) && (p.Index > s.index || s.partial) {
 			add(p)
 		}
+	}
+	// Older programs cannot replay these as they went. They refuse a log that names a skip which they have not made.
+	for _, p := range s.supervision.Advance {
+		add(Place{Index: p.Index, Term: p.Term})
 	}
 	return places
 }
@@ -189,8 +197,7 @@ func (s *Store) command(c *api.Command, lent bool) Result {
 func (s *Store) advance(e *wire.Entry) {
 	s.advanced = 0
 	for _, p := range s.supervision.Advance {
-		same := func(k *wire.Place) bool { return p == Place{k.GetIndex(), k.GetTerm(), k.GetPosition()} }
-		if e.GetLeaderRevision() > s.rev && s.skipped.has(p) && !slices.ContainsFunc(e.GetLeaderSkips(), same) {
+		if e.GetLeaderRevision() > s.rev && s.skipped.has(p) && !madeUnder(e, p) {
 			s.advanced, s.rev = e.LeaderRevision-s.rev, e.LeaderRevision
 		}
 	}

@@ -526,3 +526,52 @@ func TestASkipThatWouldChangeAnOldLeasesIDIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASkipsWordsCannotChangeOnceTheClusterHasServed(t *testing.T) {
+	choices := []string{"1:1:1:regardless", "1:1:1:revision:regardless", "1:1:1:revision:regardless:advance"}
+	for _, served := range choices {
+		first := &recording{Store: newStore(t)}
+		first.run(putOf(keyName(0), 1))
+		for range 3 {
+			first.run(swapOf(keyName(0), first.rev))
+		}
+		first.log(&wire.Entry{})
+		first.Store, _ = first.replay(t, served)
+		first.log(&wire.Entry{LeaderSkips: first.Skips(), Batches: entryOf(command(putOf(keyName(1), 1))).Batches})
+		for range 3 { // If these fail, they can make up for revisions that another word adds.
+			first.log(&wire.Entry{LeaderSkips: first.Skips(), Batches: entryOf(command(swapOf(keyName(1), first.rev))).Batches})
+		}
+		first.log(&wire.Entry{LeaderSkips: first.Skips()})
+		next := &wire.Entry{LeaderSkips: first.Skips(), LeaderApplied: first.index, LeaderRevision: first.rev + 100}
+		for _, given := range choices {
+			if s, err := first.replay(t, given); (err == nil) != (given == served) || s.CheckRevision(next) == nil {
+				t.Errorf("after serving with %s, %s gave %v, and then %v", served, given, err, s.CheckRevision(next))
+			}
+			if s, err := first.replay(t, given+":unchecked"); err != nil || s.CheckRevision(next) != nil {
+				t.Errorf("after serving with %s, %s:unchecked gave %v", served, given, err)
+			}
+		}
+	}
+}
+
+func TestALaggingReplicaNoticesThatItLacksAWord(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	first.run(swapOf(keyName(0), first.rev))
+	first.log(&wire.Entry{})
+	lagging := &recording{entries: first.entries[:1]}
+	for skip, stops := range map[string]bool{"1:1:1": true, "1:1:1:revision:regardless": true, "1:1:1:revision:regardless:advance": false} {
+		s, err := lagging.replay(t, skip)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, e := range first.entries[1:] {
+			if apply(s, e); err == nil {
+				err = s.CheckShortfall(e)
+			}
+		}
+		if (err != nil) != stops {
+			t.Errorf("%s gave %v", skip, err)
+		}
+	}
+}

@@ -87,6 +87,7 @@ type Store struct {
 	nested   []nestedField
 
 	supervision Supervision
+	agreement   agreement
 	position    uint64 // of the latest command, in its entry
 	skipping    bool   // that command is not to be run
 	replay      replayCheck
@@ -208,6 +209,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		s.trim(0) // A deletion may have been in its way.
 	}
 	s.advance(e)
+	s.noteRevision(e)
 	s.replay.applied(e, s.rev, s.advanced)
 	s.observeRest()
 }
