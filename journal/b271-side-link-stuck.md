@@ -11,6 +11,9 @@ cleared that before [B51](b51-balancer-removed.md)'s new dial was due.
 **Fix.** If the second connection's notices name another member, it is closed when that member is not serving, has no leader or is slow. Its reads are sent again, and the first connection is left alone.
 No call failed in 40 s in either case. The Go client does not have the mistake: its second connections belong to a router of their own, which reads their notices.
 
-**Cost.** For 2 s such reads go by the first connection, where other calls wait behind a large answer.
+That left out a member that hangs or is killed, as an independent test of the fix showed: the second connection's silence or end still took the first down, and with it unrelated writes.
+Now it goes alone, unless its notices named the first's member. No call then failed in four runs of 20 s, three with a paused member and one with a killed one.
 
-**Test.** `relay.TestASideLinkThatABalancerLedToAMemberInTroubleIsLeft`, which fails without the fix.
+**Cost.** For 2 s such reads go by the first connection, where other calls wait behind a large answer. Reads that were sent to a hung member wait 2.5 s, each time that the balancer chooses it.
+
+**Test.** `relay.TestASideLinkThatABalancerLedToAMemberInTroubleIsLeft` and `TestASideLinkThatFailsTakesItsMainLinkOnlyIfBothLedToOneMember`, which fail without the fixes.

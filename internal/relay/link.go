@@ -109,6 +109,9 @@ func (l *link) strayed() bool {
 	return l.main != nil && l.notice != nil && l.notice.MemberId != l.main.notice.GetMemberId()
 }
 
+// mayHaveStrayed is strayed, or that l is a side link whose member has yet to say which it is.
+func (l *link) mayHaveStrayed() bool { return l.strayed() || l.main != nil && l.notice == nil }
+
 func (r *Relay) sideNoticed(side *link, n *api.Notice) error {
 	if r.history.Differs(n.History()) { // it comes before any answer
 		return errOtherCluster

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -55,6 +56,41 @@ func TestASideLinkThatABalancerLedToAMemberInTroubleIsLeft(t *testing.T) {
 		hear(carrier, api.Kind_KIND_ANSWER, &api.Answer{Id: r.lastID, Outcome: api.Outcome_OUTCOME_FINAL})
 		if len(answers) != 1 || answers[0].Err != nil || len(l.bookings) != 0 {
 			t.Errorf("%s: the client was told %v, and %d copies are booked", name, answers, len(l.bookings))
+		}
+	}
+}
+
+func TestASideLinkThatFailsTakesItsMainLinkOnlyIfBothLedToOneMember(t *testing.T) {
+	for name, c := range map[string]struct {
+		notice *api.Notice
+		kept   bool
+	}{
+		"another member":  {&api.Notice{MemberId: 5, Serving: true, Leader: 1}, true},
+		"never heard":     {nil, true},
+		"the same member": {&api.Notice{MemberId: 8, Serving: true, Leader: 1}, false},
+	} {
+		for _, silent := range []bool{true, false} {
+			r := unlinked(t, []string{"a:1"}, 0)
+			l := attach(r, r.voters[0], &api.Notice{MemberId: 8, Serving: true, Leader: 1})
+			side := &link{voter: l.voter, main: l, notice: c.notice, cancel: func() {}}
+			l.side = side
+			r.reroute()
+			body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")})
+			r.Submit(&service.Call{Command: &api.Command{Op: api.Op_OP_RANGE, Body: body}, Timeout: time.Minute, Done: func(service.Answer) {}})
+			r.handle(nil)
+			r.dispatch()
+			l.out = nil
+
+			if silent {
+				side.heard.Store(int64(r.clock() - 2*sideSilentAfter))
+				r.tendSideLinks()
+			} else {
+				r.fail(side, io.EOF)
+			}
+			r.dispatch()
+			if resent := len(l.out) > 0; !side.closed || r.suitable(l) != c.kept || resent != c.kept {
+				t.Errorf("%s, silent %t: side link closed %t, main link usable %t, read sent again on it %t", name, silent, side.closed, r.suitable(l), resent)
+			}
 		}
 	}
 }

@@ -56,11 +56,11 @@ func (r *Relay) removeVoter(v *voter) {
 	r.drop(v, nil)
 }
 
-// tendSideLinks gives up on the voters whose side links are silent.
+// tendSideLinks gives up on the side links that are silent.
 func (r *Relay) tendSideLinks() {
 	for _, v := range r.voters {
 		if l := v.link; l != nil && l.side != nil && r.clock()-l.side.lastHeard() > sideSilentAfter {
-			r.fail(l, errSilent)
+			r.fail(l.side, errSilent)
 		}
 	}
 }
@@ -76,7 +76,11 @@ func (r *Relay) flush() {
 }
 
 func (r *Relay) fail(l *link, err error) {
-	if !l.closed {
+	switch {
+	case l.closed:
+	case l.mayHaveStrayed() && !errors.Is(err, errOtherCluster):
+		r.leaveSide(l.main)
+	default:
 		r.policy.Lost(l.voter.route, r.clock())
 		r.drop(l.voter, err)
 		r.reroute()
