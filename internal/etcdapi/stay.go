@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // A replica that must catch up sends its clients away. Only etcd's Go client is known to resume its watches, and to repeat a
@@ -33,7 +35,13 @@ func (s *Server) noteCatchingUp() bool {
 
 // outwait is locks.Service's Outwait.
 func (s *Server) outwait(ctx context.Context, err error) bool {
-	if !errors.Is(err, errTryElsewhere) || !stays(ctx) || !s.noteCatchingUp() {
+	if !errors.Is(err, errTryElsewhere) || !stays(ctx) {
+		return false
+	}
+	if replica, ok := s.backend.(service.Maintainer); ok && !s.noteCatchingUp() {
+		replica.FreshStatus(ctx) // A replica refuses its reads before it publishes why.
+	}
+	if !s.noteCatchingUp() {
 		return false
 	}
 	select {
