@@ -20,3 +20,6 @@ An election that is won in time stands, even if the winner is then paused and th
 The run on real processes that showed the late report stopped getting through its set-up after the fix for [B81](b81-deaf-member.md). Its proxy held only the connections made to one member,
 and the others now send on that member's own, so the risk was accepted in time. It was repeated with both ways held, and the same timing and checks. It lost the write
 at db2dd87, and on the present code with the planted bug. It lost nothing on the present code, or at db2dd87 without the `accept-risk` (one run each).
+
+Since [B267](b267-risk-beside-starting-member.md) the run that showed the late vote stops in its set-up too. The command first waits for the paused member, by when the others miss it, and it is refused at once.
+With `--timeout=200ms`, and the same steps and checks, it lost the write at db2dd87, and nothing on the present code (one run each).

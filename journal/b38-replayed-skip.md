@@ -12,3 +12,6 @@ and whoever lacks it copies the state, which records the skip. That covers a rep
 **Cost.** A replica that is behind at a skip copies state where entries would have done.
 
 **Test.** `sim.TestAnEmptiedReplicaNeverReplaysASkippedCommand`.
+
+The run on real processes that showed this skips a put that has run, without `:revision`. Replicas have refused that since [B235](b235-skip-reuses-revision.md), so it no longer gets through its set-up.
+With `:revision`, and the same steps and checks, the emptied replica did not run the command, in two runs.
