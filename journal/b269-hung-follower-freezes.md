@@ -14,6 +14,6 @@ On real processes it then stayed about 0.1 s behind, and none of 28 sessions end
 With 5 MB free, 6 of 18 such clients with every endpoint lost their leases. Now it stops serving once that has lasted 1.5 s while a quorum goes on without it (`noteLeftBehind`), and so sends its clients away. None of 18 then lost a lease of 5 s.
 It serves again when it takes entries, or the quorum needs it. A first version began the 1.5 s again whenever it could have taken some, as it can for a moment when a failing checkpoint fills the disk.
 
-**Cost.** Such a replica is unready, treats its watches as any that is catching up does, ends its backups, and refuses serializable reads, which it used to answer from its old state. Clients with no other endpoint still lose their leases if it lasts.
+**Cost.** Such a replica is unready, treats its watches as any that is catching up does, ends its backups, and refuses serializable reads, which it used to answer from its old state. Clients with no other endpoint still lose their leases if it lasts, and their calls fail even if it does not ([B295](b295-brief-stall-fails-calls.md)).
 
 **Test.** `sim.TestAFollowerWithAHungDiskKeepsUpUnderLightLoad`, `sim.TestAShortDiskThatTakesNoEntriesStopsServingUntilItDoes` and `sim.TestAShortDiskThatIsFullForMomentsStopsServingToo`.
