@@ -372,4 +372,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B291](b291-unknown-permission-type.md): an import merged a permission of an unknown type into write access.
 - [B292](b292-changed-words-lose-writes.md): changing a skip's words after a repair lost acknowledged writes.
 - [B293](b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.
+- [B294](b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up.
 - [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait (open).

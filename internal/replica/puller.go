@@ -78,6 +78,7 @@ type puller struct {
 	askAt       time.Duration // also the deadline of a fetch in progress
 	timeout     time.Duration // for a piece, unless fewRoundTrips take longer
 	tiedTimeout time.Duration // the least, while tied
+	largeTook   time.Duration // how long the last piece with a large entry took, in this catch-up
 	waitingAt   time.Duration // since when the next piece has been awaited
 }
 
@@ -92,6 +93,9 @@ func (r *Replica) awaitPiece(timeout time.Duration) {
 	p := &r.puller
 	if p.tied() {
 		timeout = max(timeout, p.tiedTimeout)
+	}
+	if !p.importing() {
+		timeout = max(timeout, 2*p.largeTook) // a small piece says little of how long the next will take
 	}
 	p.timeout = min(max(timeout, minPieceTimeout), maxPieceTimeout)
 	p.waitingAt = r.now
@@ -152,7 +156,7 @@ func (r *Replica) stepPuller() {
 		leader := r.reportedLeader()
 		follows := leader != nil && r.standing.admitted() && !leader.report.YouAreBehind
 		if r.role == raft.StateLeader || follows && r.commit >= leader.report.Applied {
-			p.copied, p.timeout = false, 0
+			p.copied, p.timeout, p.largeTook = false, 0, 0
 		}
 		if leader == nil || r.gossip.diverged || follows {
 			if p.fetching {
@@ -324,7 +328,11 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		r.resizeWindow()
 	}
 	p.nextPiece++
-	r.awaitPiece(4 * (min(r.now, p.askAt) - p.waitingAt)) // any longer, and this replica was itself held up
+	took := min(r.now, p.askAt) - p.waitingAt // any longer, and this replica was itself held up
+	if slices.ContainsFunc(piece.Entries, func(e *wire.LogEntry) bool { return e.SizeVT() > r.limits.BatchBytes/2 }) {
+		p.largeTook = took
+	}
+	r.awaitPiece(4 * took)
 	if piece.End != wire.Piece_END_NONE {
 		p.fetching, p.askAt = false, r.now
 	}
