@@ -374,3 +374,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B293](b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.
 - [B294](b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up.
 - [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait (open).
+- [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.

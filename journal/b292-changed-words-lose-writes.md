@@ -11,6 +11,8 @@ So they did when `:advance` was added, when `:revision` was dropped, and after g
 A log that was served with several choices of words may fit none, so `:unchecked` turns the check off.
 A leader with `:advance` also lists position 0 of that entry among its skips. `a21ef85` takes that for a skip that it has not made, and refuses to replay the entry.
 
+An independent test then dropped `:revision` and kept `:advance`, which made up the revision, so that the totals agreed and a swap was still lost. That is refused too (`TestAdvanceDoesNotHideThatRevisionWasDropped`).
+
 **What remains.** By reading: `a21ef85` does not refuse if its checkpoint lies between the skip and the repair, and still lets `:revision` change. Skips that were logged only in the older way, by their entry, are not compared.
 
 **Cost.** One more word, and one more place in each entry while the leader has `:advance`.

@@ -6,10 +6,8 @@
 
 **Cause.** Skips were checked only at the start. A difference of hashes stops a replica only if a majority is against it.
 
-**Fix.** A replica stops serving as soon as an entry that came after its start leaves it below the revision that the entry's leader had reached. It also makes B292's comparison before it runs each entry.
+**Fix.** A replica stops serving as soon as an entry that came after its start leaves it below the revision that the entry's leader had reached [under the same skips](b296-one-leader-stops-all.md). It also makes B292's comparison before it runs each entry.
 
 **What remains.** By reading: a replica that has a word too many, or whose log ends just after the repair, can answer until a leader logs its revision after the difference. If the one with the wrong words leads, it is the others that stop.
-
-**Cost.** If the cluster rightly does without `:advance` although revisions fell short, as after a repair by an older version, a replica that catches up over those entries stops too. It needs another start, or an empty folder.
 
 **Test.** `store.TestALaggingReplicaNoticesThatItLacksAWord`.

@@ -123,8 +123,9 @@ func (r *Replica) dropSkippedEntries() { r.tail.trim(r.store.LastSkipped(), 0) }
 // divergeOverSkip stops serving if err is not nil. Unlike a difference of hashes, that needs no majority.
 func (r *Replica) divergeOverSkip(err error) {
 	if err != nil && !r.gossip.diverged {
+		r.gossip.advice = skipAdvice
 		r.diverge()
-		r.log.Error("this replica has not skipped a command as the others did", "error", err)
+		r.log.Error("the revisions differ from the leader's", "error", err)
 	}
 }
 

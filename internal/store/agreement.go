@@ -29,23 +29,18 @@ func (s *Store) followsLeaders(e *wire.Entry) bool {
 // CheckRevision returns an error if the leader of the next entry had skipped the same commands, and reached another revision.
 func (s *Store) CheckRevision(e *wire.Entry) error {
 	a, index := &s.agreement, e.GetLeaderApplied()
-	if index < a.from || index-a.from >= uint64(len(a.revisions)) || a.revisions[index-a.from] == e.GetLeaderRevision() {
+	if index < a.from || index-a.from >= uint64(len(a.revisions)) || a.revisions[index-a.from] == e.GetLeaderRevision() || !s.skippedLike(e) {
 		return nil
-	}
-	for _, k := range s.skipped {
-		if k.place.Index <= index && !madeUnder(e, k.place) {
-			return nil
-		}
 	}
 	return fmt.Errorf("under the same skips, entry %d ended at revision %d for its leader, and ends at %d here, so acknowledged writes could be lost: %s. "+
 		"If every choice is refused, the cluster has served with several: give the latest, and end it with :unchecked",
 		index, e.GetLeaderRevision(), a.revisions[index-a.from], wordsAdvice)
 }
 
-// CheckShortfall returns an error if the entry that has just been applied leaves the revision below its leader's.
-// It is for entries that the check at the start did not see, since replicas that did see them were asked for another word.
+// CheckShortfall returns an error if the entry that has just been applied leaves the revision below that of a leader with
+// the same skips. It is for entries that the check at the start did not see. A leader with other skips is left to the hashes, and a majority.
 func (s *Store) CheckShortfall(e *wire.Entry) error {
-	if e.GetLeaderRevision() <= s.rev || !s.followsLeaders(e) {
+	if e.GetLeaderRevision() <= s.rev || !s.followsLeaders(e) || !s.skippedLike(e) {
 		return nil
 	}
 	return fmt.Errorf("after a skip this replica is at revision %d, and clients may have seen %d: %s. If it has the same words as they, start it again",
@@ -68,6 +63,16 @@ func (s *Store) noteRevision(e *wire.Entry) {
 		a.from, a.revisions = index, a.revisions[index-a.from:]
 	}
 	a.revisions = append(a.revisions, s.rev)
+}
+
+// skippedLike reports whether an entry's leader had skipped just the commands that this replica has, in what it had applied.
+func (s *Store) skippedLike(e *wire.Entry) bool {
+	index := e.GetLeaderApplied()
+	onlyHere := func(k skip) bool { return k.place.Index <= index && !madeUnder(e, k.place) }
+	onlyThere := func(k *wire.Place) bool {
+		return k.GetPosition() != 0 && k.GetIndex() <= index && !s.skipped.has(Place{k.GetIndex(), k.GetTerm(), k.GetPosition()})
+	}
+	return !slices.ContainsFunc(s.skipped, onlyHere) && !slices.ContainsFunc(e.GetLeaderSkips(), onlyThere)
 }
 
 // madeUnder reports whether an entry's leader had skipped a command, or was going to.

@@ -84,7 +84,9 @@ func (s *Store) CheckReplay() error {
 		if r.madeByOlderProgram(u.place) {
 			continue // Its checks were fewer, but the cluster has served since, and a refusal would bring nothing back.
 		}
-		if u.reused && !r.repaired(u.place) {
+		// No cluster has served so with :advance, which would make up the revision, and so hide that keys have other ones.
+		hidden := slices.Contains(s.supervision.Advance, u.place) && !s.supervision.Unchecked
+		if u.reused && (hidden || !r.repaired(u.place)) {
 			return u.reuseError()
 		}
 		if u.redrawn != (Place{}) { // Entries that old do not say whether the command ran.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -559,6 +560,8 @@ func TestALaggingReplicaNoticesThatItLacksAWord(t *testing.T) {
 	first.run(putOf(keyName(0), 1))
 	first.run(swapOf(keyName(0), first.rev))
 	first.log(&wire.Entry{})
+	first.Store, _ = first.replay(t, "1:1:1:revision:regardless:advance")
+	first.log(&wire.Entry{LeaderSkips: first.Skips()})
 	lagging := &recording{entries: first.entries[:1]}
 	for skip, stops := range map[string]bool{"1:1:1": true, "1:1:1:revision:regardless": true, "1:1:1:revision:regardless:advance": false} {
 		s, err := lagging.replay(t, skip)
@@ -573,5 +576,32 @@ func TestALaggingReplicaNoticesThatItLacksAWord(t *testing.T) {
 		if (err != nil) != stops {
 			t.Errorf("%s gave %v", skip, err)
 		}
+	}
+}
+
+func TestALeaderWithOtherSkipsStopsNobodyByItself(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	s, err := first.replay(t, "1:1:1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, skips := range map[string][]*wire.Place{"fewer": nil, "more": append(s.Skips(), &wire.Place{Index: 1, Term: 1, Position: 2})} {
+		e := &wire.Entry{LeaderSkips: skips, LeaderApplied: s.index, LeaderRevision: s.rev + 1}
+		if err := errors.Join(s.CheckRevision(e), s.CheckShortfall(e)); err != nil {
+			t.Errorf("with %s skips: %v", name, err)
+		}
+	}
+}
+
+func TestAdvanceDoesNotHideThatRevisionWasDropped(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	first.run(putOf(keyName(1), 1))
+	first.log(&wire.Entry{})
+	first.Store, _ = first.replay(t, "1:1:1:revision:regardless:advance")
+	first.log(&wire.Entry{LeaderSkips: first.Skips()})
+	if _, err := first.replay(t, "1:1:1:regardless:advance"); err == nil {
+		t.Error("a key has another revision than clients have seen")
 	}
 }
