@@ -22,3 +22,5 @@ Nor are renewals steered to a connection that is judged worse than one that refu
 
 **Test.** `relay.TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken` and `client.TestRenewalsKeepToTheConnectionThatBelievesAFixedToken`, which fail without their fixes.
 `relay.TestALeaseWithAnExpiredFixedTokenOutlivesItsConnectionToARelay` is expected to fail.
+
+A later independent test found that watches, unlike renewals, do not try the other connections. One of two relays restarted, the other then paused for 3 s, and all 48 watches moved to the first and were refused. No fix was tried.

@@ -26,3 +26,6 @@ When one of two relays restarted, 8 of 16 sessions and 8 of 16 watches ended.
 **Test.** `etcdapi.TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken` and `TestAWatchThatResumesWithAnExpiredTokenIsSentOnBeforeItIsRefused`, which fail without the fix.
 So do, for the three gaps, `relay.TestTheReceiptForRenewalsIsKeptForAStreamThatComesBack`, `etcdapi.TestAStrayWatchDoesNotCloseTheConnectionThatRenewalsCanComeBackTo` and `TestAFaultBeforeAStreamBeganDoesNotReadmitIt`.
 `relay.TestALeaseOfEtcdsClientWithAnExpiredFixedTokenOutlivesItsServer` is expected to fail.
+
+A later independent test, with three relays as endpoints, saw a blip of 6 s end 39 of 154 watches, and one of 2 s end 4 of 146. No session ended, nor any watch with two relays or three replicas. Before these fixes all ended. The cause is not known.
+Beside a follower that stayed cut off for 22 s or more, about a third of such clients lost their leases, as before.

@@ -11,3 +11,5 @@
 The same test found that revoking only one of a member's two certificates does not shut it out, as on earlier versions. The documents now say to revoke both.
 
 **Test.** `secure.TestARenewalThatPeersCouldNotCallIsNotLoaded` fails without the fix.
+
+**Limit.** A replica's own list need not name the replica itself, so it cannot tell that a renewal of *both* certificates, or of its only one, is a mistake. That ends in the same outage, as it did on earlier versions. While a reload is refused, new revocation lists wait with it.
