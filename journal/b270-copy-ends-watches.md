@@ -16,8 +16,8 @@ The streams end as before if the replica stops, leaves, must be confirmed again 
 
 - 59 of 2,600 waiters for a lock or an election still failed, when their read was waiting as the copy began. A replica refuses its reads before it publishes that watches are paused, so the wait went by the old status.
   It now asks for a fresh one before it gives up, which takes at most 250 ms. Then 0 of 1,400 failed.
-- Each of 30 observers of an election without a leader ended, if one came during the copy. `Observe` opened a second watch for that leader before the server took calls again. The first watch now serves until the leader goes,
-  and so is also sent the other contenders' events. Then none of 30 ended. An observer that has heard of no leader now also repeats its read after a compaction.
+- Each of 30 observers of an election without a leader ended, if one came during the copy. `Observe` opened a second watch for that leader before the server took calls again. A fix kept the first watch, but [lost values](b297-observer-misses-values.md), and was undone.
+  So those still end, and `etcdapi.TestAnObserverHearsOfALeaderThatCameDuringAPause` is expected to fail. An observer that has heard of no leader now also repeats its read after a compaction.
 
 **What remains.** A stream also ends if the replica has not caught up in a minute, or if it is blocked when the pause begins: its client has a backlog to read, or part of a fragmented revision, or a creation is waiting for current users.
 `watch.TestAFullStreamOutlastsAPause` shows that. An `Observe` ends if the pause begins between its read and the opening of its watch, since reading again could skip values in silence:
@@ -27,5 +27,5 @@ The streams end as before if the replica stops, leaves, must be confirmed again 
 
 **Test.** `steadyhand.TestAWatchAndAWaitThatNobodyResumesOutlastACopyOfTheState` fails without the fix. `TestAWatchDoesNotOutlastACopyFromAfterAnAcceptedRisk` guards the exception, though its watch ends before the history's ID is compared.
 `watch.TestWatchersGetEveryEventOrACancellation` now pauses the hub at random.
-`etcdapi.TestAWaitStaysThoughItsStepIsRefusedBeforeThePauseIsPublished`, `TestAnObserverHearsOfALeaderThatCameDuringAPause` and `TestAnObserverOfNobodyOutwaitsARefusalAfterACompaction` fail without the later fixes.
+`etcdapi.TestAWaitStaysThoughItsStepIsRefusedBeforeThePauseIsPublished` and `TestAnObserverOfNobodyOutwaitsARefusalAfterACompaction` fail without the later fixes.
 `watch.TestAPausedWatchOutlivesACompactionThatTookNothingOfIts` fails unless a paused watcher counts as moved.

@@ -1,4 +1,4 @@
-# B294: a follower on a narrow link fetched each large entry twice, and did not catch up
+# B294: a follower on a narrow link fetched each large entry twice, and did not catch up (partly open)
 
 **Found by** an independent test of the fixes for hung disks.
 
@@ -13,3 +13,6 @@ In one run of the same case it then caught up in 18 s, and no call there timed o
 **Cost.** After such a piece, a lost fetch takes that much longer to be noticed. An entry can still cross twice if it is the first large one of a catch-up, or over twice as large as the last.
 
 **Test.** `sim.TestAFollowerOnANarrowLinkCatchesUpAmidLargeAndSmallEntries` fails without the fix.
+
+**Still open,** by a last independent test. With puts of 10 KB at 2 Mbit/s, or 120 KB at 5, the follower still stalled or fell behind, as on earlier versions. The leader may seem absent behind a piece, so that the fetch is dropped.
+No fix was tried. `sim.TestAFollowerOnANarrowLinkCatchesUpAmidSmallerEntries` is expected to fail, but is not known to have the same cause.

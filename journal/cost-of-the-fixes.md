@@ -89,3 +89,26 @@ One run each at `a276dbd`, all clean. That is before the fixes for B67 and B215 
 
 So the fixes take about 2% more processor time. With etcd's client at `a21ef85`, three runs through two relays failed no call, with no recovery over 50.
 Three made directly recovered from the CPU fault in 3,500, 2,750 and 3,050, and failed 92, 173 and 173 calls ([B230](b230-starved-replica-fails-calls.md)).
+
+## After the fourth set of fixes
+
+Each was run once at `ac5d989`, and the ten seeds had never been run. All were clean. The host took under 1.3% of the processors. Only `Observe` changed afterwards.
+
+| Workload | Answered a second | Healthy p99 | Whole p99 | Slowest recovery | Changes of leader |
+|---|--:|--:|--:|--:|--:|
+| `slow-leader` | 59,967 | 13.94 | 10.82 | 50 | 3 |
+| `slow-follower` | 59,967 | 6.95 | 7.18 | 50 | 0 |
+| `two-slow` | 60,016 | 6.62 | 6.87 | 150 | 3 |
+| `peak` | 67,596 | 6.63 | 9.16 | 200 | 3 |
+| `random-27011` | 55,142 | 5.83 | 6.84 | 50 | 4 |
+| `random-27012` | 63,606 | 5.86 | 8.45 | 250 | 3 |
+| `random-27013` | 50,652 | 8.26 | 8.64 | 150 | 4 |
+| `random-27014` | 52,197 | 6.49 | 7.86 | 100 | 1 |
+| `random-27015` | 65,159 | 6.29 | 6.97 | 50 | 2 |
+| `random-27016` | 65,872 | 6.83 | 9.00 | 50 | 4 |
+| `random-27017` | 59,918 | 6.05 | 6.83 | 50 | 2 |
+| `random-27018` | 45,050 | 5.73 | 6.77 | 100 | 4 |
+| `random-27019` | 51,470 | 5.50 | 6.70 | 50 | 3 |
+| `random-27020` | 61,400 | 5.87 | 7.08 | 100 | 3 |
+
+With etcd's client directly, `a21ef85` and `8e29af4` were run in turn, three times each. The first recovered from the CPU fault in 2,900, 3,250 and 2,350, and failed 1, 80 and 0 calls. The second, with B230's later fix, took 4,700, 3,300 and 2,450, and failed 40, 3 and 0.

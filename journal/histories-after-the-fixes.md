@@ -41,5 +41,24 @@ The known bugs' kinds of request and fault were in the soaks: hedged and relayed
 | `1a2041d` | Two soaks on new seeds, with 509,000 requests, and one of 86,000 with changes of members | Clean. Staged cases found B217 to B225. |
 | `bf228cc` | Ten soaks with 1.15 million requests, on 1 to 7 replicas; 119 rounds of faults amid copies; 38 runs of the operator's procedures | No lost write or wrong read. Found B231 to B239, B241 and B242. |
 | `bd045c6` | Six soaks on new seeds, with 789,000 requests, and 13 staged cases | Clean. Tests of the fixes found B243 to B247. |
+| `a21ef85` | 13 soaks with 1.36 million requests | No lost write or wrong answer. Staged cases found B252 to B266. |
+| `8e29af4` | 38 soaks with 5.4 million requests and 4,483 faults | No lost write or wrong answer. Staged cases found B269 to B273, B276 to B278 and B280. |
 
-Further fixes came after the last of these, so it is not a check of the newest code.
+## The last history, at `ac5d989`
+
+Five soaks on new seeds (70107 to 70111), with 579,000 requests, by an independent test's recorder and checker. They had kills, power cuts, pauses, partitions, narrow and far links, small, old, empty and damaged disks, changes of members and `accept-risk`. Only `Observe` changed afterwards ([B297](b297-observer-misses-values.md)).
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. Durability | 129,231 acknowledged writes are in one history | Held |
+| 2. Linearizable | 223,861 reads on the model, 533,029 checks of real-time order | Held |
+| 2. Exactly once | Each of 136,299 revisions has one cause; 6,888 repeats; 32,646 writes said not to have run | Held |
+| 4. Never wrong | 27,378 errors are true; 4,303 hashes agree | Held |
+| 5. Old and empty disks; members | 56 recoveries; 45,645 answers after a start; 53 changes | Held |
+| 6. Leases | 1,064 lasted, 578 abandoned ones ended | Held |
+| Locks and elections | 9,750 grants; 11,532 observed leaders | Held |
+| 7. Watches | 1,615,372 events, 28,459 notices | Held |
+| 8. No remedy does harm | 89,515 patient calls | Held |
+| Backups; revoked rights | 160 backups; 2,146 answers after revocations | Held |
+| Upgrades | Folders and backups that four earlier versions wrote under load, `db2dd87` among them, have the same keys, revisions, leases and users | Held |
+| Not checked | 3 (see [the costs](cost-of-the-fixes.md)), 9, restores and `--skip-command`, and the triggers of the open bugs | |

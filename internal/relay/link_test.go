@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/service"
 )
 
@@ -93,4 +95,17 @@ func TestASideLinkThatFailsTakesItsMainLinkOnlyIfBothLedToOneMember(t *testing.T
 			}
 		}
 	}
+}
+
+func TestARangeReadDoesNotWaitForASideLinkThatHasFailedBefore(t *testing.T) {
+	r := unlinked(t, []string{"a:1"}, 0)
+	l := attach(r, r.voters[0], &api.Notice{MemberId: 8, Serving: true, Leader: 1})
+	l.side = &link{voter: l.voter, main: l, cancel: func() {}}
+	r.fail(l.side, io.EOF)
+	l.side = &link{voter: l.voter, main: l, cancel: func() {}} // dialled again, and not yet heard
+	var err error
+	if !l.closed && r.sideOf(l) != l {
+		err = errors.New("it waits for a connection that may never be made")
+	}
+	knownbug.Expect(t, "B298", err)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/knownbug"
 	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
@@ -604,4 +605,36 @@ func TestAdvanceDoesNotHideThatRevisionWasDropped(t *testing.T) {
 	if _, err := first.replay(t, "1:1:1:regardless:advance"); err == nil {
 		t.Error("a key has another revision than clients have seen")
 	}
+}
+
+func TestOneSkipsAdvanceDoesNotHideAnothersDroppedRevision(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	for i := range 3 {
+		first.run(putOf(keyName(i), 1))
+	}
+	first.log(&wire.Entry{})
+	first.log(&wire.Entry{})
+	first.Store, _ = first.replay(t, "1:1:1:revision:regardless", "3:1:1:revision:regardless:advance")
+	first.log(&wire.Entry{LeaderSkips: first.Skips()})
+	var hidden error
+	if _, err := first.replay(t, "1:1:1:regardless", "3:1:1:revision:regardless:advance"); err == nil {
+		hidden = errors.New("a key has another revision than clients have seen")
+	}
+	knownbug.Expect(t, "B292", hidden)
+}
+
+// Only a majority's hashes stop either of them, and with a third replica down there is none.
+func TestAReplicaAndALeaderThatWasNotToldOfItsSkipDoNotBothGoOn(t *testing.T) {
+	first := &recording{Store: newStore(t)}
+	first.run(putOf(keyName(0), 1))
+	s, err := first.replay(t, "1:1:1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := &wire.Entry{LeaderApplied: first.index, LeaderRevision: first.rev}
+	var both error
+	if errors.Join(s.CheckRevision(e), s.CheckShortfall(e)) == nil {
+		both = errors.New("nothing objects to the leader's revision")
+	}
+	knownbug.Expect(t, "B293", both)
 }

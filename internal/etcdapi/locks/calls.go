@@ -1,7 +1,6 @@
 package locks
 
 import (
-	"bytes"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,7 +9,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/service"
@@ -122,21 +120,25 @@ func (s *Service) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.E
 		} else if err != nil {
 			return err
 		}
-		// One watch serves until the leader goes. A replica that has just caught up may deliver events before it opens another.
 		var leader *mvccpb.KeyValue
-		watch := &pb.WatchCreateRequest{Key: line.Key, RangeEnd: line.RangeEnd, StartRevision: resp.GetHeader().GetRevision() + 1}
+		from := resp.GetHeader().GetRevision() + 1
 		if len(resp.Kvs) > 0 {
 			leader = resp.Kvs[0]
-			watch.Key, watch.RangeEnd = leader.Key, nil
 			send(resp.Header, leader)
+		} else if err := s.watch(ctx, func(header *pb.ResponseHeader, e *mvccpb.Event) bool {
+			// The first to join an empty line leads.
+			leader, header.Revision, from = e.Kv, e.Kv.ModRevision, e.Kv.ModRevision+1
+			send(header, leader)
+			return false
+		}, &pb.WatchCreateRequest{Key: line.Key, RangeEnd: line.RangeEnd, StartRevision: from}); err != nil {
+			return err
+		}
+		if leader == nil {
+			continue
 		}
 		if err := s.watch(ctx, func(header *pb.ResponseHeader, e *mvccpb.Event) bool {
-			if leader == nil { // The first to join an empty line leads.
-				leader, header = e.Kv, proto.CloneOf(header)
-				header.Revision = leader.ModRevision
-			}
-			return !bytes.Equal(e.Kv.Key, leader.Key) || e.Type == mvccpb.Event_PUT && send(header, e.Kv)
-		}, watch); err != nil {
+			return e.Type == mvccpb.Event_PUT && send(header, e.Kv)
+		}, &pb.WatchCreateRequest{Key: leader.Key, StartRevision: from}); err != nil {
 			return err
 		}
 	}
