@@ -71,7 +71,7 @@ type Cluster struct {
 	founders *wire.Roster
 	links    [][]Link
 	rack     *rack  // nil without Hardware
-	digest   uint64 // of every message and its time
+	digest   uint64 // of every message, answer and event, and its time
 	// eventful is the machine that last did something delicate, such as voting or copying state.
 	eventful *Machine
 	tamper   func(*wire.Message)                      // if not nil, it alters each message that arrives, and clients believe no answer

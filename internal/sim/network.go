@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"hash/crc32"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -55,7 +54,7 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	if err != nil {
 		panic(err)
 	}
-	c.digest = (c.digest^uint64(crc32.ChecksumIEEE(data)))*0x100000001b3 + uint64(c.now)
+	c.addToDigest(data)
 	if c.cfg.Verbose {
 		c.trace(from.name, "-> %s %s", to.name, summary(m))
 	}
