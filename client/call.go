@@ -204,7 +204,7 @@ func (r *router) noteResult(c *call) {
 // await sends c, and sleeps until it is done or stopped, with r.mu released.
 func (r *router) await(c *call) {
 	r.look(c, c.began)
-	r.minder.keepAgenda(c.began, time.Now())
+	r.scheduler.keepAgenda(c.began, time.Now())
 	r.schedulePlan(c.began)
 	for cancelled := c.ctx.Done(); !c.done && c.stopped == nil; {
 		r.unlock()
@@ -238,10 +238,10 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 }
 
 func (r *router) recycle(c *call) {
-	r.minder.agenda.book(c, time.Time{})
+	r.scheduler.agenda.book(c, time.Time{})
 	r.callBytes -= len(c.command.Body)
 	if delete(r.calls, c.id); len(r.calls) == 0 {
-		r.minder.rest()
+		r.scheduler.rest()
 	}
 	r.laneOf(c).leave(c)
 	r.unhold(c)

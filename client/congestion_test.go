@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // A fakeLog serves the whole cluster's writes one after another, and marks those that had to queue.

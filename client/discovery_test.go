@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func TestOnlyAClientGivenMostMembersFindsTheRest(t *testing.T) {

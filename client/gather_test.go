@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 func TestCommandsGatherOnlyBehindAnOverdueAnswerAndNotForLong(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // restoreAllBut makes the other replicas those of a new cluster, and leaves these running without a leader.

@@ -50,7 +50,7 @@ type router struct {
 	calls     map[uint64]*call
 	idle      []*call // for reuse
 	callBytes int     // of the calls' bodies
-	minder    minder
+	scheduler scheduler
 	bypass    *bypass
 	watches   map[uint64]*watch
 
@@ -89,7 +89,7 @@ func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *ro
 		Connections: leastConnections,
 		DialTimeout: cmp.Or(max(cfg.DialTimeout, 0), defaultDialTimeout),
 	}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	r.minder.due.run, r.rerouteDue.run = r.mind, r.rerouteOnTime
+	r.scheduler.due.run, r.rerouteDue.run = r.mind, r.rerouteOnTime
 	r.reroute(r.epoch)
 	return r
 }

@@ -26,31 +26,35 @@ var layers = []string{
 	"node",
 	"console metrics ports heap logqueue cpuquota",
 	"survey",
-	"relay client history budget",
+	"relay client checker budget",
 	"replica etcdapi native peer login secure",
-	"watch storage health failover snapshot etcdimport",
+	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint",
 	"members auth detour lineage hedge",
-	"service wire disk queue poll pace admission background",
+	"service wire vfs queue poll pace admission background",
 	"routing api latency chart version invariant knownbug share uplink",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
 var onlyImports = map[string]string{
 	"client":  "api routing",
-	"history": "",
-	"lab":     "api client history secure chart heap",
-	"etcdapi": "api service queue poll share",
+	"checker": "",
+	"lab":     "api client checker secure chart heap",
+	"etcdapi": "api service queue poll share h2",
+	"h2":      "api service queue poll share",
 	"native":  "api service queue poll share hedge",
 }
 
-// pure are the packages that the simulator must be able to replay.
-var pure = []string{"routing", "replica", "health", "failover", "store", "watch", "latency", "auth", "detour", "lineage", "pace", "admission", "background", "uplink"}
+// pure are the folders whose packages, at any depth, the simulator must be able to replay.
+var pure = []string{"internal/core/", "internal/base/latency/", "routing/"}
 
-// group names the entry in layers that a folder belongs to.
+// group names the entry in layers that a folder belongs to: lab for internal/harness/lab/load.
 func group(dir string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(dir, "internal/"), "/")
-	return name
+	names := strings.Split(dir, "/")
+	if names[0] == "internal" {
+		return names[min(2, len(names)-1)]
+	}
+	return names[0]
 }
 
 func layer(group string) int {
@@ -103,13 +107,21 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 func TestTheCoreIsPure(t *testing.T) {
-	eachFile(t, func(name string, file *ast.File) {
-		if slices.Contains(pure, group(path.Dir(name))) {
+	for _, folder := range pure {
+		checked := 0
+		eachFile(t, func(name string, file *ast.File) {
+			if !strings.HasPrefix(name, folder) {
+				return
+			}
+			checked++
 			for _, found := range impurities(file) {
 				t.Errorf("%s has %s", name, found)
 			}
+		})
+		if checked == 0 {
+			t.Errorf("%s has no file to check", folder)
 		}
-	})
+	}
 }
 
 func TestImpuritiesAreFound(t *testing.T) {

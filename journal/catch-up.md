@@ -2,7 +2,7 @@
 
 ## The log, the changed keys, or the whole state
 
-    go test ./internal/store -run '^$' -bench CatchUp -benchtime 1x
+    go test ./internal/core/store -run '^$' -bench CatchUp -benchtime 1x
 
 A tenth of full size: 200,000 keys of 1 KB, 6,000 writes a second and 26 MB of history. Single runs on a very busy machine, so the
 bytes are exact, and the receiver's times are good only to a factor of several.

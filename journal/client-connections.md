@@ -9,7 +9,7 @@ announcement of it: each change of status (the verdict, "no leader", the new lea
 woke 1,200 writers, which queued ahead of the loop and the peers' goroutines. Healthy replicas then looked slow, and
 were convicted: 8 changes of leader for 3 faults.
 
-**Choice.** `internal/native` reads every connection at rest from one goroutine with epoll, and writes from another,
+**Choice.** `internal/server/native` reads every connection at rest from one goroutine with epoll, and writes from another,
 answers before broadcasts. A connection gets a goroutine only while it must wait. Clients are told at once only what
 makes them move. On a quiet machine (5f2d716) `writes` then had no second above 11 ms, and `slow-leader` had 3 changes
 of leader for 3 faults. Keeping goroutines and pacing the broadcast would have cured the second symptom only; we did not build it.

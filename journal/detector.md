@@ -13,7 +13,7 @@ must tell them apart with nothing to tune, and each wrong verdict moves clients 
 In all of them a verdict takes a majority's accusations. They differ in when a replica accuses.
 
 - **Fixed timeout**, 15 or 30 ms: one late probe is enough, and nothing else counts. Disks and lag keep their own acute limits, 150 and 60 ms.
-- **First** (`internal/health` at `5f2d716`): also a leaky bucket of time spent late, where late is 4 ms beyond twice what a quorum takes at that instant.
+- **First** (`internal/core/health` at `5f2d716`): also a leaky bucket of time spent late, where late is 4 ms beyond twice what a quorum takes at that instant.
 - **Present**: late is also measured against the quorum's recent p99, and a second bucket catches a small delay that is always there.
 
 ## In the simulator

@@ -50,6 +50,6 @@ sectors, so a bad frame that is stamped in every sector was not torn. The excuse
 Fresh tmpfs pages were expected to slow every write. They do not: the cost falls on the one write
 that allocates a segment. Replaying 512 MB ran at 1,450 MB/s from tmpfs and 930 MB/s from ext4.
 
-6,000 seeds of 12 restarts each passed, with and without flipped bits (`go test ./internal/storage
+6,000 seeds of 12 restarts each passed, with and without flipped bits (`go test ./internal/storage/datadir
 -seeds 6000`). Of nine planted bugs the tests caught eight; the ninth, a commit index repeated in a
 later opening without being clamped, now has its own test.

@@ -3,7 +3,7 @@
 **A large range is deleted at once, and its markers are written afterwards.** The command counts the range in the index, takes one revision, reserves a
 record number for each key and hides the keys. For a million keys that takes 1.1 to 1.4 ms. A slice then takes 0.4 ms, and the longest in each of three runs took 1.1, 5.9 and 7.6 ms,
 on a machine with a load average of 29 on 32 cores (`BenchmarkDeleteAMillionKeys`, [raw](data/range-deletion.txt)).
-The history ends up exactly as if the command had written it. `internal/store/deletion.go` has the mechanism.
+The history ends up exactly as if the command had written it. `internal/core/store/deletion.go` has the mechanism.
 
 ## The problem
 

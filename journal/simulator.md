@@ -3,14 +3,14 @@
 ## The problem
 
 The driver's rules are protocol, and their bugs need several faults within milliseconds of each other.
-Real processes meet such moments rarely, and never twice. `internal/sim` runs the real replica, store,
+Real processes meet such moments rarely, and never twice. `internal/harness/sim` runs the real replica, store,
 watch hub, log and checkpoints in one goroutine, with a modelled clock, network, disk, processor and clients.
 
-    go test ./internal/sim                                       # at least 400 fixed seeds of each kind, the scripts, the fuzz corpus
-    go test ./internal/sim -run TestSeeds -fresh                 # seeds from a random start, as in every run of scripts/test
+    go test ./internal/harness/sim                                       # at least 400 fixed seeds of each kind, the scripts, the fuzz corpus
+    go test ./internal/harness/sim -run TestSeeds -fresh                 # seeds from a random start, as in every run of scripts/test
     scripts/seeds 7000001 100000                                 # so many of each kind, from that one on
-    go test ./internal/sim -run TestSeeds -replay 1471           # add -messages for all traffic
-    go test ./internal/sim -run TestSlowness -logs -script-seed 30
+    go test ./internal/harness/sim -run TestSeeds -replay 1471           # add -messages for all traffic
+    go test ./internal/harness/sim -run TestSlowness -logs -script-seed 30
     scripts/planted-bugs
 
 A seed replays only on the same commit. The seeds named below are those of the code at the time.
@@ -86,7 +86,7 @@ Sparing that candidate the threefold wait was tried, on the same seeds. Recoveri
 
 ## Planted bugs
 
-Each is a patch in `internal/sim/testdata/planted`. Seeds are tried from 1, at `9236f0b`.
+Each is a patch in `internal/harness/sim/testdata/planted`. Seeds are tried from 1, at `9236f0b`.
 
 | Bug | First seed | Check |
 |---|--:|---|

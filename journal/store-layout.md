@@ -20,7 +20,7 @@ cache misses, which on the test VM seemed to cost about 300 ns each, three times
 - `Apply`, `Tidy` and `Export` load the memory for a group of items in tight loops first, so that
   the misses overlap.
 
-`go test -bench . ./internal/store`: 2M keys of 1 KB written in random order, a full history, 3,000
+`go test -bench . ./internal/core/store`: 2M keys of 1 KB written in random order, a full history, 3,000
 sessions, 32 commands an entry, tidying included. These are single runs on a VM busy with other work;
 the second attempt's ran on four shared cores, and a repeat with those oversubscribed was about three
 times slower. The four changes were not measured apart.

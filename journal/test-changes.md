@@ -2,7 +2,7 @@
 
 A fault test that fails means that the system is fixed. If the test itself was wrong, it is replaced by one as strict, and
 it is reviewed apart from the work that made the change. This is that check, of every commit up to `d7a8b01` that removed or altered a
-line in a test, in `internal/history`, or in the simulator's or the lab's checks. "Planted" means that the reviewer put the bug in,
+line in a test, in `internal/harness/checker`, or in the simulator's or the lab's checks. "Planted" means that the reviewer put the bug in,
 and saw the test fail.
 
 ## Made strict again

@@ -36,7 +36,7 @@ counts are 0, 1, 1 (`723b2bf`). An early form of that rule is also in `6281042`,
 
 ## Each rule, and what fails without it
 
-Each rule was taken out in turn. Tests are in `internal/sim`, and scenarios in `internal/sim/scenario`.
+Each rule was taken out in turn. Tests are in `internal/harness/sim`, and scenarios in `internal/harness/sim/scenario`.
 
 | Rule | Without it |
 |---|---|

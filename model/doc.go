@@ -4,6 +4,6 @@
 //	go test ./model                          the searches that fit in a minute or two
 //	go test ./model -v -deep -timeout 1h     wider bounds too, in about 4 GB
 //
-// The model is written by hand, so a change to the rules in internal/replica must be made
+// The model is written by hand, so a change to the rules in internal/core/replica must be made
 // here as well. journal/rejoin.md gives the rules, the bounds and what is left out.
 package model

@@ -1,6 +1,6 @@
 /*
- * Steadyhand's elections, rejoining, and return from a power cut: internal/replica's
- * standing.go, election.go, consensus.go, journal.go, puller.go and office.go.
+ * Steadyhand's elections, rejoining, and return from a power cut: internal/core/replica's
+ * recovery.go, election.go, consensus.go, walqueue.go, fetcher.go and leader.go.
  * journal/rejoin.md says what is abstracted, and why that hides no violation.
  *
  * There are no message queues. A grant or an acknowledgement is tallied when it is sent and

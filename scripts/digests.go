@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/quarrystone/steadyhand/internal/sim"
+	"github.com/quarrystone/steadyhand/internal/harness/sim"
 )
 
 func main() {

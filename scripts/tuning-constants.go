@@ -1,13 +1,12 @@
 //go:build ignore
 
-// Tuning-constants counts the named numeric constants of the policy code at a commit.
+// Tuning-constants counts the named numeric constants of the product at a commit.
 //
 // Usage: go run scripts/tuning-constants.go [-list] [commit]
 //
 // It counts every constant outside tests and generated code, local ones included, except strings,
 // booleans, enumerations and the abbreviation ms. Sizes and limits count. So that moving a constant
-// cannot lower the total, the policy code is the five packages below and every package that they
-// import, directly or through another such package, that did not exist at the baseline (251 then).
+// cannot lower the total, it covers the server, the client and every package that they import.
 package main
 
 import (
@@ -26,12 +25,9 @@ import (
 	"strings"
 )
 
-const (
-	module   = "github.com/quarrystone/steadyhand/"
-	baseline = "9e4ca84"
-)
+const module = "github.com/quarrystone/steadyhand/"
 
-var policy = []string{"internal/replica", "client", "internal/node", "internal/health", "internal/etcdapi"}
+var roots = []string{"internal/node", "client"}
 
 func git(args ...string) string {
 	cmd := exec.Command("git", args...)
@@ -126,17 +122,16 @@ func main() {
 	flag.Parse()
 	t := &tree{commit: append(flag.Args(), "HEAD")[0], files: token.NewFileSet(), standard: importer.Default()}
 	t.packages = map[string]*parsed{}
-	old := strings.Fields(git("ls-tree", "--full-tree", "-d", "-r", "--name-only", baseline))
 
-	const row = "%-28s %9v %9v\n"
+	const row = "%-36s %9v %9v\n"
 	fmt.Printf(row, "package", "constants", "durations")
-	folders := slices.Clone(policy)
+	folders := slices.Clone(roots)
 	var all, allDurations int
 	for i := 0; i < len(folders); i++ {
 		p := t.load(folders[i])
 		for _, imported := range p.types.Imports() {
 			folder, ours := strings.CutPrefix(imported.Path(), module)
-			if ours && !slices.Contains(old, folder) && !slices.Contains(folders, folder) {
+			if ours && !slices.Contains(folders, folder) {
 				folders = append(folders, folder)
 			}
 		}
@@ -152,9 +147,6 @@ func main() {
 		fmt.Printf(row, folders[i], len(constants), durations)
 		all += len(constants)
 		allDurations += durations
-		if i == len(policy)-1 {
-			fmt.Printf(row, "these five", all, allDurations)
-		}
 	}
 	fmt.Printf(row, "in all", all, allDurations)
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api/tlsconn"
-	"github.com/quarrystone/steadyhand/internal/secure/pki"
+	"github.com/quarrystone/steadyhand/internal/base/secure/pki"
 )
 
 func must(t *testing.T, err error) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/knownbug"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // mountedFolder returns a folder on another file system. A link stands in for the mount, and removing it for the unmount.

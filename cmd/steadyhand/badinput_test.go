@@ -20,10 +20,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/version"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // serveAnywhere is a serve command on ports that are sure to be free.

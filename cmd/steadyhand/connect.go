@@ -15,7 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/quarrystone/steadyhand/internal/survey"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
 var errMixed = errors.New("the endpoints belong to different clusters")

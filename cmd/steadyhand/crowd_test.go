@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func freeAddress(t *testing.T) string {

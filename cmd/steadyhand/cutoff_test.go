@@ -14,8 +14,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
-	"github.com/quarrystone/steadyhand/internal/local"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // A valve is in front of a replica's peer port. While it is locked, the replica hears nothing.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/demo"
+	"github.com/quarrystone/steadyhand/internal/harness/demo"
 )
 
 func init() { root.AddCommand(demoCommand()) }

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/etcdflags"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/node/etcdflags"
 )
 
 var updateFlagTable = flag.Bool("update-flags", false, "rewrite the table of flags in docs/etcd.md")

@@ -15,13 +15,13 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
-	"github.com/quarrystone/steadyhand/internal/local"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // addMember adds a member with the name and address of replica i of host, and returns the flags to start it with.
@@ -78,10 +78,10 @@ func awaitRefusal(t *testing.T, c *local.Cluster, i int, why string) {
 }
 
 // stamp makes a replica's folder that of one which was stopped just after it learnt who it is.
-func stamp(t *testing.T, dir string, id storage.Identity) {
-	folder, err := disk.OS(dir)
+func stamp(t *testing.T, dir string, id datadir.Identity) {
+	folder, err := vfs.OS(dir)
 	must(t, err)
-	files, _, err := storage.Open(folder, id, storage.Options{}, replica.Machine(store.New()))
+	files, _, err := datadir.Open(folder, id, datadir.Options{}, replica.Machine(store.New()))
 	must(t, err)
 	must(t, errors.Join(files.Close(), folder.Close()))
 }
@@ -93,7 +93,7 @@ func TestAnExistingMemberNeverFounds(t *testing.T) {
 		c.Kill(i)
 	}
 	must(t, c.Wipe(0))
-	stamp(t, c.DataDir(0), storage.Identity{ClusterID: was.ClusterId, MemberID: was.MemberId, Name: c.Name(0)})
+	stamp(t, c.DataDir(0), datadir.Identity{ClusterID: was.ClusterId, MemberID: was.MemberId, Name: c.Name(0)})
 	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
 	time.Sleep(time.Second) // it would have elected itself
 	awaitRefusal(t, c, 0, "cannot found a cluster")
@@ -329,7 +329,7 @@ func TestANewcomerGivesUpTheIDOfARemovedMember(t *testing.T) {
 	putValue(t, c, 0, "v")
 	flags := addMember(t, c, c, 2)
 	// As if it had first been called by a member that had missed all that.
-	stamp(t, c.DataDir(2), storage.Identity{ClusterID: removed.ClusterId, MemberID: removed.MemberId, Name: c.Name(2)})
+	stamp(t, c.DataDir(2), datadir.Identity{ClusterID: removed.ClusterId, MemberID: removed.MemberId, Name: c.Name(2)})
 	must(t, c.RestartWith(2, flags...))
 	requireValue(t, c, "v", 2)
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/lab"
-	"github.com/quarrystone/steadyhand/internal/lab/load"
-	"github.com/quarrystone/steadyhand/internal/lab/scenario"
+	"github.com/quarrystone/steadyhand/internal/harness/lab"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/load"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
 )
 
 // labCommand gains run and sweep on Linux.

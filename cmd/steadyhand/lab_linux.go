@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/lab"
-	"github.com/quarrystone/steadyhand/internal/lab/supervise"
+	"github.com/quarrystone/steadyhand/internal/harness/lab"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/supervise"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/attack"
-	"github.com/quarrystone/steadyhand/internal/budget"
-	"github.com/quarrystone/steadyhand/internal/lab/scenario"
+	"github.com/quarrystone/steadyhand/internal/harness/attack"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/lab"
+	"github.com/quarrystone/steadyhand/internal/harness/lab"
 )
 
 func labReplicaCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/lab"
+	"github.com/quarrystone/steadyhand/internal/harness/lab"
 )
 
 func init() {

@@ -25,9 +25,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
 
 // A lateWrite holds back one transaction that puts a key, as a replica does that is cut off.

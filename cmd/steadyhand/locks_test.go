@@ -15,9 +15,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
-	"github.com/quarrystone/steadyhand/internal/etcdapi/locks"
-	"github.com/quarrystone/steadyhand/internal/knownbug"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
 
 func lockRequest(t *testing.T, cli *clientv3.Client) *v3lockpb.LockRequest {

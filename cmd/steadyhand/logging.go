@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/quarrystone/steadyhand/internal/logqueue"
 	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/node/logqueue"
 )
 
 // logFlags say how a replica writes its log. They are etcd's.

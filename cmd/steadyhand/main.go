@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/grpclog"
 
-	"github.com/quarrystone/steadyhand/internal/etcdflags"
+	"github.com/quarrystone/steadyhand/internal/node/etcdflags"
 )
 
 // root is the top command. Each subcommand adds itself from its own file.

@@ -15,12 +15,12 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/local"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 var joiningFlags = regexp.MustCompile(`--name .*`)
@@ -223,10 +223,10 @@ func TestAMemberJoinsOverTLSEvenIfRestartedBeforeItHasState(t *testing.T) {
 	i := spare(t, s.Cluster)
 	added, err := s.root.MemberAddAsLearner(patient(t), []string{s.PeerURL(i)})
 	must(t, err)
-	folder, err := disk.OS(s.DataDir(i))
+	folder, err := vfs.OS(s.DataDir(i))
 	must(t, err)
-	files, _, err := storage.Open(folder, storage.Identity{ClusterID: added.Header.ClusterId, MemberID: added.Member.ID, Name: s.Name(i)},
-		storage.Options{}, replica.Machine(store.New()))
+	files, _, err := datadir.Open(folder, datadir.Identity{ClusterID: added.Header.ClusterId, MemberID: added.Member.ID, Name: s.Name(i)},
+		datadir.Options{}, replica.Machine(store.New()))
 	must(t, err)
 	must(t, errors.Join(files.Close(), folder.Close()))
 

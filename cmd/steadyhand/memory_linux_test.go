@@ -20,8 +20,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/quarrystone/steadyhand/internal/budget"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
 )
 
 func peakResidentBytes(t *testing.T, pid int) int {

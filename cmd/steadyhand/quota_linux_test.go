@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/health"
-	"github.com/quarrystone/steadyhand/internal/local"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // tinyQuota runs a program that reads a quota of a ten-thousandth of a core, which nothing enforces. So it has

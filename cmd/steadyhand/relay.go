@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"github.com/quarrystone/steadyhand/internal/heap"
 	"github.com/quarrystone/steadyhand/internal/node"
+	"github.com/quarrystone/steadyhand/internal/node/heap"
 	"github.com/quarrystone/steadyhand/internal/relay"
 )
 

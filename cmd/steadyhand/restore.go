@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/budget"
-	"github.com/quarrystone/steadyhand/internal/etcdimport"
+	"github.com/quarrystone/steadyhand/internal/backup/etcdimport"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node"
-	"github.com/quarrystone/steadyhand/internal/snapshot"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
 )
 
 const foundingHelp = `

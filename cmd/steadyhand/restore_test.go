@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/knownbug"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func TestASecondRestoreOfOneFileRepeatsNoRevision(t *testing.T) {

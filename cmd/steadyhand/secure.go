@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/quarrystone/steadyhand/internal/base/secure"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/node"
-	"github.com/quarrystone/steadyhand/internal/secure"
-	"github.com/quarrystone/steadyhand/internal/service"
 )
 
 // clientTLSFlags are those of whatever listens for clients.

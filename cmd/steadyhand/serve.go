@@ -14,12 +14,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/quarrystone/steadyhand/internal/budget"
-	"github.com/quarrystone/steadyhand/internal/etcdflags"
-	"github.com/quarrystone/steadyhand/internal/heap"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
+	"github.com/quarrystone/steadyhand/internal/node/etcdflags"
+	"github.com/quarrystone/steadyhand/internal/node/heap"
 )
 
 func init() { root.AddCommand(serveCommand(node.Run)) }

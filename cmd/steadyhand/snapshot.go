@@ -15,9 +15,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/snapshot"
-	"github.com/quarrystone/steadyhand/internal/store"
-	"github.com/quarrystone/steadyhand/internal/survey"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
 // saveStall is how long a replica may send nothing of a backup before the next is asked.

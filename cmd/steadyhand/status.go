@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quarrystone/steadyhand/internal/survey"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
 func init() { root.AddCommand(statusCommand()) }

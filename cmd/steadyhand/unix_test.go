@@ -10,7 +10,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // socketPath is shorter than one in t.TempDir, since a socket's path has only about 100 bytes.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/conformance/internal/encodings"
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func saveEtcd(t *testing.T, cli *clientv3.Client) (path string) {

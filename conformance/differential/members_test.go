@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // A memberScript records the answers to Cluster calls, less the IDs and the founder's addresses.

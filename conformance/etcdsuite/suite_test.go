@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // baselineFile has every case of the suite, with its outcome against etcd.

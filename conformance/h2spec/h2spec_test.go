@@ -20,7 +20,7 @@ import (
 	"github.com/summerwind/h2spec/spec"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // patience is how long a case waits for a frame. The cases run side by side, so it is paid about once.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
-	"github.com/quarrystone/steadyhand/internal/survey"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
 func TestStatusAndConsoleNameEachFault(t *testing.T) {

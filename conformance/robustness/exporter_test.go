@@ -13,16 +13,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // A committedLog holds committed entries by their index.
 type committedLog map[uint64]*raftpb.Entry
 
-// These make a committedLog a storage.Machine that ignores checkpoints.
+// These make a committedLog a datadir.Machine that ignores checkpoints.
 func (l committedLog) Import([]byte) error        { return nil }
 func (l committedLog) Reset()                     { clear(l) }
 func (l committedLog) ApplyEntry(e *raftpb.Entry) { l[e.GetIndex()] = e }
@@ -30,17 +30,17 @@ func (l committedLog) ApplyEntry(e *raftpb.Entry) { l[e.GetIndex()] = e }
 // readLog recovers a stopped replica's folder as a restart would, and returns the committed
 // entries after its last checkpoint.
 func readLog(dir string) (committedLog, error) {
-	folder, err := disk.OS(dir)
+	folder, err := vfs.OS(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer folder.Close()
-	owner, err := storage.Owner(folder)
+	owner, err := datadir.Owner(folder)
 	if err != nil {
 		return nil, err
 	}
 	log := committedLog{}
-	files, recovered, err := storage.Open(folder, owner, storage.Options{}, log)
+	files, recovered, err := datadir.Open(folder, owner, datadir.Options{}, log)
 	if err != nil {
 		return nil, err
 	}

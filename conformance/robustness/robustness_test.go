@@ -17,8 +17,8 @@ import (
 	"go.uber.org/zap/zaptest"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
-	"github.com/quarrystone/steadyhand/internal/secure/pki"
+	"github.com/quarrystone/steadyhand/internal/base/secure/pki"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 var full = flag.Bool("full", false, "run every traffic profile, on clusters of one, three and five")

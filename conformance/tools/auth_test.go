@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
-	"github.com/quarrystone/steadyhand/internal/secure/pki"
+	"github.com/quarrystone/steadyhand/internal/base/secure/pki"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func TestEtcdctlUsersRolesAndAuth(t *testing.T) {

@@ -37,7 +37,7 @@ func TestEveryFlagOfEtcdIsDocumented(t *testing.T) {
 	embed.NewConfig().AddFlags(&flags)
 	flags.VisitAll(func(f *flag.Flag) {
 		if !strings.Contains(table, "`--"+f.Name+"`") {
-			t.Errorf("--%s is missing from internal/etcdflags", f.Name)
+			t.Errorf("--%s is missing from internal/node/etcdflags", f.Name)
 		}
 	})
 }

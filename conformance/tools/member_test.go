@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func TestEtcdctlMember(t *testing.T) {

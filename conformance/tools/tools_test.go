@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/conformance/internal/target"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

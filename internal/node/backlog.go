@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/share"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 // A task is something that a client wants of the loop: a call, or else whatever do does.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/share"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
 func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/quarrystone/steadyhand/internal/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
-	"github.com/quarrystone/steadyhand/internal/native"
-	"github.com/quarrystone/steadyhand/internal/ports"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/server/native"
+	"github.com/quarrystone/steadyhand/internal/server/ports"
 )
 
 // serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.

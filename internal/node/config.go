@@ -14,15 +14,15 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/budget"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
-	"github.com/quarrystone/steadyhand/internal/login"
-	"github.com/quarrystone/steadyhand/internal/logqueue"
-	"github.com/quarrystone/steadyhand/internal/members"
-	"github.com/quarrystone/steadyhand/internal/ports"
-	"github.com/quarrystone/steadyhand/internal/store"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
+	"github.com/quarrystone/steadyhand/internal/node/logqueue"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/server/login"
+	"github.com/quarrystone/steadyhand/internal/server/ports"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // DefaultToken is the --initial-cluster-token of a replica that is given none.
@@ -58,15 +58,15 @@ type Config struct {
 	Log       *slog.Logger
 	LogOutput *logqueue.Writer // if Log writes to one, so that it can be measured
 	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
-	WrapFolder func(disk.FS) disk.FS
+	WrapFolder func(vfs.FS) vfs.FS
 	// SkipCommands are never run. Every replica must be given the same.
 	SkipCommands store.Supervision
 	// BeforeCommand, if not nil, is called as each command of the log is about to run. No flag sets it.
 	BeforeCommand func(*api.Command)
 }
 
-func (c *Config) openFolder() (disk.FS, error) {
-	folder, err := disk.OS(c.DataDir)
+func (c *Config) openFolder() (vfs.FS, error) {
+	folder, err := vfs.OS(c.DataDir)
 	if err == nil && c.WrapFolder != nil {
 		folder = c.WrapFolder(folder)
 	}

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/console"
-	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
-	"github.com/quarrystone/steadyhand/internal/latency"
-	"github.com/quarrystone/steadyhand/internal/metrics"
-	"github.com/quarrystone/steadyhand/internal/native"
-	"github.com/quarrystone/steadyhand/internal/ports"
-	"github.com/quarrystone/steadyhand/internal/survey"
+	"github.com/quarrystone/steadyhand/internal/base/latency"
+	"github.com/quarrystone/steadyhand/internal/observe/console"
+	"github.com/quarrystone/steadyhand/internal/observe/metrics"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/server/native"
+	"github.com/quarrystone/steadyhand/internal/server/ports"
 )
 
 // stuckAfter is how old the loop's news may be before the console says that it has none.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 // applyingName is the file in the data folder that holds an encoded application.

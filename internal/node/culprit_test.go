@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 func TestAFaultInTheMappedFileEndsNoRunAndBlamesNoCommand(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
-	"github.com/quarrystone/steadyhand/internal/snapshot"
-	"github.com/quarrystone/steadyhand/internal/wire"
 )
 
 // With peer TLS a replica hears only the hosts of the members that it knows, so a newcomer's own word

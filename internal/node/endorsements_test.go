@@ -4,9 +4,9 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/secure"
-	"github.com/quarrystone/steadyhand/internal/secure/pki"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
+	"github.com/quarrystone/steadyhand/internal/base/secure/pki"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 func TestARemovedHostCannotSignItsWayBackIn(t *testing.T) {

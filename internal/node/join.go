@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
-	"github.com/quarrystone/steadyhand/internal/ports"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/server/ports"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // This file finds out who a replica is. A founder's flags say so. One of an existing cluster learns it
@@ -34,7 +34,7 @@ const (
 )
 
 // serve finds out who the replica is, and runs it.
-func (s *setup) serve(ctx context.Context, folder disk.FS) error {
+func (s *setup) serve(ctx context.Context, folder vfs.FS) error {
 	for {
 		c, err := s.identify(ctx, folder)
 		if c == nil {
@@ -50,14 +50,14 @@ func (s *setup) serve(ctx context.Context, folder disk.FS) error {
 		if errors.Is(err, errNoMemberInCommon) && s.confirm(ctx, c) {
 			continue
 		}
-		if errors.Is(err, storage.ErrOtherCluster) && len(s.flags.roster.Members) > 1 {
+		if errors.Is(err, datadir.ErrOtherCluster) && len(s.flags.roster.Members) > 1 {
 			s.standAside(ctx, err)
 		}
 		if !errors.Is(err, errMistakenIdentity) {
 			return err
 		}
 		s.cfg.Log.Warn(err.Error())
-		if err := storage.Disown(folder); err != nil {
+		if err := datadir.Disown(folder); err != nil {
 			return fmt.Errorf("data folder %s: %w", s.cfg.DataDir, err)
 		}
 	}
@@ -71,11 +71,11 @@ func (n *node) mistookIdentity() bool {
 }
 
 // identify returns nil if ctx ends first.
-func (s *setup) identify(ctx context.Context, folder disk.FS) (*cluster, error) {
+func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
 	if !s.cfg.Existing {
 		return s.flags, nil
 	}
-	switch owner, err := storage.Owner(folder); {
+	switch owner, err := datadir.Owner(folder); {
 	case err != nil:
 		return nil, err
 	case owner.ClusterID == s.flags.id && owner.MemberID == s.flags.self:
@@ -247,7 +247,7 @@ func (n *node) checkFolder(stored *wire.Roster) error {
 	if err == nil || errors.Is(err, errNoMemberInCommon) && (n.confirmed || len(n.flags.roster.Members) == 1 || c.member().Flags == 0) {
 		return nil
 	}
-	return fmt.Errorf("data folder %s: %w, %x: %w; correct the flags, or start on an empty folder", n.cfg.DataDir, storage.ErrOtherCluster, c.id, err)
+	return fmt.Errorf("data folder %s: %w, %x: %w; correct the flags, or start on an empty folder", n.cfg.DataDir, datadir.ErrOtherCluster, c.id, err)
 }
 
 // isAt reports whether m has one of this replica's addresses.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // withFlags returns a node that has only the flags of the existing member b.

@@ -3,10 +3,10 @@ package node
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 const (
@@ -15,12 +15,12 @@ const (
 	spareChunks    = 64
 )
 
-// A loader is a storage.Machine that fills its store on a goroutine of its own, so that a restart
+// A loader is a datadir.Machine that fills its store on a goroutine of its own, so that a restart
 // reads, checks and decodes on one core while it builds the state on another. It is a
 // checkpoint.Settler.
 type loader struct {
 	store   *store.Store
-	machine storage.Machine
+	machine datadir.Machine
 	steps   *queue.Queue[loadStep]
 	spare   chan *loadedChunk
 	stop    chan struct{}

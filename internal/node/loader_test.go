@@ -9,11 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/checkpoint"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/store"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // The loader learns late that a chunk does not fit. The blame must still fall on that chunk's
@@ -25,7 +25,7 @@ func TestTheLoaderKeepsTheFilesBeforeOneThatDoesNotFit(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	folder, err := disk.OS(t.TempDir())
+	folder, err := vfs.OS(t.TempDir())
 	check(err)
 	defer folder.Close()
 	source, loaded := store.New(), store.New()

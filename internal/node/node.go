@@ -19,19 +19,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/auth"
-	"github.com/quarrystone/steadyhand/internal/cpuquota"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/hedge"
-	"github.com/quarrystone/steadyhand/internal/login"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/node/cpuquota"
 	"github.com/quarrystone/steadyhand/internal/peer"
-	"github.com/quarrystone/steadyhand/internal/ports"
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/snapshot"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/server/hedge"
+	"github.com/quarrystone/steadyhand/internal/server/login"
+	"github.com/quarrystone/steadyhand/internal/server/ports"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // A setup is what a replica has before it knows who it is.
@@ -156,14 +156,14 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 }
 
 // runAs runs the replica as one member of one cluster.
-func (s *setup) runAs(ctx context.Context, c cluster, folder disk.FS) error {
+func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 	n, closeAll, err := s.open(c)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
 	n.publishIdle(Starting + "reading the data folder")
-	owner, _ := storage.Owner(folder) // Opening the folder reports any error.
+	owner, _ := datadir.Owner(folder) // Opening the folder reports any error.
 	if err := n.prepareBackups(owner.MemberID == 0 && len(c.roster.GetMembers()) == 1); err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (n *node) connect() {
 	})
 }
 
-func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerListeners []net.Listener) error {
+func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerListeners []net.Listener) error {
 	// The others outlive ctx, since handing over needs them.
 	running, stop := context.WithCancel(context.Background())
 	var others sync.WaitGroup
@@ -270,7 +270,7 @@ func (n *node) run(ctx context.Context, folder disk.FS, clientListeners, peerLis
 
 // recoverChecked is recoverState, but refuses skips that alter other writes. The commit index reaches the disk late, so
 // entries beyond it may have been acknowledged too. They are tried, and the folder is then loaded again.
-func (n *node) recoverChecked(ctx context.Context, folder disk.FS, st *store.Store) (*storage.Storage, storage.Recovered, error) {
+func (n *node) recoverChecked(ctx context.Context, folder vfs.FS, st *store.Store) (*datadir.Storage, datadir.Recovered, error) {
 	files, recovered, err := n.recoverState(ctx, folder, st)
 	if err == nil && st.SkipsNeedCheck() && recovered.Base.Index+uint64(len(recovered.Entries)) > recovered.State.Commit {
 		replica.Rehearse(st, recovered)
@@ -293,13 +293,13 @@ func (n *node) recoverChecked(ctx context.Context, folder disk.FS, st *store.Sto
 }
 
 // recoverState loads the data folder into st, waiting for room if the disk is full.
-func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store) (*storage.Storage, storage.Recovered, error) {
-	identity := storage.Identity{ClusterID: n.cluster.id, MemberID: n.cluster.self, Name: n.cfg.Name}
+func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store) (*datadir.Storage, datadir.Recovered, error) {
+	identity := datadir.Identity{ClusterID: n.cluster.id, MemberID: n.cluster.self, Name: n.cfg.Name}
 	n.loading.Store(true)
 	defer n.loading.Store(false)
 	for {
 		machine := newLoader(st)
-		files, recovered, err := storage.Open(folder, identity, storage.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4}, machine)
+		files, recovered, err := datadir.Open(folder, identity, datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4}, machine)
 		machine.close()
 		for _, damage := range recovered.Damage {
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)
@@ -309,8 +309,8 @@ func (n *node) recoverState(ctx context.Context, folder disk.FS, st *store.Store
 				return nil, recovered, errors.Join(err, files.Close())
 			}
 		}
-		if !errors.Is(err, disk.ErrFull) {
-			if errors.Is(err, storage.ErrOtherCluster) {
+		if !errors.Is(err, vfs.ErrFull) {
+			if errors.Is(err, datadir.ErrOtherCluster) {
 				err = fmt.Errorf("%w; if it was added later, or --initial-cluster has been edited, use --initial-cluster-state existing", err)
 			}
 			if err != nil {

@@ -10,7 +10,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
 
 // readiness announces that the replica answers every kind of client. That is a little later than

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/etcdapi/gateway"
-	"github.com/quarrystone/steadyhand/internal/native"
-	"github.com/quarrystone/steadyhand/internal/ports"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/relay"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+	"github.com/quarrystone/steadyhand/internal/server/native"
+	"github.com/quarrystone/steadyhand/internal/server/ports"
 )
 
 // RunRelay serves clients as a replica does, but from a relay, until ctx ends. Of cfg it uses what

@@ -6,17 +6,17 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/quarrystone/steadyhand/internal/checkpoint"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // A Founding makes the data folder of one member of a new cluster, which starts with some state.
 type Founding struct {
 	cfg     Config
 	cluster *cluster
-	folder  disk.FS
+	folder  vfs.FS
 }
 
 // NewFounding checks the names, URLs and folder in cfg, and holds the folder until Close.
@@ -26,11 +26,11 @@ func NewFounding(cfg Config) (*Founding, error) {
 	if err != nil {
 		return nil, err
 	}
-	folder, err := disk.OS(cfg.DataDir)
+	folder, err := vfs.OS(cfg.DataDir)
 	if err != nil {
 		return nil, err
 	}
-	if err := storage.Reserve(folder); err != nil {
+	if err := datadir.Reserve(folder); err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", cfg.DataDir, err), folder.Close())
 	}
 	return &Founding{cfg, cluster, folder}, nil
@@ -42,8 +42,8 @@ func (f *Founding) ClusterID() uint64 { return f.cluster.id }
 // Write fills the folder from st, which it alters. Progress gets a copy of all that is written.
 func (f *Founding) Write(ctx context.Context, st *store.Store, progress io.Writer) error {
 	index, term := st.Refound()
-	identity := storage.Identity{ClusterID: f.cluster.id, MemberID: f.cluster.self, Name: f.cfg.Name}
-	err := storage.Found(f.folder, identity, func(add func([]byte) error) (_ checkpoint.Meta, err error) {
+	identity := datadir.Identity{ClusterID: f.cluster.id, MemberID: f.cluster.self, Name: f.cfg.Name}
+	err := datadir.Found(f.folder, identity, func(add func([]byte) error) (_ checkpoint.Meta, err error) {
 		var chunk store.Chunk
 		for buffer := make([]byte, 0, 1<<20); !chunk.Final && err == nil; {
 			if chunk, err = st.Export(chunk.Next, buffer); err == nil {
@@ -60,7 +60,7 @@ func (f *Founding) Write(ctx context.Context, st *store.Store, progress io.Write
 }
 
 // Withdraw leaves the folder empty again. It is instead of Write.
-func (f *Founding) Withdraw() error { return storage.Unreserve(f.folder) }
+func (f *Founding) Withdraw() error { return datadir.Unreserve(f.folder) }
 
 // Close lets go of the folder.
 func (f *Founding) Close() error { return f.folder.Close() }

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/snapshot"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 const (

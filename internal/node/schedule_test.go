@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/budget"
+	"github.com/quarrystone/steadyhand/internal/node/budget"
 )
 
 func TestAHungBackupFolderKeepsNoReplicaFromStartingOrStopping(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quarrystone/steadyhand/internal/ports"
-	"github.com/quarrystone/steadyhand/internal/secure"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/server/ports"
 )
 
 // Security is how a replica protects its connections. A URL's scheme decides whether it uses TLS.

@@ -10,15 +10,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/store"
-	"github.com/quarrystone/steadyhand/internal/wal"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 // Three puts were acknowledged, but the disk knows only that the first is committed.
 func TestASkipBeyondTheCommitIndexIsChecked(t *testing.T) {
-	folder := disk.NewMem()
+	folder := vfs.NewMem()
 	n := &node{cluster: &cluster{id: 1, self: 1}, log: slog.New(slog.DiscardHandler)}
 	st := store.New()
 	defer st.Close()

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/lineage"
-	"github.com/quarrystone/steadyhand/internal/members"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 // standAsideFor is how long a replica with another cluster's folder stays after the last call from a restored one.
@@ -41,7 +41,7 @@ func (n *node) superseded(now time.Duration) bool {
 }
 
 func (n *node) errSuperseded() error {
-	return fmt.Errorf("data folder %s: %w, %x, and most members of the one in the flags have been restored", n.cfg.DataDir, storage.ErrOtherCluster, n.cluster.id)
+	return fmt.Errorf("data folder %s: %w, %x, and most members of the one in the flags have been restored", n.cfg.DataDir, datadir.ErrOtherCluster, n.cluster.id)
 }
 
 // standAside is for a founder whose data folder has been refused. A restored cluster's first election takes every

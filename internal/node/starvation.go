@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 const (

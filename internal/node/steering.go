@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/health"
-	"github.com/quarrystone/steadyhand/internal/service"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
 
 const (

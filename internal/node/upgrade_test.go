@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/snapshot"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // The folder and the backup were written by the last program whose folders had format 3, and the hash is
@@ -29,14 +29,14 @@ func TestAnOlderFolderAndBackupOpenWithTheSameState(t *testing.T) {
 	dir := t.TempDir()
 	check(os.CopyFS(dir, archive))
 
-	folder, err := disk.OS(filepath.Join(dir, "folder"))
+	folder, err := vfs.OS(filepath.Join(dir, "folder"))
 	check(err)
 	defer folder.Close()
-	owner, err := storage.Owner(folder)
+	owner, err := datadir.Owner(folder)
 	check(err)
 	for range 2 { // The second time it is marked as this program's.
 		st := store.New()
-		files, recovered, err := storage.Open(folder, owner, storage.Options{}, replica.Machine(st))
+		files, recovered, err := datadir.Open(folder, owner, datadir.Options{}, replica.Machine(st))
 		check(err)
 		if st.Hash() != hashThen || len(recovered.Damage) > 0 {
 			t.Errorf("the folder has hash %#x at revision %d, and damage %v", st.Hash(), st.Revision(), recovered.Damage)

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/wal"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // each on its own goroutine. The replica bounds what it queues.
 type writer struct {
 	node     *node
-	files    *storage.Storage
+	files    *datadir.Storage
 	records  *queue.Queue[logWork]
 	chunks   *queue.Queue[replica.Chunk]
 	room     atomic.Int64
@@ -40,7 +40,7 @@ type logWork struct {
 	record wal.Record
 }
 
-func newWriter(files *storage.Storage, n *node) *writer {
+func newWriter(files *datadir.Storage, n *node) *writer {
 	w := &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[replica.Chunk](0), failed: make(chan error, 1)}
 	w.room.Store(files.Log.Room())
 	w.capacity.Store(files.Capacity())
@@ -122,11 +122,11 @@ func (w *writer) releaseLog() error {
 // whenRoom makes a full disk look like a hung one, which the cluster already does without.
 func (w *writer) whenRoom(ctx context.Context, write func() error) error {
 	err := write()
-	if !errors.Is(err, disk.ErrFull) {
+	if !errors.Is(err, vfs.ErrFull) {
 		return err
 	}
 	w.node.log.Error("the disk is full; this replica is out of the quorum until there is room", "folder", w.node.cfg.DataDir)
-	for errors.Is(err, disk.ErrFull) {
+	for errors.Is(err, vfs.ErrFull) {
 		select {
 		case <-ctx.Done():
 			return err
@@ -163,7 +163,7 @@ func (w *writer) measureCapacity(ctx context.Context) {
 		case <-time.After(measureEvery):
 		}
 		w.capacity.Store(w.files.Capacity())
-		w.node.noInodes.Store(disk.OutOfInodes(w.node.cfg.DataDir))
+		w.node.noInodes.Store(vfs.OutOfInodes(w.node.cfg.DataDir))
 	}
 }
 

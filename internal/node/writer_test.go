@@ -6,12 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/checkpoint"
-	"github.com/quarrystone/steadyhand/internal/disk"
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/replica"
-	"github.com/quarrystone/steadyhand/internal/storage"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // The simulator has a writer of its own, so nothing else shows that this one frees a replaced chain.
@@ -19,8 +19,8 @@ func TestAnIdleWriterFreesAReplacedChainInSteps(t *testing.T) {
 	state := store.New()
 	defer state.Close()
 	synctest.Test(t, func(t *testing.T) {
-		mem := disk.NewMem()
-		files, _, err := storage.Open(mem, storage.Identity{ClusterID: 1, MemberID: 1}, storage.Options{SegmentBytes: 4 << 10}, replica.Machine(state))
+		mem := vfs.NewMem()
+		files, _, err := datadir.Open(mem, datadir.Identity{ClusterID: 1, MemberID: 1}, datadir.Options{SegmentBytes: 4 << 10}, replica.Machine(state))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api/dial"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // keepSending carries one lane's messages to a peer until ctx ends.

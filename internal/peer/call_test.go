@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 func run(t *testing.T, transport *Transport) {

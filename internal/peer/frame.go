@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/version"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // preface opens every connection, in both directions. Its last byte is the protocol's version.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // lingerTime is how long the route to a former peer stays open, for what was last sent to it.

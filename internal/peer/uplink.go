@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/uplink"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/uplink"
 )
 
 // socketProgress is how far the kernel has got with one connection's bytes.

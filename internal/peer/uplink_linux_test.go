@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/uplink"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/uplink"
 )
 
 func TestUplinkSeesWhatIsDeliveredAndWhatWaits(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/share"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
 const (

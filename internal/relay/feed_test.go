@@ -10,11 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/share"
-	"github.com/quarrystone/steadyhand/internal/store"
-	hub "github.com/quarrystone/steadyhand/internal/watch"
-	"github.com/quarrystone/steadyhand/internal/wire"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	hub "github.com/quarrystone/steadyhand/internal/core/watch"
 )
 
 // A bench is a relay whose two voters are one real hub. The test is the loop, and carries the frames when it likes.

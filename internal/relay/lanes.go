@@ -6,10 +6,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/etcdapi"
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/share"
-	"github.com/quarrystone/steadyhand/internal/store"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -120,13 +120,13 @@ func (r *Relay) dispatch() {
 	}
 }
 
-func (d *door) earnPasses(c *call, a service.Answer) {
+func (d *frontend) earnPasses(c *call, a service.Answer) {
 	if c.returnsKeys && a.Err == nil && len(a.Body) <= resultSlotBytes {
 		d.passes = min(d.passes+passesAResult, maxPasses)
 	}
 }
 
-func (d *door) spendPasses() {
+func (d *frontend) spendPasses() {
 	for d.passes > 0 && d.waiting[resultLane].Len() > 0 {
 		if c := d.waiting[resultLane].Pop(); c.Call != nil {
 			d.passes, c.lane = d.passes-1, ordinaryLane

@@ -16,9 +16,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/dial"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/peer"
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/share"
 	"github.com/quarrystone/steadyhand/routing"
 )
 

@@ -25,9 +25,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/queue"
-	"github.com/quarrystone/steadyhand/internal/service"
-	"github.com/quarrystone/steadyhand/internal/share"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -67,7 +67,7 @@ type Relay struct {
 	now    time.Time
 	lastID uint64 // of requests and streams
 	routes
-	door
+	frontend
 	watches
 	receipts receipts
 }
@@ -90,7 +90,7 @@ type publishedStatus struct {
 
 // New returns a relay that is not yet serving.
 func New(cfg Config) (*Relay, error) {
-	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), door: newDoor()}
+	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), frontend: newDoor()}
 	r.watches, r.receipts = newWatches(len(cfg.Endpoints)), receipts{}
 	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes)
 	if len(cfg.Endpoints) == 0 {

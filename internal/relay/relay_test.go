@@ -23,11 +23,11 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/history"
-	"github.com/quarrystone/steadyhand/internal/lab/load"
-	"github.com/quarrystone/steadyhand/internal/lab/scenario"
-	"github.com/quarrystone/steadyhand/internal/local"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/checker"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/load"
+	"github.com/quarrystone/steadyhand/internal/harness/lab/scenario"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/relay"
 )
@@ -97,9 +97,9 @@ func TestEveryAnswerIsRightThroughFaults(t *testing.T) {
 			s.Seconds, s.Rate, s.Keys, s.Clients, s.Watchers, s.Updates, s.LeaseTTL = 7, 400, 200, 20, 20, 50, 60
 			s.Reconnects = []scenario.Span{{At: 5, For: 2}}
 			var mu sync.Mutex
-			var ops []history.Op
+			var ops []checker.Op
 			g, err := load.New(load.Config{Scenario: s, Endpoints: []string{first, second}, Stock: name == "stock", Prefix: "/", Part: 1, Parts: 1,
-				Record: func(o history.Op) { mu.Lock(); ops = append(ops, o); mu.Unlock() }})
+				Record: func(o checker.Op) { mu.Lock(); ops = append(ops, o); mu.Unlock() }})
 			must(t, err)
 			closeLoad := sync.OnceFunc(g.Close)
 			defer closeLoad()
@@ -123,7 +123,7 @@ func TestEveryAnswerIsRightThroughFaults(t *testing.T) {
 			must(t, g.Finish(ctx))
 			closeLoad()
 
-			v := history.Check(history.History{Ops: slices.Values(ops), Exclusive: true})
+			v := checker.Check(checker.History{Ops: slices.Values(ops), Exclusive: true})
 			if v.Violations > 0 || v.Writes < 500 || v.WatchEvents < 500 {
 				t.Errorf("%+v", v)
 			}

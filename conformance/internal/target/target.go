@@ -18,7 +18,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/conformance/internal/encodings"
-	"github.com/quarrystone/steadyhand/internal/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 var control = flag.Bool("control", false, "put etcd in Steadyhand's place, to test the tests")

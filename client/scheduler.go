@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// lookSpacing is the least time between two rounds of looks, so that what they send shares packets.
+const lookSpacing = time.Millisecond
+
+// While input waits to be read, appointments are put off by restFactor times as long as it has, up to maxRest.
+const (
+	restFactor = 8
+	maxRest    = time.Second
+)
+
+// A scheduler sends every copy of a call but the first, from one timer, so that a caller sleeps
+// until its call has ended. With a timer for each call, a stall woke every caller again and
+// again, and a busy client had the least CPU to spare just when it had a backlog to clear.
+type scheduler struct {
+	due       deadline
+	restUntil time.Time // no appointment is kept before this
+	agenda    agenda
+	nudged    []*call // to be looked at now; some may have ended
+	spare     []*call // the other list, for reuse
+}
+
+// nudge has c looked at soon.
+func (r *router) nudge(c *call) {
+	if !c.nudged {
+		c.nudged, r.scheduler.nudged = true, append(r.scheduler.nudged, c)
+		if len(r.scheduler.nudged) == 1 {
+			now := time.Now()
+			r.scheduler.due.advanceTo(now, now)
+		}
+	}
+}
+
+func (r *router) nudgeAll() {
+	for _, c := range r.calls {
+		r.nudge(c)
+	}
+}
+
+// keepAgenda sets the timer for the first appointment, but not before soonest.
+func (m *scheduler) keepAgenda(soonest, now time.Time) {
+	if len(m.agenda) == 0 {
+		return
+	}
+	if first := m.agenda[0].at; first.After(soonest) {
+		soonest = first
+	}
+	if m.restUntil.After(soonest) {
+		soonest = m.restUntil
+	}
+	m.due.advanceTo(soonest, now)
+}
+
+// rest stops the timer once there are no calls.
+func (m *scheduler) rest() {
+	m.due.cancel()
+	clear(m.nudged)
+	m.nudged = m.nudged[:0]
+}
+
+// mind runs on the timer. It takes the calls oldest first, and what they send leaves together.
+func (r *router) mind() {
+	r.mu.Lock()
+	defer r.unlock()
+	m, now := &r.scheduler, time.Now()
+	m.due.passed()
+	r.reportHeard()
+	due := m.nudged
+	m.nudged = m.spare
+	if m.hasDue(now) {
+		r.restIfBehind(now)
+	}
+	for m.hasDue(now) {
+		c := m.agenda[0].call
+		if m.agenda.book(c, time.Time{}); !c.nudged {
+			due = append(due, c)
+		}
+	}
+	slices.SortFunc(due, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
+	for _, c := range due {
+		if c.nudged = false; r.calls[c.id] == c {
+			r.look(c, now)
+		}
+	}
+	clear(due)
+	m.spare = due[:0]
+	m.keepAgenda(now.Add(lookSpacing), now)
+	r.schedulePlan(now)
+}
+
+func (m *scheduler) hasDue(now time.Time) bool {
+	return len(m.agenda) > 0 && !m.agenda[0].at.After(now) && !now.Before(m.restUntil)
+}
+
+// restIfBehind puts off the appointments if it is this process that is late. When it is short of CPU, it runs its
+// timers before it reads its sockets, so hedges and the timers themselves would keep it from ever catching up.
+// A link that has been read lately shows no such thing, however much more has come.
+func (r *router) restIfBehind(now time.Time) {
+	clock := r.clock(now)
+	for _, l := range r.links {
+		if l.inFlight == 0 || clock-time.Duration(l.heard.Load()) < minOverdue {
+			continue
+		}
+		if waited, unread := l.unreadFor(clock); unread {
+			r.scheduler.restUntil = now.Add(min(max(restFactor*waited, 2*lookSpacing), maxRest))
+			return
+		}
+	}
+}
+
+// look sends c's next copy if one is due, or stops c if it should not go on.
+func (r *router) look(c *call, now time.Time) {
+	if c.done || c.stopped != nil {
+		return
+	}
+	giveUpAt := r.giveUpAt(c)
+	if c.stopped = r.reasonToStop(c); c.stopped == nil && !giveUpAt.IsZero() && now.After(giveUpAt) {
+		r.giveUp(c, now)
+	}
+	if c.stopped != nil {
+		signal(c.wake)
+		return
+	}
+	next := r.advance(c, now)
+	giveUpAt = r.giveUpAt(c) // It may just have been kept out.
+	if !giveUpAt.IsZero() && c.route.Copies() == 0 && (next.IsZero() || next.After(giveUpAt)) {
+		next = giveUpAt.Add(time.Millisecond)
+	}
+	r.scheduler.agenda.book(c, next)
+}

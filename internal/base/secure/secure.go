@@ -1,0 +1,359 @@
+// Package secure turns etcd's TLS flags into connections. It reads the files again while running,
+// so certificates, CAs and revocation lists can be replaced without a restart.
+package secure
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+)
+
+const (
+	reloadEvery   = 500 * time.Millisecond
+	complainEvery = 10 * time.Second
+)
+
+// Settings describe one kind of connection: those of clients, or those between peers.
+type Settings struct {
+	CertFile, KeyFile string
+	// ClientCertFile and ClientKeyFile, if set, are shown instead when dialling.
+	ClientCertFile, ClientKeyFile string
+	// TrustedCAFile, if set, makes a certificate necessary. CRLFile lists those revoked.
+	TrustedCAFile, CRLFile string
+	// If either of these is set, the certificate of whoever dials, or is dialled, must match one entry.
+	AllowedCNs, AllowedHostnames []string
+
+	// CertAuth makes a certificate's common name a user's name. Proxies are the common names of
+	// those who may speak for other users.
+	CertAuth bool
+	Proxies  []string
+
+	CipherSuites           []string
+	MinVersion, MaxVersion string
+}
+
+// Keys are the files of some Settings, as last read. Their methods are safe for concurrent use.
+type Keys struct {
+	settings     Settings
+	log          *slog.Logger
+	base         *tls.Config
+	current      atomic.Pointer[loaded]
+	turns        *turns
+	complainedAt atomic.Int64
+}
+
+type loaded struct {
+	files          map[string][]byte
+	revoked        revocations
+	server, client *tls.Config
+}
+
+// Load reads the files.
+func Load(s Settings, log *slog.Logger) (*Keys, error) {
+	// Without tickets, every connection is checked against the present CAs and lists.
+	base := &tls.Config{SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
+	var minErr, maxErr, suitesErr error
+	base.MinVersion, minErr = tlsutil.GetTLSVersion(cmp.Or(s.MinVersion, "TLS1.2"))
+	base.MaxVersion, maxErr = tlsutil.GetTLSVersion(s.MaxVersion)
+	if len(s.CipherSuites) > 0 {
+		base.CipherSuites, suitesErr = tlsutil.GetCipherSuites(s.CipherSuites)
+	}
+	if err := errors.Join(minErr, maxErr, suitesErr); err != nil {
+		return nil, err
+	}
+	if base.MaxVersion != 0 && base.MaxVersion < base.MinVersion {
+		return nil, errors.New("--tls-max-version is below --tls-min-version")
+	}
+	k := &Keys{settings: s, log: log, base: base, turns: newTurns()}
+	if _, err := k.reload(); err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
+// Watch reloads the files until ctx ends. While they are unusable, as between the writing of a
+// certificate and of its key, the last good set stays. Open connections are not affected.
+func (k *Keys) Watch(ctx context.Context) {
+	ticker := time.NewTicker(reloadEvery)
+	defer ticker.Stop()
+	for reported := ""; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		changed, err := k.reload()
+		if changed {
+			k.log.Info("reloaded the TLS files", "certificate", k.settings.CertFile)
+		} else if err != nil && err.Error() != reported {
+			k.log.Error("keeping the old TLS files, because the new ones are unusable", "error", err)
+		}
+		reported = fmt.Sprint(err)
+	}
+}
+
+func (k *Keys) reload() (changed bool, err error) {
+	s, files := &k.settings, map[string][]byte{}
+	for _, name := range []string{s.CertFile, s.KeyFile, s.ClientCertFile, s.ClientKeyFile, s.TrustedCAFile, s.CRLFile} {
+		if name != "" {
+			if files[name], err = os.ReadFile(name); err != nil {
+				return false, err
+			}
+		}
+	}
+	if old := k.current.Load(); old != nil && maps.EqualFunc(old.files, files, bytes.Equal) {
+		return false, nil
+	}
+	next, err := k.parse(files)
+	if err == nil {
+		err = s.checkOwnNames(next)
+	}
+	if err == nil {
+		k.current.Store(next)
+	}
+	return err == nil, err
+}
+
+func (k *Keys) parse(files map[string][]byte) (*loaded, error) {
+	s, server, client := &k.settings, k.base.Clone(), k.base.Clone()
+	for _, name := range []string{s.CertFile, s.ClientCertFile, s.TrustedCAFile} {
+		if _, _, err := decodePEM(files[name]); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	for _, side := range []struct {
+		config    *tls.Config
+		cert, key string
+	}{{server, s.CertFile, s.KeyFile}, {client, cmp.Or(s.ClientCertFile, s.CertFile), cmp.Or(s.ClientKeyFile, s.KeyFile)}} {
+		if side.cert != "" {
+			pair, err := tls.X509KeyPair(files[side.cert], files[side.key])
+			if err != nil {
+				return nil, fmt.Errorf("%s and %s: %w", side.cert, side.key, err)
+			}
+			side.config.Certificates = []tls.Certificate{pair}
+		}
+	}
+	if s.TrustedCAFile != "" {
+		pool := x509.NewCertPool()
+		if !pool.AppendCertsFromPEM(files[s.TrustedCAFile]) {
+			return nil, fmt.Errorf("%s holds no certificate", s.TrustedCAFile)
+		}
+		server.ClientCAs, server.ClientAuth, client.RootCAs = pool, tls.RequireAndVerifyClientCert, pool
+	}
+	var revoked revocations
+	if s.CRLFile != "" {
+		var err error
+		if revoked, err = parseRevocations(files[s.CRLFile]); err != nil {
+			return nil, fmt.Errorf("%s: %w", s.CRLFile, err)
+		}
+		if old := k.current.Load(); old != nil {
+			revoked.inherit(old.revoked, files[s.TrustedCAFile])
+		}
+	}
+	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
+	server.NextProtos = []string{"http/1.1", "h2"}
+	server.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(revoked.check(state), s.checkAllowed(state)) }
+	client.VerifyConnection = server.VerifyConnection // A connection carries messages both ways, whoever made it.
+	return &loaded{files, revoked, server, client}, nil
+}
+
+func (s *Settings) checkAllowed(state tls.ConnectionState) error {
+	if len(s.AllowedCNs)+len(s.AllowedHostnames) == 0 {
+		return nil
+	}
+	if len(state.VerifiedChains) > 0 && s.allows(state.VerifiedChains[0][0]) {
+		return nil
+	}
+	return errors.New("the certificate has none of the allowed names")
+}
+
+func (s *Settings) allows(cert *x509.Certificate) bool {
+	return slices.Contains(s.AllowedCNs, cert.Subject.CommonName) ||
+		slices.ContainsFunc(s.AllowedHostnames, func(host string) bool { return cert.VerifyHostname(host) == nil })
+}
+
+// checkOwnNames refuses allowed names that cover only the certificate for dialling. Otherwise a cluster that
+// is given them one replica at a time would work until the last, and then no two could connect.
+func (s *Settings) checkOwnNames(own *loaded) error {
+	if s.CertFile != "" && s.allows(own.client.Certificates[0].Leaf) && !s.allows(own.server.Certificates[0].Leaf) {
+		return fmt.Errorf("%s has an allowed name, but %s has none, and peers check both: allow its name too, on every replica", s.ClientCertFile, s.CertFile)
+	}
+	return nil
+}
+
+var errBrokenPEM = errors.New("the file is damaged or cut short")
+
+// decodePEM returns the contents of a file's blocks, and the text after the last. Package pem would pass over a broken block.
+func decodePEM(data []byte) (blocks [][]byte, rest []byte, err error) {
+	block, rest := pem.Decode(data)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
+	}
+	if bytes.Count(data, []byte("-----BEGIN")) != len(blocks) || bytes.Count(data, []byte("-----END")) != len(blocks) {
+		return nil, nil, errBrokenPEM
+	}
+	return blocks, rest, nil
+}
+
+// revocations holds the lists under each issuer's name. Authorities can share one, as when a CA gets a new key.
+type revocations map[string][]revocationList
+
+type revocationList struct {
+	*x509.RevocationList
+	serials map[string]bool
+}
+
+func (l revocationList) signedBy(ca *x509.Certificate) bool {
+	return ca.CheckSignature(l.SignatureAlgorithm, l.RawTBSRevocationList, l.Signature) == nil
+}
+
+// sameSigner tells namesakes apart by their signatures or, if neither is among cas, by the keys that they name.
+func (l revocationList) sameSigner(other revocationList, cas []*x509.Certificate) bool {
+	for _, ca := range cas {
+		if ca.Subject.String() != l.Issuer.String() {
+			continue
+		}
+		if one, two := l.signedBy(ca), other.signedBy(ca); one || two {
+			return one && two
+		}
+	}
+	return bytes.Equal(l.AuthorityKeyId, other.AuthorityKeyId)
+}
+
+// inherit keeps the lists of authorities that have none in a new file, since one that is cut between two lists looks whole.
+func (r revocations) inherit(old revocations, bundle []byte) {
+	var cas []*x509.Certificate
+	blocks, _, _ := decodePEM(bundle)
+	for _, der := range blocks {
+		if ca, err := x509.ParseCertificate(der); err == nil {
+			cas = append(cas, ca)
+		}
+	}
+	for issuer, lists := range old {
+		inFile := r[issuer]
+		for _, list := range lists {
+			if !slices.ContainsFunc(inFile, func(next revocationList) bool { return list.sameSigner(next, cas) }) {
+				r[issuer] = append(r[issuer], list)
+			}
+		}
+	}
+}
+
+// parseRevocations reads one list in DER, or any number in PEM.
+func parseRevocations(data []byte) (revocations, error) {
+	lists, rest, err := decodePEM(data)
+	switch {
+	case err != nil:
+		return nil, err
+	case lists == nil:
+		lists = [][]byte{data}
+	case len(bytes.TrimSpace(rest)) > 0: // It may be the description that comes before another list.
+		return nil, errors.New("there is text after the last list, so the file may be cut short")
+	}
+	revoked := revocations{}
+	for _, der := range lists {
+		list, err := x509.ParseRevocationList(der)
+		if err != nil {
+			return nil, err
+		}
+		issuer, serials := list.Issuer.String(), map[string]bool{}
+		for _, entry := range list.RevokedCertificateEntries {
+			serials[entry.SerialNumber.String()] = true
+		}
+		revoked[issuer] = append(revoked[issuer], revocationList{RevocationList: list, serials: serials})
+	}
+	return revoked, nil
+}
+
+func (r revocations) check(state tls.ConnectionState) error {
+	if len(r) == 0 {
+		return nil
+	}
+	for _, cert := range slices.Concat(state.VerifiedChains...) {
+		// A list binds by name, since a CA may sign with one key the list for what it issued with another.
+		for _, list := range r[cert.Issuer.String()] {
+			if list.serials[cert.SerialNumber.String()] {
+				return fmt.Errorf("the certificate %q has been revoked", cert.Subject.CommonName)
+			}
+		}
+	}
+	return nil
+}
+
+// ClientConfig returns the present settings for dialling. The caller must not modify them.
+func (k *Keys) ClientConfig() *tls.Config { return k.current.Load().client }
+
+// Dial shakes hands on a new connection to host:port.
+func (k *Keys) Dial(ctx context.Context, socket net.Conn, address string) (net.Conn, error) {
+	config := k.ClientConfig().Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	conn, err := tlsconn.Client(ctx, socket, config)
+	if err != nil {
+		k.complain(socket, err)
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Accept shakes hands on an incoming TCP connection. The result's remote address tells
+// service.CallerOf whose it is.
+func (k *Keys) Accept(ctx context.Context, socket net.Conn) (net.Conn, error) {
+	address := share.Address(socket.RemoteAddr())
+	defer k.turns.leave(address)
+	conn, err := tlsconn.Server(ctx, socket, k.current.Load().server, k.turns.join(address))
+	if err != nil {
+		k.complain(socket, err)
+		return nil, err
+	}
+	if chains := conn.State().VerifiedChains; len(chains) > 0 {
+		name := chains[0][0].Subject.CommonName
+		caller := &service.Caller{Proxy: name != "" && slices.Contains(k.settings.Proxies, name)}
+		if k.settings.CertAuth && !caller.Proxy {
+			caller.Certified = api.Vouch(name)
+		}
+		conn.Remote = &service.CertifiedAddr{TCPAddr: socket.RemoteAddr().(*net.TCPAddr), Caller: caller}
+	}
+	return conn, nil
+}
+
+// Admits reports whether an accepted connection's certificate is good for the host of one of some
+// addresses. A list of allowed names takes the place of this check.
+func (k *Keys) Admits(conn net.Conn, addresses []string) bool {
+	cert := conn.(*tlsconn.Conn).State().PeerCertificates[0]
+	if len(k.settings.AllowedCNs)+len(k.settings.AllowedHostnames) > 0 || namesOneOf(cert, addresses) {
+		return true
+	}
+	k.complain(conn, fmt.Errorf("the certificate %q names no member's host", cert.Subject.CommonName))
+	return false
+}
+
+// complain logs a failed handshake, but not each one, nor a port scan or a lost connection.
+func (k *Keys) complain(socket net.Conn, err error) {
+	var broken *net.OpError
+	if errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) || errors.As(err, &broken) && broken.Op != "remote error" {
+		return
+	}
+	if last, now := k.complainedAt.Load(), time.Now().UnixNano(); now-last > int64(complainEvery) && k.complainedAt.CompareAndSwap(last, now) {
+		k.log.Warn("a TLS handshake failed", "with", socket.RemoteAddr(), "error", err)
+	}
+}

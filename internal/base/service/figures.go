@@ -1,0 +1,93 @@
+package service
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/latency"
+)
+
+// Figures is a snapshot of what a replica has counted since it started, and of what it holds.
+// Nobody modifies it once it is published.
+type Figures struct {
+	// Age is the time since the loop took the snapshot. It grows if the loop is stuck.
+	Age time.Duration
+
+	Traffic
+	Syncs latency.Histogram // of the log
+	Peers []PeerFigures
+
+	// DiskDelay is the latest sync, or the one in progress if that is longer.
+	DiskDelay, LoopDelay time.Duration
+
+	Pending                       int // writes taken and not answered
+	Compacted                     int64
+	Leases                        int
+	WatchStreams, LaggingWatchers int
+	Copying                       bool // state, from a peer
+	CopiedBytes                   int64
+	NativeClients, EtcdClients    int
+
+	Queues []Queue
+}
+
+// Traffic is the part of Figures that the loop adds to as it works.
+type Traffic struct {
+	// Reads and Writes time each call from when the loop took it to its result.
+	Reads, Writes latency.Histogram
+	// Refused calls were turned away at once. The others were taken, but got no result.
+	Refused, FailedReads, FailedWrites uint64
+	LeaderChanges                      uint64
+}
+
+// PeerFigures is what a replica has measured of another.
+type PeerFigures struct {
+	ID         uint64
+	RoundTrips latency.Histogram
+}
+
+// A Queue is how full one of the queues in docs/architecture.md is.
+type Queue struct {
+	Name string
+	Peer uint64 // if there is one of these for each
+	// Depth and Limit are in bytes, unless Counted.
+	Depth, Limit int64
+	Counted      bool
+	// Retains says that being full is its normal state: the oldest makes way.
+	Retains bool
+}
+
+// Bytes describes a queue that is limited in bytes.
+func Bytes[N int | int64](name string, depth, limit N) Queue {
+	return Queue{Name: name, Depth: int64(depth), Limit: int64(limit)}
+}
+
+// Items describes a queue that is limited in number.
+func Items[N int | int64](name string, depth, limit N) Queue {
+	return Queue{Name: name, Depth: int64(depth), Limit: int64(limit), Counted: true}
+}
+
+// Retaining marks q as one that Retains.
+func (q Queue) Retaining() Queue {
+	q.Retains = true
+	return q
+}
+
+// For marks q as the one for a peer.
+func (q Queue) For(peer uint64) Queue {
+	q.Peer = peer
+	return q
+}
+
+// Label is what operators are shown a member as: its name, or its ID if it has yet to give a name,
+// or shares it with another.
+func (s *Status) Label(id uint64) string {
+	for _, m := range s.Members {
+		namesake := func(other Member) bool { return other.Name == m.Name && other.ID != id }
+		if m.ID == id && m.Name != "" && !slices.ContainsFunc(s.Members, namesake) {
+			return m.Name
+		}
+	}
+	return fmt.Sprintf("%x", id)
+}

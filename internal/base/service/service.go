@@ -1,0 +1,257 @@
+// Package service is the contract between a replica and the servers that speak to its
+// clients. It holds types, and the rules for credentials that all those servers share.
+package service
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+)
+
+// MaxRequestBytes is the largest command body, as in etcd.
+const MaxRequestBytes = 1536 << 10
+
+// maxLoginBytes is more than an ordinary name and password take.
+const maxLoginBytes = 2 << 10
+
+// maxRenewalBytes is more than any lease ID takes, however it is encoded.
+const maxRenewalBytes = 32
+
+// IsRenewal reports whether a command may use the room that queues keep for lease renewals.
+// One that is padded with unknown fields is served as an ordinary write.
+func IsRenewal(c *api.Command) bool {
+	return c.Op == api.Op_OP_LEASE_RENEW && len(c.Body) <= maxRenewalBytes
+}
+
+// A Backend is a replica as the client-facing servers see it. Its methods are safe for
+// concurrent use, and only AcceptRisk blocks.
+type Backend interface {
+	// Submit validates and runs a call. Done is called exactly once, perhaps before
+	// Submit returns. The call and its command belong to the backend from now on.
+	Submit(*Call)
+
+	// OpenWatch starts the equivalent of one etcd Watch stream. The credential is as in a
+	// command, and the stream's watchers and requests count against the holder.
+	OpenWatch(sink WatchSink, credential []byte, holder share.Holder) WatchStream
+
+	// Party says who a caller is, for dividing limits, at the cost of a hash at most. The credential
+	// is from Caller.Credential, and the address from share.Address, which is also the result while
+	// authentication is off. It goes by a view of the users that may lag, so it can be the reason
+	// to delay a call or to refuse it for lack of room, but never to deny it.
+	Party(credential []byte, address share.Party) share.Party
+
+	// Status returns a recent view, from local knowledge, which the caller must not
+	// modify. The channel is closed when Serving, Leader, Term, the members or the set of
+	// slow ones is next different.
+	Status() (*Status, <-chan struct{})
+
+	// AcceptRisk is the operator's word that the members now present may elect a leader,
+	// although a missing or emptied one may have held the only copy of a write. It fails
+	// unless the cluster is waiting for just that, and the credential is root's.
+	AcceptRisk(ctx context.Context, credential []byte) error
+}
+
+// A Call is one command and the way back to its client.
+type Call struct {
+	// Command's credential is believed, so it must have come from Caller.Credential.
+	Command *api.Command
+	// Party is from PartyOf, and Client tells one of its connections from another, so that overload
+	// falls on the greedy.
+	Party  share.Party
+	Client uint64
+	// Repeat says that an earlier copy of the command may have run.
+	Repeat bool
+	// Scope, unless zero, has been given to KeepReceipt, and this is one of the calls that it was kept for.
+	Scope api.Scope
+	// Timeout is how long the client will wait. Zero, or more than the replica's own
+	// limit, means that limit.
+	Timeout time.Duration
+	// Room, unless nil, is asked before a write runs that may have a large result.
+	Room ResultRoom
+	// ResultBytes, unless zero, is all the room that the result has beyond that, at a relay.
+	ResultBytes int
+	// Lasting says that the sender must learn the outcome of this write. Once it may have run, only Timeout limits the wait.
+	Lasting bool
+	// Done usually runs on the replica's loop. It must not block, and should be brief.
+	Done func(Answer)
+}
+
+// A ResultRoom is where a write's result will wait for its client.
+type ResultRoom interface {
+	// Reserve sets aside so many bytes until the call is done, in place of any that were, and reports whether it could.
+	// It is called as Done is, and never after that.
+	Reserve(bytes int) bool
+	// Abandoned reports whether the client can no longer get this call's answer. It is called as Reserve is.
+	Abandoned() bool
+}
+
+// Holder returns whom the call counts against.
+func (c *Call) Holder() share.Holder { return share.Holder{Party: c.Party, Client: c.Client} }
+
+// IsLogin reports whether a command is a login of an ordinary size.
+func IsLogin(c *api.Command) bool {
+	return c.Op == api.Op_OP_AUTHENTICATE && len(c.Body) <= maxLoginBytes
+}
+
+// PartyOf returns the party for a command. Logins come from strangers by nature, so they are divided
+// by address instead, unless they are larger than any name and password need be.
+func PartyOf(b Backend, c *api.Command, address share.Party) share.Party {
+	if IsLogin(c) {
+		return address
+	}
+	return b.Party(c.Credential, address)
+}
+
+// An Answer is the outcome of a call.
+type Answer struct {
+	// Body is the etcd response in canonical form, with only the revision set in its header. It is
+	// shared and must not be modified, but stays valid.
+	Body []byte
+	// Err is nil or a gRPC status error, from package rpctypes or package api.
+	Err error
+	// Outcome says what Err means for a retry.
+	Outcome Outcome
+	// RetryAfter, on a refusal, is how long the client should stay away from this replica.
+	RetryAfter time.Duration
+	// Full, on a refusal, says that a queue had no memory left for a moment, and not that the replica is overloaded.
+	Full bool
+	// Index is the replica's applied index: a source for api.Command.Born.
+	Index uint64
+	// Congested says that the write had to queue for the log, so its sender should keep fewer in flight.
+	Congested bool
+	// NotRun is as in api.Answer.
+	NotRun bool
+	// Unconfirmed, with a token, says that no quorum has confirmed the users that it rests on.
+	Unconfirmed bool
+	// ResultBytes, with api.ErrWantsRoom, is how much to set aside.
+	ResultBytes int
+}
+
+// An Outcome classifies an answer by what the client should do next.
+type Outcome uint8
+
+const (
+	// Final is the command's result, or an error that a retry would only repeat.
+	Final Outcome = iota
+	// Refused means that this copy went no further. It is safe to send it again, anywhere.
+	Refused
+	// Unknown means that this copy may be applied yet. Retry only under the same identity.
+	Unknown
+)
+
+// A WatchSink takes one stream's responses. Its methods run on the replica's loop and must
+// not block.
+type WatchSink interface {
+	// Send queues one encoded etcdserverpb.WatchResponse, which is head followed by
+	// events. Both are shared and must not be modified, but stay valid. Send always
+	// accepts; it returns false once the sink is over its byte limit, after which the
+	// stream sends nothing more until Resume.
+	Send(head, events []byte) (room bool)
+	// End finishes the stream with a gRPC status error. Nothing is sent after it.
+	End(error)
+}
+
+// A ResumingSink may have a client that resumes each watch by itself, after the last revision that it has heard of.
+// If so, it is sent a progress notice before its stream is ended for the replica's sake.
+type ResumingSink interface {
+	WatchSink
+	Resumes() bool
+	// Leaving reports whether the stream waits only for such a notice, to go to another replica.
+	Leaving() bool
+}
+
+// A PausingSink may have a client that would not resume its watches. Its stream is then kept, silent, while the replica catches up.
+type PausingSink interface {
+	WatchSink
+	// Pause reports whether the stream is to be kept. It never is if the sink Resumes.
+	Pause() bool
+}
+
+// WatchRequestBytes is about the memory that a decoded request holds, unknown fields included.
+func WatchRequestBytes(r *pb.WatchRequest) int {
+	const filterBytes = 8 // one byte when encoded, and an int32 in a slice that has grown by doubling
+	return proto.Size(r) + filterBytes*len(r.GetCreateRequest().GetFilters())
+}
+
+// A WatchStream is the client's side of a watch stream. Its methods do not block.
+type WatchStream interface {
+	Request(*pb.WatchRequest)
+	// Resume says that the sink has room again.
+	Resume()
+	// Close frees the stream. The sink may still be called for a short while.
+	Close()
+}
+
+// A ChargedStream is a WatchStream that counts the response which filled its sink against a limit, until Resume.
+type ChargedStream interface {
+	WatchStream
+	// Written ends that sooner. It says that the sink holds nothing, though its client has yet to make room.
+	Written()
+}
+
+// Status is what one replica knows of itself and its cluster.
+type Status struct {
+	ClusterID, MemberID uint64
+	HistoryID           uint64 // as in api.Notice
+	Ancestry            api.Ancestry
+	Leader, Term        uint64 // Leader is 0 when none is known
+	Commit, Applied     uint64
+	Revision            int64
+	StateBytes          int64
+	QuotaBytes          int64
+	Alarms              []Alarm
+	Received            uint64 // commands sent to this run, copies and refused ones included
+
+	// Serving is false while calls get api.ErrNotServing, and Waiting then says why.
+	// Waiting also explains the lack of a leader.
+	Serving bool
+	Waiting string
+	// CutOff says that the replica does not hear from a majority. There may be none anywhere.
+	CutOff bool
+	// Troubles are what an operator must mend although the replica may serve, and no verdict names.
+	Troubles []string
+	// Stalled says that there is a leader, and yet no write has completed for seconds. It is among the troubles.
+	Stalled bool
+	// Swamped says that it refuses nearly all but renewals for want of processor time, and that its peers are no better off.
+	Swamped bool
+	// WatchesPaused says that it is catching up, and keeps the streams of PausingSinks meanwhile.
+	WatchesPaused bool
+	// Lesser says that it has a smaller quota than a quorum has, or a link that proved narrow.
+	Lesser bool
+	// AuthEnabled says that callers without a valid credential are strangers.
+	AuthEnabled bool
+
+	Members []Member
+}
+
+// A Member is one replica, as seen from the one that reports.
+type Member struct {
+	ID         uint64
+	Name       string
+	PeerURLs   []string
+	ClientURLs []string // empty until the member has been heard from
+	Learner    bool     // it has no vote, and gets no verdict
+
+	// Slow is the cluster's verdict: "disk", "cpu", "network", "behind" or "silent", and
+	// empty for a healthy member. At most a minority is slow at once.
+	Slow     string
+	Evidence string
+	// Lasting says that the slowness has gone on for too long to be a passing hiccup.
+	Lasting bool
+	// Harmless says that the slowness does not delay the member's clients, as with a slow disk alone.
+	Harmless bool
+
+	// Via is the member that carries messages to this one while the direct link is down, or 0.
+	Via uint64
+
+	// The rest is for operators, and is as in api.Observation.
+	Applied                      uint64
+	Vitals                       *api.Vitals
+	VitalsAge, SlowFor, QuietFor time.Duration
+	Deposed                      bool
+}

@@ -1,0 +1,217 @@
+package members
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// maxStandingLearners is etcd's default limit. Those on their way to a vote do not count.
+const maxStandingLearners = 1
+
+var errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
+
+// Changes reports whether op asks for a change of membership.
+func Changes(op api.Op) bool {
+	return op >= api.Op_OP_MEMBER_ADD && op <= api.Op_OP_MEMBER_PROMOTE
+}
+
+// A View is what the leader knows of the members just now.
+type View struct {
+	// Active reports whether a member may be counted on for a quorum.
+	Active func(id uint64) bool
+	// InStep reports whether a learner is active, and keeps up with the log.
+	InStep func(id uint64) bool
+	// Unheard lists, for each member, those from whom it has no message but by way of a third.
+	Unheard map[uint64][]uint64
+	Rand    *rand.Rand
+}
+
+func (v View) linked(a, b uint64) bool {
+	return !slices.Contains(v.Unheard[a], b) && !slices.Contains(v.Unheard[b], a)
+}
+
+// quorumWithout reports whether, with one member gone, some active voter would still reach a quorum of
+// active ones. It may do so by way of any other member.
+func (v View) quorumWithout(r *wire.Roster, gone uint64, active func(id uint64) bool) bool {
+	reaches := func(from, to uint64) bool {
+		return v.linked(from, to) || slices.ContainsFunc(r.Members, func(via *wire.Member) bool {
+			return via.Id != gone && v.linked(from, via.Id) && v.linked(via.Id, to)
+		})
+	}
+	return slices.ContainsFunc(Voters(r), func(leader uint64) bool {
+		return leader != gone && active(leader) && hasQuorum(r, func(id uint64) bool { return id != gone && active(id) && reaches(leader, id) })
+	})
+}
+
+func anyone(uint64) bool { return true }
+
+// A Decision is what a request makes of a roster.
+type Decision struct {
+	Roster   *wire.Roster
+	Response []byte
+	Removes  uint64 // a member's ID, or zero
+}
+
+type request struct {
+	id       uint64
+	peerURLs []string
+	learner  bool
+}
+
+// Check does the validation of a change that needs no roster.
+func Check(op api.Op, body []byte) error {
+	_, err := parse(op, body)
+	return err
+}
+
+func parse(op api.Op, body []byte) (r request, err error) {
+	switch op {
+	case api.Op_OP_MEMBER_ADD:
+		m := new(pb.MemberAddRequest)
+		err = proto.Unmarshal(body, m)
+		r = request{peerURLs: m.PeerURLs, learner: m.IsLearner}
+	case api.Op_OP_MEMBER_UPDATE:
+		m := new(pb.MemberUpdateRequest)
+		err = proto.Unmarshal(body, m)
+		r = request{id: m.ID, peerURLs: m.PeerURLs}
+	default:
+		m := new(pb.MemberRemoveRequest) // a promotion looks the same
+		if proto.Unmarshal(body, m) != nil {
+			return r, errMalformed
+		}
+		return request{id: m.ID}, nil
+	}
+	if err != nil {
+		return r, errMalformed
+	}
+	urls, err := types.NewURLs(r.peerURLs)
+	r.peerURLs = urls.StringSlice()
+	if err != nil || len(body) > MaxMemberBytes || slices.ContainsFunc(r.peerURLs, func(u string) bool { return !strings.HasPrefix(u, "http") }) {
+		return r, rpctypes.ErrGRPCMemberBadURLs
+	}
+	return r, nil
+}
+
+// Decide grants a request, or refuses it with etcd's error. The voters differ by at most one
+// afterwards, so that any quorum of the old meets any of the new.
+func Decide(roster *wire.Roster, op api.Op, body []byte, view View) (d Decision, err error) {
+	r, err := parse(op, body)
+	if err != nil {
+		return d, err
+	}
+	next, header := Next(roster), &pb.ResponseHeader{}
+	m := Find(next, r.id)
+	var response proto.Message
+	switch {
+	case op == api.Op_OP_MEMBER_ADD:
+		m = &wire.Member{Id: unusedID(next, view.Rand), PeerUrls: r.peerURLs, Learner: true, WantsVote: !r.learner}
+		err = add(next, m)
+		response = &pb.MemberAddResponse{Header: header, Member: describe(m), Members: list(next)}
+	case m == nil:
+		err = rpctypes.ErrGRPCMemberNotFound
+	case op == api.Op_OP_MEMBER_REMOVE:
+		d.Removes, err = m.Id, remove(next, m, view)
+		response = &pb.MemberRemoveResponse{Header: header, Members: list(next)}
+	case op == api.Op_OP_MEMBER_UPDATE:
+		err = update(next, m, r.peerURLs, view)
+		response = &pb.MemberUpdateResponse{Header: header, Members: list(next)}
+	default:
+		err = Promote(next, m, view)
+		response = &pb.MemberPromoteResponse{Header: header, Members: list(next)}
+	}
+	if err != nil {
+		return Decision{}, err
+	}
+	d.Roster, d.Response = next, encode(response)
+	return d, nil
+}
+
+func unusedID(r *wire.Roster, random *rand.Rand) uint64 {
+	for {
+		if id := random.Uint64N(maxID) + 1; Find(r, id) == nil && !slices.Contains(r.Removed, id) {
+			return id
+		}
+	}
+}
+
+// add cannot cost the quorum, whether or not the newcomer ever starts.
+func add(r *wire.Roster, m *wire.Member) error {
+	r.Members = append(r.Members, m)
+	standing := 0
+	for _, other := range r.Members {
+		if other.Learner && !other.WantsVote {
+			standing++
+		}
+	}
+	switch {
+	case taken(r, m):
+		return rpctypes.ErrGRPCPeerURLExist
+	case standing > maxStandingLearners, len(r.Members) > MaxMembers:
+		return rpctypes.ErrGRPCTooManyLearners
+	}
+	return nil
+}
+
+func remove(r *wire.Roster, m *wire.Member, view View) error {
+	r.Members = slices.DeleteFunc(r.Members, func(other *wire.Member) bool { return other == m })
+	r.Removed = append(r.Removed[max(0, len(r.Removed)+1-maxRemoved):], m.Id)
+	switch {
+	case len(Voters(r)) == 0:
+		return rpctypes.ErrGRPCMemberNotEnoughStarted
+	case m.Learner && !view.quorumWithout(r, m.Id, anyone), !m.Learner && !view.quorumWithout(r, m.Id, view.Active):
+		return rpctypes.ErrGRPCUnhealthy
+	}
+	return nil
+}
+
+// update counts the member as gone if it is to be called at another address, since it is
+// until it has been restarted there.
+func update(r *wire.Roster, m *wire.Member, peerURLs []string, view View) error {
+	moves := len(m.PeerUrls) == 0 || m.PeerUrls[0] != peerURLs[0]
+	m.PeerUrls = peerURLs
+	switch {
+	case taken(r, m):
+		return rpctypes.ErrGRPCPeerURLExist
+	case moves && len(Voters(r)) > 1 && !view.quorumWithout(r, m.Id, view.Active):
+		return rpctypes.ErrGRPCUnhealthy
+	}
+	return nil
+}
+
+// Promote gives m its vote in next, which is from Next, or says why it may not have one.
+func Promote(next *wire.Roster, m *wire.Member, view View) error {
+	switch {
+	case !m.Learner:
+		return rpctypes.ErrGRPCMemberNotLearner
+	case !view.InStep(m.Id):
+		return rpctypes.ErrGRPCLearnerNotReady
+	}
+	if m.Learner, m.WantsVote = false, false; !hasQuorum(next, view.Active) {
+		return rpctypes.ErrGRPCUnhealthy
+	}
+	return nil
+}
+
+// taken reports whether another member has one of m's peer URLs.
+func taken(r *wire.Roster, m *wire.Member) bool {
+	return slices.ContainsFunc(r.Members, func(other *wire.Member) bool {
+		return other != m && slices.ContainsFunc(other.PeerUrls, func(u string) bool { return slices.Contains(m.PeerUrls, u) })
+	})
+}
+
+func hasQuorum(r *wire.Roster, active func(id uint64) bool) bool {
+	voters := Voters(r)
+	quorum := len(voters)/2 + 1
+	return len(slices.DeleteFunc(voters, func(id uint64) bool { return !active(id) })) >= quorum
+}

@@ -1,0 +1,83 @@
+package members
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// cluster has a letter for each member, from ID 1: a voter or a learner, in capitals if it is working.
+func cluster(letters string) (*wire.Roster, View) {
+	roster := &wire.Roster{Version: Founders}
+	for i, letter := range strings.ToLower(letters) {
+		roster.Members = append(roster.Members, &wire.Member{Id: uint64(i + 1), PeerUrls: urls(i + 1), Learner: letter == 'l'})
+	}
+	working := func(id uint64) bool { return letters[id-1] < 'a' }
+	return roster, View{Active: working, InStep: working, Rand: rand.New(rand.NewPCG(1, 2))}
+}
+
+func urls(host int) []string { return []string{fmt.Sprintf("http://host%d:2380", host)} }
+
+func TestDecide(t *testing.T) {
+	const add, remove, update, promote = api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE
+	for _, c := range []struct {
+		cluster string
+		op      api.Op
+		request proto.Message
+		refusal error
+		voters  int // afterwards
+	}{
+		{"VVv", add, &pb.MemberAddRequest{PeerURLs: urls(20)}, nil, 3},
+		{"VVVL", add, &pb.MemberAddRequest{PeerURLs: urls(20)}, nil, 3},
+		{"VVVL", add, &pb.MemberAddRequest{PeerURLs: urls(20), IsLearner: true}, rpctypes.ErrGRPCTooManyLearners, 0},
+		{"VVVVVVVVV", add, &pb.MemberAddRequest{PeerURLs: urls(20)}, rpctypes.ErrGRPCTooManyLearners, 0},
+		{"VVV", add, &pb.MemberAddRequest{PeerURLs: urls(2)}, rpctypes.ErrGRPCPeerURLExist, 0},
+		{"VVV", add, &pb.MemberAddRequest{PeerURLs: []string{"unix://host:1"}}, rpctypes.ErrGRPCMemberBadURLs, 0},
+		{"VVv", remove, &pb.MemberRemoveRequest{ID: 3}, nil, 2},
+		{"VVv", remove, &pb.MemberRemoveRequest{ID: 2}, rpctypes.ErrGRPCUnhealthy, 0},
+		{"VVvL", remove, &pb.MemberRemoveRequest{ID: 2}, rpctypes.ErrGRPCUnhealthy, 0},
+		{"VVvL", remove, &pb.MemberRemoveRequest{ID: 4}, nil, 3},
+		{"VVVVv", remove, &pb.MemberRemoveRequest{ID: 1}, nil, 4},
+		{"VVVvv", remove, &pb.MemberRemoveRequest{ID: 1}, rpctypes.ErrGRPCUnhealthy, 0},
+		{"VL", remove, &pb.MemberRemoveRequest{ID: 1}, rpctypes.ErrGRPCMemberNotEnoughStarted, 0},
+		{"VVv", update, &pb.MemberUpdateRequest{ID: 3, PeerURLs: urls(20)}, nil, 3},
+		{"VVv", update, &pb.MemberUpdateRequest{ID: 2, PeerURLs: urls(20)}, rpctypes.ErrGRPCUnhealthy, 0},
+		{"VVv", update, &pb.MemberUpdateRequest{ID: 2, PeerURLs: slices.Concat(urls(2), urls(30))}, nil, 3},
+		{"V", update, &pb.MemberUpdateRequest{ID: 1, PeerURLs: urls(20)}, nil, 1},
+		{"VVV", update, &pb.MemberUpdateRequest{ID: 1, PeerURLs: urls(2)}, rpctypes.ErrGRPCPeerURLExist, 0},
+		{"VVV", update, &pb.MemberUpdateRequest{ID: 1}, rpctypes.ErrGRPCMemberBadURLs, 0},
+		{"VVvL", promote, &pb.MemberPromoteRequest{ID: 4}, nil, 4},
+		{"VVVl", promote, &pb.MemberPromoteRequest{ID: 4}, rpctypes.ErrGRPCLearnerNotReady, 0},
+	} {
+		roster, view := cluster(c.cluster)
+		before := proto.Clone(roster)
+		d, err := Decide(roster, c.op, encode(c.request), view)
+		if !errors.Is(err, c.refusal) || len(Voters(d.Roster)) != c.voters || err == nil && !WellFormed(d.Roster) {
+			t.Errorf("%s, %v %v: %v and %v; want %v and %d voters", c.cluster, c.op, c.request, err, d.Roster, c.refusal, c.voters)
+		}
+		if !proto.Equal(roster, before) {
+			t.Errorf("%s, %v %v modified the roster", c.cluster, c.op, c.request)
+		}
+	}
+}
+
+func TestAMemberThatCarriesANeededDetourIsNotMoved(t *testing.T) {
+	for letters, refusal := range map[string]error{"VVV": rpctypes.ErrGRPCUnhealthy, "VVVL": nil} { // the learner can carry it instead
+		roster, view := cluster(letters)
+		view.Unheard = map[uint64][]uint64{1: {2}}
+		request := encode(&pb.MemberUpdateRequest{ID: 3, PeerURLs: urls(20)})
+		if _, err := Decide(roster, api.Op_OP_MEMBER_UPDATE, request, view); !errors.Is(err, refusal) {
+			t.Errorf("%s: the move gave %v", letters, err)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+// Package members holds the rules of membership: what a roster is, and what each of etcd's
+// Cluster requests makes of one. It is pure, and never modifies a roster that it is given.
+package members
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+const (
+	// Founders is the version of the roster that a cluster begins with.
+	Founders = 1
+	// MaxMembers lets the largest cluster, of seven, replace two at once.
+	MaxMembers = 9
+	// MaxMemberBytes bounds one member's name and URLs, and so the roster.
+	MaxMemberBytes = 4 << 10
+	// maxRemoved is how many former members are remembered. An earlier one that returns is
+	// never heard either, but cannot be told why.
+	maxRemoved = 256
+	// Raft reserves the highest IDs.
+	maxID = 1<<63 - 1
+)
+
+// Find returns the member with the given ID, or nil.
+func Find(r *wire.Roster, id uint64) *wire.Member {
+	for _, m := range r.GetMembers() {
+		if m.Id == id {
+			return m
+		}
+	}
+	return nil
+}
+
+// Voters returns the IDs of the members that are not learners.
+func Voters(r *wire.Roster) (ids []uint64) {
+	for _, m := range r.GetMembers() {
+		if !m.Learner {
+			ids = append(ids, m.Id)
+		}
+	}
+	return ids
+}
+
+// WellFormed reports whether some leader could have made r.
+func WellFormed(r *wire.Roster) bool {
+	odd := func(m *wire.Member) bool { return m.Id == 0 || m.Id > maxID || Find(r, m.Id) != m }
+	return r.GetVersion() >= Founders && r.Version < 1<<62 && len(r.Members) <= MaxMembers &&
+		!slices.ContainsFunc(r.Members, odd) && len(Voters(r)) > 0
+}
+
+// GrewFrom reports whether r has or has had every member of earlier, and has one that earlier never had.
+func GrewFrom(r, earlier *wire.Roster) bool {
+	hasStranger := func(of, to *wire.Roster) bool {
+		return slices.ContainsFunc(of.Members, func(m *wire.Member) bool { return Find(to, m.Id) == nil && !slices.Contains(to.Removed, m.Id) })
+	}
+	return len(earlier.Members) > 0 && !hasStranger(earlier, r) && hasStranger(r, earlier)
+}
+
+// Next returns a copy of r to make a change in.
+func Next(r *wire.Roster) *wire.Roster {
+	next := proto.CloneOf(r)
+	next.Version++
+	return next
+}
+
+// ListResponse returns r as an encoded MemberListResponse.
+func ListResponse(r *wire.Roster) []byte {
+	return encode(&pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: list(r)})
+}
+
+func list(r *wire.Roster) (members []*pb.Member) {
+	for _, m := range r.Members {
+		members = append(members, describe(m))
+	}
+	return members
+}
+
+func describe(m *wire.Member) *pb.Member {
+	return &pb.Member{ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, IsLearner: m.Learner}
+}
+
+// encode passes over the one possible error, text that is not UTF-8: the bytes are complete.
+func encode(m proto.Message) []byte {
+	b, _ := proto.Marshal(m)
+	return b
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// Auth returns the users and roles as of the last entry applied here.
+func (r *Replica) Auth() *auth.State { return r.store.Auth() }
+
+// loggedAuth remembers the users at the end of the log.
+type loggedAuth struct {
+	users *auth.State
+	from  *auth.State // the applied ones
+	last  wal.Position
+}
+
+// LatestAuth returns the users by which this replica judges logins and operators. Those are Auth's, unless the
+// cluster has stopped. A change that was answered just before that is in the log, but not known to be committed.
+func (r *Replica) LatestAuth() *auth.State {
+	last := r.memLog.last()
+	if !r.clusterStopped() || r.fetcher.importing() || last.Index <= r.applied() || r.applied() < r.memLog.base.Index {
+		return r.Auth()
+	}
+	if l := &r.loggedAuth; l.from != r.Auth() || l.last != last {
+		var entries []*wire.Entry
+		for i := r.applied() + 1; i <= last.Index; i++ {
+			entries = append(entries, decodeEntry(r.memLog.at(i)))
+		}
+		*l = loggedAuth{r.store.AuthAfter(entries), r.Auth(), last}
+	}
+	return r.loggedAuth.users
+}
+
+// clusterStopped reports whether a majority is present, but has no leader, and too few confirmed voters to elect one.
+func (r *Replica) clusterStopped() bool {
+	if r.leader != raft.None || r.reportedLeader() != nil || !r.hearsQuorum() {
+		return false
+	}
+	confirmed := 0
+	if r.votes() && r.recovery.confirmed() {
+		confirmed++
+	}
+	for _, p := range r.peers {
+		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
+			confirmed++
+		}
+	}
+	return confirmed < r.quorum
+}
+
+// LacksAuth reports whether authentication may be off here only because the state is old or empty: a
+// peer's report says so, or too few have come to tell. Such a replica must not take everyone for root.
+func (r *Replica) LacksAuth() bool {
+	if r.LatestAuth().Enabled() {
+		return false
+	}
+	return !r.recovery.confirmed() && !r.hearsQuorum() || slices.ContainsFunc(r.peers, r.hasNewerUsers)
+}
+
+// hasNewerUsers reports whether p last said that it has authentication on, with later users than this replica's.
+func (r *Replica) hasNewerUsers(p *peer) bool {
+	return p.report.AuthEnabled && p.report.AuthHash != r.LatestAuth().Hash() && (r.compareProgress(p) > 0 || r.fetcher.importing())
+}
+
+// hasOlderUsers is the converse.
+func (r *Replica) hasOlderUsers(p *peer) bool {
+	users := r.LatestAuth()
+	return users.Enabled() && p.report.AuthHash != users.Hash() && r.compareProgress(p) < 0
+}
+
+// compareProgress is positive if p's LatestAuth is from further on than this replica's.
+func (r *Replica) compareProgress(p *peer) int {
+	byLog := 0
+	if last := r.memLog.last(); r.clusterStopped() {
+		byLog = compareLogs(p.report, &wire.Report{LastTerm: last.Term, LastIndex: last.Index})
+	}
+	return cmp.Or(byLog, cmp.Compare(p.report.Applied, r.applied()))
+}
+
+// RequireRoot is the check for what an operator asks of this replica itself, and not of the store.
+// It holds only until the next event, so whatever it permits must be done at once.
+func (r *Replica) RequireRoot(credential []byte) error {
+	if r.LacksAuth() {
+		return api.ErrNotServing
+	}
+	user, err := r.LatestAuth().Identify(credential)
+	if err == nil && !user.Unlimited() {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return err
+}
+
+// betterJudge returns a member that is present and knows the users better, if there is one. It may be a learner.
+func (r *Replica) betterJudge() *peer {
+	for _, p := range r.peers {
+		if p.present(r.now) && !p.report.Importing && r.hasNewerUsers(p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// refuseRisk returns why a credential may not accept the risk here, and where else to go.
+func (r *Replica) refuseRisk(credential []byte) error {
+	if p := r.betterJudge(); p != nil {
+		return fmt.Errorf("this replica is not serving, and its users are out of date: ask %s", p.Name)
+	}
+	if i := slices.IndexFunc(r.peers, r.hasNewerUsers); i >= 0 && r.LacksAuth() {
+		return fmt.Errorf("this replica is not serving, and lacks the users that %s has: bring that one back and ask it, "+
+			"or else stop it and restart this one, which then lets anyone accept the risk", r.peers[i].Name)
+	}
+	return r.RequireRoot(credential)
+}
+
+// mayHaveHad notes a forwarded batch, and reports whether it must be dropped as a possible duplicate.
+// Its door may have refused a token on the strength of the only copy that it sent, and a second would
+// run if authentication were off by then. Without users a duplicate does no harm. A door sends again
+// whatever is dropped in error.
+func (r *Replica) mayHaveHad(p *peer, m *wire.Message) bool {
+	id := batchID{m.Boot, m.Forward.Number}
+	if m.Boot != p.boot || m.ToBoot != r.boot || id.boot == p.batch.boot && id.number <= p.batch.number {
+		return r.Auth() != nil
+	}
+	p.batch = id
+	return false
+}

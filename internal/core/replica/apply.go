@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"sort"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/watch"
+)
+
+const (
+	// Records that one step may scan for lagging watchers, and free from trimmed history.
+	watchBudget = 1024
+	tidyBudget  = 512
+
+	// Progress is remembered at this grain, and for so many marks: longer than a far replica may lag.
+	markEvery = time.Millisecond
+	maxMarks  = 4096
+
+	// copyAwaited is how long log is kept for a peer that fell silent during a copy.
+	copyAwaited = time.Minute
+)
+
+// An applier feeds committed entries to the store.
+type applier struct {
+	tickAt     time.Duration // when the logged clock last moved
+	tickCameAt time.Duration // when that tick entered the log here, which is no earlier than it was measured
+	excess     int64         // cost of the commands applied in this step
+	marks      []mark        // recent progress, by which others' lag is measured
+}
+
+type mark struct {
+	index uint64
+	at    time.Duration
+}
+
+func (r *Replica) applied() uint64 {
+	if r.fetcher.importing() {
+		return r.fetcher.leftAt
+	}
+	index, _ := r.store.Applied()
+	return index
+}
+
+// decodeEntry returns nil for an entry that holds nothing, or nothing readable. Every
+// replica then skips it alike.
+func decodeEntry(e *raftpb.Entry) *wire.Entry {
+	decoded := new(wire.Entry)
+	if len(e.Data) == 0 || decoded.UnmarshalVTUnsafe(e.Data) != nil {
+		return nil
+	}
+	return decoded
+}
+
+func (r *Replica) stepApply() {
+	if r.fetcher.importing() {
+		return
+	}
+	before, commands := r.applied(), 0
+	logBytes, written, added, clock := 0, r.store.Written(), r.store.Added(), r.store.Clock()
+	r.applier.excess = 0
+	began := r.cfg.Stopwatch()
+	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
+		e := r.memLog.at(r.applied() + 1)
+		commands += r.apply(e)
+		budget -= entryBytes(e)
+		logBytes += entryBytes(e)
+		r.noteFanOut(len(e.Data))
+		if r.store.Deleting() && r.store.Clock() != clock {
+			break // each tick may write a slice, and a backlog can hold hundreds
+		}
+	}
+	if r.applied() > before {
+		r.background.Wrote(max(logBytes, int(r.store.Written()-written)))
+		r.noteClockMoved(clock)
+		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began, r.now)
+		r.replacement.policy.Applied(commands, r.now)
+		r.tally.applied += commands
+		r.markProgress()
+		r.memLog.trim(r.applied(), r.tailBytes())
+		r.dropSkippedEntries()
+	}
+	// Watchers see each change before its record can be freed.
+	watchesLag := r.watches.Pump(r.now, watchBudget)
+	if untidy := r.store.TidyAfter(r.store.Added()-added, tidyBudget+2*commands); untidy || watchesLag || r.applied() < r.commit {
+		r.again()
+	}
+}
+
+// tailBytes is how much applied log to keep. A peer's copy is of no use unless the entries that follow it are still here.
+// Such a peer need not be present, since it is silent while it rebuilds the small state.
+func (r *Replica) tailBytes() int {
+	keep := r.limits.TailBytes
+	for _, p := range r.peers {
+		if after := p.report.KeepAfter; after != 0 && after >= r.memLog.base.Index && r.now-p.heardAt < copyAwaited {
+			keep = max(keep, min(r.memLog.total(r.applied())-r.memLog.total(after), r.limits.CatchUpTailBytes))
+		}
+	}
+	return keep
+}
+
+// StraySkip returns an error if this replica was told to skip a command that the present leader may yet log, or has run.
+// Its owner must then end the run, before the replica acknowledges anything more.
+func (r *Replica) StraySkip() error {
+	if r.leader != raft.None {
+		return r.store.CheckLeader(r.term)
+	}
+	if leader := r.reportedLeader(); leader != nil {
+		return r.store.CheckLeader(leader.report.Term)
+	}
+	return nil
+}
+
+// dropSkippedEntries keeps a skipped command from being sent to anyone, who might not have been told
+// to skip it. Whoever lacks it copies the state instead.
+func (r *Replica) dropSkippedEntries() { r.memLog.trim(r.store.LastSkipped(), 0) }
+
+// divergeOverSkip stops serving if err is not nil. Unlike a difference of hashes, that needs no majority.
+func (r *Replica) divergeOverSkip(err error) {
+	if err != nil && !r.gossip.diverged {
+		r.gossip.advice = skipAdvice
+		r.diverge()
+		r.log.Error("the revisions differ from the leader's", "error", err)
+	}
+}
+
+func (r *Replica) apply(e *raftpb.Entry) (commands int) {
+	decoded := decodeEntry(e)
+	r.divergeOverSkip(r.store.CheckRevision(decoded))
+	if r.gossip.diverged {
+		r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
+		return 0
+	}
+	r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, r.answerWrite)
+	if e.GetIndex() > r.memLog.recovered {
+		r.divergeOverSkip(r.store.CheckShortfall(decoded))
+	}
+	for _, b := range decoded.GetBatches() {
+		r.noteBatchApplied(b)
+		r.gossip.busyAt, commands = r.now, commands+len(b.Commands)
+	}
+	if decoded.GetChange() != nil {
+		r.noteChangeApplied()
+	}
+	if decoded.GetTick() != nil {
+		if e.GetIndex() > r.memLog.recovered { // or else it ended before this run began
+			r.applier.tickAt, r.applier.tickCameAt = r.now, r.memLog.held(e.GetIndex()).cameAt
+		}
+		r.noteHash(e.GetIndex())
+		r.again() // the leader may owe the next
+	}
+	r.noteApplied(e.GetTerm(), decoded)
+	return commands
+}
+
+// noteStateReplaced is told that the store has jumped ahead, perhaps past ticks and past
+// this door's own writes.
+func (r *Replica) noteStateReplaced() {
+	r.applier.tickAt, r.applier.tickCameAt = r.now, r.now
+	r.adoptRoster(r.store.Roster())
+	r.frontend.doubtCalls()
+	r.resendCalls()
+}
+
+func (r *Replica) markProgress() {
+	a := &r.applier
+	if n := len(a.marks); n > 0 && r.now-a.marks[n-1].at < markEvery {
+		a.marks[n-1].index = r.applied()
+		return
+	}
+	if a.marks = append(a.marks, mark{r.applied(), r.now}); len(a.marks) > maxMarks {
+		a.marks = a.marks[1:]
+	}
+}
+
+// lagOf is how long ago this replica applied what comes after index.
+func (r *Replica) lagOf(index uint64) time.Duration {
+	marks := r.applier.marks
+	if i := sort.Search(len(marks), func(i int) bool { return marks[i].index > index }); i < len(marks) {
+		return r.now - marks[i].at
+	}
+	return 0
+}
+
+// OpenWatch starts a watch stream, whose methods are events like any other. It returns nil,
+// having ended the sink, if the replica is not serving.
+func (r *Replica) OpenWatch(sink service.WatchSink) *watch.Stream {
+	if !r.serving {
+		sink.End(api.ErrNotServing)
+		return nil
+	}
+	return r.watches.Open(sink)
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/health"
+)
+
+// Heartbeats, reports and their answers share a connection with entries, and one entry can take seconds
+// on a modest link. Its bytes then stand in for them as signs of life. Probes still wait behind it, so a
+// link that is slower than the others is still found out.
+
+const (
+	// One write of longWriteBytes fills a modest link by itself, however light the load.
+	longWriteBytes = 64 << 10
+	// longWriteLingers outlasts the accusations that it draws.
+	longWriteLingers = time.Second
+)
+
+// noteLongWrite is shown the batches that the leader is about to propose. The followers must hear of a long write
+// before they judge the delay that it causes, so the news leaves ahead of it.
+func (r *Replica) noteLongWrite(batches []*wire.Batch) {
+	long := func(c *api.Command) bool { return len(c.Body) >= longWriteBytes }
+	if !slices.ContainsFunc(batches, func(b *wire.Batch) bool { return slices.ContainsFunc(b.Commands, long) }) {
+		return
+	}
+	r.drainRaft()
+	o := &r.leaderState
+	news := r.now >= o.longWriteUntil
+	o.longWriteIndex, o.longWriteUntil = r.memLog.last().Index+1, r.now+longWriteLingers
+	if news {
+		r.broadcast(wire.Control)
+	}
+}
+
+// noteArriving is told that more of a long message has come from that run of p, which may be nil.
+func (r *Replica) noteArriving(p *peer, boot uint64) {
+	if p == nil || p.boot != boot || !p.knowsMe {
+		return
+	}
+	p.heardAt, p.arrivingUntil = r.now, r.now+health.Freshness
+	r.health.Arriving(p.ID, r.now)
+	if p.ID == r.leader {
+		r.election.heardLeaderAt = r.now
+	} else if p.report.Term == r.term {
+		r.countActive(p)
+	}
+}
+
+// countActive counts p towards the quorum without which a leader steps down. Raft takes a stale rejection
+// for that and nothing else. The answer to a heartbeat could make it send the long entry again.
+func (r *Replica) countActive(p *peer) {
+	if r.role == raft.StateLeader {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &p.ID, Term: new(r.term), Reject: new(true)})
+	}
+}
+
+// leaderSendsLongWrite reports whether another replica that leads says so.
+func (r *Replica) leaderSendsLongWrite() bool {
+	leader := r.peer(r.leader)
+	return leader != nil && leader.report.LongWrite
+}
+
+// longWriteMayExplain reports whether the verdict on it may be for that alone.
+func (r *Replica) longWriteMayExplain() bool {
+	return r.leaderSendsLongWrite() && r.health.MayBeAnyLink(r.leader)
+}

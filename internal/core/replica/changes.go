@@ -1,0 +1,267 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+)
+
+const (
+	// drainTime is the longest that a removal waits for the member to hand over and answer its clients.
+	drainTime = time.Second
+	// leaverKept outlasts a client's pauses between retries, so that they do not restart that wait.
+	leaverKept = 10 * time.Second
+	// quorumPatience is how long a change that would cost the quorum waits for absent members before
+	// it is refused. A pause of 300 ms, the leader's or a member's, is enough to make one look absent.
+	quorumPatience = 2 * time.Second
+	// A roll call outlasts a door's attempts at one request. Beyond maxRollCalls, the oldest begins again.
+	rollCallKept = 10 * time.Second
+	maxRollCalls = 64
+	// inStepWithin is how far a learner's disk and store may be behind the leader's for a promotion,
+	// beyond what its distance explains.
+	inStepWithin = 100 * time.Millisecond
+	tendEvery    = 20 * time.Millisecond
+)
+
+// changes is the leader's part in membership. It logs one change at a time, and only once it
+// has applied an entry of its own term, so that each is decided on the roster before it.
+// A command that cannot be decided now is dropped, and its door sends it again. That takes two round trips,
+// so a new leader keeps one, which may be the very request that its predecessor handed over for.
+type changes struct {
+	index     uint64      // of the latest proposed
+	early     *wire.Batch // came before the term's first commit
+	tendAt    time.Duration
+	leavers   []leaver
+	rollCalls []rollCall // the oldest first
+}
+
+// A rollCall finds out who is working, for one request. Reports cannot tell: they also come from a member
+// whose disk is full, and from one that hears nothing, as after a move. So a member counts only once it has
+// acknowledged an entry that was logged after the request came, and after the change before it took effect.
+type rollCall struct {
+	request identity
+	roster  uint64 // the version
+	index   uint64 // of the first such entry
+	since   time.Duration
+}
+
+// rollCallFor begins one for a request, unless it has one.
+func (r *Replica) rollCallFor(command *api.Command) rollCall {
+	c, request := &r.leaderState.changes, identity{command.Session, command.Sequence}
+	c.rollCalls = slices.DeleteFunc(c.rollCalls, func(call rollCall) bool {
+		return call.roster != r.roster.Version || r.now-call.since > rollCallKept
+	})
+	if i := slices.IndexFunc(c.rollCalls, func(call rollCall) bool { return call.request == request }); i >= 0 {
+		return c.rollCalls[i]
+	}
+	r.drainRaft()
+	call := rollCall{request: request, roster: r.roster.Version, index: r.memLog.last().Index + 1, since: r.now}
+	c.rollCalls = append(c.rollCalls[max(0, len(c.rollCalls)+1-maxRollCalls):], call)
+	return call
+}
+
+// acknowledged reports whether a member's disk, which may be this leader's, holds an entry.
+func (r *Replica) acknowledged(id, index uint64) (ok bool) {
+	r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		ok = ok || other == id && progress.Match >= index
+	})
+	return ok
+}
+
+// A leaver is a member whose removal waits for it to drain.
+type leaver struct {
+	id             uint64
+	since, askedAt time.Duration
+}
+
+func (r *Replica) mayChange() bool {
+	index, term := r.store.Applied()
+	return r.role == raft.StateLeader && !r.fetcher.importing() && !r.diskOverwhelmed() && term == r.term && index >= r.leaderState.changes.index
+}
+
+// takeChanges deals with the membership commands in a batch, and returns the rest of it. Those that
+// are not root's stay in it, for the store to deny, and so take no turn from those that are.
+func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
+	isChange := func(c *api.Command) bool { return members.Changes(c.GetOp()) && r.RequireRoot(c.Credential) == nil }
+	if !slices.ContainsFunc(b.Commands, isChange) {
+		return b
+	}
+	if !r.committedInTerm() {
+		r.leaderState.changes.early = b
+	}
+	for _, c := range b.Commands {
+		if isChange(c) && r.mayChange() {
+			r.decide(c, b.Boot)
+		}
+	}
+	rest := slices.DeleteFunc(slices.Clone(b.Commands), isChange)
+	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: rest, CostAllowance: b.CostAllowance}
+}
+
+func (r *Replica) decide(c *api.Command, frontend uint64) {
+	view := r.view()
+	// A promotion needs no roll call: those who commit it, with a learner that is in step, are a quorum.
+	// Nor does a removal where there are two voters, since both commit it.
+	proved := c.Op == api.Op_OP_MEMBER_PROMOTE || c.Op == api.Op_OP_MEMBER_REMOVE && len(r.voters) == 2
+	if inTouch := view.Active; !proved {
+		view.Active = func(id uint64) bool { return r.acknowledged(id, r.rollCallFor(c).index) && inTouch(id) }
+	}
+	d, err := members.Decide(r.roster, c.Op, c.Body, view)
+	if errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
+		// A link that stays up will soon be trusted again, and the change may then be safe.
+		if since := r.rollCallFor(c).since; r.now-since < quorumPatience || r.routes.Mending(since, r.now) {
+			return
+		}
+	}
+	if d.Removes != 0 && !r.hasLeft(d.Removes) {
+		return
+	}
+	change := &wire.Change{Batch: &wire.Batch{Boot: frontend, Commands: []*api.Command{c}}, Roster: d.Roster, Response: d.Response}
+	if refusal := status.Convert(err); err != nil {
+		change.RefusalCode, change.Refusal = uint32(refusal.Code()), refusal.Message()
+	}
+	r.proposeChange(change)
+}
+
+func (r *Replica) proposeChange(c *wire.Change) {
+	if c.From = r.roster.Version; c.Roster != nil {
+		c.Roster.Version = max(c.Roster.Version, r.era())
+		c.Roster.Lineage = r.lineage().Encode()
+		c.Roster.Token = cmp.Or(c.Roster.Token, r.cfg.Roster.GetToken()) // earlier versions recorded none
+	}
+	r.propose(&wire.Entry{Change: c})
+	r.drainRaft()
+	r.leaderState.changes.index = r.memLog.last().Index
+}
+
+// era is the first term since an operator last accepted a risk. Rosters are numbered on from
+// it, so that they outrank whatever the members left behind may have made.
+func (r *Replica) era() uint64 { return lineage.Era(r.term) }
+
+func (r *Replica) view() members.View {
+	active := func(id uint64) bool {
+		p := r.peer(id)
+		return id == r.cfg.ID || p != nil && p.present(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED && !p.report.Importing
+	}
+	inStep := func(id uint64) (ok bool) {
+		p := r.peer(id)
+		if p == nil {
+			return false
+		}
+		limit := inStepWithin + 2*p.distance
+		r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < limit
+		})
+		ok = ok && r.acknowledged(id, p.movedAt)
+		// Its report is up to a probe old.
+		return ok && active(id) && !p.report.Unfit && r.lagOf(p.report.Applied) < limit+r.now-p.heardAt
+	}
+	// A link that is lossy or flaps is heard now and then, so this replica's own count as broken for a while after.
+	unheard := map[uint64][]uint64{r.cfg.ID: append(r.routes.Unheard(r.now), r.routes.Unreliable(r.now)...)}
+	for _, p := range r.peers {
+		unheard[p.ID] = p.report.Unheard
+	}
+	return members.View{Active: active, InStep: inStep, Unheard: unheard, Rand: r.cfg.Rand}
+}
+
+// hasLeft asks a member to leave, and reports whether to remove it now. A leader that is asked
+// is replaced like any unfit one, and its successor does the removing.
+func (r *Replica) hasLeft(id uint64) bool {
+	if id == r.cfg.ID && len(r.voters) == 2 {
+		r.handOverToLastVoter()
+		return false
+	}
+	c := &r.leaderState.changes
+	c.leavers = slices.DeleteFunc(c.leavers, func(l leaver) bool { return r.now-l.askedAt > leaverKept })
+	i := slices.IndexFunc(c.leavers, func(l leaver) bool { return l.id == id })
+	if i < 0 {
+		i, c.leavers, r.gossip.urgent = len(c.leavers), append(c.leavers, leaver{id: id, since: r.now}), true
+	}
+	c.leavers[i].askedAt = r.now
+	overdue := r.now-c.leavers[i].since >= drainTime
+	if p := r.peer(id); p != nil {
+		return overdue || !p.present(r.now) || p.report.Drained
+	}
+	r.leave()
+	return overdue
+}
+
+// handOverToLastVoter is for a leader of two that is to be removed. One follower is too few to replace it. Nor may it
+// remove itself: if it then went off as the only one to know of the commit, the other would wait for it for good.
+func (r *Replica) handOverToLastVoter() {
+	if m := &r.maintenance; m.handOverIn == r.term && r.now < m.handOverUntil+leavingLasts {
+		return // each attempt holds writes up
+	}
+	for _, id := range r.voters {
+		// If it fails, the request comes again. No write can do without the heir, so there is little to lose by waiting for it.
+		if p := r.peer(id); p != nil && r.MoveLeader(id, r.now) == nil {
+			r.maintenance.handOverUntil += 2 * min(r.health.Reply(id, r.now)+time.Duration(p.report.DiskDelay), leaderTimeout)
+			r.maintenance.leaveAfter = true
+		}
+	}
+}
+
+// leaveForHeir begins the drain as soon as that heir asks for a vote, so that it need not ask for this too, and wait.
+func (r *Replica) leaveForHeir(candidate *peer) {
+	if m := &r.maintenance; m.leaveAfter && candidate.ID == m.heir && r.now < m.handOverUntil {
+		r.leave()
+		r.leavingUntil, m.leaveAfter = m.handOverUntil+leavingLasts, false
+	}
+}
+
+func (r *Replica) asksToLeave(id uint64) bool {
+	return slices.ContainsFunc(r.leaderState.changes.leavers, func(l leaver) bool { return l.id == id && r.now-l.askedAt < leavingLasts })
+}
+
+// tendRoster makes the changes that nobody has to ask for. It logs the founders, so that
+// newcomers find them in the state; records names and client URLs; and promotes one learner.
+func (r *Replica) tendRoster() {
+	c := &r.leaderState.changes
+	if c.early != nil && r.mayChange() {
+		r.takeChanges(c.early)
+		c.early = nil
+	}
+	if r.now < c.tendAt || !r.mayChange() {
+		return
+	}
+	c.tendAt = r.now + tendEvery
+	due := r.store.Roster().GetVersion() < max(r.roster.Version, r.era())
+	if !due && !slices.ContainsFunc(r.roster.Members, func(m *wire.Member) bool { return m.WantsVote || r.introductionOf(m) != nil }) {
+		return
+	}
+	next, view := members.Next(r.roster), r.view()
+	for _, m := range next.Members {
+		if said := r.introductionOf(m); said != nil {
+			m.Name, m.ClientUrls, m.Flags, due = said.Name, said.ClientUrls, said.Flags, true
+		}
+	}
+	if i := slices.IndexFunc(next.Members, func(m *wire.Member) bool { return m.WantsVote && view.InStep(m.Id) }); i >= 0 && !due {
+		due = members.Promote(next, next.Members[i], view) == nil
+	}
+	if due {
+		r.proposeChange(&wire.Change{Roster: next})
+	}
+}
+
+// introductionOf returns what a member says of itself, if the roster says otherwise.
+func (r *Replica) introductionOf(m *wire.Member) *wire.Member {
+	said := r.introduction
+	if p := r.peer(m.Id); p != nil {
+		said = p.report.Introduction
+	}
+	if said == nil || introduced(m, said) || said.SizeVT() > members.MaxMemberBytes {
+		return nil
+	}
+	return said
+}

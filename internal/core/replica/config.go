@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/watch"
+	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// Config describes one run of one replica.
+type Config struct {
+	ClusterID, ID uint64
+	Name          string
+	ClientURLs    []string
+	Flags         uint64 // as in wire.Member
+	// Roster is the founders, or what a peer has told a newcomer, or nil. The one in the store,
+	// or any that a peer sends, replaces it if newer.
+	Roster *wire.Roster
+	// ListenFirst is how long a sole voter waits before it elects itself. Its disk may be from
+	// before others were added, and only they can tell it so.
+	ListenFirst time.Duration
+	// Existing says that the cluster has been founded, so that this replica never helps to found it.
+	Existing bool
+	Limits   Limits
+
+	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
+	// plain Raft. It is safe only where a disk can never go back to an earlier state.
+	TrustDisk bool
+	// WatchProgressEvery, if not zero, is the time between a watch's progress notices.
+	WatchProgressEvery time.Duration
+
+	// Processor, if not nil, returns the latest that the system has said. It must not block.
+	Processor func() health.Processor
+	// Uplink, if not nil, returns the latest look at the connections to peers. It must not block.
+	Uplink func() uplink.Sample
+	// Stopwatch, if not nil, reads a clock that also runs during a Step. It is used only to time
+	// the replica's own work, for its peers to compare with theirs.
+	Stopwatch func() time.Duration
+
+	// Rand must differ from run to run, since it names the run.
+	Rand    *rand.Rand
+	Log     *slog.Logger
+	Effects Effects
+}
+
+// Effects is all that a replica does to the world. No method may block or call back.
+type Effects interface {
+	// Send passes on a message, or drops it. Nobody modifies the message afterwards.
+	Send(to uint64, lane wire.Lane, m *wire.Message)
+	// SetRoster says whom messages are for from now on. Nobody modifies the roster.
+	SetRoster(*wire.Roster)
+	// Packets returns the network's latest count for the log lane to a peer.
+	Packets(to uint64) Packets
+	// WriteLog queues a record for the write-ahead log. Records are numbered from 1, are
+	// written in order, and are reported to LogSynced once durable.
+	WriteLog(number uint64, r wal.Record)
+	// ReleaseLog says that a durable checkpoint covers the entries up to index.
+	ReleaseLog(index uint64)
+	// WriteChunk queues part of a checkpoint. Chunks are written in order, and each is
+	// reported to ChunkWritten.
+	WriteChunk(Chunk)
+	// DiskRoom returns the latest measure of the space that the log and the checkpoints could still take.
+	DiskRoom() int64
+	// DiskCapacity is the same with what they have taken already. It may be a second old.
+	DiskCapacity() int64
+}
+
+// Packets counts those sent, and those of them that had to be sent again.
+type Packets = struct{ Sent, Lost uint64 }
+
+// A Chunk is one step in writing a checkpoint file.
+type Chunk struct {
+	Begin, Base bool // it starts a file; that file needs no earlier one
+	Discard     bool // the earlier files go before it, to make room
+	Data        []byte
+	Commit      *checkpoint.Meta // it ends the file
+	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
+	Urgent bool
+	// LoopDelay is how long the replica has lately waited for a processor. A flush may wait as long on an idle disk.
+	LoopDelay time.Duration
+}
+
+// WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
+func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
+	if c.Discard {
+		chain.Discard()
+	}
+	if c.Begin {
+		if err := chain.Begin(c.Base); err != nil {
+			return err
+		}
+	}
+	if err := chain.Append(c.Data); err != nil || c.Commit == nil {
+		return err
+	}
+	err := chain.Commit(*c.Commit)
+	if c.Urgent {
+		chain.SweepAll() // the room may be needed at once
+	}
+	return err
+}
+
+// Limits bounds every queue of a replica, and sets its pace.
+type Limits struct {
+	// DoorBytes bounds the calls that a replica has taken and not answered, lease renewals aside.
+	// Beyond it they are refused.
+	DoorBytes int
+	// RenewalBytes is the same for renewals. No other call can take their room.
+	RenewalBytes int
+	// BatchBytes is the size of a batch, a piece of catch-up or a chunk of a checkpoint,
+	// unless one command or record is larger.
+	BatchBytes int
+	// WindowBytes bounds what the leader has sent to one follower unacknowledged, and the
+	// entries that a replica holds unapplied. Beyond it no more are sent, or accepted.
+	WindowBytes int
+	// BacklogBytes bounds the log that waits for this replica's disk. Beyond it the
+	// replica accepts no entries, gives up leading, and catches up later.
+	BacklogBytes int
+	// TailBytes is how much applied log is kept in memory for those who lag.
+	TailBytes int
+	// CatchUpTailBytes is the most that is kept instead, for one that needs more in order to end a copy of state.
+	CatchUpTailBytes int
+	// FetchBytes is how much a donor sends for one request.
+	FetchBytes int
+	// CopyBytesASecond is the budget that checkpoints, backups and catch-ups share while clients
+	// are not delayed. Each also earns by the writes, which it has to outrun.
+	CopyBytesASecond int
+	// LinkBytesASecond is what this replica's network can send, or zero if that is no limit. A leader
+	// whose fan-out would take half of it has the doors spread their batches.
+	LinkBytesASecond int64
+	// A checkpoint starts when the log since the last has grown to half the state's size,
+	// kept between these two.
+	MinLogBytes, MaxLogBytes int64
+
+	// HistoryBytes and QuotaBytes bound the store. The leader's apply to all.
+	HistoryBytes, QuotaBytes int64
+	// StateBytes bounds the store's Footprint, as QuotaBytes does its Bytes, and MaxWriteKeys the
+	// keys that one write's ranges cover. The leader's apply to all, and zero means no limit.
+	StateBytes, MaxWriteKeys int64
+	// MaxCost bounds the work and memory of one command, in the store's units. The leader's applies
+	// to all. Zero means no limit.
+	MaxCost int64
+	// DeleteSliceKeys is the most keys of a range deletion that one step deals with. With zero, a
+	// deletion is done all at once, and held to MaxWriteKeys.
+	DeleteSliceKeys int64
+	// ResponseBytes bounds the responses that long reads are building. Zero means 2 GiB.
+	ResponseBytes int
+	// Memory bounds the store's own, and Watches the watch hub's. Zero leaves their defaults.
+	Memory  store.MemoryLimits
+	Watches watch.Limits
+
+	// BatchSpacing is the least time between two batches, entries or read rounds.
+	BatchSpacing time.Duration
+	// Probes go out this often while there are clients' requests, and while there are none.
+	BusyProbeEvery, IdleProbeEvery time.Duration
+	// CallTimeout is the longest that a call is kept.
+	CallTimeout time.Duration
+}
+
+// DefaultLimits suits 60 MB of writes a second on a few gigabytes.
+func DefaultLimits() Limits {
+	return Limits{
+		DoorBytes:        24 << 20,
+		RenewalBytes:     36 << 20,
+		BatchBytes:       256 << 10,
+		WindowBytes:      64 << 20,
+		BacklogBytes:     128 << 20,
+		TailBytes:        128 << 20,
+		FetchBytes:       8 << 20,
+		CopyBytesASecond: 100 << 20,
+		MinLogBytes:      64 << 20,
+		MaxLogBytes:      1 << 30,
+		HistoryBytes:     256 << 20,
+		QuotaBytes:       8 << 30,
+		MaxWriteKeys:     60_000,
+		MaxCost:          store.DefaultMaxCost,
+		DeleteSliceKeys:  4096,
+		BatchSpacing:     400 * time.Microsecond,
+		BusyProbeEvery:   5 * time.Millisecond,
+		IdleProbeEvery:   50 * time.Millisecond,
+		CallTimeout:      7 * time.Second,
+	}
+}
+
+func (c *Config) check() error {
+	l := c.Limits
+	switch {
+	case c.Roster != nil && !members.WellFormed(c.Roster):
+		return errors.New("the roster is malformed")
+	case min(l.DoorBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,
+		min(l.MinLogBytes, l.HistoryBytes, l.QuotaBytes) <= 0,
+		min(l.BusyProbeEvery, l.CallTimeout) <= 0:
+		return errors.New("every limit must be positive")
+	case min(l.StateBytes, l.MaxWriteKeys, l.MaxCost, l.DeleteSliceKeys, l.LinkBytesASecond, int64(l.ResponseBytes)) < 0:
+		return errors.New("no limit may be negative")
+	case l.WindowBytes < 2*l.BatchBytes:
+		return errors.New("the window must hold two batches")
+	case l.BacklogBytes <= l.WindowBytes:
+		return errors.New("the backlog must exceed the window, or slow disks everywhere would unseat the leader")
+	case l.MaxLogBytes < l.MinLogBytes:
+		return errors.New("the log's upper limit is below its lower one")
+	case l.IdleProbeEvery < l.BusyProbeEvery || l.IdleProbeEvery > health.Freshness/2:
+		return errors.New("idle probes must be rarer than busy ones, yet keep reports fresh")
+	}
+	return nil
+}

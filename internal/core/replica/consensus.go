@@ -1,0 +1,369 @@
+package replica
+
+import (
+	"io"
+	"log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+const (
+	heartbeatEvery = 50 * time.Millisecond
+	// leaderTimeout is how long a follower believes in a silent leader, and a leader in a
+	// silent quorum. It is the fallback: a verdict normally acts thirty times sooner.
+	leaderTimeout = time.Second
+
+	// repeatAfter is how long an identical append or acknowledgement is not sent again.
+	// Raft repeats them for each heartbeat, and every round of reads is one.
+	repeatAfter = 80 * time.Millisecond
+
+	// windowAppends bounds the appends that a follower has yet to acknowledge, as WindowBytes does their size.
+	windowAppends = 8192
+)
+
+// consensus is the raft library, and what it last said of itself.
+type consensus struct {
+	raft   *raft.RawNode
+	memLog memLog
+
+	role         raft.StateType
+	leader       uint64
+	term, commit uint64
+}
+
+// A link remembers what was last sent to one peer, so that repeats can be dropped.
+type link struct {
+	term                 uint64
+	first, end, commit   uint64 // of the appends
+	entriesAt, appendsAt time.Duration
+	furthest             uint64 // of the entries sent while batches were being spread
+	laggard              bool   // it is to fetch its entries, and is sent none
+	acked                uint64
+	ackedAt              time.Duration
+}
+
+func (r *Replica) startConsensus(from datadir.Recovered) (err error) {
+	state := r.walQueue.state
+	r.term, r.commit = state.Term, state.Commit
+	r.memLog = memLog{
+		base:    from.Base,
+		initial: &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit},
+		voters:  raftpb.EnsureConfState(nil),
+	}
+	r.memLog.append(from.Entries)
+	r.memLog.recovered = r.memLog.last().Index
+	r.dropSkippedEntries()
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        r.cfg.ID,
+		Storage:                   &r.memLog,
+		Applied:                   state.Commit,
+		HeartbeatTick:             1,
+		ElectionTick:              int(leaderTimeout / heartbeatEvery),
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             uint64(2 * r.limits.BatchBytes),
+		MaxCommittedSizePerReady:  uint64(r.limits.WindowBytes),
+		MaxInflightMsgs:           windowAppends,
+		MaxInflightBytes:          uint64(r.limits.WindowBytes),
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, // it still panics
+	})
+	r.election.retryAt = r.now + r.jitter(campaignRetry)
+	r.election.askedUnanimouslyIn = state.Term // for all that this run knows
+	return err
+}
+
+// receiveRaft lets a peer's message through to raft, if it is sound and this replica may act on it.
+func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
+	m := envelope.Raft
+	kind := raftpb.MessageType(m.Type)
+	switch kind {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		r.leaveForHeir(p)
+		r.receiveVoteRequest(p, envelope)
+		return
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		r.receiveVote(p, envelope)
+		return
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+	default:
+		return
+	}
+	if !r.recovery.admitted() {
+		return
+	}
+	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
+	if fromLeader && r.fenced(m.Term) {
+		return
+	}
+	if fromLeader && m.Term >= r.term {
+		r.election.heardLeaderAt = r.now
+	}
+	switch last := r.memLog.last().Index; {
+	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
+	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
+	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
+	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.startedReadRound(m.Context):
+	default:
+		r.stepRaft(r.skipCommitted(r.fromWire(p.ID, m)))
+		if fromLeader {
+			r.drainRaft() // keeps the tail, by which the next message is judged, up to date
+		}
+	}
+}
+
+// skipCommitted makes an append that begins among the committed entries begin after them. Raft would ignore all
+// of it, and leave the leader to start again from the next acknowledgement, which may wait for a slow disk.
+func (r *Replica) skipCommitted(m *raftpb.Message) *raftpb.Message {
+	if m.GetIndex() >= r.commit || r.commit-m.GetIndex() >= uint64(len(m.Entries)) {
+		return m
+	}
+	known := r.commit - m.GetIndex()
+	previous := m.Entries[known-1]
+	m.Index, m.LogTerm, m.Entries = previous.Index, previous.Term, m.Entries[known:]
+	return m
+}
+
+// hasRoom reports whether the replica can take more entries into its log. Those not yet
+// committed are bounded by the leader.
+func (r *Replica) hasRoom() bool {
+	return !r.diskOverwhelmed() && r.memLog.total(r.commit)-r.memLog.total(r.applied()) < r.limits.WindowBytes
+}
+
+// diskBacklogged reports whether what waits for the disk has nearly filled the leader's window. The rest of
+// the window is the time that clients have to leave, before this replica gets its entries late.
+func (r *Replica) diskBacklogged() bool {
+	j := &r.walQueue
+	return j.backlog > r.limits.WindowBytes/4*3 || len(j.unsynced) > windowAppends/4*3
+}
+
+func (r *Replica) diskOverwhelmed() bool {
+	return r.walQueue.backlog >= r.limits.BacklogBytes || r.checkpointOverdue()
+}
+
+func (r *Replica) stepRaft(m *raftpb.Message) {
+	_ = r.raft.Step(m) // it fails only for messages that are rightly ignored
+}
+
+// adoptTerm moves to a later term, as a follower without a leader.
+func (r *Replica) adoptTerm(term uint64) {
+	if term > r.term {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.cfg.ID, Term: &term})
+		r.drainRaft()
+	}
+}
+
+// drainRaft carries out all that raft wants done.
+func (r *Replica) drainRaft() {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		role, leader, term := r.role, r.leader, r.term
+		if s := ready.SoftState; s != nil {
+			r.role, r.leader = s.RaftState, s.Lead
+		}
+		if s := ready.HardState; !raft.IsEmptyHardState(s) {
+			r.term, r.commit = s.GetTerm(), s.GetCommit()
+		}
+		if role != r.role && r.electors() != nil {
+			r.broadcast(wire.Log) // electors drop the first append unless they have heard that they count
+		}
+		var voteRequests []*raftpb.Message
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.storeAppend(m)
+			case raftpb.MsgStorageApply:
+				// Entries are applied from the tail, at a pace of our own, which keeps them until then.
+				r.stepRaft(m.Responses[0])
+				r.again()
+			case raftpb.MsgVote:
+				voteRequests = append(voteRequests, m)
+			default:
+				r.sendRaft(m, 0)
+			}
+		}
+		// Raft would send these before the new term is durable, and so could win one term twice.
+		for _, m := range voteRequests {
+			r.holdUntilSynced(m)
+		}
+		for _, s := range ready.ReadStates {
+			r.finishReadRound(s)
+		}
+		if role != r.role || leader != r.leader || term != r.term {
+			r.leadershipChanged()
+		}
+	}
+}
+
+// storeAppend puts entries in the tail and queues them for the disk. Raft is told at once
+// that they are stored, so that applying them waits for a quorum's disks and not for this
+// one. Only the messages that vouch for this disk wait for it.
+func (r *Replica) storeAppend(m *raftpb.Message) {
+	record, state := wal.Record{Entries: m.Entries}, r.walQueue.state
+	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
+		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
+		r.memLog.reset(*record.Reset)
+	}
+	r.memLog.append(m.Entries)
+	for _, e := range m.Entries {
+		r.memLog.held(e.GetIndex()).cameAt = r.now
+	}
+	if m.Term != nil {
+		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+	}
+	r.writeLog(record, state)
+
+	for _, response := range m.Responses {
+		switch response.GetType() {
+		case raftpb.MsgStorageAppendResp, raftpb.MsgPreVoteResp:
+			r.sendRaft(response, r.election.asker)
+		case raftpb.MsgAppResp:
+			r.answerAppend(response)
+		default:
+			r.holdUntilSynced(response)
+		}
+	}
+}
+
+// answerAppend sends the answer to an append, once the disk has all that it vouches for.
+//
+// A new leader, or one that has been rejected, sends a follower nothing more until it has an acceptance. With a
+// slow disk that would keep entries from this replica's memory, and stall its clients. So what needs no further
+// sync goes at once: a rejection, and a first acknowledgement of the committed entries that are on the disk already.
+func (r *Replica) answerAppend(m *raftpb.Message) {
+	if m.GetReject() {
+		r.sendRaft(m, 0)
+		return
+	}
+	r.holdUntilSynced(m)
+	p := r.peer(m.GetTo())
+	if p == nil {
+		return
+	}
+	p.link.enter(m.GetTerm())
+	durable := min(m.GetIndex(), r.walQueue.syncedCommit)
+	if p.link.ackedAt == longAgo && durable > 0 {
+		r.sendRaft(&raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: &durable}, 0)
+	}
+}
+
+func (r *Replica) leadershipChanged() {
+	r.statusChanged, r.gossip.urgent = true, true
+	r.resetElection()
+	r.resetLeaderState()
+	r.resendCalls()
+	r.resendReads()
+	r.again()
+	if r.leader != raft.None {
+		r.traffic.LeaderChanges++
+		r.log.Info("leader known", "leader", r.name(r.leader), "term", r.term)
+	}
+}
+
+// sendRaft delivers one of raft's messages, which may be to itself. An answer to a vote
+// request goes only to the run, toBoot, that asked.
+func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
+	p := r.peer(m.GetTo())
+	if p == nil {
+		if m.GetTo() == r.cfg.ID { // or else it has been removed since
+			r.stepRaft(m)
+		}
+		return
+	}
+	lane, unanimous, warning := wire.Log, false, uint64(0)
+	switch m.GetType() {
+	case raftpb.MsgVote:
+		lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term
+	case raftpb.MsgPreVote:
+		lane = wire.Control
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		lane, warning = wire.Control, r.warningForCandidates()
+	case raftpb.MsgApp:
+		m = r.skipKnownEntries(p, m)
+		if !r.wantsEntries(p) || p.link.laggard && p.link.term == r.term || p.link.repeatsAppend(m, r.now) {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if !r.recovery.admitted() || p.link.repeatsAck(m, r.now) {
+			return
+		}
+	}
+	r.send(p, lane, &wire.Message{ToBoot: toBoot, Raft: &wire.Raft{
+		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
+		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
+		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous, Warning: warning,
+	}})
+}
+
+// wantsEntries reports whether p would do anything but drop an append. One that is copying
+// state takes them too: its donor may be unable to commit what it needs without it.
+func (r *Replica) wantsEntries(p *peer) bool {
+	return p.report.Standing != wire.Standing_STANDING_UNCONFIRMED || r.electedBy(p)
+}
+
+func (l *link) enter(term uint64) {
+	if l.term != term {
+		*l = link{term: term, entriesAt: longAgo, appendsAt: longAgo, ackedAt: longAgo}
+	}
+}
+
+func (l *link) repeatsAppend(m *raftpb.Message, now time.Duration) bool {
+	l.enter(m.GetTerm())
+	if len(m.Entries) > 0 {
+		if m.GetIndex() == l.first && now-l.entriesAt < repeatAfter {
+			return true
+		}
+		l.first, l.entriesAt = m.GetIndex(), now
+	} else if m.GetIndex() == l.end && m.GetCommit() <= l.commit && now-l.appendsAt < repeatAfter {
+		return true
+	}
+	l.end, l.commit, l.appendsAt = m.GetIndex()+uint64(len(m.Entries)), m.GetCommit(), now
+	return false
+}
+
+func (l *link) repeatsAck(m *raftpb.Message, now time.Duration) bool {
+	l.enter(m.GetTerm())
+	if m.GetReject() {
+		l.ackedAt = longAgo // the leader will probe, and must hear the answer
+		return false
+	}
+	if m.GetIndex() == l.acked && now-l.ackedAt < repeatAfter {
+		return true
+	}
+	l.acked, l.ackedAt = m.GetIndex(), now
+	return false
+}
+
+func (r *Replica) fromWire(from uint64, m *wire.Raft) *raftpb.Message {
+	return &raftpb.Message{
+		Type: raftpb.MessageType(m.Type).Enum(), From: &from, To: &r.cfg.ID,
+		Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
+		Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
+		Entries: entriesFromWire(m.Index, m.Entries),
+	}
+}
+
+func entriesToWire(entries []*raftpb.Entry) []*wire.LogEntry {
+	converted := make([]*wire.LogEntry, len(entries))
+	for i, e := range entries {
+		converted[i] = &wire.LogEntry{Term: e.GetTerm(), Data: e.Data}
+	}
+	return converted
+}
+
+func entriesFromWire(after uint64, entries []*wire.LogEntry) []*raftpb.Entry {
+	converted := make([]*raftpb.Entry, len(entries))
+	for i, e := range entries {
+		converted[i] = &raftpb.Entry{Index: new(after + 1 + uint64(i)), Term: &e.Term, Data: e.Data}
+	}
+	return converted
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// A donor answers the fetches of replicas that are catching up. It sends from memory, at
+// its own pace, one window for each request, and pins no record: a receiver that is slow or
+// gone costs it next to nothing more.
+type donor struct {
+	gifts []gift // at most one for each peer, served in turn
+}
+
+type gift struct {
+	to     *peer
+	boot   uint64
+	fetch  uint64
+	state  bool
+	after  uint64
+	cursor store.Cursor
+	pieces uint64
+	room   int // bytes left in the window
+}
+
+func (r *Replica) receiveFetch(p *peer, boot uint64, f *wire.Fetch) {
+	if p.fetchBoot == boot && f.Number <= p.fetchNumber {
+		return // a second series of pieces under one number would be mixed up with the first
+	}
+	p.fetchBoot, p.fetchNumber = boot, f.Number
+	d := &r.donor
+	d.gifts = slices.DeleteFunc(d.gifts, func(g gift) bool { return g.to == p })
+	room := min(cmp.Or(int(f.Window), r.limits.FetchBytes), r.limits.FetchBytes)
+	d.gifts = append(d.gifts, gift{to: p, boot: boot, fetch: f.Number, state: f.State, after: f.After, cursor: f.Cursor, room: room})
+}
+
+func (r *Replica) stepDonor() {
+	d := &r.donor
+	if len(d.gifts) == 0 || !r.mayWork(background.CatchUp) {
+		return
+	}
+	g := d.gifts[0]
+	d.gifts = slices.Delete(d.gifts, 0, 1)
+	piece := &wire.Piece{Fetch: g.fetch, Number: g.pieces, Term: r.term}
+	switch {
+	case r.fetcher.importing() || r.gossip.diverged || r.applied() < g.after:
+		piece.End = wire.Piece_END_UNABLE
+	case g.state:
+		r.giveState(&g, piece)
+	default:
+		r.giveEntries(&g, piece)
+	}
+	size := piece.SizeVT()
+	r.background.Spend(background.CatchUp, size/(len(d.gifts)+1)) // each receiver has to outrun the writes
+	if g.state {
+		// A chunk is short while a range's markers are being written, and the receiver's queue is of chunks.
+		size = max(size, r.limits.BatchBytes/2)
+	}
+	if g.pieces, g.room = g.pieces+1, g.room-size; piece.End == wire.Piece_END_NONE && g.room <= 0 {
+		piece.End = wire.Piece_END_WINDOW
+	}
+	if piece.End == wire.Piece_END_NONE {
+		d.gifts = append(d.gifts, g)
+	}
+	r.send(g.to, wire.Bulk, &wire.Message{ToBoot: g.boot, Piece: piece})
+	r.again()
+}
+
+func (r *Replica) giveEntries(g *gift, piece *wire.Piece) {
+	head := r.applied()
+	term, err := r.memLog.Term(g.after)
+	switch {
+	case g.after > head:
+		piece.End = wire.Piece_END_UNABLE
+		return
+	case err != nil:
+		piece.End = wire.Piece_END_TOO_OLD
+		return
+	}
+	entries, _ := r.memLog.Entries(g.after+1, head+1, uint64(r.limits.BatchBytes))
+	piece.After, piece.AfterTerm, piece.Entries = g.after, term, entriesToWire(entries)
+	if g.after += uint64(len(entries)); g.after == head {
+		piece.End = wire.Piece_END_HEAD
+	}
+}
+
+func (r *Replica) giveState(g *gift, piece *wire.Piece) {
+	chunk, err := r.store.Export(g.cursor, make([]byte, 0, r.limits.BatchBytes))
+	switch {
+	case err != nil:
+		piece.End = wire.Piece_END_UNABLE
+	case chunk.Final:
+		piece.Chunk, piece.End = chunk.Data, wire.Piece_END_HEAD
+	default:
+		piece.Chunk, g.cursor = chunk.Data, chunk.Next
+	}
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/admission"
+)
+
+// countAnswer records the end of a call that was taken.
+func (r *Replica) countAnswer(c *call, outcome service.Outcome) {
+	switch t := &r.traffic; {
+	case outcome == service.Final && c.write:
+		t.Writes.Add(r.now - c.takenAt)
+	case outcome == service.Final:
+		t.Reads.Add(r.now - c.takenAt)
+	case c.write:
+		t.FailedWrites++
+	default:
+		t.FailedReads++
+	}
+}
+
+// Figures copies what the replica has counted, and measures its queues. Its cost does not
+// depend on how much they hold.
+func (r *Replica) Figures() *service.Figures {
+	f := &service.Figures{
+		Traffic: r.traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
+		Pending: len(r.frontend.calls), Compacted: r.store.Compacted(), Leases: r.store.Leases(),
+		Copying: r.fetcher.importing(), Queues: append(r.queues(), r.store.Queues()...),
+	}
+	f.WatchStreams, f.LaggingWatchers = r.watches.Counts()
+	if r.fetcher.phase == copyingState || r.fetcher.phase == savingState {
+		f.CopiedBytes = r.checkpoints.file.bytes
+	}
+	for _, p := range r.peers {
+		f.Peers = append(f.Peers, service.PeerFigures{ID: p.ID, RoundTrips: p.roundTrips})
+	}
+	return f
+}
+
+func (r *Replica) queues() []service.Queue {
+	l, applied := &r.limits, r.applied()
+	chunks := service.Items("checkpoint_chunks", len(r.checkpoints.queued), chunksInFlight)
+	if r.fetcher.importing() {
+		chunks.Limit = int64(2 * l.FetchBytes / l.BatchBytes)
+	}
+	queues := []service.Queue{
+		service.Bytes("door", r.frontend.admission.Held(admission.Ordinary), l.DoorBytes),
+		service.Bytes("renewals", r.frontend.admission.Held(admission.Renewal), l.RenewalBytes),
+		service.Bytes("proposals", r.leaderState.batchBytes+r.memLog.bytesAfter(applied), l.WindowBytes),
+		service.Bytes("unapplied", r.memLog.total(r.commit)-r.memLog.total(applied), l.WindowBytes),
+		service.Bytes("unsynced_log", r.walQueue.backlog, l.BacklogBytes),
+		service.Bytes("log_since_checkpoint", r.checkpoints.logBytes, overdueFactor*l.MaxLogBytes),
+		service.Bytes("tail", r.memLog.total(applied)-r.memLog.start, l.TailBytes).Retaining(),
+		service.Bytes("held_appends", r.held.bytes, l.WindowBytes),
+		service.Items("held_messages", len(r.walQueue.held), maxHeld),
+		service.Items("read_rounds", len(r.leaderState.readRounds), maxReadRounds),
+		service.Items("long_reads", len(r.reads.long), maxLongReads),
+		chunks,
+	}
+	if r.role == raft.StateLeader {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if id != r.cfg.ID {
+				inFlight := 0
+				if p.State == tracker.StateReplicate {
+					inFlight = r.memLog.total(p.Next-1) - r.memLog.total(p.Match)
+				}
+				queues = append(queues, service.Bytes("in_flight", inFlight, l.WindowBytes).For(id))
+			}
+		})
+	}
+	return queues
+}
+
+// observe adds what only operators need to know of a member.
+func (r *Replica) observe(m *service.Member) {
+	if p := r.peer(m.ID); p != nil {
+		m.Applied = p.report.Applied
+		m.Via = r.routes.Via(m.ID)
+	} else {
+		m.Applied = r.applied()
+	}
+	m.SlowFor, m.QuietFor = r.health.Spell(m.ID, r.now)
+}

@@ -1,0 +1,336 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quarrystone/steadyhand/internal/base/latency"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/uplink"
+)
+
+const (
+	// busyFor is how long after a client's request probes keep their fast pace.
+	busyFor = 5 * time.Second
+	// assessEvery is the least time between two looks at the evidence.
+	assessEvery = time.Millisecond
+	// maxHashes is how many recent hashes are kept to compare with peers'.
+	maxHashes = 64
+)
+
+// A peer is what this replica knows of another.
+type peer struct {
+	ID      uint64
+	Name    string
+	Learner bool
+	address string // at which it is called
+	movedAt uint64 // the first entry since that changed
+
+	boot    uint64
+	report  *wire.Report // its latest; never nil
+	heardAt time.Duration
+	knowsMe bool // the report was made after this run began
+	differs bool // its state's hash was not ours when last compared
+	history peerHistory
+	former  []formerRun
+
+	arrivingUntil time.Duration // a long message of its counts as on its way
+
+	warning    voterWarning
+	link       link
+	roundTrips latency.Histogram
+	distance   time.Duration // the shortest of them, to its present run
+	// The latest counts of packets to it, and from it in its present run.
+	packetsOut, packetsIn Packets
+
+	fetchBoot, fetchNumber uint64  // of its latest fetch
+	batch                  batchID // the latest that it has forwarded
+	yield                  yield
+}
+
+// present reports whether p and this run have lately heard each other.
+func (p *peer) present(now time.Duration) bool { return p.knowsMe && now-p.heardAt < health.Freshness }
+
+// attends reports whether p is present and has a vote.
+func (p *peer) attends(now time.Duration) bool { return !p.Learner && p.present(now) }
+
+func (p *peer) noteRoundTrip(took time.Duration) {
+	p.roundTrips.Add(took)
+	p.distance = min(cmp.Or(p.distance, took), took)
+}
+
+// gossip sends every peer a report many times a second. Reports double as probes, and go
+// the way of real requests: through both loops and the log's connection.
+type gossip struct {
+	probedAt   time.Duration
+	reportedAt time.Duration // makes the times on reports distinct
+	urgent     bool          // something has changed that the others should hear now
+	busyAt     time.Duration
+	interval   time.Duration // until the next probe, as the last one promised
+
+	assessedAt   time.Duration
+	newTestimony bool
+	meter        health.Meter
+	uplink       uplink.Meter
+	capacity     health.Capacity // as last assessed
+	linkTest     linkTest
+
+	hashes   []stateHash
+	diverged bool
+	advice   string // for that, if not divergedAdvice
+}
+
+type stateHash struct{ index, hash uint64 }
+
+func (r *Replica) peer(id uint64) *peer {
+	for _, p := range r.peers {
+		if p.ID == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// reportedLeader returns the peer that says it leads, in a term no older than ours. It is
+// how a replica that takes no part in consensus knows of a leader.
+func (r *Replica) reportedLeader() (leader *peer) {
+	for _, p := range r.peers {
+		if p.report.Leading && p.present(r.now) && p.report.Term >= r.term && (leader == nil || p.report.Term > leader.report.Term) {
+			leader = p
+		}
+	}
+	return leader
+}
+
+// report describes this replica, leaving out what depends on the recipient.
+func (r *Replica) report() *wire.Report {
+	last, capacity, users := r.memLog.last(), r.gossip.capacity, r.LatestAuth()
+	report := &wire.Report{
+		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
+		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
+		Standing: r.recovery.level, Whole: r.walQueue.state.Whole, Existing: r.cfg.Existing,
+		Importing: r.fetcher.importing(), KeepAfter: r.keepAfter(), Unfit: r.unfit(),
+		WantsChange: r.replacement.wantsIn,
+		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
+		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
+		Interval: int64(r.gossip.interval), Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
+		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
+		Cost:       int64(capacity.Cost),
+		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
+		DiskHolds: r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
+		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.renewalWait), AuthHash: users.Hash(),
+	}
+	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
+		report.AwaitsRest = r.term
+	}
+	report.LongWrite = r.now < r.leaderState.longWriteUntil
+	if r.fenced(r.term) {
+		report.Fenced = r.term
+	}
+	if n := len(r.gossip.hashes); n > 0 {
+		report.HashIndex, report.Hash = r.gossip.hashes[n-1].index, r.gossip.hashes[n-1].hash
+	}
+	for _, a := range r.health.Accusations() {
+		report.Accusations = append(report.Accusations,
+			&wire.Accusation{Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual), Loss: a.Loss, UsualLoss: a.UsualLoss})
+	}
+	return report
+}
+
+func (r *Replica) stepGossip() {
+	g := &r.gossip
+	every := r.limits.IdleProbeEvery
+	if r.now-g.busyAt < busyFor {
+		every = r.limits.BusyProbeEvery
+	}
+	if g.urgent {
+		g.urgent = false
+		r.broadcast(wire.Control)
+	}
+	if len(r.peers) > 0 && r.due(g.probedAt+min(every, g.interval)) {
+		g.probedAt, g.interval = r.now, every
+		r.due(r.now + every)
+		r.broadcast(wire.Log)
+	}
+}
+
+func (r *Replica) broadcast(lane wire.Lane) {
+	g := &r.gossip
+	g.reportedAt = max(r.now, g.reportedAt+1)
+	var behind []uint64
+	if r.role == raft.StateLeader {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if p := r.peer(id); progress.Next <= r.memLog.base.Index || p != nil && p.link.laggard {
+				behind = append(behind, id)
+			}
+		})
+	}
+	for _, p := range r.peers {
+		report := r.report()
+		report.SentAt, report.Probe, report.YouAreBehind = int64(g.reportedAt), lane == wire.Log, slices.Contains(behind, p.ID)
+		r.countPackets(p, &p.packetsOut, r.cfg.Effects.Packets(p.ID))
+		report.PacketsSent, report.PacketsLost = p.packetsOut.Sent, p.packetsOut.Lost
+		if report.Probe {
+			r.health.Probed(p.ID, g.reportedAt)
+			r.probeDirectLink(p)
+		}
+		report.YouAreLeaving = r.asksToLeave(p.ID)
+		if left := r.riskLeft(); left > 0 {
+			report.RiskUntil = p.report.SentAt + int64(left) // its clock has passed that of its latest report
+		}
+		m := &wire.Message{Report: report}
+		if p.report.RosterVersion < r.roster.Version || !p.present(r.now) { // one that knows no roster is silent
+			m.Roster = r.roster
+		}
+		if r.histories.elder != nil { // its members call only those of the founders that they still have
+			m.Roster = r.histories.elder
+		}
+		r.send(p, lane, m)
+	}
+}
+
+// countPackets tells the detector what has been added to one of p's counts.
+func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
+	if latest.Sent >= known.Sent && latest.Lost >= known.Lost {
+		sent, lost := latest.Sent-known.Sent, latest.Lost-known.Lost
+		r.health.Carried(p.ID, sent, lost, r.now)
+		if known == &p.packetsOut {
+			r.health.SentTo(p.ID, sent, lost, r.now)
+		}
+	}
+	*known = latest
+}
+
+func (r *Replica) receiveReport(p *peer, m *wire.Message) {
+	report := m.Report
+	if report.Probe {
+		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
+	}
+	packets := Packets{Sent: report.PacketsSent, Lost: report.PacketsLost}
+	if m.Boot != p.boot {
+		if p.hearsFormerRun(m.Boot, r.now) {
+			return
+		}
+		p.supersede(r.now)
+		p.boot, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
+		p.distance = 0
+		r.health.Restarted(p.ID, r.now)
+	} else if report.SentAt <= p.report.SentAt {
+		return
+	}
+	r.gossip.newTestimony = r.gossip.newTestimony || len(report.Accusations) != len(p.report.Accusations)
+	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
+	r.countPackets(p, &p.packetsIn, packets)
+	r.routes.Reported(p.ID, report.Unheard, r.now)
+
+	testimony := health.Testimony{
+		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
+		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
+		DiskBacklogged: report.DiskBacklogged,
+		Capacity: health.Capacity{
+			Processor: health.Processor{
+				Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000, Cores: float64(report.CpuCores),
+			},
+			Cost: time.Duration(report.Cost),
+			Link: uplink.Figures{Recent: report.LinkRecent, Best: report.LinkBest, Limit: report.LinkLimit, Full: report.LinkFull},
+		},
+	}
+	for _, a := range report.Accusations {
+		testimony.Accusations = append(testimony.Accusations, health.Accusation{
+			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual),
+			Loss: a.Loss, UsualLoss: a.UsualLoss})
+	}
+	lag := r.lagOf(report.Applied)
+	if report.Leading || r.leader == raft.None {
+		lag = 0 // there is nothing to be behind
+	}
+	r.health.Heard(p.ID, testimony, lag, r.now)
+
+	if report.Leading {
+		r.noteElectors(report.Term, report.Electors)
+	}
+	if report.YouAreBehind {
+		r.correctLeader(p)
+	}
+	if report.YouAreLeaving && report.Term >= r.term {
+		r.leave()
+	}
+	if report.AwaitsRest == r.term {
+		r.countActive(p)
+	}
+	if r.role == raft.StateLeader {
+		r.adoptTerm(report.Term) // an unconfirmed replica in a later term has no other way to say so
+	}
+	r.compareHash(p)
+}
+
+func (r *Replica) noteLoopDelay(late, now time.Duration) {
+	r.gossip.meter.Late(late, now)
+	r.health.Paused(late, now)
+}
+
+func (r *Replica) loopDelay() time.Duration { return r.gossip.meter.Worst(r.now) }
+
+func (r *Replica) assessHealth() {
+	g := &r.gossip
+	if !g.newTestimony && r.now-g.assessedAt < assessEvery {
+		return
+	}
+	g.assessedAt, g.newTestimony = r.now, false
+	g.uplink.Observe(r.cfg.Uplink())
+	link := g.uplink.Figures()
+	// Probes wait behind the data that fills the link.
+	g.urgent = g.urgent || link.Full > 0 && link != g.capacity.Link
+	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(r.now), Link: link}
+	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
+	own.DiskBacklogged = r.diskBacklogged()
+	accusations, changed := r.health.Update(own, r.now)
+	r.background.SetLeeway(r.health.Leeway())
+	g.urgent = g.urgent || accusations || len(changed) > 0
+	for _, id := range changed {
+		r.statusChanged = true
+		if v := r.health.Verdict(id); v.Resource == health.None {
+			r.log.Info("replica is healthy again", "replica", r.name(id))
+		} else {
+			r.log.Warn("replica is slow", "replica", r.name(id), "resource", v.Resource.String(), "evidence", v.Evidence())
+		}
+	}
+}
+
+func (r *Replica) noteHash(index uint64) {
+	g := &r.gossip
+	if g.hashes = append(g.hashes, stateHash{index, r.store.Hash()}); len(g.hashes) > maxHashes {
+		g.hashes = g.hashes[1:]
+	}
+}
+
+// compareHash takes this replica out of service once a quorum's state differs from its own.
+func (r *Replica) compareHash(p *peer) {
+	for _, mine := range slices.Backward(r.gossip.hashes) {
+		if mine.index == p.report.HashIndex {
+			p.differs = mine.hash != p.report.Hash
+			break
+		}
+	}
+	differing := 0
+	for _, p := range r.peers {
+		if p.differs && !p.Learner {
+			differing++
+		}
+	}
+	if differing >= r.quorum {
+		r.diverge()
+	}
+}
+
+func (r *Replica) diverge() {
+	if !r.gossip.diverged {
+		r.gossip.diverged, r.gossip.urgent = true, true
+		r.log.Error(cmp.Or(r.gossip.advice, divergedAdvice), "index", r.applied())
+	}
+}

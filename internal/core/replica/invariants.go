@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// This file holds the assertions. They run only if invariant.Enabled, and change nothing.
+
+// assertStepped checks what is true at the end of every Step.
+func (r *Replica) assertStepped() {
+	last, j, status := r.memLog.last(), &r.walQueue, r.raft.BasicStatus()
+	invariant.Ordered("tail's base <= applied <= commit <= last index",
+		r.memLog.base.Index, r.applied(), r.commit, last.Index)
+	invariant.Ordered("last entry's term <= term", last.Term, r.term)
+	invariant.Holds("the term, commit index, role and leader are Raft's", r.term == status.GetTerm() &&
+		r.commit == status.GetCommit() && r.role == status.RaftState && r.leader == status.Lead)
+	invariant.Holds("the term and vote are logged", j.state.Term == r.term && j.state.Vote == status.GetVote())
+
+	if index, term := r.store.Applied(); !r.fetcher.importing() {
+		logged, _ := r.memLog.Term(index)
+		invariant.Holds("the store's last entry is in the log", logged == term)
+	}
+	if r.role == raft.StateLeader {
+		invariant.Holds("a leader is a voter", r.votes())
+		invariant.Holds("a leader's log ends in its own term", last.Term == r.term)
+	}
+	invariant.Holds("only a confirmed replica with a whole store serves",
+		!r.serving || r.recovery.confirmed() && r.store.Whole())
+	invariant.Holds("a confirmed replica's disk is marked whole", !r.recovery.confirmed() || j.state.Whole)
+	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.heldBytes())
+
+	invariant.Holds("each unsynced record is counted", j.synced+uint64(len(j.unsynced)) == j.written)
+	invariant.Holds("the backlog is the unsynced records", (j.backlog == 0) == (len(j.unsynced) == 0))
+	if n := len(j.held); n > 0 {
+		invariant.Ordered("held messages wait for unsynced records",
+			j.synced+1, j.held[0].after, j.held[n-1].after, j.written)
+	}
+}
+
+// assertLoggable checks a record, and the state that goes with it, against all that were logged before.
+func (r *Replica) assertLoggable(record wal.Record, state wal.State) {
+	before := r.walQueue.state
+	invariant.Ordered("the term never falls", before.Term, state.Term)
+	invariant.Ordered("the commit index never falls", before.Commit, state.Commit)
+	invariant.Holds("a term has one vote",
+		state.Term > before.Term || before.Vote == raft.None || state.Vote == before.Vote)
+	if len(record.Entries) > 0 {
+		invariant.Ordered("no committed entry is replaced", before.Commit+1, record.Entries[0].GetIndex())
+	}
+}
+
+// assertFollows checks entries that are about to be appended.
+func (t *memLog) assertFollows(entries []*raftpb.Entry) {
+	index := entries[0].GetIndex() - 1
+	invariant.Ordered("new entries join the tail", t.base.Index, index, t.last().Index)
+	term, _ := t.Term(index)
+	for _, e := range entries {
+		invariant.Holds("indexes are consecutive", e.GetIndex() == index+1)
+		invariant.Ordered("terms never fall along the log", term, e.GetTerm())
+		index, term = e.GetIndex(), e.GetTerm()
+	}
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Raft would send a follower that has fallen behind all that it lacks, at once, over the one link
+// that every quorum waits for. So the leader sends such a follower no entries, which to raft is only
+// message loss. It tells it to fetch them, and another follower sends them at the pace of background work.
+//
+// Only committed entries count as lacking. So if a quorum comes to need that follower, the commit
+// index stands still, the follower reaches it, and the leader's appends resume.
+
+const (
+	// A follower is a laggard once it lacks entries as old as laggardAfter, and until they are under laggardUntil.
+	laggardAfter = 100 * time.Millisecond
+	laggardUntil = 25 * time.Millisecond
+)
+
+// noteLaggards decides which followers are to fetch their entries.
+func (r *Replica) noteLaggards() {
+	for _, p := range r.peers {
+		p.link.enter(r.term)
+		limit := laggardAfter
+		if p.link.laggard {
+			limit = laggardUntil
+		}
+		limit += 2 * p.distance // its reports are late by its distance
+		has := p.report.LastIndex
+		lacksMuch := r.memLog.total(r.commit)-r.memLog.total(has) > r.limits.BatchBytes
+		was := p.link.laggard
+		// One that is unfit may be unable to fetch.
+		p.link.laggard = r.lagOf(has) > limit && !p.report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))
+		if was && !p.link.laggard && !p.report.Unfit {
+			r.resumeAppends(p)
+		}
+	}
+}
+
+// appendsAwaitDisk reports whether raft keeps committed entries from p until p's disk has synced, as it does once
+// p's window is full. However few they are, p can then get them only by fetching.
+func (r *Replica) appendsAwaitDisk(p *peer) (waiting bool) {
+	if time.Duration(p.report.DiskDelay) <= laggardAfter {
+		return false
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		waiting = waiting || id == p.ID && progress.Next <= r.commit
+	})
+	return waiting
+}
+
+// resumeAppends sends p the last of the entries that raft takes to be on their way. Raft would find out
+// that they are not, but would then send no more until p had synced, by when it might be a laggard again.
+func (r *Replica) resumeAppends(p *peer) {
+	var next uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == p.ID && progress.State == tracker.StateReplicate {
+			next = progress.Next
+		}
+	})
+	for after := p.report.LastIndex; after+1 < next; {
+		entries, err := r.memLog.Entries(after+1, next, uint64(r.limits.BatchBytes))
+		if err != nil {
+			return
+		}
+		afterTerm, _ := r.memLog.Term(after)
+		r.sendRaft(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), To: &p.ID, Term: &r.term,
+			Index: &after, LogTerm: &afterTerm, Entries: entries, Commit: &r.commit,
+		}, 0)
+		after += uint64(len(entries))
+	}
+}
+
+// skipKnownEntries makes an append begin where it would have ended, if p says that it has those entries.
+// Raft starts again from p's last acknowledgement, which waits for p's disk, and so may be long ago.
+func (r *Replica) skipKnownEntries(p *peer, m *raftpb.Message) *raftpb.Message {
+	if len(m.Entries) == 0 {
+		return m
+	}
+	last := m.Entries[len(m.Entries)-1]
+	if last.GetIndex() > p.report.LastIndex {
+		return m
+	}
+	if term, err := r.memLog.Term(p.report.LastIndex); err != nil || term != p.report.LastTerm {
+		return m
+	}
+	return &raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: last.Index, LogTerm: last.Term, Commit: m.Commit}
+}

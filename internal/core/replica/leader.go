@@ -1,0 +1,313 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+const (
+	// The logged clock advances this often while there are leases, and while there are none.
+	tickEvery     = 100 * time.Millisecond
+	idleTickEvery = store.MaxTickMillis * time.Millisecond
+
+	// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
+	// have skipped the last, by copying state.
+	rejoinEvery = 100 * time.Millisecond
+
+	// maxReadRounds bounds the rounds that await a quorum. Further requests share the next.
+	maxReadRounds = 16
+	// batchesAnEntry is how many full batches one entry may hold.
+	batchesAnEntry = 4
+	// Beyond a full window, renewals have room of one part in renewalPart of it.
+	renewalPart = 8
+)
+
+// A leaderState is what a replica does while it leads. It starts afresh with each term.
+type leaderState struct {
+	batches    []*wire.Batch // to be proposed
+	batchBytes int
+	proposedAt time.Duration
+	encoded    []byte
+
+	beyondBytes int // taken since the window last had room
+
+	longWriteIndex uint64 // of the latest entry with one
+	longWriteUntil time.Duration
+
+	taken    takenWrites
+	holders  recent[holders]
+	supplies map[supplyRoute]supply
+
+	heartbeatAt time.Duration
+	tickIndex   uint64 // of the latest tick proposed
+	tickedAt    time.Duration
+	firstTickAt time.Duration
+	rejoinsAt   time.Duration
+	changes     changes
+
+	diskLimit       diskLimit
+	warnOfDisksAt   time.Duration
+	fewerDisksSince time.Duration // since when the limit has been tighter for want of a voter, or zero
+
+	readRequests []readRequest // at most one for each replica
+	readRounds   []leaderRound
+	readNumber   uint64
+}
+
+type readRequest struct{ from, boot, number uint64 }
+
+type leaderRound struct {
+	number   uint64
+	requests []readRequest
+}
+
+func (r *Replica) resetLeaderState() {
+	r.leaderState = leaderState{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, supplies: map[supplyRoute]supply{}}
+}
+
+// takeBatch queues a front door's batch for the log. It drops what there is no room for, and
+// the door sends those commands again.
+func (r *Replica) takeBatch(b *wire.Batch, frontend, appliedThere uint64, holders []uint64) {
+	o := &r.leaderState
+	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() {
+		return
+	}
+	switch {
+	case o.batchBytes+r.memLog.bytesAfter(r.applied()) < r.limits.WindowBytes:
+		o.beyondBytes = 0
+	case o.beyondBytes < r.limits.WindowBytes/renewalPart: // Ticks go on, so renewals must.
+		b, holders = onlyRenewals(b), nil
+		o.beyondBytes += b.SizeVT() + entryOverhead
+	default:
+		return
+	}
+	if rest := r.takeChanges(b); rest != b {
+		b, holders = rest, nil // it is no longer what they hold
+	}
+	if len(holders) == 0 { // or else its bytes do not cross the leader's link
+		b = r.dropDuplicates(b, appliedThere)
+	}
+	r.noteHolders(b, frontend, holders)
+	o.batches, o.batchBytes = append(o.batches, b), o.batchBytes+b.SizeVT()+entryOverhead
+}
+
+// onlyRenewals returns a batch without its other commands. Even an empty one shows its door what was lost.
+func onlyRenewals(b *wire.Batch) *wire.Batch {
+	renewals := slices.DeleteFunc(slices.Clone(b.Commands), func(c *api.Command) bool { return !service.IsRenewal(c) })
+	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: renewals, CostAllowance: b.CostAllowance}
+}
+
+func (r *Replica) takeReadRequest(request readRequest) {
+	if r.role != raft.StateLeader {
+		return
+	}
+	r.gossip.busyAt = r.now
+	o := &r.leaderState
+	switch i := slices.IndexFunc(o.readRequests, func(q readRequest) bool { return q.from == request.from }); {
+	case i < 0:
+		o.readRequests = append(o.readRequests, request)
+	case o.readRequests[i].boot != request.boot || o.readRequests[i].number < request.number:
+		o.readRequests[i] = request
+	}
+}
+
+func (r *Replica) stepLeader() {
+	if r.role != raft.StateLeader {
+		return
+	}
+	o := &r.leaderState
+	if r.due(o.heartbeatAt) {
+		o.heartbeatAt = r.now + r.heartbeatInterval()
+		r.raft.Tick()
+		if r.drainRaft(); r.role != raft.StateLeader {
+			return
+		}
+	}
+	r.noteLaggards()
+	r.stepDiskLimit()
+	if r.commit < o.longWriteIndex {
+		o.longWriteUntil = r.now + longWriteLingers
+	}
+	if r.stepHandOver() {
+		return
+	}
+	r.proposeUpkeep()
+	r.tendRoster()
+
+	// Reads and writes leave together, so that they share system calls.
+	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()
+	if (len(o.batches) > 0 || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
+		o.proposedAt = r.now
+		if canRead {
+			r.startReadRound()
+		}
+		for len(o.batches) > 0 {
+			r.proposeBatches()
+		}
+	}
+}
+
+// heartbeatInterval is longer for a distant leader that was elected unanimously, as one of two always is, until its
+// first commit. Raft deposes a leader that has had no answers in twenty heartbeats, and nobody else could be elected.
+func (r *Replica) heartbeatInterval() time.Duration {
+	if r.electors() == nil && len(r.voters) > 2 || r.committedInTerm() {
+		return heartbeatEvery
+	}
+	return min(max(heartbeatEvery, r.health.UsualReply(r.now)/8), leaderTimeout/2)
+}
+
+// committedInTerm reports whether the leader's commit index covers all earlier leaders'.
+func (r *Replica) committedInTerm() bool {
+	term, _ := r.memLog.Term(r.commit)
+	return term == r.term
+}
+
+func (r *Replica) proposeBatches() {
+	o := &r.leaderState
+	n := 0
+	for size := 0; n < len(o.batches) && size < batchesAnEntry*r.limits.BatchBytes; n++ {
+		size += o.batches[n].SizeVT()
+	}
+	r.noteLongWrite(o.batches[:n])
+	r.propose(&wire.Entry{Batches: o.batches[:n]})
+	if o.batches = slices.Delete(o.batches, 0, n); len(o.batches) == 0 {
+		o.batchBytes = 0
+	}
+}
+
+func (r *Replica) propose(e *wire.Entry) {
+	o := &r.leaderState
+	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
+	e.NoSpace, e.NoPuts = e.NoSpace || o.diskLimit.noGrowth, o.diskLimit.noPuts
+	e.DivideSessions, e.Rules = true, version.Rules
+	if !r.fetcher.importing() {
+		e.LeaderApplied, e.LeaderRevision = r.applied(), r.store.Revision()
+	}
+	e.LeaderSkips = r.store.Skips()
+	e.MaxCost = r.limits.MaxCost
+	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
+	size := e.SizeVT()
+	o.encoded = slices.Grow(o.encoded[:0], size)[:size]
+	if _, err := e.MarshalToSizedBufferVT(o.encoded); err != nil {
+		panic(err)
+	}
+	_ = r.raft.Propose(o.encoded) // raft copies it; if it is dropped, whoever wants it asks again
+}
+
+// proposeUpkeep logs the passing of time, and the return of restarted replicas.
+func (r *Replica) proposeUpkeep() {
+	o := &r.leaderState
+	if r.diskOverwhelmed() || !r.committedInTerm() {
+		return
+	}
+	e := wire.Entry{Tick: r.nextTick()}
+	if r.now >= o.rejoinsAt && r.memLog.bytesAfter(r.commit) < r.limits.WindowBytes {
+		for _, p := range r.peers {
+			if p.present(r.now) && !p.report.Importing && !r.wantsEntries(p) {
+				e.Rejoins, o.rejoinsAt = append(e.Rejoins, p.boot), r.now+rejoinEvery
+			}
+		}
+	}
+	if e.Tick == nil && e.Rejoins == nil {
+		return
+	}
+	r.propose(&e)
+	if r.drainRaft(); e.Tick != nil {
+		if o.tickIndex == 0 {
+			o.firstTickAt = r.now
+		}
+		o.tickIndex = r.memLog.last().Index
+	}
+}
+
+// nextTick returns a tick if one is due. It counts the time since this leader proposed the
+// previous one, or since it received its predecessor's: never more than has really passed,
+// and with next to nothing lost to a change of leader.
+func (r *Replica) nextTick() *wire.Tick {
+	if _, term := r.store.Applied(); r.fetcher.importing() || term != r.term || r.applied() < r.leaderState.tickIndex {
+		return nil
+	}
+	var spared int64
+	if r.health.MostSaturated() { // Renewals may then wait unread in their sockets, where no door can time them.
+		spared = store.MaxRenewalWaitMillis
+	}
+	every := idleTickEvery
+	if r.store.Behind() && r.usualRenewalWait() < tickEvery && spared == 0 { // or else they are being spared
+		every = time.Millisecond
+	} else if r.store.OverdueAfter(spared) || r.historyCrowdsDisks() || r.historyOverflows() {
+		every = tickEvery / 10
+	} else if r.store.Leases() > 0 {
+		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
+		every = min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
+	}
+	since := r.applier.tickCameAt
+	if r.leaderState.tickIndex != 0 {
+		if since = r.leaderState.tickedAt; !r.due(since + every) {
+			return nil
+		}
+	}
+	elapsed := (r.now - since).Milliseconds()
+	r.leaderState.tickedAt = since + time.Duration(elapsed)*time.Millisecond
+	tick := &wire.Tick{
+		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
+		HistoryBytes: r.leaderState.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
+		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
+	}
+	if spared > 0 {
+		tick.RenewalWaitMs = spared
+	}
+	if !r.store.Lineage().Named() {
+		tick.HistoryName = r.boot
+	}
+	return tick
+}
+
+// usualRenewalWait is how long renewals have waited at a majority of the doors. Expiry lags by that much,
+// so a lease outlasts a renewal that reached a door in time. A slow minority cannot delay it.
+func (r *Replica) usualRenewalWait() time.Duration {
+	waits := []time.Duration{r.frontend.renewalWait}
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			waits = append(waits, time.Duration(p.report.RenewalWait))
+		}
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)/2]
+}
+
+func (r *Replica) startReadRound() {
+	o := &r.leaderState
+	o.readNumber++
+	o.readRounds, o.readRequests = append(o.readRounds, leaderRound{o.readNumber, o.readRequests}), nil
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, o.readNumber))
+}
+
+// startedReadRound reports whether a heartbeat's context, which is raft's own count of this
+// term's rounds, names one of them.
+func (r *Replica) startedReadRound(context []byte) bool {
+	return len(context) == 8 && binary.LittleEndian.Uint64(context) <= r.leaderState.readNumber
+}
+
+// finishReadRound tells those who asked that a quorum has confirmed this leader since.
+func (r *Replica) finishReadRound(s raft.ReadState) {
+	o := &r.leaderState
+	for number := binary.BigEndian.Uint64(s.RequestCtx); len(o.readRounds) > 0 && o.readRounds[0].number <= number; {
+		for _, q := range o.readRounds[0].requests {
+			if p := r.peer(q.from); p != nil {
+				r.send(p, wire.Log, &wire.Message{ToBoot: q.boot, ReadReply: &wire.ReadRound{Number: q.number, Index: s.Index}})
+			} else if q.from == r.cfg.ID {
+				r.confirmReads(q.number, s.Index)
+			}
+		}
+		o.readRounds = slices.Delete(o.readRounds, 0, 1)
+	}
+}

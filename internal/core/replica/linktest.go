@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+const (
+	// linkTestLasts spans one whole window of the uplink's meter, wherever that begins.
+	linkTestLasts = 250 * time.Millisecond
+	// A test offers this many times the rate that it has to beat.
+	linkTestMargin = 1.2
+	// A step sends at most maxPaddings of paddingBytes.
+	paddingBytes = 32 << 10
+	maxPaddings  = 64
+)
+
+// A linkTest tells two narrow links from links that are all narrow, without another change of leader.
+// When a leader is kept because its link is as full as a former one's was, one follower sends the others
+// padding at a higher rate. Its meter and its reports do the rest: if the link carries that, the limit
+// is no longer a shared one, and the leader is replaced. A long write has links tested in the same way,
+// until one proves wider or a quorum's are known to be narrow.
+type linkTest struct {
+	term    uint64 // a replica makes at most one in each
+	began   time.Duration
+	toBeat  int64 // in bytes a second
+	sent    int   // paddings
+	padding *wire.Padding
+}
+
+func (r *Replica) stepLinkTest() {
+	t := &r.gossip.linkTest
+	if toBeat := r.rateInDoubt(); toBeat > 0 && t.term != r.term && r.isNextToTestLink() {
+		*t = linkTest{term: r.term, began: r.now, toBeat: toBeat}
+		t.padding = &wire.Padding{Data: make([]byte, paddingBytes)}
+		r.log.Info("testing whether this link is wider than the leader's", "leader", r.name(r.leader))
+	}
+	if t.padding == nil {
+		return
+	}
+	var sinks []*peer
+	for _, p := range r.peers {
+		if p.ID != r.leader && p.present(r.now) && r.routes.Via(p.ID) == 0 {
+			sinks = append(sinks, p)
+		}
+	}
+	full := r.gossip.capacity.Link.Full
+	if t.term != r.term || len(sinks) == 0 || r.now >= t.began+linkTestLasts || full > 0 && full < t.toBeat {
+		t.padding = nil
+		return
+	}
+	owed := int(linkTestMargin * float64(t.toBeat) * (r.now - t.began).Seconds() / paddingBytes)
+	for last := min(owed, t.sent+maxPaddings); t.sent < last; t.sent++ {
+		r.send(sinks[t.sent%len(sinks)], wire.Bulk, &wire.Message{Padding: t.padding})
+	}
+	r.due(r.now + assessEvery)
+}
+
+// rateInDoubt returns the rate that a follower's link must beat, if the leader's place depends on whether one can.
+func (r *Replica) rateInDoubt() int64 {
+	switch {
+	case r.leader == raft.None || r.role != raft.StateFollower || !r.health.Accused(r.leader):
+	case r.health.AtSharedLimit(r.leader):
+		return r.health.RateToBeat(r.leader)
+	case r.longWriteMayExplain() && r.health.MayAllBeNarrow(r.leader) && !r.health.AllNarrow(r.leader):
+		return r.health.RoughRateToBeat(r.leader)
+	}
+	return 0
+}
+
+// isNextToTestLink picks one follower at a time, so that a quorum's links stay free.
+func (r *Replica) isNextToTestLink() bool {
+	for _, p := range r.peers {
+		if p.ID != r.leader && r.couldSucceed(p) && r.health.Untried(p.ID) && r.seniority(p.ID) > r.seniority(r.cfg.ID) {
+			return false
+		}
+	}
+	return r.votes() && r.recovery.confirmed() && r.healthy(r.cfg.ID, r.unfit()) && r.health.Untried(r.cfg.ID)
+}

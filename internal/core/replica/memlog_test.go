@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+func entriesOfTerm(term, first, last uint64) (entries []*raftpb.Entry) {
+	for index := first; index <= last; index++ {
+		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(term)})
+	}
+	return entries
+}
+
+// Raft's Storage gives the slice to its caller, which keeps it in messages that are yet to be sent.
+func TestEntriesBelongToTheCaller(t *testing.T) {
+	changes := map[string]func(*memLog){
+		"a new leader's entries": func(log *memLog) { log.append(entriesOfTerm(2, 2, 2)) },
+		"trimming":               func(log *memLog) { log.trim(3, 0) },
+	}
+	for name, change := range changes {
+		log, want := new(memLog), entriesOfTerm(1, 1, 3)
+		log.append(want)
+		got, err := log.Entries(1, 4, math.MaxUint64)
+		if err != nil {
+			t.Fatal(err)
+		}
+		change(log)
+		if !slices.Equal(got, want) {
+			t.Errorf("after %s, the entries already handed out are %v", name, got)
+		}
+	}
+}
+
+func TestAppliedEntriesAreRebuiltAsTheyWere(t *testing.T) {
+	log, want := new(memLog), slices.Concat(entriesOfTerm(1, 1, 2), entriesOfTerm(3, 3, 5))
+	for i, e := range want {
+		e.Data = []byte{byte(i)}
+	}
+	log.append(want)
+	log.trim(4, math.MaxInt)
+	got, err := log.Entries(1, 6, math.MaxUint64)
+	if err != nil || !slices.EqualFunc(got, want, func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) }) {
+		t.Fatalf("got %v and %v, want %v", got, err, want)
+	}
+	if got[0] == want[0] || got[3] == want[3] {
+		t.Error("raft's form of an applied entry was kept")
+	}
+}

@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/background"
+)
+
+func TestHugeReadsTakeHalfOfABusyLoopAndAllOfAnIdleOne(t *testing.T) {
+	const steps, stepTakes = 1000, 100 * time.Microsecond
+	for busy, want := range map[bool]int{true: steps / 2, false: steps} {
+		r, got := &Replica{now: time.Second, background: background.New(100<<20, 1, 1)}, 0
+		for range steps {
+			if r.now, r.wakeAt = r.now+stepTakes, time.Hour; busy {
+				r.gossip.busyAt = r.now
+			}
+			if !r.hugeReadsRest() {
+				got++
+			} else if r.wakeAt > r.now+time.Millisecond {
+				t.Fatal("nothing would end the rest")
+			}
+		}
+		if got != want {
+			t.Errorf("busy %v: %d slices in %d steps, want %d", busy, got, steps, want)
+		}
+	}
+}

@@ -1,0 +1,296 @@
+// Package replica is Steadyhand's protocol: one replica's part in consensus, rejoining,
+// replacing a slow leader, catching up and checkpointing, and its front door for clients.
+//
+// It does no I/O, starts no goroutine and reads no clock. Its owner reports events by
+// calling its methods from one goroutine, calls Step after each lot of them, and carries
+// out the Effects. So the same code runs in a server and in the simulator, and nothing in
+// it can wait for a disk or a peer. Times are offsets on any monotonic clock.
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/detour"
+	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/watch"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+)
+
+// longAgo is earlier than any event, and far enough from overflow to subtract from.
+const longAgo = -1000 * time.Hour
+
+// A Replica is one run of one member. Each of its parts has a file of its own, and only
+// that file changes the part.
+type Replica struct {
+	cfg    Config
+	limits Limits
+	log    *slog.Logger
+	boot   uint64 // names this run
+
+	startedAt time.Duration
+	now       time.Duration
+	wakeAt    time.Duration // when Step next has work to do
+
+	store   *store.Store
+	watches *watch.Hub
+	health  *health.Detector
+	routes  *detour.Table
+	// background meters checkpoints, backups, catch-ups and huge reads.
+	background *background.Budget
+
+	consensus
+	membership
+	walQueue    walQueue
+	recovery    recovery
+	histories   histories
+	loggedAuth  loggedAuth
+	election    election
+	replacement replacement
+	leaderState leaderState
+	frontend    frontend
+	fanout      fanout
+	held        held
+	reads       reads
+	applier     applier
+	gossip      gossip
+	fetcher     fetcher
+	donor       donor
+	checkpoints checkpoints
+	maintenance maintenance
+	tally       tally
+	traffic     service.Traffic
+
+	leftBehindAt time.Duration // or zero; see noteLeftBehind
+
+	stopping      bool
+	serving       bool
+	pausedIn      uint64        // the history in which the watches were last paused,
+	pausedAt      time.Duration // and when
+	cutOff        bool
+	statusChanged bool
+}
+
+// New starts a replica from what datadir.Open recovered into st, by way of Machine.
+func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration) (*Replica, error) {
+	if err := cfg.check(); err != nil {
+		return nil, fmt.Errorf("replica: %w", err)
+	}
+	if cfg.Processor == nil {
+		cfg.Processor = func() health.Processor { return health.Processor{} }
+	}
+	if cfg.Uplink == nil {
+		cfg.Uplink = func() uplink.Sample { return uplink.Sample{} }
+	}
+	if cfg.Stopwatch == nil {
+		cfg.Stopwatch = func() time.Duration { return 0 }
+	}
+	r := &Replica{
+		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, startedAt: now, now: now, wakeAt: now,
+		boot: cfg.Rand.Uint64() | 1, statusChanged: true,
+	}
+	st.LimitMemory(r.limits.Memory)
+	st.LimitResponses(cmp.Or(r.limits.ResponseBytes, math.MaxInt32))
+	r.health = health.NewDetector(cfg.ID, nil, now)
+	r.routes = detour.NewTable(cfg.ID, health.Freshness)
+	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
+	r.watches.Limit(cmp.Or(r.limits.Watches, watch.DefaultLimits()))
+	r.watches.CatchUp = r.catchUp
+	if cfg.WatchProgressEvery > 0 {
+		r.watches.ProgressEvery = cfg.WatchProgressEvery
+	}
+	st.AnswerOnly(r.awaits)
+	r.frontend.costly = pace.New[*call](r.costUnit())
+	// A donor earns by whole entries, of up to batchesAnEntry.
+	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
+	r.frontend.calls = map[identity]*call{}
+	room := admission.Bytes{admission.Ordinary: r.limits.DoorBytes, admission.Renewal: r.limits.RenewalBytes}
+	r.frontend.admission = admission.New(room, r.limits.BatchBytes)
+	r.applier.tickAt, r.applier.tickCameAt, r.gossip.busyAt = now, now, longAgo
+	r.startWALQueue(from)
+	r.startRecovery(from)
+	r.startCheckpoints(from)
+	if err := r.startConsensus(from); err != nil {
+		return nil, fmt.Errorf("replica: %w", err)
+	}
+	r.startMembership()
+	return r, nil
+}
+
+// Receive handles a message from a peer. It ignores one that makes no sense.
+func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
+	r.advance(now)
+	r.routes.Heard(from, r.now)
+	switch {
+	case m.Arriving:
+		r.noteArriving(r.peer(from), m.Boot)
+	case m.Detour == nil:
+		r.receive(from, m)
+	case r.peer(from) != nil:
+		r.receiveDetour(m.Detour)
+	}
+}
+
+// receive handles a message that from wrote, by whichever way it came.
+func (r *Replica) receive(from uint64, m *wire.Message) {
+	if m.Roster != nil {
+		r.noteElder(m.Roster)
+	}
+	if !wellFormed(m) || !r.screen(r.peer(from), m) {
+		return
+	}
+	if m.Roster != nil && !r.isForeign(m.Roster) {
+		r.receiveRoster(m.Roster)
+	}
+	p := r.peer(from)
+	if p == nil {
+		return
+	}
+	r.health.Received(from, r.now)
+	r.noteTerm(max(m.Raft.GetTerm(), m.Report.GetTerm()))
+	switch forMe := m.ToBoot == r.boot; {
+	case m.Raft != nil:
+		r.receiveInOrder(p, m)
+	case m.Report != nil:
+		r.receiveReport(p, m)
+	case m.Forward != nil:
+		if !r.mayHaveHad(p, m) {
+			r.takeBatch(m.Forward, from, m.Applied, m.Holders)
+		}
+	case m.Copy != nil:
+		r.receiveCopy(m.Copy)
+	case m.Want != nil && r.role == raft.StateLeader:
+		r.receiveWant(p, m.Want)
+	case m.ReadRequest != nil:
+		r.takeReadRequest(readRequest{from: from, boot: m.Boot, number: m.ReadRequest.Number})
+	case m.Fetch != nil:
+		r.receiveFetch(p, m.Boot, m.Fetch)
+	case m.ReadReply != nil && forMe:
+		r.confirmReads(m.ReadReply.Number, m.ReadReply.Index)
+	case m.Echo != nil && forMe:
+		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
+		p.noteEcho(m.Boot, time.Duration(m.Echo.SentAt))
+		p.noteRoundTrip(r.now - time.Duration(m.Echo.SentAt))
+		r.background.Observe(r.health.UsualQueueing(r.now), r.now) // it may carry no writes of its own
+	case m.Piece != nil && forMe:
+		r.receivePiece(p, m.Piece)
+	case m.Invitation != nil && forMe:
+		r.receiveInvitation(p, m.Invitation)
+	}
+}
+
+// Step does the work that events and the passing of time have made due, in a bounded
+// amount. It returns when it wants to be called again, which may be now.
+func (r *Replica) Step(now time.Duration) (next time.Duration) {
+	r.advance(now)
+	r.wakeAt = now + r.limits.IdleProbeEvery
+	r.drainRaft()
+
+	r.assessHealth()
+	r.stepRoutes()
+	r.stepReplacement()
+	r.stepLinkTest()
+	r.stepElection()
+	r.stepSpread()
+	r.stepFrontend()
+	r.stepReadRounds()
+	r.stepLeader()
+	r.drainRaft()
+
+	r.stepApply()
+	r.stepRecovery()
+	r.stepReads()
+	r.stepFetcher()
+	r.stepDonor()
+	r.stepCheckpoints()
+	r.stepExports()
+	r.drainRaft()
+
+	r.updateServing()
+	r.stepGossip()
+	r.stepTally()
+	if invariant.Enabled {
+		r.assertStepped()
+	}
+	return r.wakeAt
+}
+
+// Stop makes the replica refuse new calls and hand over its leadership. It goes on working.
+func (r *Replica) Stop() { r.stopping, r.gossip.urgent = true, true }
+
+// Idle reports whether the replica could now vanish unnoticed.
+func (r *Replica) Idle() bool {
+	return r.frontend.heldBytes() == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
+}
+
+// Close ends every call and watch. The replica must not be used afterwards.
+func (r *Replica) Close() {
+	r.Stop()
+	r.updateServing()
+	r.now += r.limits.CallTimeout
+	r.expireWrites()
+}
+
+// advance moves the clock, and notes whether the loop has been kept waiting.
+func (r *Replica) advance(now time.Duration) {
+	if late := now - max(r.now, r.wakeAt); late > 0 {
+		r.noteLoopDelay(late, now)
+	}
+	r.now = max(r.now, now)
+}
+
+// due reports whether the time has come, and otherwise asks for a Step when it does.
+func (r *Replica) due(at time.Duration) bool {
+	if r.now < at {
+		r.wakeAt = min(r.wakeAt, at)
+	}
+	return r.now >= at
+}
+
+// mayWork reports whether a background job may do its next piece, and otherwise asks for a Step when it may.
+func (r *Replica) mayWork(job background.Job) bool { return r.due(r.background.ReadyAt(job, r.now)) }
+
+// again asks for another Step at once.
+func (r *Replica) again() { r.wakeAt = r.now }
+
+func (r *Replica) jitter(upTo time.Duration) time.Duration {
+	return time.Duration(r.cfg.Rand.Int64N(int64(upTo) + 1))
+}
+
+// Machine returns the adapter through which datadir.Open recovers into st.
+func Machine(st *store.Store) datadir.Machine { return machine{st} }
+
+// Rehearse applies the entries that datadir.Open found and did not apply. They may not be committed,
+// so the store is then good only for seeing what they would do.
+func Rehearse(st *store.Store, from datadir.Recovered) {
+	for _, e := range from.Entries[from.State.Commit-from.Base.Index:] {
+		machine{st}.ApplyEntry(e)
+	}
+}
+
+type machine struct{ *store.Store }
+
+func (m machine) Import(chunk []byte) error {
+	_, _, err := m.Store.Import(chunk)
+	return err
+}
+
+func (m machine) ApplyEntry(e *raftpb.Entry) {
+	m.Apply(e.GetIndex(), e.GetTerm(), decodeEntry(e), nil)
+	for m.Tidy(tidyBudget) {
+	}
+}

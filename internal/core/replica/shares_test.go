@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/admission"
+)
+
+func TestOneUserCannotFillTheDoor(t *testing.T) {
+	const limit = 1 << 20
+	for _, op := range []api.Op{api.Op_OP_PUT, api.Op_OP_LEASE_RENEW} {
+		r := &Replica{serving: true, frontend: frontend{admission: admission.New(admission.Bytes{limit, limit}, limit)}}
+		for client := range uint64(10_000) {
+			c := &service.Call{Command: &api.Command{Op: op}, Party: share.User(1), Client: client}
+			_ = r.admit(c)
+		}
+		err := r.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
+		if err != nil || r.frontend.heldBytes() < limit*4/5 || r.frontend.heldBytes() > limit {
+			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, r.frontend.heldBytes(), limit, err)
+		}
+	}
+}
+
+func TestOneUserCannotTakeEveryPlaceForLongReads(t *testing.T) {
+	var q reads
+	for client := range uint64(100) {
+		c := &call{Call: &service.Call{Party: share.User(1), Client: client}}
+		if q.hasPlaceFor(c) {
+			q.long = append(q.long, longRead{call: c})
+		}
+	}
+	if !q.hasPlaceFor(&call{Call: &service.Call{Party: share.User(2), Client: 100}}) {
+		t.Errorf("one user has %d places, and another gets none", len(q.long))
+	}
+}
+
+func TestPartiesTakeTurnsAtABatch(t *testing.T) {
+	var q writeQueue
+	write := func(user uint32) *call { return &call{Call: &service.Call{Party: share.User(user)}} }
+	first, other, lost := write(1), write(2), write(1)
+	q.push(first)
+	for range 1000 {
+		q.push(write(1))
+	}
+	q.push(other)
+	q.pushFront([]*call{lost})
+	for i, want := range []*call{lost, first, other} {
+		if q.pop() != want {
+			t.Errorf("the wrong write is in place %d", i)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+func TestExpiryLagsWhileMostReplicasAreSaturated(t *testing.T) {
+	const lasts, lag = 3 * time.Second, store.MaxRenewalWaitMillis * time.Millisecond
+	for used, want := range map[float64]time.Duration{0.5: lasts, 1: lasts + lag} {
+		s := newScript(t)
+		s.processor = health.Processor{Limit: 1, Used: used}
+		s.play(t, "cluster size=3")
+		s.asRoot(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{TTL: 2})
+		expired := func() bool { return s.node("r1").store.Leases() == 0 }
+		if s.runUntil(want-600*time.Millisecond, expired) || !s.runUntil(800*time.Millisecond, expired) {
+			t.Errorf("with %v of the quota used, an abandoned lease did not last about %v", used, want)
+		}
+	}
+}
+
+func TestLateRenewalsAtOneDoorSwampAnother(t *testing.T) {
+	s := newScript(t)
+	s.processor = health.Processor{Limit: 1, Used: 1}
+	s.play(t, "cluster size=3")
+	s.rules = append(s.rules, rule{filter{kinds: []string{"forward"}}, drop})
+	submit := func(frontend string, client uint64, op api.Op, request proto.Message) {
+		body, err := proto.Marshal(request)
+		must(err)
+		n := s.node(frontend)
+		n.replica.Submit(&service.Call{Command: &api.Command{Op: op, Body: body}, Client: client, Done: func(service.Answer) {}}, store.Write, n.now)
+	}
+	for client := range uint64(100) {
+		submit("r2", client, api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")})
+	}
+	swamped := func() bool { return s.node("r2").status.Swamped }
+	if s.runUntil(time.Second, swamped) {
+		t.Fatal("a door was swamped with no renewal anywhere")
+	}
+	submit("r3", 0, api.Op_OP_LEASE_RENEW, &pb.LeaseKeepAliveRequest{ID: 1})
+	if !s.runUntil(time.Second, swamped) {
+		t.Error("a door with a crowd was not swamped, since it had no renewals of its own")
+	}
+}
+
+func TestLeasesThatAreSparedForSaturationCauseNoStormOfTicks(t *testing.T) {
+	s := newScript(t)
+	s.processor = health.Processor{Limit: 1, Used: 1}
+	s.play(t, "cluster size=3")
+	s.asRoot(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{TTL: 2})
+	never := func() bool { return false }
+	s.runUntil(5*time.Second, never)
+	before, _ := s.node("r1").store.Applied()
+	s.runUntil(time.Second, never)
+	if after, _ := s.node("r1").store.Applied(); after-before > 15 {
+		t.Errorf("%d entries were logged in a second", after-before)
+	}
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// stalledAfter is how long the log, or one sync, may stand still before an operator is told.
+const stalledAfter = 5 * time.Second
+
+// leftBehindAfter is how long a replica serves while the others go on and its disk keeps it from following.
+// Its clients need the rest of their leases' time to renew them elsewhere.
+const leftBehindAfter = 1500 * time.Millisecond
+
+const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
+
+// skipAdvice does not say to empty the folder, since it may be the leader that is wrong, and a majority that is told so.
+const skipAdvice = "this replica has not skipped a command as the leader did: give every replica the same --skip-command, and see the log"
+
+// These reasons for not serving pass by themselves.
+const (
+	copyingReason = "catching up: copying state from a peer"
+	behindReason  = "catching up: too far behind the leader"
+	diskReason    = "catching up: the disk is too slow, or too short of room, to take more of the log"
+)
+
+// longestPause is how long watches wait for their replica to catch up.
+const longestPause = time.Minute
+
+// whyNotServing returns what keeps the replica from answering, if anything does.
+func (r *Replica) whyNotServing() string {
+	switch leader := r.reportedLeader(); {
+	case r.stopping:
+		return "stopping"
+	case r.removed:
+		return removedAdvice
+	case r.self == nil:
+		return "joining: waiting to hear from the members"
+	case r.leaving():
+		return "leaving: this replica is about to be removed"
+	case r.gossip.diverged:
+		return cmp.Or(r.gossip.advice, divergedAdvice)
+	case r.mayBeAbandoned():
+		return r.describeConflict()
+	case r.fetcher.importing():
+		return copyingReason
+	case !r.recovery.confirmed() || !r.store.Lineage().Named():
+		return "restarted: waiting to catch up and be confirmed by the others"
+	case leader != nil && leader.report.FirstIndex > r.memLog.last().Index+1:
+		return behindReason
+	case r.leftBehindAt != 0 && r.now-r.leftBehindAt >= leftBehindAfter:
+		return diskReason
+	}
+	return ""
+}
+
+// noteLeftBehind times how long this replica has taken no entries because of its disk, while a quorum goes on without it.
+// That it could take some does not end this, since that is so for a moment whenever a checkpoint fills the disk.
+func (r *Replica) noteLeftBehind() {
+	switch {
+	case r.leftBehindAt == 0:
+		if r.diskOverwhelmed() && r.othersHaveItAll() {
+			r.leftBehindAt = r.now
+		}
+	case r.applier.tickAt > r.leftBehindAt || !r.othersHaveItAll():
+		r.leftBehindAt = 0
+	}
+}
+
+// hearsQuorum reports whether this replica is in touch with a majority.
+func (r *Replica) hearsQuorum() bool {
+	heard := 0
+	if r.votes() {
+		heard++
+	}
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			heard++
+		}
+	}
+	return heard >= r.quorum
+}
+
+func (r *Replica) updateServing() {
+	if cutOff := !r.hearsQuorum(); cutOff != r.cutOff {
+		r.cutOff, r.statusChanged = cutOff, true
+	}
+	r.noteLeftBehind()
+	why := r.whyNotServing()
+	serving, catchingUp := why == "", why == copyingReason || why == behindReason || why == diskReason
+	changed := serving != r.serving
+	r.serving, r.statusChanged = serving, r.statusChanged || changed
+	if r.watches.Paused() {
+		// No watch may go on in another history, where what it has seen may have been undone.
+		switch {
+		case serving && r.store.Lineage().ID() == r.pausedIn:
+			r.watches.Unpause()
+			r.again()
+		case !catchingUp || r.now-r.pausedAt > longestPause:
+			r.watches.EndAll(api.ErrNotServing)
+			r.statusChanged = true
+		}
+	}
+	if serving || !changed {
+		return
+	}
+	// Writes stay: only their results can tell a client what became of them.
+	if r.refuseReads(); catchingUp {
+		r.pausedIn, r.pausedAt = r.store.Lineage().ID(), r.now
+		r.watches.Pause(api.ErrNotServing)
+	} else {
+		r.watches.EndAll(api.ErrNotServing)
+	}
+}
+
+// stalled reports whether the log stands still under a leader. Even an idle one logs a tick twice a second.
+func (r *Replica) stalled() bool {
+	return r.serving && r.leader != raft.None && !r.cutOff && r.now-max(r.applier.tickAt, r.election.leaderKnownAt) >= stalledAfter
+}
+
+// troubles says what is wrong that needs no verdict. There is none when a majority has the same fault.
+func (r *Replica) troubles() (troubles []string) {
+	if r.stalled() {
+		troubles = append(troubles, "no write has completed for several seconds")
+	}
+	if j := &r.walQueue; j.written != j.synced && r.now-j.syncStarted >= stalledAfter {
+		troubles = append(troubles, "the disk is full or hung")
+	}
+	if r.checkpoints.failures >= troublingFailures && r.checkpointDue() {
+		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
+	}
+	for _, a := range r.store.Alarms() {
+		if said := "the alarm " + a.Type.String() + " is raised, and writes are refused"; r.serving && !slices.Contains(troubles, said) {
+			troubles = append(troubles, said)
+		}
+	}
+	for _, p := range r.peers {
+		if p.hasTwin(r.now) {
+			troubles = append(troubles, "two processes claim to be "+p.Name+"; stop the one that is not at its peer URL")
+		}
+	}
+	return troubles
+}
+
+// StatusChanged reports whether anything that clients act on has changed since Status.
+func (r *Replica) StatusChanged() bool { return r.statusChanged }
+
+// Status describes the replica and its view of the cluster.
+func (r *Replica) Status() *service.Status {
+	r.statusChanged = false
+	s := &service.Status{
+		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
+		Commit: r.commit, Applied: r.applied(), Revision: r.store.Revision(),
+		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
+		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.watches.Paused(),
+	}
+	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
+	s.Lesser = r.health.Lesser(r.cfg.ID)
+	if r.serving {
+		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
+	}
+	s.Members = make([]service.Member, 0, len(r.roster.Members))
+	if r.cutOff {
+		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere
+	}
+	if s.Leader == raft.None && r.self != nil && !r.stopping && !r.gossip.diverged && !r.mayBeAbandoned() {
+		_, obstacle := r.unanimousVoters()
+		if obstacle != "" && r.conflictingVoters() > 0 {
+			s.Waiting = r.describeConflict() + "; meanwhile " + obstacle
+		} else if obstacle != "" {
+			s.Waiting = obstacle
+		} else if r.cutOff {
+			s.Waiting = "cut off from the majority"
+		} else if s.Waiting == "" {
+			s.Waiting = "electing a leader"
+		}
+	}
+	for _, m := range r.roster.Members {
+		v := r.health.Verdict(m.Id)
+		lasting := r.health.Lasting(m.Id) && (m.Id != r.cfg.ID || !r.onlyRestarted())
+		s.Members = append(s.Members, service.Member{
+			ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner,
+			Slow: v.Resource.String(), Evidence: v.Evidence(), Lasting: lasting, Harmless: r.health.Harmless(m.Id, r.now),
+		})
+		r.observe(&s.Members[len(s.Members)-1])
+	}
+	return s
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// maxNumber is beyond any real term or index, and leaves room to count on from it.
+const maxNumber = 1 << 62
+
+// wellFormed reports whether some replica could have sent m. Raft trusts its peers, and
+// panics on what none of them would say.
+func wellFormed(m *wire.Message) bool {
+	switch r, report, p := m.Raft, m.Report, m.Piece; {
+	case r != nil:
+		// Raft would take term 0 for a local order.
+		return r.Term != 0 && max(r.Term, r.Index, r.Commit, r.RejectHint) < maxNumber && termsRise(r.LogTerm, r.Entries, r.Term) &&
+			!slices.ContainsFunc(r.Entries, gapsStray)
+	case report != nil:
+		return max(report.Term, report.LastIndex) < maxNumber && (report.Term != 0 || !report.Leading)
+	case p != nil:
+		return p.After < maxNumber && termsRise(p.AfterTerm, p.Entries, p.Term) && !slices.ContainsFunc(p.Entries, hasGaps)
+	}
+	return true
+}
+
+func gapsStray(e *wire.LogEntry) bool {
+	at := uint32(0)
+	for _, g := range e.Gaps {
+		if g.At < at {
+			return true
+		}
+		at = g.At
+	}
+	return uint64(at) > uint64(len(e.Data))
+}
+
+func termsRise(from uint64, entries []*wire.LogEntry, to uint64) bool {
+	for _, e := range entries {
+		if e.Term < max(from, 1) {
+			return false
+		}
+		from = e.Term
+	}
+	return len(entries) == 0 || from <= to
+}

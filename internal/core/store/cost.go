@@ -1,0 +1,317 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// This file works out what a command will cost before it changes anything. The unit is the work of
+// copying one byte, and a command allocates at most a few bytes for each unit. Every count depends on
+// replicated state alone: on keys that exist and on revisions that can be read, and never on deleted
+// keys or old versions that some replica has yet to free. So all replicas refuse the same commands.
+
+const (
+	// DefaultMaxCost lets one command run for a few milliseconds.
+	DefaultMaxCost = 8 << 20
+	// OrdinaryAllowance is the most excess that a batch may have, unless it is one command's turn.
+	OrdinaryAllowance = DefaultMaxCost / 16
+
+	parseCost  = 512  // decoding one operation or comparison, whether or not it runs
+	visitCost  = 160  // looking at one key or one version
+	seekCost   = 1024 // finding a place in the ordered index
+	writeCost  = 2048 // adding a version to every index
+	lookupCost = 128  // looking for a key in one role's permissions
+	orderCost  = 32   // comparing two keys or numbers that are at hand
+	// authByteCost is for each byte of users and roles that a change decodes, sorts and encodes again.
+	authByteCost = 64
+	// keyPasses is how often a put goes over its key, to hash it, compare it and copy it.
+	keyPasses = 3
+
+	// Any command may cost freeCost, and freeCostPerByte for each byte of its body. The limits on
+	// bytes in batches, entries and queues bound that already. Only the excess is rationed.
+	freeCost        = 16 << 10
+	freeCostPerByte = 4
+)
+
+// ErrDeferred is the result of a command that costs more than was left for it in its batch or entry.
+// It is not kept as the command's result, and is never for a client: this copy did nothing, and the
+// command may be sent again under the same identity. See also Reading.Within.
+var ErrDeferred = status.Error(codes.Unavailable, "steadyhand: the command must wait for its turn")
+
+// A meter counts one command's cost.
+type meter struct {
+	spent int64
+	free  int64 // the part that is not rationed
+	limit int64
+	over  error // what it means to pass the limit
+}
+
+// FreeCost is what a command with a body of some size may cost without any allowance. No result is larger than its cost.
+func FreeCost(bodyBytes int) int { return freeCost + freeCostPerByte*bodyBytes }
+
+// FirstRoom is the room that is set aside for a write's result before anything is known of it. For a small request it leaves out
+// OrdinaryAllowance, which a whole batch shares. So each batch on its way may overfill the room by that much, and then no further write gets any.
+func FirstRoom(bodyBytes int) int {
+	bytes := FreeCost(bodyBytes)
+	if bytes >= OrdinaryAllowance {
+		bytes += OrdinaryAllowance
+	}
+	return min(bytes, DefaultMaxCost)
+}
+
+// NextRoom is the room for a write that had some, and was deferred with a Result.Needed. That is about all that a write of
+// one key needs. One of many keys may need far more, so the room grows fast enough to hold any result at the third turn.
+func NextRoom(had, needed int) int {
+	const growth = 8
+	if needed <= had {
+		return had // It was its batch or its entry that had too little left.
+	}
+	return max(needed+needed/4, growth*had)
+}
+
+// newMeter returns the meter for a command with a body of some size, whose cost may exceed what is
+// free by an allowance. A maxCost of zero means that there are no limits.
+func newMeter(bodyBytes int, allowance, maxCost int64) meter {
+	m := meter{free: int64(FreeCost(bodyBytes)), limit: maxCost, over: api.ErrTooCostly}
+	switch {
+	case maxCost <= 0:
+		m.limit = math.MaxInt64
+	case max(allowance, 0) < maxCost-m.free:
+		m.limit = m.free + max(allowance, 0)
+		m.over = ErrDeferred
+	}
+	return m
+}
+
+// charge adds to the cost, and reports whether it is still within the limit.
+func (m *meter) charge(cost int64) bool {
+	m.spent += cost
+	return m.spent <= m.limit
+}
+
+func (m *meter) err() error {
+	if m.spent > m.limit {
+		return m.over
+	}
+	return nil
+}
+
+// excess is the rationed part of the cost. Work that was refused was never done, and does not count.
+func (m *meter) excess() int64 { return max(0, min(m.spent, m.limit)-m.free) }
+
+// A ration is what the entry being applied has left for its commands' excess cost.
+type ration struct {
+	maxCost int64 // of one command
+	entry   int64
+	batch   int64
+}
+
+// allowance is what the next command may have. One that starts within the entry's budget may have
+// all that its batch allows, so that the first always gets its chance. An entry's excess is therefore
+// less than twice maxCost.
+func (r *ration) allowance() int64 {
+	if r.entry <= 0 {
+		return 0
+	}
+	return r.batch
+}
+
+func (r *ration) beginEntry(e *wire.Entry) {
+	r.maxCost = e.GetMaxCost()
+	r.entry = r.maxCost
+}
+
+func (r *ration) spend(excess int64) {
+	r.entry -= excess
+	r.batch = max(r.batch, 0) - excess
+}
+
+// An estimate charges a meter for the operations of one command, in the order in which they will
+// run. It reads the state from before the command, and allows for what earlier operations change.
+type estimate struct {
+	*Store
+	*meter
+	puts    []*operation // so far
+	removed int64        // keys that earlier deletes cover
+}
+
+// txn covers a transaction whose branches have been decided.
+func (e *estimate) txn(t *txn) {
+	ops := t.chosen()
+	for i := 0; i < len(ops) && e.err() == nil; i++ {
+		switch o := &ops[i]; o.kind {
+		case opRange:
+			e.ranging(o)
+		case opPut:
+			e.put(o, e.live(e.find(o.key)))
+			e.puts = append(e.puts, o)
+		case opDelete:
+			e.deletion(o)
+		case opTxn:
+			e.txn(o.txn)
+		}
+	}
+}
+
+// put covers a put to a key whose present version is old, or nil.
+func (e *estimate) put(o *operation, old *record) {
+	e.charge(writeCost + keyPasses*int64(len(o.key)) + int64(len(o.value)))
+	if old != nil {
+		e.charge((boolInt(o.ignoreValue) + boolInt(o.prevKV)) * old.size())
+	}
+}
+
+// deletion covers finding the range and building the response. How many keys a command may delete is
+// a separate matter, and those are charged afterwards.
+func (e *estimate) deletion(o *operation) {
+	e.charge(searchCost(o.key, o.end))
+	e.removed += e.countLive(o.key, o.end)
+	if o.prevKV {
+		e.eachLive(o.key, o.end, func(at ref) bool {
+			return e.charge(visitCost + e.entry(at).size() + e.live(at).size())
+		})
+	}
+}
+
+func searchCost(key, end []byte) int64 {
+	if len(end) == 0 {
+		return visitCost + int64(len(key))
+	}
+	return 2*seekCost + keyPasses*int64(len(key)+len(end))
+}
+
+// A selection sums up the records that a range may return.
+type selection struct {
+	o           *operation
+	keys        int64
+	bytes       int64 // in a response that had them all
+	largest     int64
+	sortedBytes int64 // in the field that they are sorted by
+}
+
+func (s *selection) add(keyBytes, valueBytes int64) {
+	size := visitCost + keyBytes
+	if !s.o.keysOnly {
+		size += valueBytes
+	}
+	s.keys++
+	s.bytes += size
+	s.largest = max(s.largest, size)
+	s.sortedBytes += keyBytes // ties are broken by key
+	if s.o.target == pb.RangeRequest_VALUE {
+		s.sortedBytes += valueBytes
+	}
+}
+
+func (s *selection) cost() (cost int64) {
+	if s.o.countOnly {
+		return 0
+	}
+	returned := s.keys
+	if s.o.limit > 0 {
+		returned = min(returned, s.o.limit)
+	}
+	if !s.o.inKeyOrder() && s.keys > 1 {
+		// A long list is sorted in a tree that keeps no more than is returned.
+		depth := bits.Len64(uint64(max(returned, min(s.keys, maxSortAtOnce))))
+		const bytesComparedPerUnit = 4
+		cost = int64(depth) * (s.keys*orderCost + s.sortedBytes/bytesComparedPerUnit)
+	}
+	return cost + min(s.bytes, returned*s.largest)
+}
+
+func (e *estimate) ranging(o *operation) {
+	e.charge(searchCost(o.key, o.end))
+	found := selection{o: o}
+	if o.rev > 0 {
+		e.pastRange(o, &found)
+	} else {
+		e.presentRange(o, &found)
+	}
+	e.charge(found.cost())
+}
+
+func (e *estimate) presentRange(o *operation, found *selection) {
+	if o.countOnly {
+		return
+	}
+	enough := int64(math.MaxInt64)
+	if o.firstKeysSuffice() && !o.filtered() {
+		enough = min(o.limit, e.liveKeys) + e.removed + 1
+	}
+	e.eachLive(o.key, o.end, func(at ref) bool {
+		found.add(e.entry(at).size(), e.live(at).size())
+		return e.charge(visitCost+e.entry(at).size()) && found.keys < enough
+	})
+	for _, put := range e.puts {
+		if !e.charge(orderCost + int64(min(len(put.key), len(o.key)+len(o.end)))) {
+			return
+		}
+		if inRange(put.key, o.key, o.end) {
+			found.add(int64(len(put.key)), int64(len(put.value)))
+			e.charge(visitCost)
+		}
+	}
+}
+
+// pastRange also lists the entries that the range is to look at, since the index may hold any number
+// of deleted keys there. Those that matter exist now, or were deleted after the revision.
+func (e *estimate) pastRange(o *operation, found *selection) {
+	o.candidates = []ref{}
+	if !e.markersAfter(o.rev) {
+		return
+	}
+	consider := func(at ref) bool {
+		e.charge(visitCost + e.entry(at).size())
+		version := e.entry(at).head
+		for version != 0 && e.record(version).rev > o.rev && e.charge(visitCost) {
+			version = e.record(version).prev
+		}
+		if version != 0 && !e.record(version).deleted() && e.hiddenBy(e.record(version), o.rev) == nil && e.err() == nil {
+			found.add(e.entry(at).size(), e.record(version).size())
+			o.candidates = append(o.candidates, at)
+		}
+		return e.err() == nil
+	}
+	e.eachLive(o.key, o.end, consider)
+	if e.err() != nil {
+		return
+	}
+	if len(o.end) == 0 {
+		if at := e.find(o.key); at != 0 && e.live(at) == nil && e.record(e.entry(at).head).rev > o.rev {
+			consider(at)
+		}
+		return
+	}
+	live := len(o.candidates)
+	e.bySeq.ascend(e.seqAfter(o.rev), func(_ uint64, at ref) bool {
+		r := e.record(at)
+		if r.deleted() && e.entry(r.entry).head == at {
+			e.charge(e.entry(r.entry).size())
+			if inRange(e.keyOf(r), o.key, o.end) {
+				consider(r.entry)
+			}
+		}
+		return e.charge(visitCost)
+	})
+	if len(o.candidates) > live && e.charge(int64(bits.Len64(uint64(found.keys)))*(found.keys*orderCost+found.sortedBytes)) {
+		slices.SortFunc(o.candidates, func(a, b ref) int { return bytes.Compare(e.entry(a).key(), e.entry(b).key()) })
+	}
+}
+
+// inRange reports whether a key is in a range that is given as in a request.
+func inRange(key, from, end []byte) bool {
+	if len(end) == 0 {
+		return bytes.Equal(key, from)
+	}
+	return bytes.Compare(from, key) <= 0 && (unbounded(end) || bytes.Compare(key, end) < 0)
+}

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+)
+
+// lineageFormat is the first format of the state that has a lineage.
+const lineageFormat = 5
+
+// Lineage identifies the history up to the last entry applied. Like the roster, it is no part of Hash.
+func (s *Store) Lineage() lineage.Lineage { return s.lineage }
+
+// digest summarises the state with its old versions, which Hash leaves out. It visits every record.
+func (s *Store) digest() uint64 {
+	s.writeAllMarkers()
+	sum := mix(s.Hash(), s.index)
+	s.bySeq.ascend(1, func(seq uint64, at ref) bool {
+		r := s.record(at)
+		sum = mix(sum, seq, r.hashWith(s.keyOf(r), r.value()))
+		return true
+	})
+	return sum
+}
+
+func (s *Store) exportLineage(b []byte) []byte {
+	encoded, _ := s.lineage.Encode().MarshalVT() // it cannot fail
+	return appendBlob(b, encoded)
+}
+
+func (s *Store) importLineage(d *decoder, format uint8) (ok bool) {
+	encoded := new(wire.Lineage)
+	if format >= lineageFormat && encoded.UnmarshalVTUnsafe(d.blob()) != nil {
+		return false
+	}
+	s.lineage = lineage.Decode(encoded)
+	return true
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"bytes"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+)
+
+var errUndecided = status.Error(codes.Internal, "steadyhand: a change of membership was logged without the leader's decision")
+
+// Roster returns the membership as of the last entry applied, or nil if none has been logged.
+// It must not be modified. It is no part of Hash, so that a restored backup keeps its hash.
+func (s *Store) Roster() *wire.Roster { return s.roster }
+
+// ForgetRoster is for a state that is to begin another cluster.
+func (s *Store) ForgetRoster() { s.roster = nil }
+
+// applyChange lets the change's command decide whether it takes effect, so that it does only once.
+func (s *Store) applyChange(c *wire.Change, done func(b *wire.Batch, i int, r Result)) {
+	s.decided = c
+	if commands := c.Batch.GetCommands(); len(commands) == 0 {
+		s.changeMembers()
+	} else if result := s.command(commands[0], commands[0].GetSession() == c.Batch.Boot); done != nil {
+		done(c.Batch, 0, result)
+	}
+	s.decided = nil
+}
+
+func (s *Store) changeMembers() Result {
+	c := s.decided
+	switch {
+	case c == nil && s.rules >= 1:
+		return Result{Err: ErrDeferred} // The leader did not yet know that its sender is root.
+	case c.GetRefusalCode() != 0:
+		return Result{Err: status.Error(codes.Code(c.RefusalCode), string([]byte(c.Refusal)))}
+	case !members.WellFormed(c.GetRoster()):
+		return Result{Err: errUndecided}
+	}
+	encoded, _ := c.Roster.MarshalVT() // it cannot fail, and the copy shares no bytes with the entry
+	s.decodeRoster(encoded)
+	return Result{Body: bytes.Clone(c.Response)}
+}
+
+func (s *Store) decodeRoster(own []byte) (ok bool) {
+	s.roster = new(wire.Roster)
+	return s.roster.UnmarshalVTUnsafe(own) == nil && members.WellFormed(s.roster)
+}
+
+func (s *Store) exportRoster(b []byte) []byte {
+	encoded, _ := s.roster.MarshalVT()
+	return appendBlob(b, encoded)
+}
+
+func (s *Store) importRoster(d *decoder) (ok bool) {
+	if s.roster = nil; len(d.rest) == 0 {
+		return true
+	}
+	encoded := d.ownBlob()
+	return len(encoded) == 0 || s.decodeRoster(encoded)
+}

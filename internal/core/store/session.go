@@ -1,0 +1,393 @@
+package store
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/tidwall/btree"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
+)
+
+// These limits are part of the state machine: replicas that disagree on them diverge.
+const (
+	sessionIdleMillis = 5 * 60 * 1000
+	maxSessions       = 100_000
+	maxIdlePerTick    = 1000
+
+	// A session has room in itself for a few results as small as a put's, a renewal's or a
+	// successful swap's. Those are bounded by maxSessions; the others are said to spill.
+	inlineResults = 4
+	inlineBytes   = 24
+
+	// Past maxKeptBytes the oldest spilled results of whoever has the most become stubs, which
+	// say only that the command ran.
+	maxKeptBytes   = 64 << 20
+	maxResultBytes = 2 << 20
+	resultOverhead = 128
+	// Past these, a session's lowest unanswered number is raised for it, so copies of the
+	// commands concerned get api.ErrForgotten.
+	maxStubs             = 1 << 18
+	maxResultsPerSession = 1 << 18
+
+	maxSpareResults = 4096
+
+	// MaxSessionBytes is about the most that sessions and kept results add to an export.
+	MaxSessionBytes = 2 * maxKeptBytes
+)
+
+// sessions remembers results, so that each command identity runs at most once.
+// The protocol is described in api/command.proto.
+type sessions struct {
+	table     sessionTable
+	kept      queue[outcome] // oldest first
+	keptBytes int
+	stubs     queue[outcome] // oldest first
+	spare     queue[outcome]
+	minBorn   uint64 // exceeds the born of every command of a forgotten session, unless floors does
+	floors    userFloors
+	uses      uint64 // the highest use number given out
+	hash      uint64
+
+	// These say who holds what of each limit.
+	owners     ledger[heldSessions]
+	keptPayers ledger[heldResults]
+	stubPayers ledger[heldResults]
+	// undivided says that the latest entry is from before the limits were divided. Under such an entry
+	// the oldest of all goes first, and nobody is charged.
+	undivided bool
+
+	// The rest may differ between replicas.
+	usedSince int64          // no session has been idle for longer
+	spills    uint64         // the highest serial number given out
+	exports   []*smallExport // unfinished, the least recently used first
+}
+
+// A session fills three cache lines, and an ordinary command touches nothing beyond them.
+type session struct {
+	id       uint64
+	use      uint64 // orders the sessions by their last commands
+	lowest   uint64 // sequence numbers below this are refused
+	minBorn  uint64 // the floor for its sender when this one opened
+	maxBorn  uint64
+	lastUsed int64
+	spilled  *btree.Map[uint64, *node[outcome]] // nil when it would be empty
+
+	owner     ownerID // only this user's commands may use the session
+	held      uint8   // a bit for each inline result in use
+	sizes     [inlineResults]uint8
+	sequences [inlineResults]uint64
+	bodies    [inlineResults][inlineBytes]byte
+}
+
+func (s *session) hash() uint64 {
+	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.party())*s.id
+}
+
+func (s *session) holds(i int) bool { return s.held>>i&1 != 0 }
+
+func (s *session) body(i int) []byte { return s.bodies[i][:s.sizes[i]] }
+
+func (s *session) inlineHash(i int) uint64 { return mix(s.id, s.sequences[i], uint64(s.sizes[i]), 0) }
+
+// result returns what a copy of a command gets, if the command has run.
+func (s *session) result(sequence uint64) (_ Result, ran bool) {
+	for i := range inlineResults {
+		if s.holds(i) && s.sequences[i] == sequence {
+			return Result{Body: bytes.Clone(s.body(i))}, true
+		}
+	}
+	if s.spilled == nil {
+		return Result{}, false
+	}
+	switch n, ran := s.spilled.Get(sequence); {
+	case !ran:
+		return Result{}, false
+	case n.item.stub:
+		return Result{Err: api.ErrResultDropped}, true
+	default:
+		return n.item.result, true
+	}
+}
+
+// An outcome is a spilled result.
+type outcome struct {
+	session  *session
+	sequence uint64
+	serial   uint64 // rises along each queue
+	stub     bool
+	result   Result
+	payer    uint32 // the user who sent the command, or 0 if authentication was off
+
+	account *account[heldResults]
+	link    node[*node[outcome]] // in the account
+}
+
+func (o *outcome) party() party {
+	if o.payer == 0 {
+		return party{session: o.session.id}
+	}
+	return party{user: o.payer}
+}
+
+// weigh returns the ledger that an outcome is in, and how much it counts there.
+func (ss *sessions) weigh(o *outcome) (*ledger[heldResults], int) {
+	if o.stub {
+		return &ss.stubPayers, 1
+	}
+	return &ss.keptPayers, resultOverhead + len(o.result.Body)
+}
+
+func (o *outcome) hash() uint64 {
+	return mix(o.session.id, o.sequence, uint64(len(o.result.Body)<<1)|uint64(boolInt(o.stub))|uint64(o.payer)<<40)
+}
+
+func (ss *sessions) reset() { *ss = sessions{table: newSessionTable()} }
+
+// admit returns the command's session if the command should run, or else its result. Owner is 0
+// while authentication is off.
+func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index uint64, clock int64) (*session, Result) {
+	s := ss.table.find(c.Session)
+	var minBorn uint64
+	if s == nil {
+		minBorn = max(ss.minBorn, ss.floors.of(owner))
+	} else {
+		ss.willChange(s)
+		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 && !ss.vacate(s, users) {
+			if owner == doorOwner || s.owner.number() == doorOwner {
+				return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
+			}
+			return nil, Result{Err: api.ErrNotOwner}
+		}
+		minBorn = s.minBorn
+		if s.owner.number() != 0 && s.owner.number() != owner {
+			// It opened under its owner's floor, which says nothing of what this sender has lost.
+			minBorn = max(minBorn, ss.floors.highest)
+		}
+	}
+	// A born from the future would, once the session is forgotten, shut everyone else out.
+	if c.Born < minBorn || c.Born > index {
+		return nil, Result{Err: api.ErrForgotten}
+	}
+	if s == nil {
+		if ss.table.len >= maxSessions {
+			ss.crowdOut(users)
+		}
+		s = ss.open(session{id: c.Session, owner: newOwnerID(owner), lastUsed: clock})
+	}
+	ss.uses++
+	ss.hash -= s.hash()
+	ss.setOwner(s, ss.nextOwner(s, owner, users, clock))
+	s.use, s.lastUsed, s.minBorn = ss.uses, clock, minBorn
+	s.maxBorn, s.lowest = max(s.maxBorn, c.Born), max(s.lowest, c.LowestUnanswered)
+	ss.hash += s.hash()
+
+	result, ran := s.result(c.Sequence)
+	switch {
+	case c.Sequence < s.lowest:
+		result = Result{Err: api.ErrForgotten}
+	case !ran:
+		return s, Result{}
+	}
+	ss.releaseInline(s)
+	ss.releaseSpilled(s)
+	return nil, result
+}
+
+// keep records the result of an admitted command. It releases spilled results only
+// afterwards, because a tree that is emptied has to be allocated again.
+func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Result) {
+	if ss.undivided {
+		payer = 0
+	}
+	ss.releaseInline(s)
+	switch {
+	case result.Err == nil && ss.addInline(s, sequence, result.Body):
+	case len(result.Body) > maxResultBytes || result.unbuilt:
+		ss.spill(outcome{session: s, sequence: sequence, payer: payer, stub: true})
+	default:
+		ss.spill(outcome{session: s, sequence: sequence, payer: payer, result: result})
+	}
+	ss.releaseSpilled(s)
+	if s.spilled != nil && s.spilled.Len()+bits.OnesCount8(s.held) > maxResultsPerSession {
+		first, _, _ := s.spilled.Min()
+		for i := range inlineResults {
+			if s.holds(i) {
+				first = min(first, s.sequences[i])
+			}
+		}
+		ss.giveUp(s, first)
+	}
+	for ss.keptBytes > maxKeptBytes {
+		n := ss.firstToGo(&ss.kept, &ss.keptPayers)
+		stub := outcome{session: n.item.session, sequence: n.item.sequence, payer: n.item.payer, stub: true}
+		ss.unlist(n)
+		ss.spill(stub)
+	}
+	for ss.stubs.len > maxStubs {
+		oldest := &ss.firstToGo(&ss.stubs, &ss.stubPayers).item
+		ss.giveUp(oldest.session, oldest.sequence)
+	}
+}
+
+// skip ends the turn of an admitted command that did not run, and may yet.
+func (ss *sessions) skip(s *session) {
+	ss.releaseInline(s)
+	ss.releaseSpilled(s)
+}
+
+// giveUp acts as if the client had acknowledged everything up to a sequence number.
+func (ss *sessions) giveUp(s *session, sequence uint64) {
+	if sequence+1 == 0 { // no number is higher, so only the born can refuse it
+		ss.close(s)
+		return
+	}
+	ss.willChange(s)
+	ss.hash -= s.hash()
+	s.lowest = sequence + 1
+	ss.hash += s.hash()
+	ss.releaseInline(s)
+	ss.releaseSpilled(s)
+}
+
+// close drops all of a session's results, and refuses every command that is as old as any of its own.
+// It raises no floor but the session's.
+func (ss *sessions) close(s *session) {
+	if ss.undivided {
+		ss.forget(s)
+		return
+	}
+	ss.willChange(s)
+	ss.dropResults(s)
+	ss.hash -= s.hash()
+	s.minBorn = max(s.minBorn, s.maxBorn+1)
+	ss.hash += s.hash()
+}
+
+func (ss *sessions) addInline(s *session, sequence uint64, body []byte) (fits bool) {
+	i := bits.TrailingZeros8(^s.held)
+	if i >= inlineResults || len(body) > inlineBytes {
+		return false
+	}
+	s.held |= 1 << i
+	s.sequences[i], s.sizes[i] = sequence, uint8(copy(s.bodies[i][:], body))
+	ss.hash += s.inlineHash(i)
+	return true
+}
+
+func (ss *sessions) releaseInline(s *session) {
+	for i := range inlineResults {
+		if s.holds(i) && s.sequences[i] < s.lowest {
+			s.held &^= 1 << i
+			ss.hash -= s.inlineHash(i)
+		}
+	}
+}
+
+func (ss *sessions) spill(o outcome) {
+	n := ss.spare.last
+	if n == nil {
+		n = new(node[outcome])
+	} else {
+		ss.spare.remove(n)
+	}
+	ss.spills++
+	o.serial = ss.spills
+	n.item = o
+	if o.session.spilled == nil {
+		o.session.spilled = new(btree.Map[uint64, *node[outcome]])
+	}
+	o.session.spilled.Set(o.sequence, n)
+	ss.hash += o.hash()
+	payers, weight := ss.weigh(&o)
+	n.item.account, n.item.link.item = payers.open(o.party()), n
+	n.item.account.held.push(&n.item.link)
+	payers.charge(n.item.account, weight)
+	if o.stub {
+		ss.stubs.push(n)
+	} else {
+		ss.kept.push(n)
+		ss.keptBytes += resultOverhead + len(o.result.Body)
+	}
+}
+
+func (ss *sessions) releaseSpilled(s *session) {
+	for s.spilled != nil {
+		sequence, n, _ := s.spilled.Min()
+		if sequence >= s.lowest {
+			return
+		}
+		ss.unlist(n)
+		if s.spilled.PopMin(); s.spilled.Len() == 0 {
+			s.spilled = nil
+		}
+	}
+}
+
+// unlist undoes spill, except in the session's own tree.
+func (ss *sessions) unlist(n *node[outcome]) {
+	ss.willUnlist(n)
+	ss.hash -= n.item.hash()
+	payers, weight := ss.weigh(&n.item)
+	n.item.account.held.remove(&n.item.link)
+	payers.charge(n.item.account, -weight)
+	if n.item.stub {
+		ss.stubs.remove(n)
+	} else {
+		ss.kept.remove(n)
+		ss.keptBytes -= resultOverhead + len(n.item.result.Body)
+	}
+	if ss.spare.len < maxSpareResults {
+		n.item = outcome{}
+		ss.spare.push(n)
+	}
+}
+
+func (ss *sessions) open(s session) *session {
+	ss.hash += s.hash()
+	opened := ss.table.add(s)
+	ss.enrol(opened)
+	return opened
+}
+
+// forget drops a session, and raises everyone's floor above its commands.
+func (ss *sessions) forget(s *session) {
+	ss.minBorn = max(ss.minBorn, s.maxBorn+1)
+	ss.drop(s)
+}
+
+// drop removes a session. The caller must raise a floor.
+func (ss *sessions) drop(s *session) {
+	ss.willChange(s)
+	ss.dropResults(s)
+	ss.hash -= s.hash()
+	ss.withdraw(s)
+	ss.table.remove(s)
+}
+
+func (ss *sessions) dropResults(s *session) {
+	for i := range inlineResults {
+		if s.holds(i) {
+			ss.hash -= s.inlineHash(i)
+		}
+	}
+	if s.spilled != nil {
+		s.spilled.Scan(func(_ uint64, n *node[outcome]) bool {
+			ss.unlist(n)
+			return true
+		})
+	}
+	s.held, s.spilled = 0, nil
+}
+
+func (ss *sessions) expire(clock int64) {
+	idle := func() bool { return clock-ss.usedSince >= sessionIdleMillis }
+	for n := 0; n < maxIdlePerTick && ss.table.len > 0 && idle(); n++ {
+		oldest := ss.table.oldest()
+		if ss.usedSince = oldest.lastUsed; idle() {
+			ss.forget(oldest)
+		}
+	}
+}

@@ -1,0 +1,289 @@
+// Package store is the replicated state machine: etcd's keys, revisions and leases, and the
+// client sessions that make a retried command run once.
+//
+// A Store belongs to one goroutine. It does no I/O and reads no clock, and the same log
+// entries always give the same results and the same Hash. Keys and values live outside the
+// Go heap. Work that can be long is done in slices: see Reading, Tidy and Export.
+package store
+
+import (
+	"math"
+
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+)
+
+const (
+	// MaxTickMillis is the most that one tick can advance the clock.
+	MaxTickMillis = 500
+	// MaxRenewalWaitMillis is the most by which late renewals can put off the expiry of a lease.
+	MaxRenewalWaitMillis = 5000
+	// DefaultHistoryBytes and DefaultQuotaBytes hold until a tick carries other limits.
+	DefaultHistoryBytes = 256 << 20
+	DefaultQuotaBytes   = 8 << 30
+)
+
+// A Result is the outcome of a command.
+type Result struct {
+	// Body is the encoded etcd response, with only the revision in its header. It is on the
+	// Go heap, may be shared, and is never modified.
+	Body []byte
+	// Err is a gRPC status error.
+	Err error
+	// Excess is what this copy of the command cost beyond what is in proportion to its size.
+	Excess int64
+	// Needed, with ErrDeferred, is the least that the command costs. It was counted only until that proved too much.
+	Needed int
+
+	unbuilt bool // the response would have been too large to keep
+}
+
+// A Store is one replica's copy of the state.
+type Store struct {
+	table
+	counters
+	sessions sessions
+	roster   *wire.Roster
+	auth     *auth.State
+	alarms   alarms
+	lineage  lineage.Lineage
+	skipped  skips
+
+	// The rest is local: it may differ between replicas, and changes no command's result.
+	index, term uint64
+	tidiedSeq   uint64                 // records before this one have lost their predecessors
+	markers     btree.Map[uint64, ref] // the deletion markers among those, by seq
+	markerBytes int64
+	written     int64      // about the size of an export of every record that this store has made
+	added       int64      // about the memory that commands have taken for records, ever
+	swept       int64      // keys removed by sweeps
+	forgotten   position   // the newest marker that has been dropped
+	readings    []*Reading // those under way, which hold Tidy back
+	epoch       uint64     // changes when readings lose their ground
+	partial     bool
+	imported    cursor // what the store holds while it is partial
+	arriving    []byte // the parts of the small state, likewise
+	arrived     progress
+	sweeping    *sweep  // of a short list
+	ending      *ending // of an import whose final chunk has come
+
+	responses responses
+	limits    MemoryLimits
+	heldSeq   uint64 // Tidy stops here, for watchers; 0 if nowhere
+	lateCosts []lateCost
+	defrag    defragmenter
+	awaited   func(*api.Command) bool
+
+	advanced int64  // the revisions that the latest entry used up after a skip
+	rules    uint32 // of the entry being applied; see version.Rules
+	ration   ration
+	running  *api.Command
+	meter    meter // of the running command
+	nested   []nestedField
+
+	supervision Supervision
+	agreement   agreement
+	position    uint64 // of the latest command, in its entry
+	skipping    bool   // that command is not to be run
+	replay      replayCheck
+
+	noSpace   bool  // as the latest entry says
+	noPuts    bool  // likewise
+	maxKeys   int64 // likewise
+	sliceKeys int64 // likewise
+	writeRev  int64 // the revision that the running command writes at
+	request   request
+	decided   *wire.Change // of the entry being applied
+	response  []byte
+	batch     []ref
+	parsed    Parsed
+}
+
+// counters is the replicated state that is neither key, lease nor session.
+type counters struct {
+	rev     int64
+	nextSeq uint64
+	spent   int64 // history cost of all records ever written
+
+	compacted      int64  // the oldest readable revision; -1 at first, as in etcd
+	explicit       int64  // the same, counting only clients' Compact requests
+	historySeq     uint64 // the first record after the compacted revision
+	compactedSpent int64  // history cost of the records before it
+
+	clock                    int64
+	historyLimit, quotaLimit int64
+	grants                   uint64 // lease IDs drawn
+}
+
+type position struct {
+	rev int64
+	seq uint64
+}
+
+// New returns an empty store, at revision 1. It maps no memory until the first write.
+func New() *Store {
+	s := &Store{responses: responses{limitBytes: math.MaxInt32}}
+	s.Reset()
+	return s
+}
+
+// MapAhead makes the store map its memory one region before it needs it, and report each such
+// region, so that another goroutine can Populate it. Report must not block. Values over
+// 16 KiB live in other regions, which are not reported.
+func (s *Store) MapAhead(report func(region []byte)) { s.arena.ahead = report }
+
+// AnswerOnly tells the store which commands a client is waiting for at this replica. The others get
+// api.ErrResultDropped in place of a response that is too large to keep, as a later retry would.
+func (s *Store) AnswerOnly(awaited func(*api.Command) bool) { s.awaited = awaited }
+
+// Reset empties the store, keeping its memory for reuse.
+func (s *Store) Reset() {
+	*s = Store{
+		table: table{arena: s.arena},
+		counters: counters{
+			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
+			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
+		},
+		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited,
+		epoch: s.epoch + 1, supervision: s.supervision,
+	}
+	s.resetTable()
+	s.leases.reset()
+	s.sessions.reset()
+}
+
+// Close empties the store and returns its memory to the system.
+func (s *Store) Close() {
+	s.arena.close()
+	s.Reset()
+}
+
+// Apply runs a log entry, which may be nil, and reports each command's result to done, which
+// may be nil too. It keeps none of the entry's bytes. The store must be Whole.
+func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch, i int, r Result)) {
+	if s.partial {
+		panic("store: Apply during an import")
+	}
+	if invariant.Enabled {
+		defer s.assertApplied(s.counters)
+	}
+	s.index, s.term, s.position = index, term, 0
+	s.sessions.undivided, s.rules = !e.GetDivideSessions(), e.GetRules()
+	s.observe(0, nil)
+	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
+	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
+	s.noPuts = e.GetNoPuts()
+	s.beginReplay(e)
+	s.ration.beginEntry(e)
+	s.sliceKeys = e.GetDeleteSliceKeys()
+	firstSeq, addedBefore := s.nextSeq, s.added
+	prefetched := 0
+	for j, b := range e.GetBatches() {
+		s.ration.batch = b.GetCostAllowance()
+		for i, c := range b.GetCommands() {
+			if prefetched == 0 {
+				prefetched = s.prefetchCommands(e.Batches[j:], i)
+			}
+			prefetched--
+			result := s.command(c, c.GetSession() == b.Boot)
+			if done != nil {
+				done(b, i, result)
+			}
+		}
+	}
+	if change := e.GetChange(); change != nil {
+		s.applyChange(change, done)
+	}
+	s.request.clear()
+	s.running = nil
+	if tick := e.GetTick(); tick != nil && tick.FromMs == s.clock {
+		s.tick(tick)
+	}
+	s.trim(int(s.writtenSince(firstSeq)))
+	if s.rules >= 1 && s.trimBytes(2*(s.added-addedBefore)) {
+		s.trim(0) // A deletion may have been in its way.
+	}
+	s.advance(e)
+	s.noteRevision(e)
+	s.replay.applied(e, s.rev, s.advanced)
+	s.observeRest()
+}
+
+// runCommand runs one command within what its batch and its entry have left.
+func (s *Store) runCommand(c *api.Command, lent bool) Result {
+	s.running = c
+	s.meter = newMeter(len(c.GetBody()), s.ration.allowance(), s.ration.maxCost)
+	firstSeq := s.nextSeq
+	result := s.run(c, lent)
+	// Deleted keys are not in the estimate, but those that come after pay for them.
+	result.Excess = max(s.meter.excess(), s.writtenSince(firstSeq)*writeCost-s.meter.free)
+	s.ration.spend(result.Excess)
+	if result.Err == ErrDeferred {
+		result.Needed = int(min(s.meter.spent, s.ration.maxCost))
+	}
+	return result
+}
+
+func (s *Store) run(c *api.Command, lent bool) Result {
+	user, refusal := s.auth.Identify(c.GetCredential())
+	if refusal != nil && c.GetOp() != api.Op_OP_AUTH_STATUS {
+		return s.writeOnce(c, lent, user, refusal) // with no look at the body
+	}
+	kind, err := s.request.parse(c.GetOp(), c.GetBody())
+	if err != nil {
+		return Result{Err: err}
+	}
+	if kind != Write { // No door logs a read, so these need no limit on their ranges.
+		result, _ := s.Read(c.Op, c.Body).As(c.Credential).Step(unlimited)
+		return Result{Body: result.Body, Err: result.Err}
+	}
+	s.meter.charge(int64(s.request.parts) * parseCost)
+	return s.writeOnce(c, lent, user, refusal)
+}
+
+func (s *Store) tick(t *wire.Tick) {
+	s.clock += min(max(t.ElapsedMs, 0), MaxTickMillis)
+	if t.HistoryBytes > 0 {
+		s.historyLimit = t.HistoryBytes
+	}
+	if t.QuotaBytes > 0 {
+		s.quotaLimit = t.QuotaBytes
+	}
+	s.advanceDeletions()
+	leases := len(s.leases.byID)
+	s.expireLeases(s.clock - min(max(t.RenewalWaitMs, 0), MaxRenewalWaitMillis))
+	if len(s.leases.byID) < leases {
+		s.noteExpiry()
+	}
+	s.noteRoom()
+	s.sessions.expire(s.clock)
+	s.sessions.expireExports(s.clock)
+}
+
+// Applied identifies the last entry applied.
+func (s *Store) Applied() (index, term uint64) { return s.index, s.term }
+
+// Revision is the revision of the newest change.
+func (s *Store) Revision() int64 { return s.rev }
+
+// Clock is the logged time, in milliseconds.
+func (s *Store) Clock() int64 { return s.clock }
+
+// Bytes is the size of the keys that exist and their present values. It falls only some ticks
+// after the deletion of a large range.
+func (s *Store) Bytes() int64 { return s.liveBytes }
+
+// Hash summarises the replicated state in constant time. Replicas that have applied the
+// same entries have the same hash.
+func (s *Store) Hash() uint64 {
+	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash() + s.deletionsHash()
+	return parts + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+		uint64(s.rev), s.nextSeq, uint64(s.spent),
+		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
+		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)
+}

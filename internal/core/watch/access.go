@@ -1,0 +1,111 @@
+package watch
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// errAccessChanged ends a stream that has a watcher which it could no longer create. It has the
+// code on which clients log in again and resume: the others then go on, and that one is refused
+// with the reason. To cancel it alone would have etcd's client close its channel without one.
+var errAccessChanged = status.Error(codes.Unavailable, "steadyhand: the watch stream's credentials or permissions have been revoked")
+
+// As says whose stream it is. It must come before the first request; without it, it is nobody's.
+func (st *Stream) As(credential []byte) *Stream {
+	st.credential = credential
+	return st
+}
+
+// allowed reports whether every watcher is still permitted. Once one is not, the stream sends
+// nothing more, so it has no gap, and reviewAccess ends it.
+func (st *Stream) allowed() bool {
+	state := st.hub.store.Auth()
+	if state != st.checked && !st.revoked {
+		st.checked = state
+		user, err := state.Identify(st.credential)
+		st.revoked = err != nil && st.watchers.Len() > 0
+		st.watchers.Scan(func(_ int64, w *watcher) bool {
+			st.revoked = st.revoked || !state.MayRead(user, []byte(w.key), []byte(w.end))
+			return !st.revoked && !user.Unlimited()
+		})
+	}
+	return !st.revoked
+}
+
+// accessRefusal is worded as etcd's, with the code in the text.
+func (st *Stream) accessRefusal(w *watcher) (reason string) {
+	state := st.hub.store.Auth()
+	user, err := state.Identify(st.credential)
+	if err == nil && !state.MayRead(user, []byte(w.key), []byte(w.end)) {
+		err = rpctypes.ErrGRPCPermissionDenied
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// postpone keeps a request until the store has caught up. Clients take the denial of a watch as final, and the
+// token or the permission may be newer than this replica's users.
+func (st *Stream) postpone(r *pb.WatchRequest) {
+	h := st.hub
+	if len(st.doubted) >= maxWaiting || !h.waitingBytes.Admits(st.holder, doubtedBytes(r)) {
+		st.end(api.ErrNotServing)
+		return
+	}
+	h.waitingBytes.Force(st.holder, doubtedBytes(r))
+	st.doubted = append(st.doubted, r)
+	st.awaitUsers()
+}
+
+// awaitUsers begins a round for the postponed requests, unless one is under way.
+func (st *Stream) awaitUsers() {
+	covered := len(st.doubted) // later requests may rest on later users
+	if covered == 0 || st.catchingUp || st.hub.paused {
+		return
+	}
+	st.catchingUp = true
+	st.hub.CatchUp(st.holder, func(current bool) {
+		if !current && st.inStreams != nil {
+			st.end(api.ErrNotServing)
+		}
+		for i, r := range st.takeDoubted() {
+			st.request(r, i < covered)
+		}
+		st.catchingUp = false
+		st.awaitUsers()
+	})
+}
+
+func (st *Stream) takeDoubted() (requests []*pb.WatchRequest) {
+	requests, st.doubted = st.doubted, nil
+	for _, r := range requests {
+		st.hub.waitingBytes.Release(st.holder, doubtedBytes(r))
+	}
+	return requests
+}
+
+func doubtedBytes(r *pb.WatchRequest) int64 {
+	const decodedOverhead = 256
+	return int64(service.WatchRequestBytes(r) + decodedOverhead)
+}
+
+// reviewAccess goes through the streams, a slice at a time, after users or roles have changed.
+func (h *Hub) reviewAccess(budget int) (more bool) {
+	if state := h.store.Auth(); state != h.reviewed {
+		h.reviewed, h.unreviewed = state, h.streams.Len()
+	}
+	for ; h.unreviewed > 0 && budget > 0 && h.streams.Len() > 0; h.unreviewed-- {
+		st := h.streams.Front().Value.(*Stream)
+		h.streams.MoveToBack(st.inStreams)
+		if budget -= 4 + st.watchers.Len(); !st.allowed() {
+			st.end(errAccessChanged)
+		}
+	}
+	return h.unreviewed > 0 && h.streams.Len() > 0
+}

@@ -1,0 +1,112 @@
+package watch
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// A progress request that cannot be answered costs nothing until what it waits for has happened: its
+// lane has reached a revision, or its stream has room again, or has no lagging watcher left.
+
+func newAwaiting() *btree.BTreeG[*Stream] {
+	return btree.NewBTreeGOptions(func(a, b *Stream) bool {
+		return a.awaited < b.awaited || a.awaited == b.awaited && a.number < b.number
+	}, btree.Options{NoLocks: true})
+}
+
+// answerProgress looks at about budget streams, and reports whether there are more.
+func (h *Hub) answerProgress(budget int) (more bool) {
+	for n := 0; n < budget && h.asking.Len() > 0; n++ {
+		h.asking.Front().Value.(*Stream).answerProgress()
+	}
+	more = h.asking.Len() > 0
+	for _, l := range h.lanes {
+		for n := 0; ; n++ {
+			st, ok := l.awaiting.Min()
+			if !ok || st.awaited > l.revision {
+				break
+			}
+			if n > budget/len(h.lanes) {
+				more = true
+				break
+			}
+			st.answerProgress()
+		}
+	}
+	return more
+}
+
+// answerProgress answers a progress request if it now can. The client resumes every watcher
+// from the revision after the one announced, so none may be lagging, or start later than that.
+// etcd waits one revision more, which leaves a watch that has just resumed unanswered until
+// the next write.
+func (st *Stream) answerProgress() {
+	st.unlistProgress()
+	switch needed := max(st.askedAt, st.latestStart-1, st.reached); {
+	case st.watchers.Len() == 0: // etcd does not answer
+		st.askedAt = 0
+	case st.blocked() || st.lagging.Len() > 0:
+	case st.lane.revision < needed:
+		st.awaited = needed
+		st.lane.awaiting.Set(st)
+	default:
+		st.askedAt = 0
+		if sink, ok := st.sink.(service.ResumingSink); ok && (st.ending || sink.Leaving()) && st.anyKnows() {
+			st.notifyOthers()
+			if !st.ending {
+				sink.End(api.ErrNotServing) // Its server closes the stream, which a pump may not do here.
+			}
+			return
+		}
+		st.reply(head{rev: st.lane.revision, id: wholeStream})
+	}
+}
+
+// knows reports whether a watcher would resume right after its lane's revision anyway. It must then get no notice
+// that it did not ask for: etcd's older clients resume at a notice's revision, and would get that event, perhaps again.
+func (w *watcher) knows() bool { return max(w.sent, w.start-1) >= w.stream.lane.revision }
+
+func (st *Stream) anyKnows() (found bool) {
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		found = w.knows()
+		return !found
+	})
+	return found
+}
+
+// notifyOthers gives a notice of its own to each watcher that would learn something from it.
+func (st *Stream) notifyOthers() {
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		if w.group != nil && w.next-1 <= st.lane.revision && !w.knows() {
+			st.reply(head{rev: st.lane.revision, id: w.id})
+		}
+		return true
+	})
+}
+
+// notifyEach stands in for a notice to the whole stream, if that waits for a watcher that starts after this
+// replica's revision, which may stand still. Such a watcher resumes from its start. It reports whether it did so.
+func (st *Stream) notifyEach() bool {
+	if st.awaited == 0 || st.latestStart-1 <= st.hub.store.Revision() {
+		return false
+	}
+	st.notifyOthers()
+	return true
+}
+
+// reviewProgress has the next pump look at the stream's progress request, if it has one.
+func (st *Stream) reviewProgress() {
+	if st.askedAt != 0 && st.inAsking == nil {
+		st.inAsking = st.hub.asking.PushBack(st)
+	}
+}
+
+func (st *Stream) unlistProgress() {
+	unlist(&st.hub.asking, &st.inAsking)
+	if st.awaited != 0 {
+		st.lane.awaiting.Delete(st)
+		st.awaited = 0
+	}
+}

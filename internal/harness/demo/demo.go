@@ -1,0 +1,179 @@
+// Package demo is a cluster to play with: five real replicas on loopback, a steady load, and a
+// console with buttons that break things.
+//
+// The faults need no privileges, and the code for them is all here. A starved processor is a
+// process that is stopped and continued by signals, and a slow network is a relay in front of its
+// peer port. Only the slow disk needs the replica's help, and `serve` does not offer it.
+package demo
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/observe/console"
+	"github.com/quarrystone/steadyhand/internal/observe/survey"
+)
+
+const (
+	replicas     = 5
+	firstPort    = 2379 // etcd's, so that etcdctl works without flags
+	consolePort  = 2378 // or any, if that is taken
+	startTimeout = time.Minute
+	askTimeout   = time.Second
+)
+
+//go:embed demo.js
+var script string
+
+// Config describes a demo.
+type Config struct {
+	// Binary, given Command and then the flags of `serve`, runs a replica by calling RunReplica.
+	Binary  string
+	Command []string
+	Rate    int // commands a second of background load; zero for none
+}
+
+// A Demo is running until Stop.
+type Demo struct {
+	Cluster *local.Cluster
+	Leader  int    // the first
+	URL     string // of the console
+
+	victims []*victim
+	board   console.Board
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start returns once the cluster is serving. ctx limits only that wait.
+func Start(ctx context.Context, cfg Config) (_ *Demo, err error) {
+	d := new(Demo)
+	var running context.Context
+	running, d.cancel = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, d.Stop())
+		}
+	}()
+	var links []*link
+	d.Cluster, err = local.Start(local.Config{
+		Binary: cfg.Binary, Command: cfg.Command, Replicas: replicas, FirstPort: firstPort, Metrics: true,
+		PeerRelay: func(address string) (string, error) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return "", err
+			}
+			l := &link{to: address}
+			links = append(links, l)
+			d.running.Go(func() { l.run(running, listener) })
+			return listener.Addr().String(), nil
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, l := range links {
+		d.victims = append(d.victims, &victim{cluster: d.Cluster, index: i, link: l})
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := d.Cluster.WaitServing(ctx); err != nil {
+		return nil, err
+	}
+	if d.Leader, err = d.Cluster.Leader(ctx); err != nil {
+		return nil, err
+	}
+	if err := d.observe(running, cfg.Rate); err != nil {
+		return nil, err
+	}
+	return d, d.serve(running)
+}
+
+// observe starts the load, and keeps the board up to date. It looks from outside, so the console
+// outlives any replica.
+func (d *Demo) observe(ctx context.Context, rate int) error {
+	var l *load
+	if rate > 0 {
+		var err error
+		if l, err = newLoad(d.Cluster.Endpoints()); err != nil {
+			return err
+		}
+		d.running.Go(func() { l.run(ctx, rate) })
+	}
+	d.running.Go(func() {
+		d.board.Follow(ctx, func() console.Look {
+			answers := survey.Glance(ctx, d.Cluster.Endpoints(), survey.Access{}, askTimeout)
+			look := console.Look{Report: survey.Summarize(answers)}
+			if l != nil {
+				look.Clients = new(l.recent())
+			}
+			return look
+		})
+	})
+	return nil
+}
+
+func (d *Demo) serve(ctx context.Context) error {
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", consolePort))
+	if err != nil {
+		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			return err
+		}
+	}
+	mux := http.NewServeMux()
+	d.board.Register(mux, script)
+	mux.HandleFunc("GET /demo/faults", d.listFaults)
+	mux.HandleFunc("POST /demo/{replica}/{action}", d.act)
+	// Other sites' pages may not press the buttons.
+	server := &http.Server{Handler: http.NewCrossOriginProtection().Handler(mux), ReadHeaderTimeout: 10 * time.Second}
+	d.URL = "http://" + listener.Addr().String() + "/"
+	d.running.Go(func() { _ = server.Serve(listener) })
+	d.running.Go(func() { <-ctx.Done(); server.Close() })
+	return nil
+}
+
+func (d *Demo) listFaults(w http.ResponseWriter, _ *http.Request) {
+	faults := map[string]fault{}
+	for i, v := range d.victims {
+		faults[d.Cluster.Name(i)] = v.current()
+	}
+	_ = json.NewEncoder(w).Encode(faults)
+}
+
+func (d *Demo) act(w http.ResponseWriter, r *http.Request) {
+	name, action := r.PathValue("replica"), fault(r.PathValue("action"))
+	i := slices.IndexFunc(d.victims, func(v *victim) bool { return d.Cluster.Name(v.index) == name })
+	if i < 0 || notes[action] == "" {
+		http.NotFound(w, r)
+		return
+	}
+	d.board.Note(fmt.Sprintf(notes[action], name))
+	if err := d.victims[i].inflict(action); err != nil {
+		d.board.Note("That failed: " + err.Error())
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	d.listFaults(w, r)
+}
+
+// Stop ends the replicas and deletes their data.
+func (d *Demo) Stop() (err error) {
+	d.cancel()
+	d.running.Wait()
+	for _, v := range d.victims {
+		v.retire()
+	}
+	if d.Cluster != nil {
+		err = d.Cluster.Stop()
+	}
+	return err
+}

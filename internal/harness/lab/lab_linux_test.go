@@ -1,0 +1,54 @@
+package lab
+
+import (
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+// runLab runs the real program's lab, which must pass.
+func runLab(t *testing.T, args ...string) (r Result, out []byte) {
+	if testing.Short() {
+		t.Skip("it takes up to a minute")
+	}
+	program := filepath.Join(t.TempDir(), "steadyhand")
+	if out, err := exec.Command("go", "build", "-o", program, "../../../cmd/steadyhand").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	cmd := exec.CommandContext(t.Context(), program, append([]string{"lab", "run"}, args...)...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s%s", err, out, &stderr)
+	}
+	lines := bytes.Split(bytes.TrimSpace(out), []byte("\n"))
+	if err := json.Unmarshal(lines[len(lines)-1], &r); err != nil || r.Verdict == nil {
+		t.Fatalf("no result: %v\n%s", err, out)
+	}
+	return r, out
+}
+
+// The scenario itself fails the run if any command fails.
+func TestARollingRestartFailsNoCommand(t *testing.T) {
+	r, out := runLab(t, "rolling-restart", "--duration=18s", "--rate=300", "--clients=20", "--keys=2000")
+	if !r.MustNotFail || len(r.Faults[0].ServingAgain) != 5 || r.LeaderChanges == 0 {
+		t.Errorf("it did not restart all five, the leader among them\n%s", out)
+	}
+}
+
+// TestRandomFaults goes through the "ci" scenario. Without root it has fewer kinds of fault. It
+// asserts nothing about speed.
+func TestRandomFaults(t *testing.T) {
+	r, out := runLab(t, "ci")
+	injected := slices.DeleteFunc(r.Faults, func(d Disturbance) bool { return d.Skipped != "" })
+	for what, n := range map[string]int{"faults": len(injected), "writes": r.Writes, "watch events": r.WatchEvents,
+		"expiries": r.Expiries, "fenced writes": r.FencedWrites, "digests": r.Digests, "keys for porcupine": r.SearchedKeys} {
+		if n == 0 {
+			t.Errorf("the run had no %s, so it proves too little\n%s", what, out)
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/harness/sim/nic"
+	"github.com/quarrystone/steadyhand/internal/server/hedge"
+	"github.com/quarrystone/steadyhand/routing"
+)
+
+const (
+	// clientTimeout is TCP's least on a connection that nobody has tuned.
+	clientTimeout = 200 * time.Millisecond
+	// frameBytes is what the native protocol adds to a body, and noticeBytes the size of a notice.
+	frameBytes  = 40
+	noticeBytes = 60
+	noticeEvery = time.Second
+	// electionTime is how long a server hides the lack of a leader from its clients.
+	electionTime = 200 * time.Millisecond
+	// backlogBytes is how much a server lets wait for its loop, renewals aside.
+	backlogBytes = 32 << 20
+	// backlogRest is how long a client is asked to stay away when that is full.
+	backlogRest = 100 * time.Millisecond
+)
+
+// A Connection joins a client to a machine on Hardware, and stands for Scale real ones. Its traffic
+// takes the machine's processor and card like any other. It outlasts the machine's processes.
+type Connection struct {
+	machine  *Machine
+	up, down *nic.Conn
+	notice   func(routing.Notice)
+	closed   bool
+
+	turn           time.Duration // its offset for periodic notices
+	verdictChanges int           // the machine's, as of its last notice
+}
+
+// A task is a call that waits for the loop.
+type task struct {
+	call  *service.Call
+	bytes int
+}
+
+// Dial connects a client, whose own machine has no limits. It gets a notice after the handshake,
+// and from then on as a native client does.
+func (m *Machine) Dial(notice func(routing.Notice)) *Connection {
+	r, card := m.c.rack, new(nic.Card)
+	options := nic.Options{MinTimeout: clientTimeout, Weight: r.Scale}
+	conn := &Connection{
+		machine: m, notice: notice, turn: m.c.upTo(noticeEvery),
+		up: r.network.Connect(card, m.Card, options), down: r.network.Connect(m.Card, card, options),
+	}
+	accept := func() {
+		m.threads.clients = append(m.threads.clients, conn)
+		conn.sendNotice()
+	}
+	greet := func() { conn.up.Send(frameBytes, func() { m.threads.clientsIn.Do(r.scaled(1, acceptWork), accept) }) }
+	conn.up.Send(1, func() { conn.down.Send(1, greet) })
+	return conn
+}
+
+// Close ends the notices and the answers. Calls that were made still run.
+func (conn *Connection) Close() { conn.closed = true }
+
+// work is what a frame costs the machine to read or write.
+func (conn *Connection) work(bytes int) time.Duration {
+	return conn.machine.c.rack.scaled(1, clientPacketWork+copyWork(bytes))
+}
+
+// Ping asks for a notice.
+func (conn *Connection) Ping() {
+	conn.up.Send(frameBytes, func() { conn.machine.threads.clientsIn.Do(conn.work(frameBytes), conn.sendNotice) })
+}
+
+// A Hedge says that a call is a second copy. Its replica either acknowledges it with a notice or declines it, in
+// which case Declined is called instead of the call's Done.
+type Hedge struct {
+	routing.Guess
+	Declined func()
+}
+
+// Call sends a call, whose Done is called when the answer has come back. A machine that is down
+// refuses it, and one whose process ends never answers. For a first copy, h is nil.
+func (conn *Connection) Call(call service.Call, h *Hedge) {
+	m, done := conn.machine, call.Done
+	bytes := frameBytes + len(call.Command.Body)
+	reply := func(a service.Answer) output {
+		return output{m.threads.clientsOut, conn.work(frameBytes + len(a.Body)), func() { conn.writeAnswer(a, done) }}
+	}
+	refuse := func(a service.Answer) {
+		o := reply(a)
+		o.thread.Do(o.work, o.do)
+	}
+	read := func() {
+		p, class, began := m.process, hedge.ClassOf(call.Command.Op), m.c.now
+		if h != nil && p != nil && !p.hedges.Admits(class, h.Member, h.Waited, began) {
+			declined := func(service.Answer) { h.Declined() }
+			m.threads.clientsOut.Do(conn.work(frameBytes), func() { conn.writeAnswer(service.Answer{}, declined) })
+			return
+		}
+		if h != nil {
+			conn.sendNotice()
+		}
+		switch {
+		case p == nil:
+			refuse(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+		case p.taskBytes*m.c.rack.Scale > backlogBytes && !service.IsRenewal(call.Command):
+			err := rpctypes.ErrGRPCRequestTooManyRequests
+			refuse(service.Answer{Err: err, Outcome: service.Refused, RetryAfter: backlogRest})
+		default:
+			p.hedges.Began(class, began)
+			call.Done = func(a service.Answer) {
+				p.hedges.Ended(class, began, m.c.now)
+				p.outputs = append(p.outputs, reply(a))
+			}
+			p.tasks = append(p.tasks, task{&call, bytes})
+			p.taskBytes += bytes
+			p.wake(m.c.now)
+		}
+	}
+	conn.up.Send(bytes, func() { m.threads.clientsIn.Do(conn.work(bytes), read) })
+}
+
+// runTasks submits calls, oldest first, for one slice of the loop's time.
+func (p *process) runTasks() {
+	began, now := p.busyUntil, p.loopClock()
+	for len(p.tasks) > 0 && p.busyUntil-began < clientSlice {
+		t := p.tasks[0]
+		p.tasks[0] = task{}
+		p.tasks = p.tasks[1:]
+		p.taskBytes -= t.bytes
+		kind, err := store.Check(t.call.Command.Op, t.call.Command.Body)
+		if err != nil {
+			panic(err)
+		}
+		p.spend(p.c.rack.scaled(1, submitWork))
+		p.replica.Submit(t.call, kind, now)
+	}
+}
+
+// notify brings the notice up to date, as package native does. It goes to every connection if the
+// replica's ability to serve has changed, and otherwise to those whose turn has come since the last
+// call, so that each gets one in noticeEvery.
+func (p *process) notify() {
+	t, s, now := p.threads, p.status, p.c.now
+	if s.Leader != 0 {
+		p.ledAt = now
+	}
+	before := t.notice
+	t.notice = routing.Notice{
+		Member: p.id, Term: s.Term, Applied: s.Applied, Serving: s.Serving, HasLeader: now-p.ledAt < electionTime,
+	}
+	for _, member := range s.Members {
+		if member.Slow != "" && !member.Harmless {
+			t.notice.Slow = append(t.notice.Slow, member.ID)
+		}
+	}
+	if !slices.Equal(before.Slow, t.notice.Slow) {
+		t.verdictChanges++
+	}
+	toAll := before.Serving != t.notice.Serving || before.HasLeader != t.notice.HasLeader
+	t.clients = slices.DeleteFunc(t.clients, func(conn *Connection) bool { return conn.closed })
+	for _, conn := range t.clients {
+		if toAll || (now+conn.turn)/noticeEvery != (p.noticeAt+conn.turn)/noticeEvery {
+			conn.sendNotice()
+		}
+	}
+	p.noticeAt = now
+}
+
+func (conn *Connection) sendNotice() {
+	conn.machine.threads.clientsOut.Do(conn.work(noticeBytes), conn.writeNotice)
+}
+
+func (conn *Connection) writeNotice() {
+	t := conn.machine.threads
+	notice := t.notice
+	conn.verdictChanges = t.verdictChanges
+	conn.down.Send(noticeBytes, func() {
+		if !conn.closed {
+			conn.notice(notice)
+		}
+	})
+}
+
+// writeAnswer sends an answer, behind a notice if the verdicts have changed since the last.
+func (conn *Connection) writeAnswer(a service.Answer, done func(service.Answer)) {
+	if conn.verdictChanges != conn.machine.threads.verdictChanges {
+		conn.writeNotice()
+	}
+	conn.down.Send(frameBytes+len(a.Body), func() {
+		if !conn.closed {
+			done(a)
+		}
+	})
+}
+
+// MoveLeader has this machine, if it leads, make one attempt to hand over to another.
+func (m *Machine) MoveLeader(to *Machine) {
+	if p := m.process; p != nil {
+		p.post(input{do: func(now time.Duration) { _ = p.replica.MoveLeader(to.id, now) }})
+	}
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+)
+
+// Noise is the share of messages that the network mishandles, even between faults.
+type Noise struct {
+	Loss, Duplication, Reordering float64
+}
+
+// retransmitAfter is what a lost packet costs its connection.
+const retransmitAfter = 200 * time.Millisecond
+
+// A Link is one direction between two machines. Its zero value is healthy.
+type Link struct {
+	// Cut loses every message.
+	Cut bool
+	// Delay adds to each message's time.
+	Delay time.Duration
+	// PacketLoss is the share of messages that TCP has to send again, while later ones wait.
+	PacketLoss float64
+	// FrozenUntil holds the messages sent before it.
+	FrozenUntil time.Duration
+	// BulkBytesASecond, if not zero, is its bandwidth for catching up.
+	BulkBytesASecond int
+
+	lastArrival [wire.Lanes]time.Duration
+	packets     replica.Packets
+}
+
+// Link returns the link that carries from's messages to to.
+func (c *Cluster) Link(from, to *Machine) *Link { return &c.links[from.index][to.index] }
+
+// Links returns those to and from m.
+func (c *Cluster) Links(m *Machine) (links []*Link) {
+	for _, other := range c.Machines {
+		if other != m {
+			links = append(links, c.Link(m, other), c.Link(other, m))
+		}
+	}
+	return links
+}
+
+// transmit carries a message that leaves at the given time. It goes to whichever run of the
+// recipient is up when it arrives, which is harsher than TCP.
+func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, leaves time.Duration) {
+	data, err := m.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	c.addToDigest(data)
+	if c.cfg.Verbose {
+		c.trace(from.name, "-> %s %s", to.name, summary(m))
+	}
+	written := m
+	if m.Detour != nil && m.Detour.From == from.id {
+		written = m.Detour.Message
+	}
+	if kind := raftpb.MessageType(written.GetRaft().GetType()); kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp {
+		c.eventful = from
+	}
+	l, noise := c.Link(from, to), c.cfg.Noise
+	if l.Cut || c.chance(noise.Loss) {
+		return
+	}
+	arrival := max(leaves, l.FrozenUntil) + c.around(c.cfg.Latency) + l.Delay
+	if l.packets.Sent++; c.chance(l.PacketLoss) {
+		arrival += retransmitAfter
+		l.packets.Lost++
+	}
+	if l.BulkBytesASecond > 0 && lane == wire.Bulk {
+		arrival = max(arrival, l.lastArrival[lane]) + time.Duration(len(data))*time.Second/time.Duration(l.BulkBytesASecond)
+	}
+	if to.BytesASecond > 0 && lane == wire.Bulk {
+		to.bulkUntil = max(arrival, to.bulkUntil) + time.Duration(len(data))*time.Second/time.Duration(to.BytesASecond)
+		arrival, to.bulkBytes = to.bulkUntil, to.bulkBytes+len(data)
+	}
+	deliver := func() {
+		if p := to.process; p != nil {
+			received := new(wire.Message)
+			if err := received.UnmarshalVTUnsafe(data); err != nil {
+				panic(err)
+			}
+			if c.overhear != nil {
+				c.overhear(from, to, received)
+			}
+			if c.tamper != nil {
+				c.tamper(received)
+			}
+			p.post(input{from: from.id, message: received, bytes: len(data)})
+		}
+	}
+	straggle := func() time.Duration {
+		return c.upTo(pick(c.rand, 2*time.Millisecond, 20*time.Millisecond, 2*time.Second))
+	}
+	if c.chance(noise.Duplication) {
+		c.agenda.add(arrival+straggle(), deliver)
+	}
+	if c.chance(noise.Reordering) {
+		arrival += straggle()
+	} else {
+		arrival = max(arrival, l.lastArrival[lane])
+		l.lastArrival[lane] = arrival
+	}
+	c.agenda.add(arrival, deliver)
+}
+
+// Packets implements replica.Effects, with a packet for each message unless there is Hardware.
+func (p *process) Packets(to uint64) replica.Packets {
+	peer := p.c.machine(to)
+	switch {
+	case peer == nil:
+		return replica.Packets{}
+	case p.threads != nil:
+		sent, lost := p.threads.peers[peer.index][wire.Log].conn.Packets()
+		return replica.Packets{Sent: sent, Lost: lost}
+	}
+	return p.c.Link(p.Machine, peer).packets
+}

@@ -1,0 +1,61 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+)
+
+// allStarved gives every replica a tenth of a core. That is enough for the renewals, and for few writes.
+func allStarved(writes float64) Scenario {
+	const renewals = 560
+	s := Scenario{Name: fmt.Sprint("all-starved-", writes), Lasts: 20 * second, Machines: Quiet(), Load: Writes(writes + renewals)}
+	s.Load.Renewals, s.Load.LeaseTTL = renewals/s.Load.Rate, 8*second
+	for _, target := range []Target{Leader, Follower, Follower, Follower, Follower} {
+		s.Faults = append(s.Faults, Fault{At: second, For: 19 * second, Target: target, Kind: Quota, Amount: 0.1})
+	}
+	return s
+}
+
+func TestStarvedReplicasGoOnAnsweringUnderOverload(t *testing.T) {
+	t.Parallel()
+	play(t, allStarved(15_000), func(t *testing.T, r *Result) {
+		if answered := r.Goodput(10*second, r.Lasts); r.LeasesLost > 0 || answered < 1000 {
+			t.Errorf("%d leases were lost, and %.0f commands were answered a second", r.LeasesLost, answered)
+		}
+	})
+}
+
+// The replicas cannot even read this many writes, and the renewals share their connections.
+func TestAnOverloadOfStarvedReplicasCostsNoLease(t *testing.T) {
+	t.Parallel()
+	lost := func(r *Result) error {
+		if r.LeasesLost > 0 {
+			return fmt.Errorf("%d leases were lost", r.LeasesLost)
+		}
+		return nil
+	}
+	play(t, allStarved(150), func(t *testing.T, r *Result) {
+		if err := lost(r); err != nil {
+			t.Error(err)
+		}
+	})
+	play(t, allStarved(60_000), func(t *testing.T, r *Result) {
+		if err := lost(r); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// What is sent in the first second, before any client can know, takes longer to read than a lease and its lag last.
+func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
+	t.Parallel()
+	play(t, allStarved(150_000), func(t *testing.T, r *Result) {
+		var err error
+		if r.LeasesLost > 0 {
+			err = fmt.Errorf("%d leases were lost", r.LeasesLost)
+		}
+		knownbug.Expect(t, "B57", err)
+	})
+}

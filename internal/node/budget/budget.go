@@ -1,0 +1,179 @@
+// Package budget shares one figure, the memory that a replica may use, among all that can grow.
+package budget
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+)
+
+const (
+	// Least is the smallest budget.
+	Least = 512 << 20
+	// full is the budget that gives every queue its default size, which suits 60 MB of writes a
+	// second. A smaller one shrinks them all alike, and a larger one goes to the keys.
+	full = 5 << 30
+
+	// fixedBytes is for what does not shrink: the program, kept results and connections.
+	fixedBytes = 160 << 20
+	// programBytes is the part of that which the runtime does not count: the program's own pages, and
+	// the distance by which the heap may pass its limit before a collection ends.
+	programBytes = 48 << 20
+
+	fullGarbageBytes = 640 << 20
+	fullInboxBytes   = 32 << 20
+	fullUnsentBytes  = 100 << 20
+	fullFrameBytes   = 48 << 20
+	fullLoginBytes   = 64 << 20
+	fullHeldBytes    = 64 << 20
+	fullSlackBytes   = 128 << 20
+	leastSlackBytes  = 16 << 20
+	// leastFetchBytes is about what TCP carries in a round trip. With less, a far replica could not outrun the writes.
+	// What it adds to a small budget's share is borrowed from the garbage's room.
+	leastFetchBytes = 4 << 20
+
+	// These are fractions of the budget, since a larger state has larger responses and more watchers.
+	responseShare = 16 // the responses of long reads, while they are built
+	etcdShare     = 13 // all that calls over gRPC and JSON hold
+	eventShare    = 32 // watch events
+	watcherShare  = 64
+	streamShare   = 128 // native clients' watch streams, of streamBytes each
+	streamBytes   = 512
+
+	// catchUpShare is the longest tail, as a fraction of the budget. It is needed only while a peer ends
+	// a copy of state, and is borrowed from the garbage's room as bursts are.
+	catchUpShare = 8
+
+	// leastGarbageShare is the fraction of GarbageBytes that is left when every queue is full.
+	leastGarbageShare = 8
+)
+
+// A Plan is a budget, shared out.
+type Plan struct {
+	Total  int64
+	Limits replica.Limits
+	// GarbageBytes is how much the heap may grow between two collections. Under the runtime's memory
+	// limit collections come sooner when there is less room, so bursts may borrow most of it.
+	GarbageBytes int
+	// InboxBytes bounds the events that wait for the loop, and UnsentBytes the answers and
+	// events that wait for native clients.
+	InboxBytes, UnsentBytes int
+	// FrameBytes bounds native clients' large requests while they arrive.
+	FrameBytes int
+	// EtcdBytes bounds what calls over gRPC and JSON hold, and LoginBytes the logins in hand.
+	EtcdBytes, LoginBytes int
+	// WatchStreams is how many native clients may have together.
+	WatchStreams int
+}
+
+// Wishes are an operator's figures.
+type Wishes struct {
+	Total, HistoryBytes, QuotaBytes int64  // zero leaves one to be derived
+	MaxWriteKeys                    uint32 // zero means any number
+	MaxCommandCost                  int64  // zero leaves the default
+	LinkMbit                        uint32 // what the network can send; zero if that is no limit
+}
+
+// Share makes a plan. Without a total it takes one from the machine.
+func Share(w Wishes) (Plan, error) {
+	if min(w.Total, w.HistoryBytes, w.QuotaBytes) < 0 {
+		return Plan{}, errors.New("--memory-budget, --history-bytes and --quota-backend-bytes must be positive")
+	}
+	p := Plan{Total: w.Total, Limits: replica.DefaultLimits()}
+	if p.Total == 0 {
+		p.Total = max(available(), Least)
+	} else if p.Total < Least {
+		return Plan{}, fmt.Errorf("--memory-budget must be at least %s", text(Least))
+	}
+	shrink := p.shrink
+	l := &p.Limits
+	for _, limit := range []*int{&l.DoorBytes, &l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes} {
+		*limit = shrink(*limit)
+	}
+	l.FetchBytes = max(shrink(l.FetchBytes), leastFetchBytes)
+	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
+	l.CatchUpTailBytes = int(p.Total / catchUpShare)
+	p.FrameBytes = shrink(fullFrameBytes)
+	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
+	p.EtcdBytes, p.LoginBytes = int(p.Total/etcdShare), shrink(fullLoginBytes)
+	p.WatchStreams = int(p.Total / streamShare / streamBytes)
+	l.Watches.EventBytes, l.Watches.WatcherBytes = int(p.Total/eventShare), int(p.Total/watcherShare)
+	l.Memory.HeldBytes = int64(shrink(fullHeldBytes))
+	l.Memory.SlackBytes = int64(max(shrink(fullSlackBytes), leastSlackBytes))
+	if w.MaxCommandCost != 0 && w.MaxCommandCost < l.MaxCost {
+		return Plan{}, fmt.Errorf("--max-command-cost must be at least %d MiB, or some valid requests could never run", l.MaxCost>>20)
+	}
+	l.MaxCost = cmp.Or(w.MaxCommandCost, l.MaxCost)
+	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
+	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(shrink(int(l.HistoryBytes))))
+
+	if l.StateBytes = p.Total - p.reserved(); l.HistoryBytes > p.Total || l.StateBytes < p.Total/10 {
+		return Plan{}, fmt.Errorf("--history-bytes %d leaves no room for keys in a --memory-budget of %s", l.HistoryBytes, text(p.Total))
+	}
+	l.Memory.ArenaBytes = l.StateBytes + p.pastBytes()
+	l.QuotaBytes = cmp.Or(w.QuotaBytes, min(l.QuotaBytes, l.StateBytes))
+	return p, nil
+}
+
+func (p Plan) shrink(bytes int) int { return int(float64(bytes) * min(1, float64(p.Total)/full)) }
+
+// reserved is the memory for everything but the keys and leases, with every queue full.
+func (p Plan) reserved() int64 {
+	l := p.Limits
+	// The log is in the tail, unapplied, or waiting for the disk; peers' queues refer to those same
+	// bytes. One inbox fills while the loop empties another.
+	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*p.shrink(replica.DefaultLimits().FetchBytes)
+	if l.LinkBytesASecond > 0 {
+		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
+	}
+	calls := l.DoorBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
+	bursts := p.EtcdBytes + p.LoginBytes + l.Watches.EventBytes
+	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)
+	heap := log + calls + garbage + l.ResponseBytes + l.Watches.WatcherBytes + p.WatchStreams*streamBytes
+	return fixedBytes + int64(heap) + p.pastBytes() + l.Memory.SlackBytes
+}
+
+// pastBytes is the arena's memory for what no longer exists: the history, the deletion markers that
+// outlive it, and what slow readers hold back.
+func (p Plan) pastBytes() int64 {
+	return p.Limits.HistoryBytes + p.Limits.HistoryBytes/4 + p.Limits.Memory.HeldBytes
+}
+
+// RuntimeLimit is the memory limit for the Go runtime, given what the store has resident outside its heap.
+// The store can pass its share by a tenth, since Footprint underestimates the rounding of large values.
+// Beyond that, as under a leader with a larger budget, the limit falls no further: collecting all the
+// time would only stop the replica.
+func (p Plan) RuntimeLimit(storeBytes int64) int64 {
+	m := p.Limits.Memory
+	return p.Total - programBytes - min(storeBytes, m.ArenaBytes+m.SlackBytes+min(p.Limits.StateBytes/10, p.Total/16))
+}
+
+// String describes the plan for the log.
+func (p Plan) String() string {
+	return fmt.Sprintf("%s, of which %s for keys and leases with their overhead, and %s for history",
+		text(p.Total), text(p.Limits.StateBytes), text(p.Limits.HistoryBytes))
+}
+
+func text(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+
+// Bytes is a flag's value, such as 1073741824, 4GiB or 500MB.
+type Bytes int64
+
+func (b *Bytes) String() string { return fmt.Sprint(int64(*b)) }
+
+// Type names the value in the help.
+func (*Bytes) Type() string { return "size" }
+
+// Set parses a size.
+func (b *Bytes) Set(s string) error {
+	n, err := humanize.ParseBytes(s)
+	if err != nil || n > 1<<50 {
+		return fmt.Errorf("%q is not a size such as 4GiB", s)
+	}
+	*b = Bytes(n)
+	return nil
+}

@@ -1,0 +1,86 @@
+package budget
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+)
+
+func TestFiveGiBHoldTwoMillionKeysAtFullSpeed(t *testing.T) {
+	p, err := Share(Wishes{Total: 5 << 30, MaxWriteKeys: 60_000})
+	got, want := p.Limits, replica.DefaultLimits()
+	if footprint := int64(2_000_000 * 1320); err != nil || got.StateBytes < footprint {
+		t.Fatalf("%v, %v", p, err)
+	}
+	want.StateBytes, want.QuotaBytes, want.ResponseBytes = got.StateBytes, got.StateBytes, got.ResponseBytes
+	want.Memory, want.Watches, want.CatchUpTailBytes = got.Memory, got.Watches, 5<<30/8
+	if got != want {
+		t.Errorf("limits are %+v, want %+v", got, want)
+	}
+}
+
+func TestEveryBudgetLeavesRoomForKeys(t *testing.T) {
+	for total := int64(Least); total < 1<<40; total += total / 3 {
+		p, err := Share(Wishes{Total: total})
+		if l := p.Limits; err != nil || l.StateBytes < total/5 || l.QuotaBytes > l.StateBytes || l.DoorBytes < 2<<20 {
+			t.Errorf("%d: %+v, %v", total, p, err)
+		}
+	}
+}
+
+func TestImpossibleWishesAreRefused(t *testing.T) {
+	for _, w := range []Wishes{{Total: Least - 1}, {Total: 1 << 30, HistoryBytes: 1 << 29}, {HistoryBytes: 1<<63 - 1}, {QuotaBytes: -1}} {
+		if p, err := Share(w); err == nil {
+			t.Errorf("%+v gave %v", w, p)
+		}
+	}
+	if p, err := Share(Wishes{}); err != nil || p.Total < Least {
+		t.Errorf("the default is %v, %v", p, err)
+	}
+}
+
+func TestEverythingFullFitsTheBudget(t *testing.T) {
+	for total := int64(Least); total < 1<<40; total += total / 3 {
+		p, err := Share(Wishes{Total: total, LinkMbit: 1000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		l := p.Limits
+		arena := l.Memory.ArenaBytes + l.Memory.SlackBytes
+		if l.StateBytes+l.HistoryBytes*5/4+l.Memory.HeldBytes > l.Memory.ArenaBytes {
+			t.Errorf("%d: a full store does not fit its arena: %+v", total, l)
+		}
+		live := liveBytes(p)
+		limit := p.RuntimeLimit(arena)
+		if int64(live) >= limit || limit+arena+programBytes > total || p.RuntimeLimit(total) < limit/2 {
+			t.Errorf("%d: the heap has %d live under a limit of %d, beside an arena of %d", total, live, limit, arena)
+		}
+	}
+}
+
+func TestWhatLiesBeyondTheQueuesFitsTheBudget(t *testing.T) {
+	p, err := Share(Wishes{Total: 5 << 30, LinkMbit: 1000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := p.Limits
+	beyond := 2*p.UnsentBytes + // writes' results that native clients have not read
+		2*p.UnsentBytes + // others' shares, beside an overdraft
+		l.Watches.WatcherBytes/4 + // replies that wait for full streams
+		l.CatchUpTailBytes - l.TailBytes
+	if limit := p.RuntimeLimit(l.Memory.ArenaBytes + l.Memory.SlackBytes); int64(liveBytes(p)+beyond) >= limit {
+		err = fmt.Errorf("the heap may have %d live and %d more, under a limit of %d", liveBytes(p), beyond, limit)
+	}
+	knownbug.Expect(t, "B129", err)
+}
+
+// liveBytes is the heap with every queue full.
+func liveBytes(p Plan) int {
+	l := p.Limits
+	return l.TailBytes + 4*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes + l.DoorBytes + l.RenewalBytes*3/2 +
+		2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.LoginBytes + l.ResponseBytes +
+		l.Watches.EventBytes + l.Watches.WatcherBytes + p.FrameBytes + p.WatchStreams*streamBytes +
+		fixedBytes - programBytes
+}

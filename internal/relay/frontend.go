@@ -1,0 +1,452 @@
+package relay
+
+import (
+	"cmp"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/routing"
+)
+
+// doorBytes limits the unanswered calls. Of that, renewalBytes are for renewals only.
+const (
+	doorBytes    = 64 << 20
+	renewalBytes = doorBytes * 3 / 8
+)
+
+// A call that has run, or may have, is sent again after againRest for as long as its client waits. Without
+// a timeout, that is taken to be againFor.
+const (
+	againRest = 20 * time.Millisecond
+	againFor  = 30 * time.Second
+	// A write stops waiting for room for its result in the last of so many parts of that time.
+	latePart = 8
+)
+
+// A frontend holds the unanswered calls. A voter answers each that has been sent within its timeout, or
+// else its link fails.
+type frontend struct {
+	calls   map[uint64]*call // that have been sent, by ID
+	lookAt  time.Duration    // when the first of them may need another copy, on the policy's clock
+	waiting [laneCount]share.Turns[*call]
+	passes  int // see passesAResult
+
+	request api.Request // scratch space
+
+	// Writes from etcd's own clients have no identity. The relay lends them one, so that it can
+	// send them again.
+	seed         maphash.Seed
+	lent         []*call // from the lowest unanswered on
+	lentSequence uint64
+}
+
+func newDoor() frontend { return frontend{calls: map[uint64]*call{}, seed: maphash.MakeSeed()} }
+
+type call struct {
+	*service.Call          // nil once answered
+	id              uint64 // of all its copies; zero until it has its turn
+	route           routing.Call[*voter]
+	lookAt          time.Duration // when to route it again
+	takenAt         time.Time
+	lane            laneKind
+	isWrite, isRead bool // known only of a command without an identity
+	returnsKeys     bool // it began in resultLane
+	mayRun          bool // an earlier copy got no answer
+	requeued        bool // it has begun, and waits its turn for another copy
+	inquired        bool // see furtherCopy
+	rebirths        int
+	upload          upload
+	largeBy         time.Duration // unless zero, a hedge has shown that its answer is large, and that should have begun by then
+
+	resultBytes int  // the room that was last set aside for its result
+	wantedBytes int  // if that is more, it must be set aside before another copy is sent
+	anyAmount   bool // an older voter has asked for more, and knows no limit above one value
+
+	restUntil    time.Duration   // no further copy before this
+	inconclusive *service.Answer // what to say if the copies that are out do no better
+}
+
+func callBytes(c *service.Call) int64 { return int64(len(c.Command.Body) + overheadBytes) }
+
+func (r *Relay) roomFor(c *service.Call) *share.Limit {
+	if service.IsRenewal(c.Command) {
+		return r.renewalRoom
+	}
+	return r.room
+}
+
+// Submit implements service.Backend. All parsing is done here, so that it does not hold up the loop.
+func (r *Relay) Submit(request *service.Call) {
+	command := request.Command
+	if len(command.Body) > service.MaxRequestBytes {
+		// A frame over the voter's limit would cost every client on the link.
+		request.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge})
+		return
+	}
+	command.Credential = r.credential(command.Credential)
+	c := &call{Call: request, lane: laneOf(command)}
+	c.isRead, c.returnsKeys = command.Op == api.Op_OP_RANGE, c.lane == resultLane
+	if c.returnsKeys && c.Room != nil {
+		c.wantedBytes = store.FirstRoom(len(command.Body))
+	}
+	if command.Session == 0 && !c.isRead {
+		kind, err := store.Check(command.Op, command.Body)
+		c.isWrite = err == nil && kind == store.Write
+		c.isRead = err == nil && !c.isWrite && command.Op == api.Op_OP_TXN
+	}
+	room := r.roomFor(request)
+	if !room.Take(request.Holder(), callBytes(request)) {
+		request.Done(tooBusy)
+		return
+	}
+	if service.IsBadToken(command.Credential) && (c.isWrite || command.Session != 0) && r.published.Load().AuthEnabled {
+		r.checkToken(c)
+	} else {
+		r.enter(c)
+	}
+}
+
+// enter hands the loop a call that has its room.
+func (r *Relay) enter(c *call) {
+	if !r.inbox.Force(event{call: c}) {
+		r.turnAway(c, tooBusy)
+	}
+}
+
+func (r *Relay) turnAway(c *call, a service.Answer) {
+	r.roomFor(c.Call).Release(c.Holder(), callBytes(c.Call))
+	c.Done(a)
+}
+
+// checkToken sends a read ahead of a write whose token has expired. The write's own refusal could not be passed on while
+// a slow voter had a copy, which would run if authentication were off by then. And it may be off already.
+func (r *Relay) checkToken(c *call) {
+	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	began := time.Now()
+	r.Submit(&service.Call{
+		Command: &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: c.Command.Credential},
+		Party:   c.Party, Client: c.Client, Timeout: c.Timeout, Repeat: c.Repeat,
+		Done: func(a service.Answer) {
+			if a.Err != nil {
+				r.turnAway(c, a)
+				return
+			}
+			if c.Timeout > 0 {
+				c.Timeout = max(c.Timeout-time.Since(began), time.Millisecond)
+			}
+			r.enter(c)
+		},
+	})
+}
+
+func (r *Relay) lend(c *call) {
+	command, informed := c.Command, r.bestInformed()
+	if informed == nil {
+		return
+	}
+	for len(r.lent) > 0 && r.lent[0].Call == nil {
+		r.lent[0], r.lent = nil, r.lent[1:]
+	}
+	r.lent, r.lentSequence = append(r.lent, c), r.lentSequence+1
+	command.Session, command.Sequence, command.Born = r.sessionFor(command.Credential), r.lentSequence, informed.applied
+	command.LowestUnanswered = r.lent[0].Command.Sequence
+}
+
+// sessionFor returns the session lent to a user's writes, since the voters let only one user have each.
+// The sessions share one sequence.
+func (d *frontend) sessionFor(credential []byte) uint64 {
+	if token, ok := api.ParseToken(credential); ok {
+		return maphash.Comparable(d.seed, token.User) | 1
+	}
+	return maphash.Bytes(d.seed, credential) | 1
+}
+
+// begin sends a call whose turn has come.
+func (r *Relay) begin(c *call) {
+	r.lastID++
+	c.id, r.calls[r.lastID] = r.lastID, c
+	r.policy.Begin(&c.route, c.id, c.kind(), len(c.Command.Body))
+	r.forward(c)
+}
+
+// kind allows hedges only for what is cheap, and safe to send twice.
+func (c *call) kind() routing.Kind {
+	switch {
+	case c.lane == passwordLane || c.lane == largeReadLane:
+		return routing.Costly
+	case c.isRead:
+		return routing.Read
+	case c.Command.Session != 0:
+		return routing.Write
+	}
+	return routing.Costly
+}
+
+// routeCalls forwards the calls that were to be looked at by some time.
+func (r *Relay) routeCalls(by time.Duration) {
+	r.lookAt = routing.Never
+	for _, c := range r.calls {
+		if c.lookAt <= by {
+			r.forward(c)
+		} else {
+			r.lookAt = min(r.lookAt, c.lookAt)
+		}
+	}
+	r.lookAt = max(r.lookAt, r.clock()+lookSpacing)
+}
+
+// forward sends a copy of c if one is due. It refuses a call that has no copy out and can get none,
+// unless its outcome must be learned.
+func (r *Relay) forward(c *call) {
+	if c.route.Prune() {
+		c.mayRun = true
+	}
+	if c.inconclusive != nil && !c.bearAgain() {
+		if c.lookAt = routing.Never; c.route.Copies() == 0 {
+			r.answer(c, *c.inconclusive)
+		}
+		return
+	}
+	restUntil := c.restUntil
+	if !r.policy.NeedsCopy(&c.route) {
+		restUntil = max(restUntil, r.inTransit(c))
+	}
+	if r.clock() < restUntil && r.policy.Primary() != nil {
+		c.lookAt, r.lookAt = restUntil, min(r.lookAt, restUntil)
+		return
+	}
+	if c.wantsRoom() && !r.reserveResult(c) {
+		return
+	}
+	var to *route
+	var left time.Duration
+	if c.Timeout > 0 {
+		left = c.Timeout - r.now.Sub(c.takenAt)
+	}
+	inTime := c.Timeout == 0 || left > 0
+	c.lookAt = routing.Never
+	if inTime {
+		to, c.lookAt = r.policy.Route(&c.route, r.clock(), func(e *route) bool { return e.Value.link.window(c.lane).Admits(c.Holder(), 1) })
+	}
+	lacksRoom := inTime && to == nil && r.policy.NeedsCopy(&c.route) && r.policy.Primary() != nil
+	if lacksRoom && !c.requeued {
+		c.requeued = true
+		r.waiting[c.lane].Push(c.Holder(), c)
+	}
+	r.lookAt = min(r.lookAt, c.lookAt)
+	switch {
+	case to != nil:
+		r.send(c, to.Value.link, left)
+	case lacksRoom, c.route.Copies() > 0:
+	case c.Lasting && c.mayRun && left > 0:
+		c.lookAt = r.clock() + againRest
+		r.lookAt = min(r.lookAt, c.lookAt)
+	case inTime:
+		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+	default:
+		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Refused})
+	}
+}
+
+// reserveResult reports whether a write may be sent. The voter lets its result be no larger than the room that it has here.
+// That is little at first, since most results are small. A write that finds none waits, but not until it could only run too late,
+// nor once its client has left, who may be waiting for room elsewhere.
+func (r *Relay) reserveResult(c *call) bool {
+	patience := cmp.Or(c.Timeout, againFor)
+	late, first := r.now.Sub(c.takenAt) >= patience-patience/latePart || c.Room.Abandoned(), c.resultBytes == 0
+	if !late && c.Room.Reserve(c.wantedBytes) {
+		c.resultBytes = c.wantedBytes
+		return true
+	}
+	switch {
+	case c.route.Copies() > 0:
+		c.Room.Reserve(c.resultBytes) // which that copy may need
+	case late && first:
+		r.answer(c, tooBusy)
+		return false
+	case late:
+		r.answer(c, service.Answer{Err: rpctypes.ErrGRPCTimeout, Outcome: service.Unknown})
+		return false
+	}
+	c.lookAt = r.clock() + againRest
+	r.lookAt = min(r.lookAt, c.lookAt)
+	return false
+}
+
+func (c *call) wantsRoom() bool { return c.wantedBytes > c.resultBytes }
+
+// bearAgain gives a lent identity a later born, if all its copies were refused as too old and none can have run.
+func (c *call) bearAgain() bool {
+	if !c.isWrite || !c.inconclusive.NotRun || c.mayRun || c.route.Copies() > 0 || c.rebirths == api.MaxRebirths {
+		return false
+	}
+	c.Command.Born, c.inconclusive = max(c.Command.Born, c.inconclusive.Index), nil
+	c.rebirths++
+	return true
+}
+
+func (r *Relay) send(c *call, out *link, left time.Duration) {
+	hedge, guess := c.route.Copies() > 1, c.route.Guess()
+	r.request = api.Request{
+		Id: c.id, Command: c.Command, Origin: uint32(c.Client), Hedge: hedge, Repeat: c.Repeat || c.mayRun || hedge,
+		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
+		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
+	}
+	if c.mayRun || hedge {
+		r.request.Command = r.furtherCopy(c)
+	}
+	if !c.anyAmount {
+		r.request.ResultBytes = uint32(c.resultBytes)
+	}
+	if hedge && c.Command.Op == api.Op_OP_RANGE && c.largeBy == 0 && out.narrow.Load() {
+		r.request.ResultBytes = largeBytes
+	}
+	main := out
+	if r.showReceipt(&r.request, c.Scope); c.lane == largeReadLane {
+		out = r.sideOf(main)
+	}
+	main.book(c, out != main)
+	if len(c.Command.Credential) > 0 && len(c.Command.Body) > api.SmallFrameBytes/2 {
+		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
+	}
+	if out.enqueue(api.Kind_KIND_REQUEST, &r.request); len(r.request.Command.Body) > largeBytes {
+		c.upload = upload{link: out, end: out.queued, delivered: -1}
+	}
+}
+
+func (r *Relay) answered(l *link, a *api.Answer) {
+	l.unbook(a.Id)
+	l.applied = max(l.applied, a.Index)
+	answer, c := answerOf(a), r.calls[a.Id]
+	// A refused credential says nothing of a write's other copies, which are about to be answered too.
+	premature := c != nil && c.route.Copies() > 1 && !c.changesNothing() && saysNotApplied(answer)
+	outcome := routing.Retry
+	switch {
+	case a.Outcome == api.Outcome_OUTCOME_DECLINED:
+		outcome = routing.Declined
+	case answer.Outcome == service.Final && !api.Inconclusive(answer.Err) && !premature:
+		outcome = routing.Final
+	}
+	if c == nil || !c.route.Awaits(l.voter.route) {
+		r.policy.Answered(l.voter.route, a.Id, nil, outcome, r.clock())
+		return
+	}
+	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
+	switch {
+	case outcome == routing.Declined:
+		if a.ResultBytes > 0 {
+			c.largeBy = r.clock() + stalledAfter
+		}
+		if r.policy.NeedsCopy(&c.route) {
+			r.forward(c)
+		}
+	case outcome == routing.Final:
+		c.mayRun = c.mayRun || c.route.Copies() > 0 && !c.isRead
+		r.learn(c.Call, answer)
+		r.earnPasses(c, answer)
+		if c.resultBytes > 0 && c.resultBytes < store.DefaultMaxCost && len(answer.Body) > c.resultBytes+store.OrdinaryAllowance {
+			c.Room.Reserve(len(answer.Body)) // It is an earlier copy's result, which that room was not for.
+		}
+		r.answer(c, answer)
+	case answer.Outcome == service.Final:
+		r.learn(c.Call, answer)
+		if c.inconclusive == nil || errors.Is(answer.Err, api.ErrResultDropped) {
+			c.inconclusive = new(answer)
+		}
+		c.mayRun = c.mayRun || api.Unsettled(answer.Err) && !answer.NotRun
+		r.forward(c)
+	default:
+		r.turnedDown(c, l, answer)
+	}
+}
+
+func answerOf(a *api.Answer) service.Answer {
+	answer := service.Answer{
+		Body: a.Body, Err: a.Failure.Err(), Index: a.Index, Congested: a.Congested, NotRun: a.NotRun, Full: a.Full,
+		RetryAfter: time.Duration(a.RetryAfterMs) * time.Millisecond, Unconfirmed: a.Unconfirmed, ResultBytes: int(a.ResultBytes),
+	}
+	switch a.Outcome {
+	case api.Outcome_OUTCOME_FINAL:
+	case api.Outcome_OUTCOME_REFUSED:
+		answer.Outcome = service.Refused
+	default:
+		answer.Outcome = service.Unknown
+	}
+	return answer
+}
+
+// turnedDown handles an answer that is not final. The client of a write that may have run could retry
+// it only under a new identity, so the relay does that for it.
+func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
+	c.mayRun = c.mayRun || a.Outcome == service.Unknown && !c.isRead
+	wantsRoom := errors.Is(a.Err, api.ErrWantsRoom)
+	if wantsRoom && c.resultBytes > 0 {
+		c.wantedBytes = max(c.wantedBytes, min(cmp.Or(a.ResultBytes, store.DefaultMaxCost), store.DefaultMaxCost))
+		c.anyAmount = c.anyAmount || a.ResultBytes == 0
+	}
+	if wantsRoom {
+		a.Err, a.ResultBytes = rpctypes.ErrGRPCTimeout, 0
+	}
+	again := wantsRoom || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.mayRun && !c.isRead
+	patience := cmp.Or(c.Timeout, againFor)
+	switch {
+	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
+		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
+		r.reportNotice(l)
+		r.reroute()
+	case c.inconclusive != nil, wantsRoom && c.wantsRoom():
+	case c.route.Copies() > 0:
+		return // The other copy may do better.
+	case again && r.now.Sub(c.takenAt) < patience:
+		c.restUntil = r.clock() + max(a.RetryAfter, againRest)
+	default:
+		r.answer(c, a)
+	}
+	if c.Call != nil {
+		r.forward(c)
+	}
+}
+
+// saysNotApplied reports whether clients take an answer to mean that nothing happened. etcd's see only its error.
+func saysNotApplied(a service.Answer) bool {
+	return a.Outcome == service.Refused || a.Err != nil && slices.ContainsFunc(refusals, func(err error) bool { return errors.Is(a.Err, err) })
+}
+
+// changesNothing reports whether it does not matter if a copy ran. Then a refusal can be passed on as it is, and be retried.
+func (c *call) changesNothing() bool {
+	switch c.Command.Op {
+	case api.Op_OP_AUTHENTICATE, api.Op_OP_AUTHORIZE, api.Op_OP_AUTH_STATUS, api.Op_OP_MEMBER_LIST,
+		api.Op_OP_LEASE_TIME_TO_LIVE, api.Op_OP_LEASE_LIST:
+		return true
+	}
+	return c.isRead
+}
+
+var refusals = []error{
+	rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
+	rpctypes.ErrGRPCRequestTooLarge, rpctypes.ErrGRPCRequestTooManyRequests,
+}
+
+func (r *Relay) answer(c *call, a service.Answer) {
+	if c.forestalled(a) {
+		a.Body, a.Err = nil, rpctypes.ErrGRPCInvalidAuthToken
+	} else if c.mayRun && saysNotApplied(a) && !c.changesNothing() {
+		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
+	}
+	a.NotRun = a.NotRun && !c.mayRun
+	request := c.Call
+	c.Call = nil
+	delete(r.calls, c.id)
+	r.roomFor(request).Release(request.Holder(), callBytes(request))
+	request.Done(a)
+}

@@ -1,0 +1,15 @@
+package etcdapi
+
+import "github.com/quarrystone/steadyhand/internal/base/service"
+
+// FullestQueues measures the watch stream that has most unsent. It visits every stream.
+func (s *Server) FullestQueues() []service.Queue {
+	most := 0
+	for key := range s.sinks.Range {
+		sink := key.(*watchSink)
+		sink.mu.Lock()
+		most = max(most, sink.bytes)
+		sink.mu.Unlock()
+	}
+	return []service.Queue{service.Bytes("grpc_watch_unsent", most, maxWatchBacklogBytes)}
+}

@@ -1,0 +1,225 @@
+// Package gateway is etcd's HTTP API: the JSON form of the gRPC services, and the probes that
+// supervisors and load balancers use.
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	lockgw "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+)
+
+// maxMessageBytes bounds one JSON message. It fits the largest request in base64, with room to
+// spare, so that one a little too large gets the error that clients know.
+const maxMessageBytes = 2 * service.MaxRequestBytes
+
+// A stream of no more than shortStreamBytes, such as one renewal, is read before its call begins, and so leaves its connection usable.
+const shortStreamBytes = 4 << 10
+
+var errTooLarge = errors.New(rpctypes.ErrRequestTooLarge.Error())
+
+// Config is etcd's flags for the gateway. In both lists, "*" allows all.
+type Config struct {
+	Enabled bool
+	Origins []string // of the web pages that may call it
+	Hosts   []string // the names under which it answers; empty allows all
+}
+
+// AddAPI serves every etcd service under /v3/ and /v3beta/. Each call to the server has the HTTP
+// client's address, certificate and headers in its context, just where gRPC puts them.
+func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
+	if !cfg.Enabled {
+		return
+	}
+	conn := server.Local()
+	codec := &boundedJSON{runtime.JSONPb{
+		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+	}}
+	calls := runtime.NewServeMux(runtime.WithErrorHandler(reportError),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec))
+	// These only add routes, and cannot fail.
+	ctx := context.Background()
+	_ = gw.RegisterKVHandlerClient(ctx, calls, pb.NewKVClient(conn))
+	_ = gw.RegisterWatchHandlerClient(ctx, calls, pb.NewWatchClient(conn))
+	_ = gw.RegisterLeaseHandlerClient(ctx, calls, pb.NewLeaseClient(conn))
+	_ = gw.RegisterClusterHandlerClient(ctx, calls, pb.NewClusterClient(conn))
+	_ = gw.RegisterMaintenanceHandlerClient(ctx, calls, pb.NewMaintenanceClient(conn))
+	_ = gw.RegisterAuthHandlerClient(ctx, calls, pb.NewAuthClient(conn))
+	_ = lockgw.RegisterLockHandlerClient(ctx, calls, v3lockpb.NewLockClient(conn))
+	_ = electiongw.RegisterElectionHandlerClient(ctx, calls, v3electionpb.NewElectionClient(conn))
+
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		if !cfg.admit(w, r) {
+			return
+		}
+		meter, ctx := server.NewMeter(callerOf(r))
+		defer meter.Release()
+		body := &meteredBody{ReadCloser: r.Body, ctx: ctx, meter: meter, headers: costOfHeaders(r)}
+		if err := meter.Hold(body.headers); err != nil {
+			w.Header().Set("Connection", "close") // or the server would wait for the body, and keep the headers meanwhile
+			runtime.DefaultHTTPErrorHandler(runtime.NewServerMetadataContext(ctx, runtime.ServerMetadata{}), calls, codec, w, r, err)
+			return
+		}
+		if paceRequest(ctx, meter) != nil {
+			return // The client has gone.
+		}
+		r = r.Clone(ctx)
+		if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old {
+			r.URL.Path = "/v3/" + rest
+		}
+		if r.URL.Path == "/v3/watch" || strings.HasSuffix(r.URL.Path, "/lease/keepalive") {
+			if r.ContentLength < 0 || r.ContentLength > shortStreamBytes {
+				body.stream = runBothWays(w)
+				defer stopReading(body.stream)
+			} else if whole, err := io.ReadAll(r.Body); err == nil {
+				body.ReadCloser = io.NopCloser(bytes.NewReader(whole))
+			} else {
+				panic(http.ErrAbortHandler)
+			}
+		}
+		r.Body = body
+		calls.ServeHTTP(meteredWriter{w, ctx, meter}, r)
+	}
+	mux.HandleFunc("/v3/", serve)
+	mux.HandleFunc("/v3beta/", serve)
+}
+
+// runBothWays keeps a stream's first response from discarding the requests not yet read. The call may end while its body
+// is being read, or before, and net/http cannot then find the start of another request. So the connection ends with it.
+func runBothWays(w http.ResponseWriter) *http.ResponseController {
+	w.Header().Set("Connection", "close")
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
+	return control
+}
+
+// stopReading keeps the server from waiting for the rest of a stream that has ended.
+func stopReading(stream *http.ResponseController) { _ = stream.SetReadDeadline(time.Now()) }
+
+// reportError restores the code of a body's refusal, which the generated handlers report as bad JSON.
+func reportError(ctx context.Context, mux *runtime.ServeMux, m runtime.Marshaler, w http.ResponseWriter,
+	r *http.Request, err error,
+) {
+	if body, ok := r.Body.(*meteredBody); ok && body.stream == nil && body.refusal != nil {
+		err = body.refusal
+	}
+	runtime.DefaultHTTPErrorHandler(ctx, mux, m, w, r, err)
+}
+
+// admit keeps out web pages that a visitor's browser would let reach a private cluster. If it
+// returns false it has answered.
+func (cfg Config) admit(w http.ResponseWriter, r *http.Request) bool {
+	allows := func(list []string, name string) bool {
+		return slices.Contains(list, "*") || slices.Contains(list, name)
+	}
+	host, _, err := net.SplitHostPort(r.Host)
+	if err != nil {
+		host = r.Host
+	}
+	if len(cfg.Hosts) > 0 && !allows(cfg.Hosts, host) {
+		http.Error(w, "steadyhand: the host "+host+" is not in --host-whitelist", http.StatusMisdirectedRequest)
+		return false
+	}
+	origin := r.Header.Get("Origin")
+	if origin == "" {
+		return true
+	}
+	if !allows(cfg.Origins, origin) {
+		http.Error(w, "steadyhand: the origin "+origin+" is not in --cors", http.StatusForbidden)
+		return false
+	}
+	w.Header().Set("Vary", "Origin")
+	w.Header().Set("Access-Control-Allow-Origin", origin)
+	w.Header().Set("Access-Control-Allow-Methods", "POST")
+	w.Header().Set("Access-Control-Allow-Headers", "accept, content-type, authorization, "+api.RequestIDKey)
+	return r.Method != http.MethodOptions
+}
+
+// callerOf returns the context that the request would have had as a gRPC call.
+func callerOf(r *http.Request) context.Context {
+	md := metadata.MD{}
+	for name, values := range r.Header {
+		name = strings.ToLower(name)
+		if key, prefixed := strings.CutPrefix(name, "grpc-metadata-"); prefixed || name == "authorization" || name == api.RequestIDKey {
+			md.Append(key, values...)
+		}
+	}
+	return metadata.NewIncomingContext(r.Context(), md)
+}
+
+// ConnContext must be that of the http.Server. It records the connection's address, which
+// carries the client's certificate.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	ctx = context.WithValue(ctx, strangersRequestsKey{}, new(int))
+	ctx = context.WithValue(ctx, progressKey{}, conn)
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
+}
+
+// boundedJSON limits each message of a body. A limit on the whole would end long streams.
+type boundedJSON struct{ runtime.JSONPb }
+
+// Marshal encodes a long range a key at a time, into a buffer that need not grow, for the reason
+// given at api.Join.
+func (m *boundedJSON) Marshal(v any) ([]byte, error) {
+	const manyKeys, namesAndNumbersBytes = 16, 200
+	r, _ := v.(*pb.RangeResponse)
+	if len(r.GetKvs()) < manyKeys {
+		return m.JSONPb.Marshal(v)
+	}
+	// One empty key marks the place of them all.
+	rest, err := m.JSONPb.Marshal(&pb.RangeResponse{Header: r.Header, Kvs: []*mvccpb.KeyValue{{}}, More: r.More, Count: r.Count})
+	if err != nil {
+		return nil, err
+	}
+	before, after, _ := bytes.Cut(rest, []byte("[{}]"))
+	size := len(rest)
+	for _, kv := range r.Kvs {
+		size += namesAndNumbersBytes + (len(kv.Key)+len(kv.Value))/3*4
+	}
+	out := append(append(make([]byte, 0, size), before...), '[')
+	for _, kv := range r.Kvs {
+		piece, err := m.JSONPb.Marshal(kv)
+		if err != nil {
+			return nil, err
+		}
+		out = append(append(out, piece...), ',')
+	}
+	out[len(out)-1] = ']'
+	return append(out, after...), nil
+}
+
+func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
+	limited := &io.LimitedReader{R: body}
+	decoder := m.JSONPb.NewDecoder(limited)
+	return runtime.DecoderFunc(func(v any) error {
+		limited.N = maxMessageBytes
+		err := decoder.Decode(v)
+		if err != nil && limited.N == 0 {
+			return errTooLarge
+		}
+		return err
+	})
+}

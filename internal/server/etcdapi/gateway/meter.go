@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/server/h2"
+)
+
+const (
+	// A message costs so much memory for each of its bytes, in buffers and copies, and for each of its
+	// values, which may become a struct however short it is.
+	costOfByte, costOfValue = 8, 256
+	// maxValues is enough for a transaction of some ten thousand operations.
+	maxValues = 1 << 16
+	// unpacedCost is what a stranger's request may cost without waiting: enough to log in.
+	unpacedCost = 16 << 10
+	// A connection may make freeRequests in a row as a stranger. Each further one is like requestBytes of body.
+	freeRequests, requestBytes = 4, 2 << 10
+	// messageStall is how long a stream's message may take to arrive. The server limits other requests.
+	messageStall = time.Minute
+)
+
+var errTooManyValues = status.Errorf(codes.InvalidArgument,
+	"steadyhand: the request has more than %d JSON values", maxValues)
+
+// strangersRequestsKey holds the number of a connection's latest requests that were a stranger's. HTTP/1
+// serves one at a time, so it needs no lock.
+type strangersRequestsKey struct{}
+
+// paceRequest keeps strangers from costing more through many small requests than through a large one.
+func paceRequest(ctx context.Context, m *etcdapi.Meter) error {
+	inARow, _ := ctx.Value(strangersRequestsKey{}).(*int)
+	switch {
+	case inARow == nil:
+	case !m.IsStranger():
+		*inARow = 0
+	case *inARow < freeRequests:
+		*inARow++
+	default:
+		return m.Pace(ctx, requestBytes)
+	}
+	return nil
+}
+
+// costOfHeaders counts the server's copy of a request's headers, and those that are made for its call.
+func costOfHeaders(r *http.Request) int {
+	const copies = 4
+	cost := copies * len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			cost += copies*(len(name)+len(value)) + costOfValue
+		}
+	}
+	return cost
+}
+
+// A gauge follows a sequence of JSON messages closely enough to say what the current one will cost to
+// decode. It does not validate them.
+type gauge struct {
+	depth, bytes, values int
+	inString, escaped    bool
+}
+
+// scan returns the highest cost that a message reached within data, and its number of values.
+func (g *gauge) scan(data []byte) (cost, values int) {
+	for _, b := range data {
+		g.bytes++
+		switch {
+		case g.escaped:
+			g.escaped = false
+		case g.inString:
+			g.inString, g.escaped = b != '"', b == '\\'
+		case b == '"':
+			g.inString = true
+		case b == ',':
+			g.values++
+		case b == '{' || b == '[':
+			g.depth++
+			g.values++
+		case (b == '}' || b == ']') && g.depth > 1:
+			g.depth--
+		case b == '}' || b == ']':
+			cost, values = max(cost, g.cost()), max(values, g.values)
+			*g = gauge{}
+		}
+	}
+	return max(cost, g.cost()), max(values, g.values)
+}
+
+func (g *gauge) cost() int { return g.bytes*costOfByte + g.values*costOfValue }
+
+// A meteredBody charges a request to its caller as it is read, and so before any of it is decoded. The
+// charge is that of its dearest message, and lasts as long as the call.
+type meteredBody struct {
+	io.ReadCloser
+	ctx     context.Context
+	meter   *etcdapi.Meter
+	headers int                      // their cost
+	stream  *http.ResponseController // nil unless the body is a stream of messages
+
+	gauge   gauge
+	unpaced int // cost
+	timed   bool
+	refusal error
+}
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	b.setDeadline()
+	n, err := b.ReadCloser.Read(p)
+	before := b.gauge
+	cost, values := b.gauge.scan(p[:n])
+	if b.gauge.bytes < before.bytes+n {
+		b.timed = false // A message has ended, and the next has its own time.
+	}
+	b.unpaced += n*costOfByte + max(values-before.values, 0)*costOfValue
+	b.refusal = b.admit(cost, values)
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	return n, err
+}
+
+func (b *meteredBody) admit(cost, values int) error {
+	if values > maxValues {
+		return errTooManyValues
+	}
+	if b.unpaced > unpacedCost {
+		if err := b.meter.Pace(b.ctx, b.unpaced/costOfByte); err != nil {
+			return err
+		}
+		b.unpaced = 0
+	}
+	return b.meter.Hold(b.headers + cost)
+}
+
+// setDeadline lets a stream rest for ever between messages, but not within one.
+func (b *meteredBody) setDeadline() {
+	switch {
+	case b.stream == nil || b.timed:
+	case b.gauge.depth > 0:
+		_ = b.stream.SetReadDeadline(time.Now().Add(messageStall))
+		b.timed = true
+	default:
+		_ = b.stream.SetReadDeadline(time.Time{})
+	}
+}
+
+// A progressing connection says how much it has taken. ConnContext keeps it under progressKey.
+type (
+	progressing interface{ Written() int64 }
+	progressKey struct{}
+)
+
+// A meteredWriter hangs up on a client that takes nothing for h2.UnreadPatience, while others want its response's room.
+type meteredWriter struct {
+	http.ResponseWriter
+	ctx   context.Context
+	meter *etcdapi.Meter
+}
+
+func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w meteredWriter) Write(p []byte) (int, error) {
+	if w.meter.MayGiveWay() {
+		defer w.watch()()
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// FlushError is for http.ResponseController.
+func (w meteredWriter) FlushError() error {
+	if w.meter.MayGiveWay() {
+		defer w.watch()()
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w meteredWriter) written() int64 {
+	if conn, ok := w.ctx.Value(progressKey{}).(progressing); ok {
+		return conn.Written()
+	}
+	return 0
+}
+
+// watch looks at a write every second, and fails it if it must give way.
+func (w meteredWriter) watch() (stop func()) {
+	stopped, watched := make(chan struct{}), make(chan struct{})
+	begin := time.AfterFunc(time.Second, func() {
+		defer close(watched)
+		for written, since := w.written(), time.Now(); ; {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(time.Second):
+			}
+			if n := w.written(); n != written {
+				written, since = n, time.Now()
+			} else if time.Since(since) >= h2.UnreadPatience && w.meter.RoomIsWanted() {
+				_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now())
+				return
+			}
+		}
+	})
+	return func() {
+		if close(stopped); !begin.Stop() {
+			<-watched // The writer must not be used once its handler has returned.
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package etcdapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// balance starts a proxy that deals calls to servers in turn, and returns its address.
+func balance(t *testing.T, servers ...*fixture) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	var turn atomic.Int64
+	upstream := &http.Transport{Protocols: &protocols}
+	front := &http.Server{Protocols: &protocols, ReadHeaderTimeout: time.Minute, Handler: &httputil.ReverseProxy{
+		Transport: upstream, ErrorLog: log.New(io.Discard, "", 0),
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "http", servers[int(turn.Add(1))%len(servers)].address
+		},
+	}}
+	go func() { _ = front.Serve(l) }()
+	t.Cleanup(func() {
+		front.Close()
+		upstream.CloseIdleConnections()
+	})
+	return l.Addr().String()
+}
+
+func TestASlowReplicaKeepsNoProxyInItsLobby(t *testing.T) {
+	t.Parallel()
+	healthy, slow := start(t), start(t)
+	healthy.answerAll(t, service.Answer{})
+	slow.answerAll(t, service.Answer{})
+	cli := stockClient(t, &fixture{address: balance(t, healthy, slow)})
+	slow.keepAdopting(t, Slow)
+	ctx, cancel := context.WithTimeout(t.Context(), lobbyPatience*3/4)
+	defer cancel()
+	for n, began := 0, time.Now(); time.Since(began) < 2*time.Second; n++ {
+		if _, err := cli.Get(ctx, fmt.Sprint(n)); err != nil {
+			t.Fatalf("%v, with %d in the lobby", err, slow.inLobby())
+		}
+	}
+}
+
+func TestRenewalsWithAPasswordGetPastACutOffMemberBehindAProxy(t *testing.T) {
+	t.Parallel()
+	healthy, cutOff := start(t), start(t)
+	healthy.answerAll(t, tokenAnswer("confirmed"))
+	cutOff.answerAll(t, tokenAnswer("old"))
+	knownbug.Expect(t, "B233", renewalsGetPast(t, cutOff, balance(t, healthy), balance(t, cutOff)))
+}
+
+// renewalsGetPast gives etcd's client a password and two endpoints, and cuts off the member behind the second as a stream of renewals
+// ends there. It opens the next few as that client does, and returns nil once one goes to the first endpoint.
+func renewalsGetPast(t *testing.T, cutOff *fixture, first, second string) error {
+	cli, err := clientv3.New(clientv3.Config{Endpoints: []string{first}, Username: "u", Password: "p", Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cli.Close()
+	cli.SetEndpoints(first, second)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(t.Context()), time.Minute)
+	defer cancel()
+	for _, endpoint := range []string{second, first, second} {
+		for reached := new(peer.Peer); fmt.Sprint(reached.Addr) != endpoint && ctx.Err() == nil; {
+			_, _ = healthpb.NewHealthClient(cli.ActiveConnection()).Check(ctx, new(healthpb.HealthCheckRequest), grpc.Peer(reached))
+		}
+	}
+	cutOff.keepAdopting(t, CutOff)
+	const attempts, rest = 3, 500 * time.Millisecond
+	for range attempts {
+		stream, err := pb.NewLeaseClient(cli.ActiveConnection()).LeaseKeepAlive(ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if reached, _ := peer.FromContext(stream.Context()); reached.Addr.String() == first {
+			return nil
+		}
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})
+		_, _ = stream.Recv()
+		time.Sleep(rest)
+	}
+	return fmt.Errorf("%d streams in a row went to the member that is cut off", attempts)
+}

@@ -1,0 +1,102 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+const (
+	firstChunkKeys = 10
+	// chunkBytes is the size that chunks aim for, judging by the keys in the one before.
+	chunkBytes = service.MaxRequestBytes / 2
+)
+
+// rangeStream reads a range in chunks, all at one revision, so that neither side need hold
+// the whole of it. Only the last chunk has the header, the count and "more".
+func (g *generation) rangeStream(stream grpc.ServerStream) error {
+	req := new(pb.RangeRequest)
+	if err := stream.RecvMsg(req); err != nil {
+		return err
+	}
+	if err := api.CheckRangeStream(req); err != nil {
+		return err
+	}
+	if req.SortTarget != pb.RangeRequest_KEY {
+		return g.sendWhole(stream, req)
+	}
+	var first *pb.RangeResponse
+	ctx, limit, sent := stream.Context(), req.Limit, int64(0)
+	for chunkKeys := int64(firstChunkKeys); ; {
+		req.Limit = chunkKeys
+		if limit > 0 {
+			req.Limit = min(chunkKeys, limit-sent)
+		}
+		page, size, err := g.readPage(ctx, req)
+		if first != nil && errors.Is(err, rpctypes.ErrGRPCFutureRev) { // a relay has asked another replica
+			req.Serializable = false
+			page, size, err = g.readPage(ctx, req)
+		}
+		if err != nil {
+			// Once a chunk is out, the client must not repeat the call as if none were.
+			if first != nil && err == errTryElsewhere {
+				return api.ErrNotServing
+			}
+			return err
+		}
+		if first == nil {
+			first = &pb.RangeResponse{Header: page.Header, Count: page.Count}
+			if req.Revision <= 0 {
+				req.Revision = first.GetHeader().GetRevision()
+			}
+			var release func()
+			ctx, release = g.outlast(ctx, api.ScopeAt(req.Revision))
+			defer release()
+		}
+		n := int64(len(page.Kvs))
+		sent += n
+		chunk := &pb.RangeResponse{Kvs: page.Kvs}
+		last := !page.More || n == 0 || sent == limit
+		if last {
+			st, _ := g.backend.Status()
+			chunk.Header, chunk.Count, chunk.More = header(st, first.GetHeader().GetRevision()), first.Count, page.More
+		}
+		if err := stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: chunk}); err != nil || last {
+			return err
+		}
+		req.Serializable = true // This replica has the revision now.
+		api.OmitCount(req)
+		req.Key = append(page.Kvs[n-1].Key, 0)
+		chunkKeys = max(1, min(8*n, n*chunkBytes/size))
+	}
+}
+
+// sendWhole answers with one chunk, since only a range in the order of its keys can be read in pages.
+func (g *generation) sendWhole(stream grpc.ServerStream, req *pb.RangeRequest) error {
+	whole, _, err := g.readPage(stream.Context(), req)
+	if err != nil {
+		return err
+	}
+	st, _ := g.backend.Status()
+	whole.Header = header(st, whole.GetHeader().GetRevision())
+	return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: whole})
+}
+
+func (g *generation) readPage(ctx context.Context, req *pb.RangeRequest) (page *pb.RangeResponse, size int64, err error) {
+	body, err := proto.Marshal(req)
+	if err != nil {
+		return nil, 0, err
+	}
+	if body, err = g.run(ctx, api.Op_OP_RANGE, body); err != nil {
+		return nil, 0, err
+	}
+	page = new(pb.RangeResponse)
+	return page, int64(len(body)), proto.Unmarshal(body, page)
+}

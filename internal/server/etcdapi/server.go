@@ -1,0 +1,168 @@
+// Package etcdapi serves etcd's v3 gRPC services over a service.Backend.
+//
+// Requests and responses pass through as bytes: the backend validates the former and encodes
+// the latter. What this package adds is what an unmodified etcd client needs in order to
+// get away from a slow replica, since such a client takes turns among all the replicas that
+// it is connected to, whatever their speed. See Stance.
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
+	"github.com/quarrystone/steadyhand/internal/server/h2"
+)
+
+const (
+	// maxMessageBytes leaves etcd's margin, so that a request a little over the limit gets
+	// the backend's error, which clients recognise, and not gRPC's.
+	maxMessageBytes   = service.MaxRequestBytes + 512<<10
+	maxStreamsPerConn = 16384
+	callStall         = time.Minute
+	writeStall        = 30 * time.Second
+	withdrawGrace     = 2 * time.Second
+)
+
+// errTryElsewhere has the one text on which etcd's Go client repeats a write. It may answer
+// only a call that certainly has not been applied, or that is harmless to repeat.
+var errTryElsewhere = status.Error(codes.Unavailable, "there is no connection available")
+
+// A Server answers etcd clients. Its methods are safe for concurrent use.
+type Server struct {
+	backend service.Backend
+	log     *slog.Logger
+	leader  *leaderMonitor
+	usher   *usher
+	lines   *locks.Service
+	ended   sync.Once // the waits in lines
+	// streamLeader is leader for streams of watches and renewals, and for logins.
+	streamLeader *leaderMonitor
+	// inquiries never retires, and has no connections. It answers a local call for the status.
+	inquiries *generation
+
+	ctx      context.Context // ends with Close
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	sinks    sync.Map     // the keys are the open streams' *watchSink
+	backlogs *share.Limit // of those sinks
+	// overdraft is held by the one JSON write whose response is being encoded although there is no room for that.
+	overdraft atomic.Bool
+
+	resubmitAt atomic.Int64 // by the usher's clock, the last turn that a write waiting for room has reserved
+
+	cannotServe atomic.Bool // it was cut off or out of service at the latest Adopt
+
+	readmitUntil atomic.Int64 // by the usher's clock; see readmits
+	reopensBy    atomic.Int64 // likewise; see noteCatchingUp
+
+	mu        sync.Mutex
+	limits    h2.Limits
+	current   *generation // nil until a client needs one
+	lobby     lobby
+	crowd     int // the constant, but in tests
+	goodbyes  chan struct{}
+	starvedAt time.Time
+	toldAt    time.Time // when the goodbyes ended
+	asideAt   time.Time // when a client was last sent away for asideFor
+	briefly   int       // how many have been due to go for brieflyAside,
+	brieflyAt time.Time // since then
+}
+
+// NewServer returns a server whose stance is Welcoming. It must be closed.
+func NewServer(b service.Backend, log *slog.Logger) *Server {
+	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: h2.Limits{
+		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
+	}}
+	s.streamLeader = newLeaderMonitor()
+	s.streamLeader.grace = streamGrace
+	s.limits.Strangers, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
+	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.crowd, s.goodbyes = crowd, make(chan struct{})
+	close(s.goodbyes)
+	s.lines = locks.New(s.local())
+	s.lines.Lifetime, s.lines.Outlast, s.lines.Outwait = s.ctx, s.outlast, s.outwait
+	s.inquiries = s.newGeneration()
+	s.running.Go(func() { s.leader.run(s.ctx, b) })
+	s.running.Go(func() { s.streamLeader.run(s.ctx, b) })
+	s.running.Go(func() { s.usher.run(s.ctx) })
+	return s
+}
+
+// LimitStreams replaces the limit on one connection's calls, unless n is 0. It must come before ServeConn.
+func (s *Server) LimitStreams(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.limits.Streams = cmp.Or(n, s.limits.Streams)
+}
+
+// ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
+// Received is what has been read from it already. Closed, unless nil, is called at its end.
+func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
+	s.serve(h2.Socket{Conn: conn, Received: received, Closed: closed}, true)
+}
+
+func (s *Server) serve(socket h2.Socket, isNew bool) {
+	socket.Note = &visit{fromLobby: !isNew}
+	s.mu.Lock()
+	g := s.open()
+	keepsOut := s.usher.stance().dismisses() || s.cannotServe.Load()
+	waits := (g == nil || isNew && keepsOut) && s.ctx.Err() == nil && s.lobby.enter(socket)
+	s.mu.Unlock()
+	if !waits && (g == nil || !g.transport.Serve(socket)) {
+		socket.Discard()
+	}
+}
+
+// open returns the generation that takes new clients, or nil if none does. It requires s.mu.
+func (s *Server) open() *generation {
+	if s.current == nil && s.usher.stance() != Shedding && s.ctx.Err() == nil {
+		s.current = s.newGeneration()
+		s.current.transport = h2.NewServer(s.current.remote, s.limits)
+	}
+	return s.current
+}
+
+// Clients returns the number of open connections, apart from those being sent away.
+func (s *Server) Clients() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current == nil {
+		return 0
+	}
+	return s.current.transport.Conns()
+}
+
+// EndWaits sends away the calls that wait for a lock or an election, and any that come later. It gives them
+// withdrawGrace to withdraw their keys, for which the backend must still be serving.
+func (s *Server) EndWaits() {
+	s.ended.Do(func() {
+		select {
+		case <-s.lines.Stop(errTryElsewhere):
+		case <-time.After(withdrawGrace):
+		}
+	})
+}
+
+// Close sends all clients away as Shedding does, and waits until they are gone.
+func (s *Server) Close() {
+	s.EndWaits()
+	s.Adopt(Shedding)
+	s.mu.Lock()
+	s.cancel()
+	s.retireCurrent()
+	s.lobby.dismiss(0)
+	s.mu.Unlock()
+	s.running.Wait()
+}

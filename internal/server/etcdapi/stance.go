@@ -1,0 +1,216 @@
+package etcdapi
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/server/h2"
+)
+
+// A Stance is how a server treats its clients, given its replica's health. Bringing thousands of
+// connections back is dear, so the first stances keep them and only pass calls on: see usher.
+type Stance int32
+
+const (
+	// Welcoming serves every call.
+	Welcoming Stance = iota
+	// Deflecting bounces a call, unless its client turns out to have nowhere else to take it.
+	Deflecting
+	// CutOff bounces every call that needs a quorum, and keeps ending watches and keep-alives.
+	// The connections stay, because the others may have no quorum either. But see stepsAside.
+	CutOff
+
+	// Slow is Deflecting, but also sends away each client that turns out to have somewhere else.
+	Slow
+	// Starved is Slow, but reads nothing more from those that it sends away.
+	Starved
+	// Shedding is for a replica that can answer nothing, and sends them all away. Writes already submitted get
+	// a grace period in which to finish; all other calls and streams end, with an error on which clients retry. But see stays.
+	Shedding
+)
+
+func (s Stance) String() string {
+	return [...]string{"welcoming", "deflecting", "cut off", "slow", "starved", "shedding"}[s]
+}
+
+func (s Stance) deflects() bool  { return s == Deflecting || s.dismisses() }
+func (s Stance) dismisses() bool { return s == Slow || s == Starved }
+
+const (
+	// shedGrace is how long writes in flight may take to finish once their clients have been
+	// sent away. Cutting one off leaves its caller with an unknown outcome, so the grace is
+	// generous; nothing else waits for it.
+	shedGrace = 5 * time.Second
+	// closeGrace is the same when the replica is stopping.
+	closeGrace = time.Second
+
+	// With so many connections, a server tries its clients while it is well. Each then logs one warning.
+	crowd = 200
+	// GoodbyeTime is the longest that other work makes way for a Starved server's goodbyes.
+	GoodbyeTime = 5 * time.Second
+	// preoccupiedFor is the longest that new connections wait for its writes, which make no progress until the goodbyes are over.
+	preoccupiedFor = 2 * time.Second
+
+	// Clients are let back in movesAtOnce at every moveEvery.
+	movesAtOnce = 10
+	moveEvery   = 10 * time.Millisecond
+)
+
+// Adopt changes the stance. It does not block. Call it many times a second, since each call also
+// lets in some of the clients that have been waiting.
+func (s *Server) Adopt(stance Stance) {
+	cannotServe := stance == CutOff || stance != Shedding && s.usersMayBeOld()
+	if stance == Shedding {
+		s.noteCatchingUp()
+	}
+	if stance == CutOff {
+		s.readmitUntil.Store(int64(s.usher.now() + readmitFor))
+	}
+	s.mu.Lock()
+	couldNotServe := s.cannotServe.Swap(cannotServe)
+	previous := s.usher.adopt(stance)
+	g := s.current
+	if g != nil && stance == CutOff && previous != CutOff {
+		s.running.Go(func() { g.transport.Recall(errTryElsewhere, false) })
+	}
+	if g != nil && !s.usher.crowded.Load() && g.transport.Conns() >= s.crowd {
+		s.usher.crowded.Store(true)
+	}
+	if g != nil && previous != stance && (!previous.deflects() || !stance.deflects()) {
+		g.transport.VoidTrials()
+	}
+	var admitted []h2.Socket
+	switch {
+	case stance == Shedding:
+		s.retireCurrent()
+		s.lobby.dismiss(lobbyPatience)
+	case stance.dismisses() && previous.dismisses():
+		admitted = s.lobby.admitOverdue(lobbyPatience)
+	case cannotServe && couldNotServe:
+		admitted = s.lobby.admitOverdue(s.asidePatience())
+	default:
+		admitted = s.lobby.admit()
+	}
+	if g != nil && stance == Starved && previous != Starved {
+		goodbyes := make(chan struct{})
+		s.goodbyes, s.starvedAt = goodbyes, time.Now()
+		s.running.Go(func() {
+			defer close(goodbyes)
+			g.transport.AbandonMobile(s.expectBack, errTryElsewhere)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.toldAt = time.Now()
+		})
+	}
+	hurried := !isClosed(s.goodbyes)
+	s.mu.Unlock()
+	for _, socket := range admitted {
+		s.serve(socket, false)
+	}
+	if g != nil && stance.dismisses() && !hurried {
+		g.transport.DismissMobile(s.expectBack, errTryElsewhere)
+	}
+}
+
+// Goodbyes is closed unless a Starved server has yet to tell its clients to go, which waits for none of them.
+func (s *Server) Goodbyes() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.goodbyes
+}
+
+// Preoccupied reports whether the server has just become Starved, and still owes goodbyes, or answers to writes,
+// which cannot be repeated. The little CPU there is should then go to those, and not to the clients
+// that were sent away and are dialling again.
+func (s *Server) Preoccupied() bool {
+	if s.usher.stance() != Starved {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owes := !isClosed(s.goodbyes) || time.Since(s.toldAt) < preoccupiedFor && s.usher.writes.Load() > 0
+	return owes && s.lobby.places != nil && time.Since(s.starvedAt) < GoodbyeTime
+}
+
+// A generation is the connections taken between two sheddings, and their calls.
+type generation struct {
+	*Server
+	transport *h2.Server
+	methods   map[string]method    // by full name, for local callers
+	remote    map[string]h2.Method // likewise, for the transport
+
+	retired chan struct{} // closed once its clients have been told to go
+	staying atomic.Int64  // calls that may outlast that: see stays
+}
+
+func (s *Server) newGeneration() *generation {
+	g := &generation{Server: s, methods: map[string]method{}, remote: map[string]h2.Method{}, retired: make(chan struct{})}
+	g.register()
+	return g
+}
+
+func (g *generation) isRetired() bool { return isClosed(g.retired) }
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// retireCurrent sends the clients away. It requires s.mu.
+func (s *Server) retireCurrent() {
+	if s.current != nil {
+		s.running.Go(s.current.sendAway)
+		s.current = nil
+	}
+}
+
+// sendAway runs until the generation's clients have gone.
+func (g *generation) sendAway() {
+	g.log.Debug("sending etcd clients away")
+	defer g.transport.Close()
+	g.transport.GoAway(g.expectBack)
+	// Only now, so that a client whose stream ends has been told to open the next elsewhere.
+	close(g.retired)
+	g.transport.Recall(errTryElsewhere, true)
+	stayed := false
+	for deadline, stopping := time.After(shedGrace), g.ctx.Done(); ; {
+		select {
+		case <-stopping:
+			deadline, stopping = time.After(closeGrace), nil
+		case <-g.transport.Drained():
+			return
+		case <-deadline:
+			// One more grace follows the last call that stays, whose response has yet to be written.
+			if staying := g.staying.Load() > 0; stopping != nil && (staying || stayed) {
+				deadline, stayed = time.After(shedGrace), staying
+				continue
+			}
+			g.log.Debug("closing the connections of etcd clients that have not left")
+			return
+		}
+	}
+}
+
+// expectBack is shown each client that is sent away.
+func (s *Server) expectBack(remote net.Addr, etcdClient bool) {
+	if etcdClient {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.lobby.expect(remote)
+	}
+}
+
+// ReadLessWhenSlow keeps a renewal from waiting behind other connections' backlogs. It is for when clients have
+// no better replica to go to.
+func (s *Server) ReadLessWhenSlow(on bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current != nil {
+		s.current.transport.ReadLessWhenSlow(on)
+	}
+}

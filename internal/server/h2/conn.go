@@ -1,0 +1,187 @@
+package h2
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/peer"
+
+	"github.com/quarrystone/steadyhand/api/tlsconn"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
+)
+
+const (
+	// connWindow is granted again as fast as it is used. Memory is bounded by Limits.
+	connWindow = 4 << 20
+	// maxControlBytes is far more than a client that reads can be owed in acknowledgements and
+	// refusals. Beyond it the connection is closed.
+	maxControlBytes = 512 << 10
+)
+
+// A conn is one client's connection.
+type conn struct {
+	server *Server
+	socket Socket
+	secure *tlsconn.Conn // the same as socket, or nil without TLS
+	plain  net.Conn      // what is beneath TLS
+	raw    *poll.Socket  // nil if only blocking calls will do
+	ctx    context.Context
+
+	etcdClient, seenOff atomic.Bool // see Farewell
+	proxied             atomic.Bool // see Stream.Proxied
+	tried               atomic.Bool // its trials have reached a finding
+	servedAt, settledAt time.Time
+	dismissed           chan struct{} // closed, under mu, with the first GOAWAY
+
+	reader
+
+	// The mutex is taken on the replica's loop. It is never held across I/O or a Method.
+	mu             sync.Mutex
+	streams        map[uint32]*Stream
+	lastStream     uint32
+	lastReset      uint32 // see reset
+	final          bool   // the client has been told that nothing after lastStream will be read
+	closing        bool   // as soon as control has been sent
+	closed         bool
+	wasted         int // bytes that a stranger has sent for calls that were refused
+	controlAccount controlAccount
+	trial          trial
+	echoes         echoes
+	greetedAt      time.Time // when the client first acknowledged our settings
+	passedOn       bool      // the latest call that Method.PassOn applied to
+	odd            bool      // see Stream.EveryOther
+	freeBytesUsed  int       // see freeCallBytes
+	sentLargeAt    time.Time // when a request beyond repeatedBytes last began
+	waiters        int       // open calls whose method Waits
+
+	control      []byte    // frames that go ahead of the streams'
+	ready        []*Stream // those that may have something to send, in turn
+	ending       []*Stream // those with only trailers to send, which need no window
+	window       int       // what the client lets us send in all
+	streamWindow int       // and on a new stream
+	takenAt      int64     // when any stream last sent data, in Server.seconds
+	flushing     bool      // a writer will look at control and ready
+	sentHeaders  bool
+}
+
+func newConn(s *Server, socket Socket) *conn {
+	c := &conn{server: s, socket: socket, plain: socket.Conn, streams: map[uint32]*Stream{}, window: defaultWindow, streamWindow: defaultWindow}
+	if c.secure, _ = socket.Conn.(*tlsconn.Conn); c.secure != nil {
+		c.plain = c.secure.Socket()
+	}
+	c.raw, c.dismissed = poll.NewSocket(c.plain), make(chan struct{})
+	c.servedAt = time.Now()
+	c.settledAt = c.servedAt.Add(settledAfter + rand.N(settledSpread))
+	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
+	c.holder = s.limits.Identify(c.ctx)
+	c.preface = http2.ClientPreface
+	c.decoder = hpack.NewDecoder(4096, c.request.add) // HTTP/2's default; see dropTable
+	c.decoder.SetMaxStringLength(maxHeaderBytes)
+	c.unacknowledged = 1
+	c.control = appendSettings(nil,
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.Streams)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: requestWindow},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
+	c.control = appendWords(c.control, http2.FrameWindowUpdate, 0, connWindow-defaultWindow)
+	return c
+}
+
+// mostUnread is more than a stream is ever given credit for.
+func (l Limits) mostUnread() int { return messageHeadBytes + l.MessageBytes + defaultWindow }
+
+// reset tells the client that a stream is closed. Frames that it has sent meanwhile must be ignored, while
+// on a stream that it closed itself they are an error. Rather than remember each closed stream, the
+// connection gives the benefit of the doubt to all up to the latest that it has reset. It needs c.mu.
+func (c *conn) reset(stream uint32, why http2.ErrCode) {
+	c.control = appendWords(c.control, http2.FrameRSTStream, stream, uint32(why))
+	c.lastReset = max(c.lastReset, stream)
+	c.wakeLocked()
+}
+
+// idle reports whether a stream has never been opened. It needs c.mu.
+func (c *conn) idle(stream uint32) bool { return stream%2 == 0 || stream > c.lastStream && !c.final }
+
+func (c *conn) farewell(f Farewell) {
+	if !c.seenOff.Swap(true) {
+		f(c.socket.RemoteAddr(), c.etcdClient.Load() && !c.proxied.Load())
+	}
+}
+
+func (c *conn) goAway() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dismiss() && !c.final {
+		c.control = appendWords(c.control, http2.FrameGoAway, 0, maxStreamID, uint32(http2.ErrCodeNo))
+		c.wakeLocked()
+	}
+}
+
+func (c *conn) abandon() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dismiss(); !c.final {
+		c.sayLastStream(http2.ErrCodeNo)
+	}
+}
+
+// dismiss reports whether this is the first time. It needs c.mu.
+func (c *conn) dismiss() bool {
+	select {
+	case <-c.dismissed:
+		return false
+	default:
+		close(c.dismissed)
+		return true
+	}
+}
+
+// sayLastStream needs c.mu.
+func (c *conn) sayLastStream(why http2.ErrCode) {
+	c.final, c.control = true, appendWords(c.control, http2.FrameGoAway, 0, c.lastStream, uint32(why))
+	c.wakeLocked()
+}
+
+// fail ends a connection whose client has broken the protocol.
+func (c *conn) fail(why http2.ErrCode) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closing {
+		c.closing = true
+		c.sayLastStream(why)
+	}
+}
+
+func (c *conn) recall(err error, others bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.streams {
+		if s.repeatable && (s.etcdClient || others) {
+			s.end(trailersOf(err))
+		}
+	}
+}
+
+// close may be called many times, from anywhere.
+func (c *conn) close() {
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return
+	}
+	c.closed, c.final, c.control, c.ready, c.ending = true, true, nil, nil, nil
+	c.dischargeControl()
+	for _, s := range c.streams {
+		s.scheduled = false
+		s.shut()
+	}
+	c.mu.Unlock()
+	c.server.poller.Remove(c.raw)
+	c.socket.Discard()
+	c.server.remove(c)
+}

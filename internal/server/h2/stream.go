@@ -1,0 +1,495 @@
+package h2
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/base/share"
+)
+
+const (
+	// creditBytes is how much of a stream is read before its window is extended.
+	creditBytes = 4 << 10
+	// A request of uncreditedBytes always fits a stream's window. For a larger one see expectNext.
+	uncreditedBytes = 16 << 10
+	requestWindow   = uncreditedBytes + creditBytes
+	// sendAheadBytes is how much of a stream may be unsent before Send waits.
+	sendAheadBytes = 64 << 10
+	// ReplayTime is how long AwaitReplay waits. A replay takes microseconds, unless the client is kept from running.
+	ReplayTime = 50 * time.Millisecond
+)
+
+var errEnded = status.Error(codes.Canceled, context.Canceled.Error())
+
+// A Stream is one call. Its methods are safe for concurrent use.
+type Stream struct {
+	conn       *conn
+	id         uint32
+	method     Method
+	metadata   metadata.MD
+	deadline   time.Time
+	etcdClient bool
+	caller     share.Holder
+
+	// The connection's mutex guards the rest.
+	changed           sync.Cond
+	started, finished bool // by the method
+	repeatable        bool
+	cancel            context.CancelFunc
+	wake              func() // see Poll
+	account
+
+	unread      []byte
+	consumed    int       // bytes that have been read from the front of unread's array
+	requests    int       // that have been read
+	ungranted   int       // of its window
+	uploadBegan time.Time // zero unless its request is large
+	halfClosed  bool
+	hasLength   bool  // the client gave a content-length,
+	lengthLeft  int64 // of which so much has yet to come
+
+	notGRPC, wantsNoBody bool // see explain
+
+	unsent      [][]byte // shared with their senders
+	unsentBytes int
+	window      int
+	trailers    []byte // not nil once the call has an outcome
+	headersSent bool
+	scheduled   bool // it is in conn.ready or conn.ending
+	closed      bool // nothing more is sent or received
+
+	firstHead  [messageHeadBytes]byte // these spare a call with one response two allocations
+	firstParts [4][]byte
+}
+
+// EtcdClient reports whether the caller says that it is etcd's Go client.
+func (s *Stream) EtcdClient() bool { return s.etcdClient }
+
+// Proxied reports whether the connection is not one of gRPC's for Go, which unlike others never mentions server push. A call of
+// etcd's client has then come through a proxy. That would put calls on its next connection without waiting for a handshake.
+func (s *Stream) Proxied() bool { return s.conn.proxied.Load() }
+
+// Note returns that of the call's Socket.
+func (s *Stream) Note() any { return s.conn.socket.Note }
+
+// Handshake returns when the client acknowledged the connection's settings, or now if it has yet to, and how long that took.
+func (s *Stream) Handshake() (ended time.Time, took time.Duration) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if ended = s.conn.greetedAt; ended.IsZero() {
+		ended = time.Now()
+	}
+	return ended, ended.Sub(s.conn.servedAt)
+}
+
+// Caller returns what Limits.Identify said of the call.
+func (s *Stream) Caller() share.Holder { return s.caller }
+
+// Deadline is zero if the call has none.
+func (s *Stream) Deadline() time.Time { return s.deadline }
+
+// Values returns a context that has the call's peer and metadata, but never ends.
+func (s *Stream) Values() context.Context {
+	if s.metadata == nil {
+		return s.conn.ctx
+	}
+	return metadata.NewIncomingContext(s.conn.ctx, s.metadata)
+}
+
+// NewContext is like Values, but ends with the call. It may be called only once.
+func (s *Stream) NewContext() (ctx context.Context) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.deadline.IsZero() {
+		ctx, s.cancel = context.WithCancel(s.Values())
+	} else {
+		ctx, s.cancel = context.WithDeadline(s.Values(), s.deadline)
+	}
+	if s.over() {
+		s.cancel()
+	}
+	return ctx
+}
+
+// MarkRepeatable exposes the call to Server.Recall.
+func (s *Stream) MarkRepeatable() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.repeatable = true
+}
+
+// Recv returns the next request, which the caller may keep, or io.EOF after the last. It waits
+// only in a streaming method.
+func (s *Stream) Recv() ([]byte, error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	for {
+		if message, found, err := s.next(); found || err != nil {
+			return message, err
+		}
+		s.changed.Wait()
+	}
+}
+
+// AwaitRequest waits until the client has begun its first request, for patience at most.
+func (s *Stream) AwaitRequest(patience time.Duration) {
+	s.awaitClient(patience, func() bool { return s.requests > 0 || len(s.unread) > 0 })
+}
+
+// AwaitReplay is for a call whose first request has just come. If gRPC is repeating the call, it
+// sends at once all that the client had sent, and nothing shows which request is the last of those.
+func (s *Stream) AwaitReplay() { s.awaitClient(ReplayTime, func() bool { return false }) }
+
+// awaitClient waits until done, which runs under the connection's mutex, or until no more requests can come.
+func (s *Stream) awaitClient(patience time.Duration, done func() bool) {
+	c, overdue := s.conn, false
+	defer time.AfterFunc(patience, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		overdue = true
+		s.changed.Broadcast()
+	}).Stop()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for !done() && !s.halfClosed && !s.over() && !overdue {
+		s.changed.Wait()
+	}
+}
+
+// Poll is Recv for a method without a goroutine. It finds nothing while the client has much to read, either. Wake then
+// gets a goroutine when that may have changed.
+func (s *Stream) Poll(wake func()) (message []byte, found bool, err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.unsentBytes < smallMessageBytes/2 || s.over() {
+		message, found, err = s.next()
+	}
+	if !found && err == nil {
+		s.wake = wake
+	}
+	return message, found, err
+}
+
+// Push is Send for a small response to a request that Poll has found. It never waits.
+func (s *Stream) Push(parts ...[]byte) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if !s.over() {
+		s.queue(parts)
+	}
+}
+
+// Keep charges the call for so many bytes that its method holds, in place of any earlier charge. It
+// reports whether there was room, and the call is not over. Finish ends the charge.
+func (s *Stream) Keep(bytes int) bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.kept = bytes
+	if !s.over() && s.settleRequests(0) {
+		return true
+	}
+	s.kept = 0
+	s.settle(0)
+	return false
+}
+
+// Send queues a response made of parts, which must never change. It waits while the client is behind,
+// and for room. A method whose responses are large and its own must Hold each before it makes it.
+func (s *Stream) Send(parts ...[]byte) error {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	for s.unsentBytes >= sendAheadBytes && !s.over() {
+		s.changed.Wait()
+	}
+	if s.awaitRoomFor(sizeOf(parts)); s.over() {
+		return errEnded
+	}
+	s.queue(parts)
+	return nil
+}
+
+// Lend is Send for a response that counts against some other limit until Lend returns. So it never waits for
+// room: where there is none, it waits until the client has taken the response.
+func (s *Stream) Lend(parts ...[]byte) error {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	for s.unsentBytes >= sendAheadBytes && !s.over() {
+		s.changed.Wait()
+	}
+	if s.over() {
+		return errEnded
+	}
+	if size := sizeOf(parts); !s.settle(size) {
+		s.lent = size
+	}
+	for s.queue(parts); s.lent > 0 && !s.over(); {
+		s.changed.Wait()
+	}
+	if s.lent > 0 {
+		s.drop()
+	}
+	if s.over() {
+		return errEnded
+	}
+	return nil
+}
+
+// Interrupt ends a call with err, and so any wait of its method's, which must still call Finish.
+func (s *Stream) Interrupt(err error) {
+	trailers := trailersOf(err)
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.end(trailers)
+}
+
+// Reply is Send and then Finish(nil), but never waits. If there is no room, the call ends with ErrResponseLost.
+func (s *Stream) Reply(parts ...[]byte) { s.reply(parts, false) }
+
+// ReplyReserved is Reply for a response that had a Reservation, and so has room.
+func (s *Stream) ReplyReserved(parts ...[]byte) { s.reply(parts, true) }
+
+func (s *Stream) reply(parts [][]byte, reserved bool) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	switch size := sizeOf(parts); {
+	case s.hold(size):
+	case s.conn.server.limits.Room.Overdraw(s.holder, size, reserved):
+		s.overdrawn = size
+	default:
+		s.end(trailersOf(ErrResponseLost))
+	}
+	if s.reserved = 0; !s.over() {
+		s.queue(parts)
+	}
+	s.finish(successTrailers)
+}
+
+// Finish ends the call, unless it has ended already. It does not block.
+func (s *Stream) Finish(err error) {
+	trailers := trailersOf(err)
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.finish(trailers)
+}
+
+// The remaining methods need the connection's mutex.
+
+// over reports whether nothing that the method does can matter any more.
+func (s *Stream) over() bool { return s.closed || s.trailers != nil }
+
+// announce wakes whoever waits for a change.
+func (s *Stream) announce() {
+	if s.changed.Broadcast(); s.wake != nil {
+		go s.wake()
+		s.wake = nil
+	}
+}
+
+// next takes the next request, if it is here.
+func (s *Stream) next() (message []byte, found bool, _ error) {
+	switch n, whole := s.nextMessage(); {
+	case s.over():
+	case whole:
+		if message = s.consume(n); s.settleRequests(0) {
+			s.expectNext()
+			return message, true, nil
+		}
+		s.kept = 0
+		s.refuse("too many requests are being served")
+	case s.halfClosed && len(s.unread) > 0:
+		s.fail(codes.Internal, "the last request is cut short")
+	case s.halfClosed:
+		return nil, false, io.EOF
+	default:
+		return nil, false, nil
+	}
+	return nil, false, errEnded
+}
+
+func (s *Stream) finish(trailers []byte) {
+	s.finished, s.kept = true, 0
+	s.end(trailers)
+	s.settle(0)
+	s.forgetIfDone()
+}
+
+// end has trailers follow what is queued.
+func (s *Stream) end(trailers []byte) {
+	if !s.over() {
+		s.trailers = trailers
+		s.interrupt()
+		s.schedule()
+	}
+}
+
+// reset tells the client that the stream is closed, and closes it.
+func (s *Stream) reset(why http2.ErrCode) {
+	if c := s.conn; !s.closed {
+		c.reset(s.id, why)
+		s.shut()
+	}
+}
+
+// shut closes the stream without a word.
+func (s *Stream) shut() {
+	s.closed, s.unsent, s.unsentBytes, s.firstParts = true, nil, 0, [4][]byte{}
+	s.interrupt()
+	s.forgetIfDone()
+}
+
+func (s *Stream) interrupt() {
+	if s.mayRepeatTrial() {
+		s.conn.trial.stream = 0 // Nobody will know.
+	}
+	s.unread, s.expected, s.reserved, s.promised = nil, 0, 0, 0
+	s.settle(0)
+	if s.cancel != nil {
+		s.cancel()
+	}
+	s.announce()
+}
+
+// forgetIfDone keeps a call in the count while anything refers to it, so that a client gains
+// nothing by starting calls and cancelling them.
+func (s *Stream) forgetIfDone() {
+	if s.closed && s.started == s.finished && !s.scheduled && s.cost > 0 {
+		delete(s.conn.streams, s.id)
+		s.discharge()
+		s.cost = 0
+	}
+}
+
+// nextMessage returns the length, with its head, of the next request, and whether all of it is here.
+// It fails the call if that request is unacceptable.
+func (s *Stream) nextMessage() (n int, whole bool) {
+	if len(s.unread) < messageHeadBytes {
+		return 0, false
+	}
+	switch length, limit := binary.BigEndian.Uint32(s.unread[1:]), s.conn.server.limits.MessageBytes; {
+	case s.unread[0] != 0:
+		s.fail(codes.Unimplemented, "compression is not implemented")
+	case length > uint32(limit):
+		// Clients know this text from grpc-go.
+		s.end(trailersOf(status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, limit)))
+	default:
+		n = messageHeadBytes + int(length)
+		return n, n <= len(s.unread)
+	}
+	return 0, false
+}
+
+// consume takes a message of n bytes, with its head, from the unread ones.
+func (s *Stream) consume(n int) (message []byte) {
+	message, s.unread = s.unread[messageHeadBytes:n:n], s.unread[n:]
+	s.consumed += n
+	if s.consumed+cap(s.unread) > 2*max(n, smallMessageBytes) {
+		message = bytes.Clone(message) // A small message must not keep a large array alive,
+	}
+	if s.consumed > len(s.unread) {
+		s.unread, s.consumed = append([]byte(nil), s.unread...), 0 // and nor must a small remainder.
+	}
+	if s.method.HandlerBytes > 0 {
+		s.kept = keptCopies * n
+	}
+	if s.method.HandlerBytes > 0 || s.method.Streaming {
+		s.expected = 0
+	}
+	s.stalls, s.expecting, s.requests = 0, false, s.requests+1
+	s.grant(n)
+	return message
+}
+
+// received takes the client's data, and returns the stream if that makes it ready to start.
+func (s *Stream) received(data []byte, padding int, last bool) (started *Stream) {
+	c, late := s.conn, s.halfClosed
+	s.halfClosed = s.halfClosed || last
+	s.lengthLeft -= int64(len(data))
+	switch {
+	case late:
+		s.reset(http2.ErrCodeStreamClosed)
+	case s.over():
+	case s.hasLength && (s.lengthLeft < 0 || last && s.lengthLeft > 0):
+		s.reset(http2.ErrCodeProtocol)
+	case s.notGRPC && last:
+		s.explain()
+	case s.notGRPC:
+		s.grant(len(data) + padding)
+		return nil
+	case len(s.unread)+len(data) > c.server.limits.mostUnread():
+		s.reset(http2.ErrCodeFlowControl)
+	case !s.settleRequests(len(data)):
+		s.refuse("too many requests are waiting to be read")
+	default:
+		s.unread = append(s.unread, data...)
+		s.grant(padding)
+		s.expectNext()
+		s.announce()
+	}
+	if n, whole := s.nextMessage(); !s.method.Streaming && last && (!whole || n < len(s.unread)) && !s.over() {
+		s.fail(codes.Internal, "this call takes exactly one request")
+	}
+	if s.started || s.over() || !s.method.Streaming && !last {
+		return nil
+	}
+	s.started = true
+	return s
+}
+
+func (s *Stream) grant(n int) {
+	if s.ungranted += n; s.ungranted >= creditBytes && !s.halfClosed {
+		s.conn.control, s.ungranted = appendWords(s.conn.control, http2.FrameWindowUpdate, s.id, uint32(s.ungranted)), 0
+		s.conn.wakeLocked()
+	}
+}
+
+// sizeOf includes the message's head.
+func sizeOf(parts [][]byte) int {
+	size := messageHeadBytes
+	for _, p := range parts {
+		size += len(p)
+	}
+	return size
+}
+
+// queue adds a response for which room has been made.
+func (s *Stream) queue(parts [][]byte) {
+	length := sizeOf(parts) - messageHeadBytes
+	if s.unsentBytes == 0 {
+		s.takenAt = s.conn.server.seconds.Load()
+	}
+	var head []byte
+	if !s.headersSent && s.unsent == nil {
+		head, s.unsent = s.firstHead[:0], s.firstParts[:0]
+	}
+	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))
+	s.unsent = append(s.unsent, parts...)
+	s.unsentBytes += messageHeadBytes + length
+	s.settle(0)
+	s.schedule()
+}
+
+// schedule gives the stream a turn with the writer, if it can use one.
+func (s *Stream) schedule() {
+	c := s.conn
+	switch {
+	case s.scheduled || s.closed:
+		return
+	case s.unsentBytes > 0 && s.window > 0:
+		c.ready = append(c.ready, s)
+	case s.unsentBytes == 0 && s.trailers != nil:
+		c.ending = append(c.ending, s)
+	default:
+		return
+	}
+	s.scheduled = true
+	c.wakeLocked()
+}

@@ -1,0 +1,186 @@
+package h2
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/server/poll"
+
+	"golang.org/x/net/http2"
+)
+
+// writeBytes is about the most that one system call is given, and so also the progress that a
+// client must make to count as reading.
+const writeBytes = 64 << 10
+
+// A batch is a writer's scratch space, so that connections hold none.
+type batch struct{ frames, sealed []byte }
+
+func (c *conn) wake() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wakeLocked()
+}
+
+func (c *conn) wakeLocked() {
+	if !c.flushing && !c.closed {
+		c.flushing = true
+		c.server.unflushed.Force(c)
+	}
+}
+
+// flush writes, on one goroutine, to every connection that takes its bytes at once. Any other
+// gets a goroutine until it has caught up.
+func (s *Server) flush(ctx context.Context) {
+	var conns []*conn
+	for b := new(batch); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.unflushed.Ready():
+		}
+		conns = s.unflushed.Take(conns)
+		for i, c := range conns {
+			if poll.GiveWay(i); c == nil {
+				select {
+				case s.flushed <- struct{}{}:
+				default:
+				}
+				continue
+			}
+			data := c.fill(b)
+			if rest := data[c.raw.TryWrite(data):]; len(rest) > 0 || len(data) >= writeBytes {
+				rest = append([]byte(nil), rest...)
+				s.running.Go(func() { c.drain(rest) })
+			} else if c.wrote() {
+				s.unflushed.Force(c)
+			}
+		}
+	}
+}
+
+// drain sends data and then all that is queued, waiting for the client to read.
+func (c *conn) drain(data []byte) {
+	for b := new(batch); ; data = c.fill(b) {
+		_ = c.plain.SetWriteDeadline(time.Now().Add(c.server.limits.WriteStall)) // It fails only if the write will too.
+		if _, err := c.plain.Write(data); err != nil {
+			c.close()
+			return
+		}
+		if !c.wrote() {
+			return
+		}
+	}
+}
+
+// wrote follows each write, and reports whether the writer has more to do.
+func (c *conn) wrote() (more bool) {
+	c.mu.Lock()
+	more = !c.closed && (len(c.control) > 0 || len(c.ending) > 0 || len(c.ready) > 0 && c.window > 0)
+	closing := c.closing && len(c.control) == 0
+	c.flushing = more
+	c.mu.Unlock()
+	if closing {
+		c.close()
+	}
+	return more && !closing
+}
+
+// fill returns the next bytes for the socket.
+func (c *conn) fill(b *batch) []byte {
+	c.mu.Lock()
+	frames := append(b.frames[:0], c.control...)
+	if c.control = c.control[:0]; cap(c.control) > smallMessageBytes {
+		c.control = nil
+	}
+	c.dischargeControl()
+	frames = giveTurns(frames, &c.ending, func() bool { return true })
+	frames = giveTurns(frames, &c.ready, func() bool { return c.window > 0 })
+	c.mu.Unlock()
+	if b.frames = frames; c.secure == nil || len(frames) == 0 {
+		return frames
+	}
+	b.sealed = c.secure.Seal(b.sealed[:0], frames)
+	return b.sealed
+}
+
+// giveTurns lets the streams in a queue append their frames, while it may and there is room. A stream
+// with more to send joins the queue again. It needs the connection's mutex.
+func giveTurns(frames []byte, queue *[]*Stream, may func() bool) []byte {
+	turns := 0
+	for ; turns < len(*queue) && len(frames) < writeBytes && may(); turns++ {
+		s := (*queue)[turns]
+		frames = s.takeTurn(frames)
+		s.scheduled = false
+		s.schedule()
+		s.forgetIfDone()
+	}
+	clear((*queue)[:turns])
+	if turns == len(*queue) {
+		*queue = (*queue)[:0]
+	} else {
+		*queue = (*queue)[turns:]
+	}
+	return frames
+}
+
+// takeTurn appends one DATA frame at most, with the headers and trailers if they are due. It needs
+// the connection's mutex.
+func (s *Stream) takeTurn(b []byte) []byte {
+	c, headers := s.conn, responseHeaders
+	if s.notGRPC {
+		headers = notGRPCHeaders
+	}
+	if n := min(s.unsentBytes, s.window, c.window, maxFrameBytes); n > 0 {
+		if !s.headersSent {
+			b, s.headersSent = c.appendHeaders(b, s.id, 0, headers, nil), true
+		}
+		b = s.appendData(appendFrameHead(b, http2.FrameData, 0, s.id, n), n)
+	}
+	if s.closed || s.trailers == nil || s.unsentBytes > 0 {
+		return b
+	}
+	if s.headersSent {
+		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, nil, s.trailers)
+	} else {
+		b = c.appendHeaders(b, s.id, http2.FlagHeadersEndStream, headers, s.trailers)
+	}
+	if !s.halfClosed {
+		b = appendWords(b, http2.FrameRSTStream, s.id, uint32(http2.ErrCodeNo))
+		c.lastReset = max(c.lastReset, s.id)
+	}
+	if s.id == c.trial.stream {
+		b = c.appendPing(b, 1)
+	}
+	s.shut()
+	return b
+}
+
+func (s *Stream) appendData(b []byte, n int) []byte {
+	c := s.conn
+	s.window, c.window, s.unsentBytes = s.window-n, c.window-n, s.unsentBytes-n
+	c.takenAt = c.server.seconds.Load()
+	s.stalls, s.takenAt = 0, c.takenAt
+	s.settle(0)
+	for n > 0 {
+		part := s.unsent[0]
+		taken := min(n, len(part))
+		b, n, s.unsent[0] = append(b, part[:taken]...), n-taken, part[taken:]
+		if taken == len(part) {
+			s.unsent[0], s.unsent = nil, s.unsent[1:]
+		}
+	}
+	if s.changed.Broadcast(); len(s.unread) > 0 || s.halfClosed {
+		s.announce() // Poll may have held something back.
+	}
+	return b
+}
+
+func (c *conn) appendHeaders(b []byte, stream uint32, flags http2.Flags, headers, trailers []byte) []byte {
+	prefix := ""
+	if !c.sentHeaders {
+		prefix, c.sentHeaders = noTable, true
+	}
+	b = appendFrameHead(b, http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, stream, len(prefix)+len(headers)+len(trailers))
+	return append(append(append(b, prefix...), headers...), trailers...)
+}

@@ -1,0 +1,160 @@
+package login
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
+)
+
+const (
+	// maxWaiting is half of what the desk holds, so that guessing at passwords cannot shut out
+	// those whose password is remembered.
+	maxWaiting = deskBytes / callOverhead / 2
+	// After a wrong password its processor rests for restFactor times what the check took, so
+	// guessing gets only a small part of what honest logins may use.
+	restFactor = 4
+	// maxRemembered passwords are kept. Then all are forgotten.
+	maxRemembered = 1 << 17
+)
+
+// passwords runs bcrypt, which takes tens of milliseconds, on a quarter of the processors at most.
+// It remembers a keyed digest of each password that was right, so a fleet that shares a user, or a
+// client that renews its token, costs one run for each replica.
+type passwords struct {
+	cost    int
+	waiting *share.Limit
+	key     []byte
+
+	mu         sync.Mutex
+	idle       int // processors that bcrypt may use and does not; zero while anyone waits
+	waiters    share.Turns[*waiter]
+	remembered map[uint32][sha256.Size]byte // by user ID
+}
+
+func newPasswords(cost int) *passwords {
+	return &passwords{
+		cost: cmp.Or(cost, bcrypt.DefaultCost),
+		idle: max(1, runtime.GOMAXPROCS(0)/4), waiting: share.NewLimit(maxWaiting),
+		key: []byte(rand.Text()), remembered: map[uint32][sha256.Size]byte{},
+	}
+}
+
+// A waiter is a call that waits for a processor.
+type waiter struct {
+	holder share.Holder
+	turn   chan struct{} // closed when it has one
+	gone   bool          // it gave up first
+	rest   time.Duration // that its processor is to have afterwards
+}
+
+// inTurn runs work once there is a processor. Parties take turns, so a flood of guesses delays a
+// login from elsewhere by one run of bcrypt and its rest.
+func (p *passwords) inTurn(ctx context.Context, holder share.Holder, work func() error) error {
+	if !p.waiting.Take(holder, 1) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	w := &waiter{holder: holder, turn: make(chan struct{})}
+	p.mu.Lock()
+	p.waiters.Push(holder, w)
+	p.startWaiters()
+	p.mu.Unlock()
+	defer p.leave(w)
+	select {
+	case <-w.turn:
+		began := time.Now()
+		err := work()
+		if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+			w.rest = restFactor * time.Since(began)
+		}
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// leave gives up a waiter's processor if it has one, and otherwise its turn.
+func (p *passwords) leave(w *waiter) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	select {
+	case <-w.turn:
+		time.AfterFunc(w.rest, p.freeProcessor)
+	default:
+		w.gone = true
+	}
+}
+
+func (p *passwords) freeProcessor() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle++
+	p.startWaiters()
+}
+
+// startWaiters needs p.mu.
+func (p *passwords) startWaiters() {
+	for p.idle > 0 && p.waiters.Len() > 0 {
+		w := p.waiters.Pop()
+		p.waiting.Release(w.holder, 1)
+		if !w.gone {
+			p.idle--
+			close(w.turn)
+		}
+	}
+}
+
+func (p *passwords) hash(ctx context.Context, holder share.Holder, password string) (hash []byte, err error) {
+	err = p.inTurn(ctx, holder, func() error {
+		if hash, err = bcrypt.GenerateFromPassword([]byte(password), p.cost); err != nil {
+			return status.Error(codes.InvalidArgument, "steadyhand: "+err.Error())
+		}
+		return nil
+	})
+	return hash, err
+}
+
+func (p *passwords) check(ctx context.Context, holder share.Holder, u *auth.User, password string) error {
+	mac := hmac.New(sha256.New, p.key)
+	stored := sha256.Sum256(u.PasswordHash())
+	mac.Write(append(stored[:], password...))
+	digest := [sha256.Size]byte(mac.Sum(nil))
+	if p.remembers(u, digest) {
+		return nil
+	}
+	return p.inTurn(ctx, holder, func() error {
+		if p.remembers(u, digest) { // from whoever was ahead in the queue
+			return nil
+		}
+		if bcrypt.CompareHashAndPassword(u.PasswordHash(), []byte(password)) != nil {
+			return rpctypes.ErrGRPCAuthFailed
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if len(p.remembered) >= maxRemembered {
+			clear(p.remembered)
+		}
+		p.remembered[u.ID()] = digest
+		return nil
+	})
+}
+
+func (p *passwords) remembers(u *auth.User, digest [sha256.Size]byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known := p.remembered[u.ID()]
+	return hmac.Equal(known[:], digest[:])
+}

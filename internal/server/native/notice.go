@@ -1,0 +1,154 @@
+package native
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// Every connection gets a notice each noticePeriod. They take turns, so that the writes are
+// spread out and commands do not queue behind thousands of them.
+const (
+	noticePeriod = time.Second
+	noticeTurns  = 50
+
+	// electionTime is how long the lack of a leader is kept from clients. They need not know
+	// who leads, and telling thousands of them would slow the election that it is about.
+	electionTime = 200 * time.Millisecond
+)
+
+// announce sends notices until the server closes.
+func (s *Server) announce() {
+	ticker := time.NewTicker(noticePeriod / noticeTurns)
+	defer ticker.Stop()
+	changed := s.broadcast(0)
+	for turn := 0; ; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-changed:
+			changed = s.broadcast(turn)
+		case <-ticker.C:
+			// The old channel is kept: a change just before this tick must still reach everyone.
+			turn = (turn + 1) % noticeTurns
+			s.broadcast(turn)
+		}
+	}
+}
+
+// broadcast sends the current status to everyone if it changes whether this replica can serve them, and
+// otherwise to those whose turn it is. It returns the channel that reports the next change.
+//
+// A verdict is only a hint, and is not worth a packet to every client at the moment when the cluster has least
+// to spare. A connection learns of it with the next frame that it is sent anyway; see addHint.
+func (s *Server) broadcast(turn int) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status, changed := s.statusForClients()
+	before, audience := s.announced, s.turns[turn:turn+1]
+	withMembers := before == nil || !slices.EqualFunc(before.Members, status.Members, sameAddress)
+	if withMembers || before.Serving != status.Serving || (before.Leader == 0) != (status.Leader == 0) ||
+		before.HistoryID != status.HistoryID {
+		audience, s.announced = s.turns[:], status
+	}
+	frame := noticeFrame(status, withMembers)
+	s.latest.Store(&frame)
+	if slow := slowMembers(status); !slices.Equal(slow, s.slow) {
+		s.slow = slow
+		s.verdictChanges.Add(1)
+	}
+	for _, conns := range audience {
+		for c := range conns {
+			c.notify(frame, withMembers)
+		}
+	}
+	return changed
+}
+
+// statusForClients is the backend's status, but with the last leader for the first electionTime
+// without one. The caller holds s.mu.
+func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
+	status, changed := s.backend.Status()
+	if status.Leader != 0 {
+		s.ledAt = time.Now()
+	} else if s.announced != nil && time.Since(s.ledAt) < electionTime {
+		held := *status
+		held.Leader, status = s.announced.Leader, &held
+	}
+	return status, changed
+}
+
+func sameAddress(a, b service.Member) bool {
+	return a.ID == b.ID && a.Name == b.Name && a.Learner == b.Learner && slices.Equal(a.ClientURLs, b.ClientURLs)
+}
+
+func slowMembers(s *service.Status) []uint64 {
+	var slow []uint64
+	for _, m := range s.Members {
+		if m.Slow != "" && !m.Harmless {
+			slow = append(slow, m.ID)
+		}
+	}
+	return slow
+}
+
+// addHint has the newest notice sent ahead of the queue, if the verdicts have changed since c's last hint.
+// It needs c.mu.
+func (c *conn) addHint() {
+	if changes := c.server.verdictChanges.Load(); changes != c.verdictChanges {
+		c.briefNotice, c.verdictChanges = *c.server.latest.Load(), changes
+	}
+}
+
+// acknowledge tells a client at once that its hedge or ping has reached a replica that is running. It needs c.mu.
+func (c *conn) acknowledge() {
+	if notice := c.server.latest.Load(); notice != nil {
+		c.briefNotice = *notice
+		c.wakeWriter(prompt)
+	}
+}
+
+func noticeFrame(s *service.Status, withMembers bool) []byte {
+	n := &api.Notice{
+		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
+		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
+		Slow: slowMembers(s), Ancestry: s.Ancestry, Stalled: s.Stalled,
+	}
+	for _, a := range s.Alarms {
+		if !slices.Contains(n.Alarms, int32(a.Type)) {
+			n.Alarms = append(n.Alarms, int32(a.Type))
+		}
+	}
+	for _, m := range s.Members {
+		if withMembers {
+			n.Members = append(n.Members, wireMember(m))
+		}
+	}
+	return api.AppendFrame(nil, api.Kind_KIND_NOTICE, n)
+}
+
+func wireMember(m service.Member) *api.Member {
+	return &api.Member{Id: m.ID, Name: m.Name, ClientUrls: m.ClientURLs, Slow: m.Slow, Evidence: m.Evidence, Learner: m.Learner}
+}
+
+// Describe returns a status as operators are sent it.
+func Describe(s *service.Status) *api.Status {
+	out := &api.Status{
+		ClusterId: s.ClusterID, MemberId: s.MemberID, Leader: s.Leader, Term: s.Term,
+		Commit: s.Commit, Applied: s.Applied, Revision: s.Revision,
+		StateBytes: s.StateBytes, QuotaBytes: s.QuotaBytes, Serving: s.Serving, Waiting: s.Waiting,
+		Received: s.Received, Ancestry: s.Ancestry,
+	}
+	for _, m := range s.Members {
+		member := wireMember(m)
+		member.Name, member.PeerUrls = s.Label(m.ID), m.PeerURLs
+		member.Observed = &api.Observation{
+			Applied: m.Applied, Vitals: m.Vitals, VitalsAge: int64(m.VitalsAge),
+			SlowFor: int64(m.SlowFor), QuietFor: int64(m.QuietFor), Deposed: m.Deposed,
+		}
+		out.Members = append(out.Members, member)
+	}
+	return out
+}

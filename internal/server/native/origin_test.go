@@ -1,0 +1,43 @@
+package native
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+type certifiedConn struct {
+	net.Conn
+	caller *service.Caller
+}
+
+func (c certifiedConn) RemoteAddr() net.Addr {
+	return &service.CertifiedAddr{TCPAddr: new(net.TCPAddr), Caller: c.caller}
+}
+
+func TestOnlyARelayCountsAsManyClients(t *testing.T) {
+	for name, test := range map[string]struct {
+		caller *service.Caller
+		many   bool
+	}{
+		"no certificate":       {nil, false},
+		"a user's certificate": {&service.Caller{}, false},
+		"a relay":              {&service.Caller{Proxy: true}, true},
+	} {
+		simulate(t, func(r rig) {
+			near, far := net.Pipe()
+			go r.server.ServeConn(certifiedConn{far, test.caller})
+			synctest.Wait()
+			p := peer{r, near, api.NewFrameReader(near, api.MaxServerFrameBytes)}
+			for origin := range uint32(2) {
+				p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Origin: origin + 1}))
+			}
+			if many := r.calls[0].Client != r.calls[1].Client; many != test.many {
+				r.Errorf("%s: two origins count as two clients: %v", name, many)
+			}
+		})
+	}
+}

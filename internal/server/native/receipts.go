@@ -1,0 +1,81 @@
+package native
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// credential is Caller.Credential, but a receipt makes up for a token's expiry, if the command is a later
+// step of the call that the receipt was given for. The command is nil for a watch.
+func (c *conn) credential(presented, receipt []byte, command *api.Command) []byte {
+	credential := c.caller.Credential(presented)
+	presented = bytes.TrimSuffix(presented, []byte(service.Unconfirmed))
+	if c.keeps(presented) && (command == nil || command.Op == api.Op_OP_LEASE_RENEW) {
+		return presented
+	}
+	lapses, scope := api.LapseOfReceipt(receipt), api.ScopeOfReceipt(receipt)
+	if _, fresh := api.ParseToken(credential); fresh || lapses == 0 || time.Now().Unix() >= lapses {
+		return credential
+	}
+	genuine := subtle.ConstantTimeCompare(receipt, c.server.receiptFor(presented, lapses, scope)) == 1
+	if genuine && (command == nil || service.MayOutlastToken(command, scope)) {
+		return presented
+	}
+	return credential
+}
+
+// sendReceipt takes a credential that has been believed, and the receipt that came with it. If there
+// is one, it may be why, so only its own scope is renewed.
+func (c *conn) sendReceipt(credential, shown, wantedScope []byte) {
+	scope := api.ParseScope(wantedScope)
+	if len(shown) > 0 {
+		scope = api.ScopeOfReceipt(shown)
+	}
+	if keeper, ok := c.server.backend.(service.ReceiptKeeper); ok && scope == api.ScopeOfRenewals() {
+		c.keepReceipt(keeper, credential)
+		return
+	}
+	if status, _ := c.server.backend.Status(); scope.Revision() > status.Revision {
+		return // It would show what is written after the token has expired.
+	}
+	token, _ := api.ParseToken(credential)
+	lapses := max(token.Expires, time.Now().Unix()) + int64(api.ReceiptLife/time.Second)
+	if receipt := c.server.receiptFor(credential, lapses, scope); receipt != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.enqueue(outgoing{kind: api.Kind_KIND_RECEIPT, body: receipt})
+	}
+}
+
+func (s *Server) receiptFor(token []byte, lapses int64, scope api.Scope) []byte {
+	if issuer, ok := s.backend.(service.ReceiptIssuer); ok {
+		return issuer.Receipt(token, lapses, scope)
+	}
+	return nil
+}
+
+// keptAtLeast is how long a connection's token stays before another can take its place. Each change is work for the relay's loop,
+// which nothing else paces. This module's client asks less often.
+const keptAtLeast = api.ReceiptLife / 12
+
+// keepReceipt is how a relay, which can give no receipt, answers a request for one. It keeps its own, and the connection's
+// watches and renewals outlive that token, as a gRPC stream's do. A connection has one such token at a time.
+func (c *conn) keepReceipt(keeper service.ReceiptKeeper, credential []byte) {
+	if _, ok := api.ParseToken(credential); ok && !c.keeps(credential) && time.Since(c.keptAt) >= keptAtLeast {
+		c.dropReceipt()
+		c.keptToken, c.keptAt = bytes.Clone(credential), time.Now()
+		c.releaseKept = keeper.KeepReceipt(c.keptToken, api.ScopeOfRenewals())
+	}
+}
+
+func (c *conn) keeps(token []byte) bool { return c.keptToken != nil && bytes.Equal(token, c.keptToken) }
+
+func (c *conn) dropReceipt() {
+	if c.keptToken != nil {
+		c.releaseKept()
+	}
+}

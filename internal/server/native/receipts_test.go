@@ -1,0 +1,180 @@
+package native
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// Receipt takes any token for genuine.
+func (*backend) Receipt(token []byte, lapses int64, scope api.Scope) []byte {
+	if _, ok := api.ParseToken(token); !ok {
+		return nil
+	}
+	start := binary.BigEndian.AppendUint64(bytes.Clone(token), uint64(lapses))
+	seal := sha256.Sum256(slices.Concat(start, scope.Bytes()))
+	return slices.Concat(start, seal[:16], scope.Bytes())
+}
+
+func rangeOf(request *pb.RangeRequest) *api.Command {
+	body, _ := proto.Marshal(request)
+	return &api.Command{Op: api.Op_OP_RANGE, Body: body}
+}
+
+var contender = []byte("lock/1f")
+
+// stepOf returns a transaction that writes the contender's key again, or else does op.
+func stepOf(op any) *api.Command {
+	request := new(pb.RequestOp)
+	txn := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: contender, Target: pb.Compare_MOD}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: contender, IgnoreValue: true, IgnoreLease: true}}}},
+		Failure: []*pb.RequestOp{request},
+	}
+	switch op := op.(type) {
+	case *pb.RangeRequest:
+		request.Request = &pb.RequestOp_RequestRange{RequestRange: op}
+	case *pb.PutRequest:
+		request.Request = &pb.RequestOp_RequestPut{RequestPut: op}
+	case *pb.DeleteRangeRequest:
+		request.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: op}
+	case *pb.TxnRequest:
+		request.Request = &pb.RequestOp_RequestTxn{RequestTxn: op}
+	case *pb.Compare:
+		txn.Compare, txn.Failure = append(txn.Compare, op), nil
+	}
+	body, _ := proto.Marshal(txn)
+	return &api.Command{Op: api.Op_OP_TXN, Body: body}
+}
+
+func TestAReceiptServesOnlyWhatOutlivesAToken(t *testing.T) {
+	head := func(name string, keysOnly bool) *pb.RangeRequest {
+		request := service.HeadOfLine([]byte(name))
+		request.KeysOnly = keysOnly
+		return request
+	}
+	const waiter, observer, reader, renewer, nobody = "a waiter", "an observer", "a reader", "a renewer", "nobody"
+	simulate(t, func(r rig) {
+		token := []byte(api.Token{User: 7, Expires: time.Now().Unix() - 1}.String())
+		p := r.connect()
+		believed := func(command *api.Command, receipt []byte) bool {
+			command.Credential = token
+			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: command, Receipt: receipt, WantReceipt: receipt == nil}))
+			return bytes.Equal(r.calls[len(r.calls)-1].Command.Credential, token)
+		}
+		now, scope := time.Now().Unix(), api.ScopeOf([]byte("lock/"))
+		forged := append(r.Receipt(token, now+1, api.Scope{}), scope[:]...)
+		unsent := r.server.unsentBytes.Load()
+		for _, wrong := range [][]byte{nil, token, append(bytes.Clone(token), "fake"...), forged, r.Receipt(token, now, scope)} {
+			if believed(rangeOf(head("lock", false)), wrong) || r.server.unsentBytes.Load() != unsent {
+				r.Errorf("with the receipt %q, an expired token was believed, or given a receipt", wrong)
+			}
+		}
+		for command, whose := range map[*api.Command]string{
+			rangeOf(head("lock", false)):                                                 observer,
+			rangeOf(&pb.RangeRequest{Key: contender, Revision: 5}):                       reader,
+			stepOf(head("lock", true)):                                                   waiter,
+			stepOf(&pb.DeleteRangeRequest{Key: contender}):                               waiter,
+			stepOf(&pb.PutRequest{Key: contender, IgnoreValue: true, IgnoreLease: true}): waiter,
+			stepOf(&pb.RangeRequest{Key: contender, KeysOnly: true}):                     waiter,
+			{Op: api.Op_OP_LEASE_RENEW}:                                                  renewer,
+
+			{Op: api.Op_OP_LEASE_GRANT}:               nobody,
+			{Op: api.Op_OP_LEASE_REVOKE}:              nobody,
+			{Op: api.Op_OP_PUT}:                       nobody,
+			{Op: api.Op_OP_AUTH_USER_ADD}:             nobody,
+			rangeOf(&pb.RangeRequest{Key: contender}): nobody,
+			rangeOf(&pb.RangeRequest{Key: []byte("lock/"), RangeEnd: []byte("z")}): nobody,
+			rangeOf(&pb.RangeRequest{Key: contender, Revision: 6}):                 nobody,
+			rangeOf(head("another", false)):                                        nobody,
+			stepOf(head("another", true)):                                          nobody,
+			stepOf(head("lock", false)):                                            nobody,
+			stepOf(&pb.RangeRequest{Key: contender}):                               nobody,
+			stepOf(&pb.Compare{Key: contender, Target: pb.Compare_VALUE}):          nobody,
+			stepOf(&pb.Compare{Key: []byte("config"), Target: pb.Compare_MOD}):     nobody,
+			stepOf(&pb.PutRequest{Key: contender}):                                 nobody,
+			stepOf(&pb.DeleteRangeRequest{Key: []byte("config")}):                  nobody,
+			stepOf(&pb.DeleteRangeRequest{Key: []byte("lock/2f")}):                 nobody,
+			stepOf(&pb.DeleteRangeRequest{Key: contender, PrevKv: true}):           nobody,
+			stepOf(&pb.DeleteRangeRequest{Key: contender, RangeEnd: []byte("z")}):  nobody,
+			stepOf(new(pb.TxnRequest)):                                             nobody,
+		} {
+			for holder, scope := range map[string]api.Scope{waiter: api.ScopeOf(contender), observer: scope, reader: api.ScopeAt(5), renewer: api.ScopeOfRenewals(), "a watcher": {}} {
+				if got := believed(command, r.Receipt(token, now+1, scope)); got != (holder == whose) {
+					r.Errorf("%v with the receipt of %s: believed is %v", command, holder, got)
+				}
+			}
+		}
+	})
+}
+
+func TestAnExpiredTokenGetsNoReceiptForAnotherScope(t *testing.T) {
+	simulate(t, func(r rig) {
+		now := time.Now().Unix()
+		token, p := []byte(api.Token{User: 7, Expires: now - 1}.String()), r.connect()
+		own := api.ScopeOf([]byte("own/"))
+		p.write(api.AppendFrame(nil, api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{
+			Credential: token, Receipt: r.Receipt(token, now+1, own), WantReceipt: true, WantedScope: api.ScopeOf([]byte("another/")).Bytes(),
+		}))
+		var given api.Receipt
+		if p.read(api.Kind_KIND_RECEIPT, &given); api.ScopeOfReceipt(given.Receipt) != own || api.LapseOfReceipt(given.Receipt) <= now+1 {
+			r.Errorf("got %q", given.Receipt)
+		}
+	})
+}
+
+func TestNoReceiptIsGivenForAFutureRevision(t *testing.T) {
+	simulate(t, func(r rig) {
+		token, p := []byte(api.Token{User: 7, Expires: time.Now().Unix() + 60}.String()), r.connect()
+		r.mu.Lock()
+		r.status.Revision = 5
+		r.mu.Unlock()
+		for _, revision := range []int64{6, 5} {
+			p.control(&api.WatchControl{Credential: token, WantReceipt: true, WantedScope: api.ScopeAt(revision).Bytes()})
+		}
+		var given api.Receipt
+		if p.read(api.Kind_KIND_RECEIPT, &given); api.ScopeOfReceipt(given.Receipt) != api.ScopeAt(5) {
+			r.Errorf("got %q", given.Receipt)
+		}
+	})
+}
+
+// A keeper is a backend that keeps receipts, as a relay does.
+type keeper struct {
+	*backend
+	kept, released atomic.Int64
+}
+
+func (k *keeper) KeepReceipt([]byte, api.Scope) func() {
+	k.kept.Add(1)
+	return func() { k.released.Add(1) }
+}
+
+func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
+	simulate(t, func(r rig) {
+		k := &keeper{backend: r.backend}
+		r.server = NewServer(k, slog.New(slog.DiscardHandler))
+		defer r.server.Close()
+		p := r.connect()
+		for round := range int64(2) {
+			for user := range uint32(100) {
+				p.control(&api.WatchControl{Credential: tokenOf(100*uint32(round) + user + 1), WantReceipt: true, WantedScope: api.ScopeOfRenewals().Bytes()})
+			}
+			if k.kept.Load() != round+1 || k.released.Load() != round {
+				r.Errorf("after round %d, %d receipts were kept and %d released", round, k.kept.Load(), k.released.Load())
+			}
+			time.Sleep(5 * time.Second)
+		}
+	})
+}

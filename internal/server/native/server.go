@@ -1,0 +1,199 @@
+// Package native serves the protocol of package api on top of a replica.
+//
+// A connection at rest has no goroutine: one poller reads them all, and one flusher writes to
+// them all. Thousands of stacks would lengthen every garbage collection, and thousands of
+// goroutines woken at once would queue ahead of the replica's loop. Only a connection that must
+// wait, for the rest of a frame or for room, gets a goroutine for as long as it does. The loop
+// only ever appends to a queue, so no client can delay it.
+package native
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/server/hedge"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
+)
+
+// limits bound what clients can cost. Each says what happens when it is reached.
+type limits struct {
+	// A connection is not read while it has this many calls, or bytes of them, unanswered.
+	// The backend's admission control limits the total.
+	calls, callBytes int
+	// A connection is congested while it has this much unsent, or more than its share of what all
+	// may have. It is then not read, and its watch streams pause.
+	congestedBytes int
+	// Calls already in flight can still add answers. One over smallAnswerBytes is replaced by
+	// a request to retry if the connection has backlogBytes unsent, or more than its share,
+	// unless it is a write's and can be spared.
+	smallAnswerBytes, backlogBytes int
+	// A connection that accepts no bytes for this long is closed.
+	writeStall time.Duration
+	// Further watch streams are ended with an error, as are those beyond a share of totalStreams.
+	streams int
+}
+
+const (
+	defaultUnsentBytes = 128 << 20
+	totalStreams       = 1 << 19
+)
+
+var defaultLimits = limits{
+	calls: 1024, callBytes: 16 << 20,
+	congestedBytes:   1 << 20,
+	smallAnswerBytes: 4 << 10, backlogBytes: 32 << 20,
+	writeStall: 10 * time.Second,
+	streams:    math.MaxInt, // A stream is one watch, and gRPC has no such limit on those.
+}
+
+// A Server speaks the native protocol on the connections that it is given.
+type Server struct {
+	backend service.Backend
+	log     *slog.Logger
+	limits  limits
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup // connections, and all goroutines but the poller's
+	polling sync.WaitGroup
+	flusher *flusher
+
+	hedges *hedge.Gate
+	clock  func() time.Duration // the gate's
+
+	relays                         []net.IPNet
+	allowances                     allowances
+	unsentRoom, frameRoom, streams *share.Limit
+	spareRoom                      *share.Limit // see conn.spare
+	results                        waitingResults
+
+	unsentBytes    atomic.Int64           // over all connections
+	latest         atomic.Pointer[[]byte] // the newest notice
+	verdictChanges atomic.Uint64          // raised after latest has the change
+
+	mu        sync.Mutex
+	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
+	poller    *poll.Poller[*conn]             // started with the first connection that can use it
+	accepted  int
+	ledAt     time.Time       // when a leader was last known
+	announced *service.Status // the last that went to every connection
+	slow      []uint64        // the verdicts in latest
+}
+
+// NewServer returns a server for b. It must be closed.
+func NewServer(b service.Backend, log *slog.Logger) *Server {
+	s := &Server{backend: b, log: log, limits: defaultLimits, flusher: newFlusher()}
+	started := time.Now()
+	s.GateHedges(new(hedge.Gate), func() time.Duration { return time.Since(started) })
+	s.allowances.seed = maphash.MakeSeed()
+	s.frameRoom, s.streams = share.NewLimit(largeFrameBytes), share.NewLimit(totalStreams)
+	s.LimitUnsent(defaultUnsentBytes)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for i := range s.turns {
+		s.turns[i] = map[*conn]struct{}{}
+	}
+	s.running.Go(s.announce)
+	s.running.Go(func() { s.flusher.run(s.ctx) })
+	return s
+}
+
+// GateHedges has the server decline the hedges that gate does not admit. The caller tells the gate of its
+// peers' messages, by the same clock; without that, every hedge is run. Call it before ServeConn.
+func (s *Server) GateHedges(gate *hedge.Gate, clock func() time.Duration) {
+	s.hedges, s.clock = gate, clock
+}
+
+// LimitUnsent lets up to twice bytes wait for all clients together, and as much again of writes' results. Call it before ServeConn.
+func (s *Server) LimitUnsent(bytes int) {
+	s.unsentRoom, s.spareRoom = share.NewLimit(2*int64(bytes)), share.NewLimit(2*int64(bytes))
+}
+
+// LimitFrames sets how much of large frames may be arriving at once. Call it before ServeConn.
+func (s *Server) LimitFrames(bytes int) { s.frameRoom = share.NewLimit(int64(bytes)) }
+
+// LimitAllStreams replaces totalStreams. It must come before ServeConn.
+func (s *Server) LimitAllStreams(n int) { s.streams = share.NewLimit(int64(n)) }
+
+// LimitStreams replaces the limit on one connection's watches, unless n is 0. It must come before ServeConn.
+func (s *Server) LimitStreams(n int) { s.limits.streams = cmp.Or(n, s.limits.streams) }
+
+// ServeConn takes over a connection whose preface has been read. It may return before the
+// connection has ended.
+func (s *Server) ServeConn(socket net.Conn) {
+	switch c := newConn(s, socket); {
+	case !s.add(c):
+		_ = socket.Close()
+	case !c.park():
+		c.read(nil, nil)
+	}
+}
+
+// add registers c and queues its first notice, under one lock so that it misses no change.
+func (s *Server) add(c *conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	if c.raw != nil && s.poller == nil {
+		s.poller = poll.New((*conn).polled)
+		s.polling.Go(s.poller.Run)
+	}
+	if c.raw != nil {
+		c.poller = s.poller
+	}
+	s.running.Add(1)
+	s.accepted++
+	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
+	c.verdictChanges = s.verdictChanges.Load()
+	c.identify(c.caller.Credential(nil))
+	s.turns[c.turn][c] = struct{}{}
+	status, _ := s.statusForClients()
+	c.notify(noticeFrame(status, true), true)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wakeWriter(prompt)
+	return true
+}
+
+func (s *Server) remove(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.turns[c.turn], c)
+	s.running.Done()
+}
+
+// Close ends every connection and waits for them. Clients retry their unanswered calls elsewhere.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.cancel()
+	for _, conns := range s.turns {
+		for c := range conns {
+			c.close()
+		}
+	}
+	s.mu.Unlock()
+	s.running.Wait()
+	s.poller.Close()
+	s.polling.Wait()
+}
+
+// Clients returns the number of open connections.
+func (s *Server) Clients() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := 0
+	for _, conns := range s.turns {
+		n += len(conns)
+	}
+	return n
+}

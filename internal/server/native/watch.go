@@ -1,0 +1,188 @@
+package native
+
+import (
+	"bytes"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+)
+
+var (
+	errTooManyStreams = status.Error(codes.ResourceExhausted, "steadyhand: too many watches")
+	errStreamEnded    = status.Error(codes.Unavailable, "steadyhand: the watch stream ended")
+)
+
+// A stream is the sink of one watch stream. It pauses its source while the client has a window of
+// responses unread, or the connection is congested.
+type stream struct {
+	conn   *conn
+	id     uint64
+	holder share.Holder
+
+	// Guarded by conn.mu. Only the reader sets source, once, so it may read it freely.
+	source     service.WatchStream
+	uncredited uint64
+	unsent     int // responses
+	paused     bool
+	ended      bool
+}
+
+// controlWatch runs on the reader.
+func (c *conn) controlWatch(message []byte, w waiting) error {
+	var control api.WatchControl
+	if err := control.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	credential := c.credential(control.Credential, control.Receipt, nil)
+	party := c.identify(credential)
+	if err := c.pace(party, len(message), w); err != nil {
+		return err
+	}
+	if control.WantReceipt {
+		c.sendReceipt(credential, control.Receipt, control.WantedScope)
+	}
+	request := new(pb.WatchRequest)
+	if err := proto.Unmarshal(control.Request, request); err != nil {
+		return err
+	}
+	if control.Open {
+		// The stream keeps its credential, which must not keep the frame.
+		holder := share.Holder{Party: party, Client: c.number}
+		if err := c.openStream(control.Stream, bytes.Clone(credential), holder); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	s := c.streams[control.Stream]
+	if s == nil {
+		c.mu.Unlock()
+		return nil
+	}
+	s.uncredited -= min(s.uncredited, control.Credit)
+	if control.Close {
+		s.ended = true
+		delete(c.streams, s.id)
+		delete(c.stalled, s)
+		c.server.streams.Release(s.holder, 1)
+	}
+	ended := s.ended
+	c.mu.Unlock()
+
+	if control.Close {
+		s.source.Close()
+	} else if !ended {
+		if len(control.Request) > 0 {
+			s.source.Request(request)
+		}
+		s.resume()
+	}
+	return nil
+}
+
+func (c *conn) openStream(id uint64, credential []byte, holder share.Holder) error {
+	s, err := c.addStream(id, holder)
+	if s == nil {
+		return err
+	}
+	source := c.server.backend.OpenWatch(s, credential, holder)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.source = source
+	return nil
+}
+
+// addStream returns nil, and tells the client, if there are too many streams.
+func (c *conn) addStream(id uint64, holder share.Holder) (*stream, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.streams[id] != nil {
+		return nil, errors.New("the watch stream is already open")
+	}
+	room := len(c.streams) < c.server.limits.streams && c.server.streams.Take(holder, 1)
+	if !room {
+		c.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: id, err: errTooManyStreams})
+		return nil, nil
+	}
+	if c.streams == nil {
+		c.streams = map[uint64]*stream{}
+	}
+	s := &stream{conn: c, id: id, holder: holder}
+	c.streams[id] = s
+	return s, nil
+}
+
+// Send implements service.WatchSink.
+func (s *stream) Send(head, events []byte) (room bool) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.ended || c.closed {
+		return false
+	}
+	c.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: s.id, body: head, tail: events, from: s})
+	s.unsent++
+	s.uncredited += uint64(len(head) + len(events))
+	room = s.hasRoom()
+	s.paused = s.paused || !room
+	return room
+}
+
+// sent needs conn.mu, which keeps its news ahead of a later resumption, and so from being taken for the next response's.
+func (s *stream) sent() {
+	s.unsent--
+	if source, ok := s.source.(service.ChargedStream); ok && s.paused && s.unsent == 0 {
+		source.Written()
+	}
+}
+
+// End implements service.WatchSink. The stream counts towards the limits until the client closes it.
+func (s *stream) End(err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.ended {
+		return
+	}
+	if err == nil {
+		err = errStreamEnded
+	}
+	s.ended = true
+	s.conn.enqueue(outgoing{kind: api.Kind_KIND_WATCH_DATA, id: s.id, err: err})
+}
+
+// hasRoom needs conn.mu. When it reports false, resume will be called again: by the reader on the
+// next credit, or by the writer when the congestion ends.
+func (s *stream) hasRoom() bool {
+	c := s.conn
+	if s.uncredited >= api.WatchWindowBytes {
+		return false
+	}
+	if !c.congested() {
+		return true
+	}
+	if c.stalled == nil {
+		c.stalled = map[*stream]struct{}{}
+	}
+	c.stalled[s] = struct{}{}
+	return false
+}
+
+// resume restarts a paused source if there is room.
+func (s *stream) resume() {
+	s.conn.mu.Lock()
+	source := s.source
+	ready := s.paused && !s.ended && source != nil && s.hasRoom()
+	if ready {
+		s.paused = false
+	}
+	s.conn.mu.Unlock()
+	if ready {
+		source.Resume()
+	}
+}

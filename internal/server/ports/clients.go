@@ -1,0 +1,90 @@
+package ports
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+	"github.com/quarrystone/steadyhand/internal/server/native"
+)
+
+const http2Preface = "PRI * HT"
+
+// AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
+func AcceptClients(ctx context.Context, listeners []net.Listener, limit int, nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server) {
+	clients := &headcount{limit: limit, native: nativeServer}
+	all := clientRoom(limit)
+	all.busy = etcdServer.Preoccupied
+	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {
+		leave, room := clients.enter()
+		if !room {
+			socket.Close()
+			return
+		}
+		conn := Handshake(ctx, l, socket)
+		if conn == nil {
+			leave()
+			return
+		}
+		switch greeting, err := readGreeting(ctx, conn); {
+		case err != nil:
+			leave()
+			conn.Close()
+		case string(greeting) == api.Preface:
+			leave()
+			nativeServer.ServeConn(conn)
+		case api.IsOtherPreface(greeting):
+			refuseVersion(conn, greeting)
+			leave()
+		case string(greeting) == http2Preface:
+			etcdServer.ServeConn(conn, greeting, leave)
+		case answersAsHTTP1(greeting):
+			ServeHTTP(httpServer, &rewoundConn{conn, greeting, leave})
+		default:
+			hangUp(conn)
+			leave()
+		}
+	})
+}
+
+// hangUp closes a connection in order. Closing it with input unread would reset it.
+func hangUp(conn net.Conn) {
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(time.Second))
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite()
+	}
+	_, _ = io.CopyN(io.Discard, conn, maxHTTPHeaderBytes)
+}
+
+// answersAsHTTP1 reports whether a greeting is HTTP/1, or so unlike it that an HTTP error is the most helpful
+// answer, as for TLS sent to a plain port. What remains is an unknown method. That is how a damaged HTTP/2
+// preface looks, and RFC 9113 answers one by closing the connection.
+func answersAsHTTP1(greeting []byte) bool {
+	method, _, _ := strings.Cut(string(greeting), " ")
+	switch method {
+	case "GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "CONNECT", "TRACE":
+		return true
+	}
+	return strings.ContainsFunc(method, func(r rune) bool { return r < 'A' || r > 'Z' })
+}
+
+// readGreeting reads the bytes that tell a connection's protocol. Once ctx has ended it fails even
+// if they came, because conn is then being closed, and the native server's poller would wait for
+// ever on a descriptor that was closed behind its back.
+func readGreeting(ctx context.Context, conn net.Conn) ([]byte, error) {
+	greeting := make([]byte, len(api.Preface))
+	_ = conn.SetReadDeadline(time.Now().Add(GreetingTimeout))
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	_, err := io.ReadFull(conn, greeting)
+	if !stop() {
+		return nil, ctx.Err()
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+	return greeting, err
+}

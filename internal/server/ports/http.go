@@ -1,0 +1,198 @@
+package ports
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
+)
+
+const (
+	// maxHTTPHeaderBytes bounds the headers of an HTTP/1 request.
+	maxHTTPHeaderBytes = 16 << 10
+	// maxHTTPHeaderLines bounds their number, since each becomes an entry of a map however short it is.
+	maxHTTPHeaderLines = 100
+	// httpStall is how long a client may take to send a request, and to take each writeBytes of a response.
+	httpStall  = time.Minute
+	writeBytes = 64 << 10
+)
+
+// NewHTTPServer returns a server for ServeHTTP, on which no request can hold much for long.
+func NewHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: limitNames(handler), ConnContext: gateway.ConnContext, MaxHeaderBytes: maxHTTPHeaderBytes,
+		ReadHeaderTimeout: GreetingTimeout, ReadTimeout: httpStall,
+		IdleTimeout: -1, // To close an idle connection races with its next request, which clients do not repeat.
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if c, ok := conn.(*lineCounter); ok && state != http.StateClosed {
+				c.restart(state != http.StateActive)
+			}
+		},
+	}
+}
+
+// limitNames refuses a request that names too many trailers or parameters. Like headers they become
+// entries of maps, but any number fit on one line.
+func limitNames(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if len(r.Trailer)+strings.Count(r.URL.RawQuery, "&") > maxHTTPHeaderLines {
+			r.Trailer = nil
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // or the server would wait for the body
+			w.Header().Set("Connection", "close")
+			http.Error(w, "too many trailers or parameters", http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
+		if len(r.TransferEncoding) > 0 {
+			bare := *r
+			bare.Body, bare.Trailer = trailerless{r.Body, r}, nil
+			r = &bare
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// A trailerless body drops the trailers that end it, named beforehand or not. Nothing here reads them.
+type trailerless struct {
+	io.ReadCloser
+	of *http.Request
+}
+
+func (b trailerless) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err == io.EOF {
+		b.of.Trailer = nil
+	}
+	return n, err
+}
+
+// ServeHTTP gives server a connection that has been accepted already. It does not wait for it to end.
+func ServeHTTP(server *http.Server, conn net.Conn) {
+	_ = server.Serve(&oneConn{conn: &lineCounter{impatientConn: impatientConn{Conn: conn}}, address: conn.LocalAddr()})
+}
+
+// CloseHTTP lets the requests under way be answered, for a short while, and then closes every connection.
+func CloseHTTP(server *http.Server) {
+	const grace = 3 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), grace)
+	defer cancel()
+	_ = server.Shutdown(ctx)
+	server.Close()
+}
+
+// oneConn is a listener that yields one connection, already accepted.
+type oneConn struct {
+	conn    net.Conn
+	address net.Addr
+}
+
+func (l *oneConn) Accept() (conn net.Conn, err error) {
+	if conn, l.conn = l.conn, nil; conn == nil {
+		return nil, net.ErrClosed
+	}
+	return conn, nil
+}
+
+func (l *oneConn) Close() error   { return nil }
+func (l *oneConn) Addr() net.Addr { return l.address }
+
+// An impatientConn fails a write that makes no progress. A limit on a whole response would end streams.
+type impatientConn struct {
+	net.Conn
+	written atomic.Int64
+}
+
+// Written tells the gateway whether a long write is making progress.
+func (c *impatientConn) Written() int64 { return c.written.Load() }
+
+func (c *impatientConn) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, writeBytes) {
+		_ = c.SetWriteDeadline(time.Now().Add(httpStall))
+		n, err := c.Conn.Write(piece)
+		written += n
+		c.written.Add(int64(n))
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (c *impatientConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
+// A lineCounter fails a request with too many headers before net/http has made anything of them, which has no such limit.
+// Of a request that was sent before the last was answered, it misses what the server had read ahead, which is 4 KiB at most.
+type lineCounter struct {
+	impatientConn
+	exceeded bool
+
+	mu       sync.Mutex // A stream's body may be read after its handler has returned.
+	counting bool
+	lines    int
+	inLine   bool
+}
+
+var errTooManyHeaders = errors.New("too many headers")
+
+func (c *lineCounter) restart(counting bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.counting, c.lines, c.inLine = counting, 0, false
+}
+
+func (c *lineCounter) Read(p []byte) (int, error) {
+	if c.exceeded {
+		return 0, errTooManyHeaders
+	}
+	n, err := c.Conn.Read(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := 0; i < n && c.counting; i++ {
+		switch {
+		case p[i] != '\n':
+			c.inLine = c.inLine || p[i] != '\r'
+		case !c.inLine:
+			c.counting = c.lines == 0 // Otherwise the body follows.
+		case c.lines == maxHTTPHeaderLines:
+			c.exceeded = true
+			return i + 1, nil
+		default:
+			c.lines, c.inLine = c.lines+1, false
+		}
+	}
+	return n, err
+}
+
+// A rewoundConn gives back the bytes that were read to tell its protocol.
+type rewoundConn struct {
+	net.Conn
+	unread []byte
+	leave  func()
+}
+
+func (c *rewoundConn) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *rewoundConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
+func (c *rewoundConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}

@@ -1,0 +1,144 @@
+// Package ports opens a server's ports, accepts connections within the process's descriptors,
+// secures them, and hands each client's to the server of the protocol that it speaks.
+package ports
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/secure"
+)
+
+// GreetingTimeout is how long a new connection has for its handshake, and again to show which protocol it speaks.
+const GreetingTimeout = 10 * time.Second
+
+// HostPort returns the address in a URL.
+func HostPort(rawURL string) (string, error) {
+	u, err := url.Parse(rawURL)
+	switch {
+	case err != nil:
+		return "", err
+	case u.Scheme != "http" && u.Scheme != "https" || u.Port() == "" || strings.Trim(u.Path, "/") != "":
+		return "", fmt.Errorf("%q is not of the form http://host:port or https://host:port", rawURL)
+	}
+	return net.JoinHostPort(u.Hostname(), u.Port()), nil
+}
+
+// IsHTTPS reports whether a URL asks for TLS.
+func IsHTTPS(url string) bool {
+	scheme, _, _ := strings.Cut(strings.ToLower(url), ":")
+	return scheme == "https" || scheme == "unixs"
+}
+
+// CheckClientURL returns an error unless a URL names a TCP port or a Unix socket.
+func CheckClientURL(rawURL string) error {
+	if _, ok := socketPath(rawURL); ok {
+		return nil
+	}
+	_, err := HostPort(rawURL)
+	return err
+}
+
+// Listen opens the URLs that were given with flag. Even after an error, what it returns must be closed.
+func Listen(flag string, urls []string, keys *secure.Keys) (listeners []net.Listener, err error) {
+	for _, u := range urls {
+		l, err := listen(u)
+		if err != nil {
+			return listeners, fmt.Errorf("%s: %w", flag, err)
+		}
+		if IsHTTPS(u) {
+			l = secureListener{l, keys}
+		}
+		listeners = append(listeners, l)
+	}
+	if len(listeners) == 0 {
+		return nil, fmt.Errorf("%s is empty", flag)
+	}
+	return listeners, nil
+}
+
+func listen(rawURL string) (net.Listener, error) {
+	if path, ok := socketPath(rawURL); ok {
+		return listenUnix(path)
+	}
+	address, err := HostPort(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", address)
+}
+
+// CloseAll closes listeners.
+func CloseAll(listeners []net.Listener) {
+	for _, l := range listeners {
+		l.Close()
+	}
+}
+
+// Accept serves each connection on its own goroutine, until ctx and all of them have ended.
+// It closes at once those for which there is no room. Serve must begin with Handshake.
+func Accept(ctx context.Context, listeners []net.Listener, room Room, serve func(net.Listener, net.Conn)) {
+	defer context.AfterFunc(ctx, func() { CloseAll(listeners) })()
+	var wg sync.WaitGroup
+	addresses := newQuota(min(room.connections, room.descriptors))
+	for _, l := range listeners {
+		wg.Go(func() {
+			for {
+				for room.busy != nil && room.busy() && ctx.Err() == nil {
+					time.Sleep(50 * time.Millisecond)
+				}
+				switch conn, err := l.Accept(); {
+				case err == nil && (beyond(conn, room.descriptors) || !addresses.admit(conn)):
+					conn.Close()
+				case err == nil:
+					wg.Go(func() { serve(l, conn) })
+				case errors.Is(err, net.ErrClosed):
+					return
+				default: // out of descriptors, most likely
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// A secureListener's connections must go through Handshake.
+type secureListener struct {
+	net.Listener
+	keys *secure.Keys
+}
+
+// Handshake returns a connection that l accepted, ready for use, or closes it and returns nil.
+func Handshake(ctx context.Context, l net.Listener, socket net.Conn) net.Conn {
+	secured, ok := l.(secureListener)
+	if !ok {
+		return socket
+	}
+	ctx, cancel := context.WithTimeout(ctx, GreetingTimeout)
+	defer cancel()
+	conn, err := secured.keys.Accept(ctx, socket)
+	if err != nil {
+		socket.Close()
+		return nil
+	}
+	return conn
+}
+
+// IsSecure reports whether l's connections use TLS.
+func IsSecure(l net.Listener) bool {
+	_, secured := l.(secureListener)
+	return secured
+}
+
+// IsLoopback reports whether only this host can reach l.
+func IsLoopback(l net.Listener) bool {
+	address, isTCP := l.Addr().(*net.TCPAddr)
+	return !isTCP || address.IP.IsLoopback()
+}

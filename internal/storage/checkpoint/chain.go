@@ -1,0 +1,268 @@
+// Package checkpoint keeps the state machine's checkpoints as a chain of files:
+// one base, then increments. What the chunks in them mean is the caller's
+// business. Nothing here starts a goroutine.
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+)
+
+const (
+	filePrefix     = "checkpoint-"
+	unfinishedName = "checkpoint-unfinished"
+	// DamagedName is the last file found corrupt, kept for the operator.
+	DamagedName = "damaged-checkpoint"
+
+	// syncBytes bounds the dirty pages that a log sync may find in its way, however seldom Flush is called.
+	syncBytes = 32 << 20
+)
+
+var (
+	// ErrNoBase means that an increment was begun with nothing to add it to.
+	ErrNoBase = errors.New("an incremental checkpoint needs a base")
+	// ErrNotBegun means that no file is being written, perhaps after an error.
+	ErrNotBegun = errors.New("no checkpoint is being written")
+)
+
+func fileName(number uint64) string { return vfs.NumberedName(filePrefix, number) }
+
+// Owns reports whether a file is a checkpoint, or will be.
+func Owns(name string) bool { return strings.HasPrefix(name, filePrefix) }
+
+// Meta says what the chain holds, up to and including one file.
+type Meta struct {
+	// Index and Term are those of the last log entry applied.
+	Index, Term uint64
+	// Cursor is the state machine's own note of where the next increment starts.
+	Cursor []byte
+}
+
+// A Chain is for one goroutine at a time. Any error abandons the unfinished file
+// and leaves the chain as it was, so the caller may try again from Begin.
+type Chain struct {
+	fs          vfs.FS
+	latest      trailer // zero when there is no checkpoint
+	bytes       int64
+	evidence    string // the file for Tidy to set aside
+	unfinished  *draft
+	superseded  []uint64 // files before the base, which Sweep has yet to free
+	beforeBegin func() error
+}
+
+// A draft is a file being written.
+type draft struct {
+	file           vfs.File
+	base           bool
+	length, synced int64
+	sum            uint32
+}
+
+// Latest describes the newest checkpoint, and gives the size of the whole chain.
+// Both are zero when there is none.
+func (c *Chain) Latest() (m Meta, chainBytes int64) { return c.latest.Meta, c.bytes }
+
+// Postpone lets Tidy wait: every Begin first calls tidy, which must see that Tidy has succeeded.
+func (c *Chain) Postpone(tidy func() error) { c.beforeBegin = tidy }
+
+// Begin starts a base or an increment, abandoning any unfinished file.
+func (c *Chain) Begin(base bool) error {
+	if c.beforeBegin != nil {
+		if err := c.beforeBegin(); err != nil {
+			return err
+		}
+	}
+	c.Abort()
+	if !base && c.bytes == 0 {
+		return ErrNoBase
+	}
+	if base {
+		c.SweepAll()
+	}
+	file, err := c.fs.Create(unfinishedName)
+	if err != nil {
+		return fmt.Errorf("begin checkpoint: %w", err)
+	}
+	c.unfinished = &draft{file: file, base: base}
+	return nil
+}
+
+// Append adds a chunk to the unfinished file. It does not keep chunk.
+func (c *Chain) Append(chunk []byte) error {
+	if c.unfinished == nil {
+		return ErrNotBegun
+	}
+	if err := c.unfinished.append(chunk); err != nil {
+		c.Abort()
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	return nil
+}
+
+func (d *draft) append(chunk []byte) error {
+	if len(chunk) > maxChunkBytes {
+		return fmt.Errorf("a chunk of %d bytes is too large", len(chunk))
+	}
+	header := le.AppendUint32(make([]byte, 0, chunkHeaderBytes), uint32(len(chunk)))
+	d.sum = chunkSum(d.sum, header, chunk)
+	if err := d.write(le.AppendUint32(header, d.sum)); err != nil {
+		return err
+	}
+	if err := d.write(chunk); err != nil || d.length-d.synced < syncBytes {
+		return err
+	}
+	return d.sync()
+}
+
+func (d *draft) sync() error {
+	d.synced = d.length
+	return d.file.Sync()
+}
+
+// Unflushed is how many bytes of the unfinished file the disk has yet to be given.
+func (c *Chain) Unflushed() int64 {
+	if c.unfinished == nil {
+		return 0
+	}
+	return c.unfinished.length - c.unfinished.synced
+}
+
+// Flush gives them to it. It promises nothing: its use is to keep the disk's work in small steps.
+func (c *Chain) Flush() error {
+	if c.unfinished == nil {
+		return ErrNotBegun
+	}
+	if err := c.unfinished.sync(); err != nil {
+		c.Abort()
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	return nil
+}
+
+func (d *draft) write(b []byte) error {
+	n, err := d.file.WriteAt(b, d.length)
+	d.length += int64(n)
+	return err
+}
+
+// Commit atomically and durably adds the unfinished file to the chain. A base
+// then replaces all the files before it.
+func (c *Chain) Commit(m Meta) error {
+	d := c.unfinished
+	if d == nil {
+		return ErrNotBegun
+	}
+	m.Cursor = slices.Clone(m.Cursor)
+	t := trailer{Meta: m, number: c.latest.number + 1, base: c.latest.base, lastSum: d.sum}
+	if d.base {
+		t.base = t.number
+	}
+	if err := c.publish(d, t); err != nil {
+		c.Abort()
+		return fmt.Errorf("commit checkpoint: %w", err)
+	}
+	d.file.Close()
+	c.unfinished, c.latest = nil, t
+	c.bytes += d.length
+	if d.base {
+		c.bytes = d.length
+		c.findSuperseded()
+	}
+	return nil
+}
+
+// findSuperseded may miss files. The checkpoint stands regardless, and the next base or restart tries again.
+func (c *Chain) findSuperseded() {
+	names, _ := c.fs.List()
+	c.superseded = slices.DeleteFunc(vfs.Numbers(names, filePrefix), func(n uint64) bool { return n >= c.latest.base })
+}
+
+// Discard has the chain freed before the next base, and not after it. Until that is
+// committed the folder is damaged, and a restart will find it so, since the base goes first.
+func (c *Chain) Discard() {
+	c.latest, c.bytes = trailer{number: c.latest.number, base: c.latest.number + 1}, 0
+	c.findSuperseded()
+}
+
+// Unswept reports whether any of the chain that the latest base replaced is still on the disk.
+func (c *Chain) Unswept() bool { return len(c.superseded) > 0 }
+
+// Sweep frees a little of it. Whatever is left when a file fails, or the next base begins, is freed at once.
+func (c *Chain) Sweep() {
+	if !c.Unswept() {
+		return
+	}
+	if left, err := vfs.Shrink(c.fs, fileName(c.superseded[0])); left == 0 || err != nil {
+		c.superseded = c.superseded[1:]
+	}
+}
+
+// SweepAll frees the rest.
+func (c *Chain) SweepAll() {
+	for c.Unswept() {
+		c.Sweep()
+	}
+}
+
+func (c *Chain) publish(d *draft, t trailer) error {
+	if len(t.Cursor) > maxCursorBytes {
+		return fmt.Errorf("a cursor of %d bytes is too large", len(t.Cursor))
+	}
+	if err := d.write(t.encode()); err != nil {
+		return err
+	}
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	if err := c.fs.Rename(unfinishedName, fileName(t.number)); err != nil {
+		return err
+	}
+	err := c.fs.SyncDir()
+	if err != nil {
+		// A crash may bring the file back, so it must stay whole. It is then a
+		// true checkpoint; otherwise the next Commit takes its name.
+		_ = c.fs.Remove(fileName(t.number))
+	}
+	return err
+}
+
+// Abort abandons the unfinished file, if there is one.
+func (c *Chain) Abort() {
+	if c.unfinished != nil {
+		c.unfinished.file.Close()
+		c.unfinished = nil
+		_ = c.remove(unfinishedName) // or else the next Begin replaces it
+		c.SweepAll()
+	}
+}
+
+// removeStrays removes every checkpoint file that is not part of the chain.
+func (c *Chain) removeStrays() error {
+	names, err := c.fs.List()
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, unfinishedName) {
+		err = c.remove(unfinishedName)
+	}
+	for _, number := range vfs.Numbers(names, filePrefix) {
+		if number < c.latest.base || number > c.latest.number {
+			err = errors.Join(err, c.remove(fileName(number)))
+		}
+	}
+	return err
+}
+
+// remove frees a file's space a step at a time. Freeing gigabytes in one call would hold up
+// the file system's journal, and so the log.
+func (c *Chain) remove(name string) error {
+	for {
+		if left, err := vfs.Shrink(c.fs, name); left == 0 || err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,264 @@
+// Package datadir is a replica's data folder as a whole. It checks whose folder
+// it is, rebuilds the state from the checkpoints and the log, and reduces
+// whatever it finds to a consistent prefix of history.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// Options are the folder's limits.
+type Options struct {
+	// SegmentBytes is the size that log segments grow to; 0 means the default.
+	SegmentBytes int64
+	// TailBytes is how much of the applied log to return in Recovered.Entries.
+	TailBytes int
+}
+
+// A Machine is the state that the checkpoints and the log describe. It may keep
+// the entries that it is given, but not the chunks.
+type Machine interface {
+	// Import takes the next chunk of the checkpoint chain.
+	Import(chunk []byte) error
+	// Reset forgets everything.
+	Reset()
+	// ApplyEntry takes the next committed entry after the checkpoint.
+	ApplyEntry(*raftpb.Entry)
+}
+
+// Recovered is what Open found. Another Open would find it again.
+type Recovered struct {
+	// State.Commit is the index that the Machine has reached.
+	State wal.State
+	// Base is the position just before Entries, at or below State.Commit.
+	Base wal.Position
+	// Entries are up to TailBytes of applied entries, then all the unapplied ones.
+	Entries         []*raftpb.Entry
+	Checkpoint      checkpoint.Meta
+	CheckpointBytes int64
+	// LogBytes is the size of the log after the checkpoint.
+	LogBytes int64
+	// Damage says, in sentences, what was found corrupt or missing. If there is
+	// any, State.Whole is false, and the replica must catch up from its peers.
+	Damage []string
+}
+
+// ErrUnowned is Open's refusal of a folder that has lost its identity file and the beginning of every log file.
+var ErrUnowned = errors.New("the data folder has checkpoints, but nothing that says whose they are: " +
+	"empty it, and the replica will fetch the data from its peers")
+
+// Storage is an open data folder.
+type Storage struct {
+	Log         *wal.Log
+	Checkpoints *checkpoint.Chain
+
+	fs      vfs.FS
+	mu      sync.Mutex   // held across I/O, by the first of the two to write
+	resume  func() error // nil once it has succeeded
+	resumed atomic.Bool  // the same, for those who must not wait
+}
+
+// Open recovers a folder, which may be new, into m, which must be empty. Damage
+// is not an error, nor is a bad sector; a folder that is somebody else's, or a disk that fails otherwise, is.
+// After vfs.ErrFull, Open may be tried again with the same m.
+//
+// What follows the damage in a folder may be the only copy, and of use again once an operator
+// has put a file back. So such a folder is left as it is, until the first record or checkpoint is written.
+func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Recovered, err error) {
+	defer func() {
+		if err != nil {
+			m.Reset()
+		}
+	}()
+	fs := forgive(folder)
+	label, log, err := inspect(fs, id, opt)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	chain, damage, err := checkpoint.Load(fs, m)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	got := Recovered{Damage: damage}
+	got.Checkpoint, got.CheckpointBytes = chain.Latest()
+	if label <= labelUnreadable && !log.Owned() && got.CheckpointBytes > 0 {
+		return nil, Recovered{}, ErrUnowned
+	}
+	how, err := got.replay(fs, log, opt, m)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	got.noteMissingFiles(label, log)
+	got.Damage = append(got.Damage, fs.damage()...)
+	got.State.Whole = got.State.Whole && len(got.Damage) == 0
+	if len(got.Damage) > 0 {
+		// Never let a disk that has lost everything pass for a new one, which may found a cluster.
+		got.State.Term = max(got.State.Term, 1)
+	}
+
+	// Nothing has been altered so far. Resume records Whole first of all.
+	how.State = got.State
+	s := &Storage{Checkpoints: chain, fs: fs, resume: func() error {
+		if _, err := log.Resume(how); err != nil {
+			return err
+		}
+		if err := chain.Tidy(); err != nil || label == labelIntact {
+			return err
+		}
+		return writeIdentity(fs, id)
+	}}
+	s.Log = log.Postpone(s.resumeOnce)
+	chain.Postpone(s.resumeOnce)
+	if len(got.Damage) == 0 {
+		if err := s.resumeOnce(); err != nil {
+			s.Close()
+			return nil, Recovered{}, err
+		}
+	}
+	return s, got, nil
+}
+
+// resumeOnce makes the folder hold what was recovered and no more, unless that has been done.
+func (s *Storage) resumeOnce() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.resume != nil {
+		if err = s.resume(); err == nil {
+			s.resume = nil
+			s.resumed.Store(true)
+		}
+	}
+	return err
+}
+
+// inspect refuses a folder that is not id's to use.
+func inspect(fs vfs.FS, id Identity, opt Options) (labelState, *wal.Recovery, error) {
+	names, err := fs.List()
+	if err != nil {
+		return 0, nil, err
+	}
+	if slices.Contains(names, "member") {
+		return 0, nil, errors.New(`the data folder is etcd's (it contains "member"), and Steadyhand cannot read it: use an empty folder`)
+	}
+	if slices.Contains(names, foundingName) {
+		return 0, nil, errors.New("a restore into the data folder did not finish: empty it, and restore again")
+	}
+	label, err := checkIdentity(fs, id)
+	if err != nil {
+		return 0, nil, err
+	}
+	// The last program may have been killed between a rename and its sync.
+	if err := fs.SyncDir(); err != nil {
+		return 0, nil, err
+	}
+	log, err := wal.Inspect(fs, wal.Owner{ClusterID: id.ClusterID, MemberID: id.MemberID}, opt.SegmentBytes)
+	return label, log, err
+}
+
+// replay brings m from the checkpoint to the end of the committed log, and says
+// where the log goes on from.
+func (got *Recovered) replay(fs vfs.FS, log *wal.Recovery, opt Options, m Machine) (wal.Resumption, error) {
+	at := wal.Position{Index: got.Checkpoint.Index, Term: got.Checkpoint.Term}
+	r := &replay{machine: m, checkpoint: at, applied: at.Index, tailLimit: int64(max(opt.TailBytes, 0))}
+	r.reload = func() error {
+		m.Reset()
+		_, damage, err := checkpoint.Load(fs, m)
+		if err == nil && !slices.Equal(damage, got.Damage) {
+			err = errors.New("the checkpoints changed while they were being read")
+		}
+		return err
+	}
+	if err := log.Replay(at.Index, r.visit); err != nil {
+		return wal.Resumption{}, err
+	}
+	got.Damage = append(got.Damage, log.Damage...)
+	reset := !r.matches
+	if reset {
+		if at.Index > 0 && r.state.Commit >= at.Index {
+			got.Damage = append(got.Damage, fmt.Sprintf("The log and the checkpoint disagree about committed entry %d.", at.Index))
+		}
+		r.reset(at)
+	}
+	got.State, got.Base, got.Entries, got.LogBytes = r.state, r.base, r.entries, r.logBytes
+	got.State.Commit = r.applied
+	if len(log.Damage) > 0 {
+		got.State.Term, got.State.Vote = log.Ballot()
+	}
+	if term := r.last().Term; term > got.State.Term {
+		got.State.Term, got.State.Vote = term, 0
+	}
+	return wal.Resumption{Last: r.last(), Reset: reset}, nil
+}
+
+// noteMissingFiles relies on a new folder getting its log first, then its
+// identity, and only then any data.
+func (got *Recovered) noteMissingFiles(label labelState, log *wal.Recovery) {
+	used := got.State != wal.State{} || len(got.Entries) > 0
+	switch {
+	case label == labelMissing && used:
+		got.Damage = append(got.Damage, "The identity file is missing.")
+	case label == labelUnreadable || label == labelWorn:
+		got.Damage = append(got.Damage, "The identity file is corrupt.")
+	}
+	if label != labelMissing && !log.Exists() && len(log.Damage) == 0 {
+		got.Damage = append(got.Damage, "The log is missing.")
+	}
+}
+
+// Capacity measures the space that entries and checkpoints can take, what they have now included.
+// Any goroutine may call it. If files change meanwhile, it errs on the large side.
+// Damaged files that were set aside are given up here, once their room may be needed.
+func (s *Storage) Capacity() int64 {
+	free := s.fs.Free()
+	if free == math.MaxInt64 {
+		s.Log.Fit(free)
+		return free
+	}
+	var used, aside int64
+	var damaged []string
+	names, _ := s.fs.List()
+	for _, name := range names {
+		if wal.Owns(name) || checkpoint.Owns(name) {
+			size, _ := vfs.SizeOf(s.fs, name)
+			used += size
+		} else if name == wal.DamagedName || name == checkpoint.DamagedName {
+			size, _ := vfs.SizeOf(s.fs, name)
+			aside, damaged = aside+size, append(damaged, name)
+		}
+	}
+	// The next base may be as large as all that is in use, or during a repair as the file that it replaces.
+	if len(damaged) > 0 && free < used+aside && s.resumed.Load() {
+		s.remove(damaged)
+	}
+	total := min(max(free, s.fs.Free()), 1<<62) + used
+	return total - s.Log.Fit(total)
+}
+
+// remove frees files in small steps. What fails is left for the next time.
+func (s *Storage) remove(names []string) {
+	for _, name := range names {
+		for left := int64(1); left > 0; {
+			var err error
+			if left, err = vfs.Shrink(s.fs, name); err != nil {
+				break
+			}
+		}
+	}
+}
+
+// Close abandons any unfinished checkpoint and closes the log, but not the FS.
+func (s *Storage) Close() error {
+	s.Checkpoints.Abort()
+	return s.Log.Close()
+}

@@ -1,0 +1,50 @@
+package vfs
+
+import (
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f osFile) Sync() error {
+	return f.call("fdatasync", unix.Fdatasync)
+}
+
+func (f osFile) DropCache() error {
+	return f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) })
+}
+
+func (f osFile) reserve(from, to int64) error {
+	return f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, from, to-from) })
+}
+
+// call runs a system call on the file, again if a signal interrupts it.
+func (f osFile) call(name string, do func(fd int) error) error {
+	for {
+		switch err := do(int(f.Fd())); err {
+		case nil:
+			return nil
+		case unix.EINTR:
+		default:
+			return &fs.PathError{Op: name, Path: f.Name(), Err: err}
+		}
+	}
+}
+
+// isRoot is false for the root of a user namespace, who is somebody else to the file system.
+func isRoot() bool {
+	users, _ := os.ReadFile("/proc/self/uid_map")
+	return os.Geteuid() == 0 && (len(users) == 0 || strings.HasPrefix(strings.Join(strings.Fields(string(users)), " "), "0 0 "))
+}
+
+// usableBlocks counts those that ext4 reserves for root, but not the few that it keeps for
+// itself, which are 2% of the device and at most 4,096.
+func (o *osFS) usableBlocks(s *syscall.Statfs_t) uint64 {
+	if !o.root || s.Type != unix.EXT4_SUPER_MAGIC {
+		return s.Bavail
+	}
+	return max(s.Bavail, s.Bfree-min(s.Bfree, s.Blocks/32, 4096))
+}

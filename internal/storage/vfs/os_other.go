@@ -1,0 +1,17 @@
+//go:build !linux
+
+package vfs
+
+import (
+	"errors"
+	"syscall"
+)
+
+// DropCache does nothing here: after a failed sync, reboot before restarting.
+func (f osFile) DropCache() error { return nil }
+
+func (f osFile) reserve(from, to int64) error { return errors.ErrUnsupported }
+
+func isRoot() bool { return false }
+
+func (o *osFS) usableBlocks(s *syscall.Statfs_t) uint64 { return uint64(max(s.Bavail, 0)) }

@@ -1,0 +1,277 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+)
+
+const (
+	segmentPrefix = "log-"
+	sparePrefix   = "spare-"
+
+	// maxPoolSegments caps the pool, in full-sized segments, however much was in use.
+	maxPoolSegments = 32
+)
+
+func segmentName(number uint64) string { return vfs.NumberedName(segmentPrefix, number) }
+
+// A pool is the files that wait to be used again. Their contents mean nothing.
+type pool struct {
+	spares []spare // smallest first
+	named  uint64  // the highest number in a spare's name
+}
+
+type spare struct {
+	name string
+	size int64
+}
+
+func (p *pool) newName() string {
+	p.named++
+	return vfs.NumberedName(sparePrefix, p.named)
+}
+
+func (p *pool) put(s spare) {
+	p.spares = append(p.spares, s)
+	slices.SortStableFunc(p.spares, func(a, b spare) int { return cmp.Compare(a.size, b.size) })
+}
+
+func (p *pool) bytes() (total int64) {
+	for _, s := range p.spares {
+		total += s.size
+	}
+	return total
+}
+
+// Prepare does the log's slow chores: it recycles released segments and keeps
+// the next segment ready, so that Write need not. Call it often, from a
+// goroutine of its own; with nothing to do it does no I/O. Errors are as for Write.
+func (l *Log) Prepare() error {
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	if err := l.Failed(); err != nil || !l.resumed {
+		return err
+	}
+	if err := l.recycle(); err != nil {
+		return l.failUnlessFull(err)
+	}
+	if err := l.trimPool(); err != nil {
+		return l.failUnlessFull(err)
+	}
+	return l.failUnlessFull(l.makeReady(l.nextSize(), false))
+}
+
+// nextSize grows with the log, so that a quiet replica stays small.
+func (l *Log) nextSize() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var written int64
+	for _, s := range l.live {
+		written += s.length
+	}
+	return min(max(4*written, firstSegmentBytes), cmp.Or(l.fittedBytes, l.segmentBytes))
+}
+
+// Fit keeps new segments small beside a disk of so many bytes. It returns the most that segments
+// take beyond the entries that are needed: the start of the oldest, the end of the newest, and the next.
+func (l *Log) Fit(diskBytes int64) (slack int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fittedBytes = min(max(diskBytes/64, firstSegmentBytes), l.segmentBytes)
+	return 3 * l.fittedBytes
+}
+
+// Owns reports whether a file is one of the log's, whose space it will give up or use again.
+func Owns(name string) bool {
+	return strings.HasPrefix(name, segmentPrefix) || strings.HasPrefix(name, sparePrefix)
+}
+
+// recycle moves released segments to the pool.
+func (l *Log) recycle() error {
+	l.mu.Lock()
+	released := l.released
+	l.mu.Unlock()
+	if len(released) == 0 {
+		return nil
+	}
+	for _, s := range released {
+		if err := l.retire(s); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		l.released = l.released[1:]
+		l.mu.Unlock()
+	}
+	return l.fs.SyncDir()
+}
+
+// trimPool takes one step towards the pool's limit.
+func (l *Log) trimPool() error {
+	l.mu.Lock()
+	limit := min(l.poolBytes, maxPoolSegments*l.segmentBytes)
+	l.mu.Unlock()
+	if limit == 0 || l.pool.bytes() <= limit { // until a Release, there is nothing to go by
+		return nil
+	}
+	smallest := &l.pool.spares[0]
+	left, err := vfs.Shrink(l.fs, smallest.name)
+	if err != nil {
+		return err
+	}
+	if smallest.size = left; left == 0 {
+		l.pool.spares = l.pool.spares[1:]
+	}
+	return nil
+}
+
+// Room returns the folder's free space, counting what Yield would give up. It may wait for Prepare.
+func (l *Log) Room() int64 {
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	free := l.fs.Free()
+	return max(free, free+l.pool.bytes()) // the sum may overflow
+}
+
+// Yield gives up spare segments until the folder has room for another file to grow by bytes, and
+// for the log's next segment, or until none is left. Any goroutine may call it.
+func (l *Log) Yield(bytes int64) {
+	short := func() bool { return l.fs.Free() < bytes+2*l.segmentBytes }
+	if !short() {
+		return
+	}
+	l.filing.Lock()
+	defer l.filing.Unlock()
+	for len(l.pool.spares) > 0 && short() && l.fs.Remove(l.pool.spares[0].name) == nil {
+		l.pool.spares = l.pool.spares[1:]
+	}
+}
+
+func (l *Log) retire(s segment) error {
+	name := l.pool.newName()
+	if err := l.fs.Rename(segmentName(s.number), name); err != nil {
+		return err
+	}
+	l.pool.put(spare{name, s.size})
+	return nil
+}
+
+// takeReady returns the next segment, of at least size bytes, or nil if none is
+// ready. If urgent it makes one, unless Prepare is busy.
+func (l *Log) takeReady(size int64, urgent bool) (*tip, error) {
+	if urgent && l.filing.TryLock() {
+		err := l.makeReady(l.nextSize(), true)
+		l.filing.Unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
+	l.mu.Lock()
+	next := l.ready
+	l.mu.Unlock()
+	if next == nil {
+		return nil, nil
+	}
+	if err := next.stretch(size); err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ready = nil
+	return next, nil
+}
+
+// makeReady sees that a segment is ready. The caller holds l.filing.
+func (l *Log) makeReady(size int64, urgent bool) error {
+	l.mu.Lock()
+	ready := l.ready != nil
+	l.mu.Unlock()
+	if ready {
+		return nil
+	}
+	if l.made == nil {
+		if err := l.makeSegment(size, urgent); err != nil {
+			return err
+		}
+	}
+	if err := l.point(l.made.number); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ready, l.made = l.made, nil
+	return nil
+}
+
+// makeSegment makes the next segment from the largest spare or else a new file, grown to size if
+// there is room. The file gets a segment's name only once its header is durable, so a bad header
+// is always damage.
+func (l *Log) makeSegment(size int64, urgent bool) error {
+	file, err := l.openSpare()
+	if err != nil {
+		return err
+	}
+	s := &l.pool.spares[len(l.pool.spares)-1]
+	t := &tip{file: file, salt: l.fs.Salt(), end: headerBytes}
+	t.segment = segment{number: l.nextNumber, length: headerBytes, size: s.size}
+	err = t.format(l.owner, size, urgent)
+	s.size = t.size
+	if err == nil {
+		err = l.fs.Rename(s.name, segmentName(t.number))
+	}
+	if err == nil {
+		l.pool.spares = l.pool.spares[:len(l.pool.spares)-1]
+		l.nextNumber++
+		err = l.fs.SyncDir()
+	}
+	if err != nil {
+		file.Close()
+		return err
+	}
+	l.made = t
+	return nil
+}
+
+// openSpare opens the pool's last file, first adding an empty one if there is none.
+func (l *Log) openSpare() (vfs.File, error) {
+	if n := len(l.pool.spares); n > 0 {
+		return l.fs.Open(l.pool.spares[n-1].name)
+	}
+	name := l.pool.newName()
+	file, err := l.fs.Create(name)
+	if err == nil {
+		l.pool.put(spare{name: name})
+	}
+	return file, err
+}
+
+// format sizes the file and gives it a durable header. On a full disk, a file too small to be
+// useful is stretched only if somebody is waiting. New space is not written with zeros: that would
+// make its first syncs cheaper, but double the log's traffic just when checkpoints are behind.
+func (t *tip) format(owner Owner, size int64, urgent bool) error {
+	const leastBytes = headerBytes + openingBytes + frameHeaderBytes
+	err := t.stretch(max(size, leastBytes))
+	if errors.Is(err, vfs.ErrFull) && (urgent || t.size >= leastBytes) {
+		err = t.stretch(leastBytes)
+	}
+	if err != nil {
+		return err
+	}
+	if err := t.writeHeader(owner); err != nil {
+		return err
+	}
+	return t.file.Sync()
+}
+
+// writeHeader may be called again when the file has durably grown. The header lies within one
+// sector, so a crash leaves one or the other.
+func (t *tip) writeHeader(owner Owner) error {
+	_, err := t.file.WriteAt(header{number: t.number, salt: t.salt, owner: owner, size: t.size}.encode(), 0)
+	if err == nil {
+		t.recorded = t.size
+	}
+	return err
+}
