@@ -15,11 +15,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quarrystone/steadyhand/internal/core/replica"
-	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/etcdflags"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 func init() { root.AddCommand(serveCommand(node.Run)) }
@@ -27,7 +27,7 @@ func init() { root.AddCommand(serveCommand(node.Run)) }
 func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	var cfg node.Config
 	var wishes budget.Wishes
-	var httpURLs, skips []string
+	var httpURLs []string
 	var logging logFlags
 	var clusterState string
 	cmd := &cobra.Command{
@@ -45,8 +45,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
 			cfg.Existing = clusterState == "existing"
-			if cfg.SkipCommands, err = parseSkips(skips); err != nil {
-				return err
+			if os.Getenv("ETCD_SKIP_COMMAND") != "" { // To ignore it, as other unknown variables are, would run the command.
+				return fmt.Errorf("ETCD_SKIP_COMMAND is set: %w", datadir.ErrLiveSkip)
 			}
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
@@ -80,8 +80,6 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	budgetFlags(f, &wishes)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
-	f.StringSliceVar(&skips, "skip-command", nil,
-		"never run the command at INDEX:TERM:POSITION[:revision][:regardless[:advance]][:unchecked], which kills the replicas; give every replica the same")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
 	f.StringSliceVar(&httpURLs, "listen-client-http-urls", nil, "more places to listen for clients")
 	gatewayFlags(f, &cfg)
@@ -91,15 +89,6 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	securityFlags(f, &cfg)
 	logging.register(f)
 	return cmd
-}
-
-func parseSkips(texts []string) (skips store.Supervision, err error) {
-	for _, text := range texts {
-		if err := skips.AddSkip(text); err != nil {
-			return skips, fmt.Errorf("--skip-command: %w", err)
-		}
-	}
-	return skips, nil
 }
 
 // memberFlags say who a replica is, and where.

@@ -16,7 +16,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
-	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/logqueue"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
@@ -59,8 +58,6 @@ type Config struct {
 	LogOutput *logqueue.Writer // if Log writes to one, so that it can be measured
 	// WrapFolder, if not nil, stands between the replica and its data folder. No flag sets it.
 	WrapFolder func(vfs.FS) vfs.FS
-	// SkipCommands are never run. Every replica must be given the same.
-	SkipCommands store.Supervision
 	// BeforeCommand, if not nil, is called as each command of the log is about to run. No flag sets it.
 	BeforeCommand func(*api.Command)
 }

@@ -37,7 +37,7 @@ func (a application) String() string {
 	if a.Place.Position == 0 {
 		return fmt.Sprintf("entry %d, outside any command", a.Place.Index)
 	}
-	return fmt.Sprintf("command %d of entry %d (%v, %d bytes); if that happens at every start, see --skip-command %v",
+	return fmt.Sprintf("command %d of entry %d (%v, %d bytes); if that happens at every start, see steadyhand snapshot salvage --without %v",
 		a.Place.Position, a.Place.Index, api.Op(a.Op), a.BodyBytes, a.Place)
 }
 
@@ -79,7 +79,7 @@ func (t *culpritTracker) reportLastRun() {
 	}
 }
 
-// observe is a store.Supervision's Observe.
+// observe is for store.Observe.
 func (t *culpritTracker) observe(p store.Place, c *api.Command) {
 	replaying := max(p.Index, t.current.Place.Index) <= t.lastReplayed
 	t.current = application{p, uint64(c.GetOp()), uint64(len(c.GetBody()))}

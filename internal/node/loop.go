@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -58,9 +57,6 @@ func (n *node) loop(ctx context.Context) error {
 			} else {
 				e.do(now)
 			}
-		}
-		if err := n.replica.StraySkip(); err != nil {
-			return fmt.Errorf("--skip-command: %w", err)
 		}
 		more := n.runTasks(n.now)
 		next := n.replica.Step(n.now())

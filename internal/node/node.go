@@ -214,10 +214,8 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	culprit := newCulpritTracker(n.cfg, os.Stderr)
 	culprit.reportLastRun()
 	defer culprit.close()
-	supervision := n.cfg.SkipCommands
-	supervision.Observe = culprit.observe
-	st.Supervise(supervision)
-	files, recovered, err := n.recoverChecked(ctx, folder, st)
+	st.Observe(culprit.observe)
+	files, recovered, err := n.recoverState(ctx, folder, st)
 	if err != nil {
 		return err
 	}
@@ -266,30 +264,6 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		stopServing()
 	})()
 	return n.loop(serving)
-}
-
-// recoverChecked is recoverState, but refuses skips that alter other writes. The commit index reaches the disk late, so
-// entries beyond it may have been acknowledged too. They are tried, and the folder is then loaded again.
-func (n *node) recoverChecked(ctx context.Context, folder vfs.FS, st *store.Store) (*datadir.Storage, datadir.Recovered, error) {
-	files, recovered, err := n.recoverState(ctx, folder, st)
-	if err == nil && st.SkipsNeedCheck() && recovered.Base.Index+uint64(len(recovered.Entries)) > recovered.State.Commit {
-		replica.Rehearse(st, recovered)
-		if err := st.CheckReplay(); err != nil {
-			return nil, recovered, errors.Join(fmt.Errorf("--skip-command: %w", err), files.Close())
-		}
-		if err := files.Close(); err != nil {
-			return nil, recovered, err
-		}
-		st.Reset()
-		files, recovered, err = n.recoverState(ctx, folder, st)
-	}
-	if err != nil {
-		return nil, recovered, err
-	}
-	if err := st.CheckSkips(); err != nil {
-		return nil, recovered, errors.Join(fmt.Errorf("--skip-command: %w", err), files.Close())
-	}
-	return files, recovered, nil
 }
 
 // recoverState loads the data folder into st, waiting for room if the disk is full.

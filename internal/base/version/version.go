@@ -8,7 +8,7 @@ import (
 
 // A format's number goes up with any change that an older program would misread.
 const (
-	Folder     = 5 // which files a data folder has, and what the log's entries may say
+	Folder     = 6 // which files a data folder has, and what the log's entries may say
 	Log        = 3 // a segment of the log
 	Checkpoint = 1 // a checkpoint file
 	State      = 9 // the chunks in checkpoints, catch-ups and backups

@@ -48,10 +48,11 @@ type Entry struct {
 	// The edition of the store's rules by which the entry is applied: the leader's version.Rules.
 	Rules uint32 `protobuf:"varint,62,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The last entry that the leader had applied, and its revision then. They change nothing in the
-	// state, and only show whether a replay that skips a command has gone as the first run did.
+	// state, and only show whether a salvage has gone as the first run did.
 	LeaderApplied  uint64 `protobuf:"varint,80,opt,name=leader_applied,json=leaderApplied,proto3" json:"leader_applied,omitempty"`
 	LeaderRevision int64  `protobuf:"varint,81,opt,name=leader_revision,json=leaderRevision,proto3" json:"leader_revision,omitempty"`
-	// Every command that the leader had skipped, or was going to. This entry's commands never saw their effects.
+	// No longer written. They show that a log was served without some of its commands, and so cannot be replayed.
+	// Position 0 marks an entry after which revisions were used up as well.
 	LeaderSkips []*Place `protobuf:"bytes,140,rep,name=leader_skips,json=leaderSkips,proto3" json:"leader_skips,omitempty"`
 	// Older leaders gave only the last entry in which they had skipped one.
 	LeaderSkipped uint64 `protobuf:"varint,130,opt,name=leader_skipped,json=leaderSkipped,proto3" json:"leader_skipped,omitempty"`

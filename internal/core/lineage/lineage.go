@@ -54,15 +54,6 @@ func SameFounding(a, b uint64) bool {
 	return a >= termsAFounding && a/termsAFounding == b/termsAFounding
 }
 
-// MayReach reports whether elections alone may take a cluster from one term to another, or it is there already.
-// They do not lead to a term that a restore or an accepted risk has drawn.
-func MayReach(from, to uint64) bool { return from <= to && to-from < termsAFounding/2 }
-
-// OtherFoundings reports whether two terms are known to come from different FoundingTerms. A later era's show nothing.
-func OtherFoundings(a, b uint64) bool {
-	return min(a, b) >= termsAFounding && max(a, b) < termsAnEra && !SameFounding(a, b)
-}
-
 // A Lineage identifies a history up to one entry. The zero value is the empty history, which
 // begins every other.
 type Lineage struct {

@@ -4,7 +4,6 @@ import (
 	"sort"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -83,7 +82,6 @@ func (r *Replica) stepApply() {
 		r.tally.applied += commands
 		r.markProgress()
 		r.memLog.trim(r.applied(), r.tailBytes())
-		r.dropSkippedEntries()
 	}
 	// Watchers see each change before its record can be freed.
 	watchesLag := r.watches.Pump(r.now, watchBudget)
@@ -104,42 +102,13 @@ func (r *Replica) tailBytes() int {
 	return keep
 }
 
-// StraySkip returns an error if this replica was told to skip a command that the present leader may yet log, or has run.
-// Its owner must then end the run, before the replica acknowledges anything more.
-func (r *Replica) StraySkip() error {
-	if r.leader != raft.None {
-		return r.store.CheckLeader(r.term)
-	}
-	if leader := r.reportedLeader(); leader != nil {
-		return r.store.CheckLeader(leader.report.Term)
-	}
-	return nil
-}
-
-// dropSkippedEntries keeps a skipped command from being sent to anyone, who might not have been told
-// to skip it. Whoever lacks it copies the state instead.
-func (r *Replica) dropSkippedEntries() { r.memLog.trim(r.store.LastSkipped(), 0) }
-
-// divergeOverSkip stops serving if err is not nil. Unlike a difference of hashes, that needs no majority.
-func (r *Replica) divergeOverSkip(err error) {
-	if err != nil && !r.gossip.diverged {
-		r.gossip.advice = skipAdvice
-		r.diverge()
-		r.log.Error("the revisions differ from the leader's", "error", err)
-	}
-}
-
 func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 	decoded := decodeEntry(e)
-	r.divergeOverSkip(r.store.CheckRevision(decoded))
 	if r.gossip.diverged {
 		r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
 		return 0
 	}
 	r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, r.answerWrite)
-	if e.GetIndex() > r.memLog.recovered {
-		r.divergeOverSkip(r.store.CheckShortfall(decoded))
-	}
 	for _, b := range decoded.GetBatches() {
 		r.noteBatchApplied(b)
 		r.gossip.busyAt, commands = r.now, commands+len(b.Commands)

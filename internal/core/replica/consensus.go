@@ -58,7 +58,9 @@ func (r *Replica) startConsensus(from datadir.Recovered) (err error) {
 	}
 	r.memLog.append(from.Entries)
 	r.memLog.recovered = r.memLog.last().Index
-	r.dropSkippedEntries()
+	if r.store.HasSkips() { // A peer that was sent such a command would run it, so it must copy the state.
+		r.memLog.trim(from.Checkpoint.Index, 0)
+	}
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.cfg.ID,
 		Storage:                   &r.memLog,

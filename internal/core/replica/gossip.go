@@ -82,7 +82,6 @@ type gossip struct {
 
 	hashes   []stateHash
 	diverged bool
-	advice   string // for that, if not divergedAdvice
 }
 
 type stateHash struct{ index, hash uint64 }
@@ -331,6 +330,6 @@ func (r *Replica) compareHash(p *peer) {
 func (r *Replica) diverge() {
 	if !r.gossip.diverged {
 		r.gossip.diverged, r.gossip.urgent = true, true
-		r.log.Error(cmp.Or(r.gossip.advice, divergedAdvice), "index", r.applied())
+		r.log.Error(divergedAdvice, "index", r.applied())
 	}
 }

@@ -192,7 +192,6 @@ func (r *Replica) propose(e *wire.Entry) {
 	if !r.fetcher.importing() {
 		e.LeaderApplied, e.LeaderRevision = r.applied(), r.store.Revision()
 	}
-	e.LeaderSkips = r.store.Skips()
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	size := e.SizeVT()

@@ -274,14 +274,6 @@ func (r *Replica) jitter(upTo time.Duration) time.Duration {
 // Machine returns the adapter through which datadir.Open recovers into st.
 func Machine(st *store.Store) datadir.Machine { return machine{st} }
 
-// Rehearse applies the entries that datadir.Open found and did not apply. They may not be committed,
-// so the store is then good only for seeing what they would do.
-func Rehearse(st *store.Store, from datadir.Recovered) {
-	for _, e := range from.Entries[from.State.Commit-from.Base.Index:] {
-		machine{st}.ApplyEntry(e)
-	}
-}
-
 type machine struct{ *store.Store }
 
 func (m machine) Import(chunk []byte) error {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,9 +18,6 @@ const stalledAfter = 5 * time.Second
 const leftBehindAfter = 1500 * time.Millisecond
 
 const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
-
-// skipAdvice does not say to empty the folder, since it may be the leader that is wrong, and a majority that is told so.
-const skipAdvice = "this replica has not skipped a command as the leader did: give every replica the same --skip-command, and see the log"
 
 // These reasons for not serving pass by themselves.
 const (
@@ -45,7 +41,7 @@ func (r *Replica) whyNotServing() string {
 	case r.leaving():
 		return "leaving: this replica is about to be removed"
 	case r.gossip.diverged:
-		return cmp.Or(r.gossip.advice, divergedAdvice)
+		return divergedAdvice
 	case r.mayBeAbandoned():
 		return r.describeConflict()
 	case r.fetcher.importing():

@@ -2,7 +2,6 @@ package store
 
 import (
 	"math"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -25,11 +24,10 @@ func (s *Store) SetAuth(state *auth.State) { s.auth = state }
 // changes nothing. A change that will be deferred or forgotten counts too, since root did ask for it.
 func (s *Store) AuthAfter(entries []*wire.Entry) *auth.State {
 	users, seen := s.auth, map[[2]uint64]bool{}
-	for i, e := range entries {
-		var position uint64
+	for _, e := range entries {
 		for _, b := range e.GetBatches() {
 			for _, c := range b.GetCommands() {
-				if position++; !auth.Handles(c.GetOp()) || auth.IsQuery(c.Op) {
+				if !auth.Handles(c.GetOp()) || auth.IsQuery(c.Op) {
 					continue
 				}
 				user, refusal := users.Identify(c.Credential)
@@ -37,10 +35,8 @@ func (s *Store) AuthAfter(entries []*wire.Entry) *auth.State {
 				if refusal != nil || !user.Unlimited() || c.Session != 0 && (seen[id] || s.sessions.isOver(c)) {
 					continue
 				}
-				skipped := func(p Place) bool { return p.Index == s.index+1+uint64(i) && p.Position == position }
-				if seen[id] = true; !slices.ContainsFunc(s.supervision.Skip, skipped) {
-					users, _ = users.Change(c.Op, c.Body, e.Rules)
-				}
+				seen[id] = true
+				users, _ = users.Change(c.Op, c.Body, e.Rules)
 			}
 		}
 	}

@@ -349,3 +349,10 @@ func TestUnchangedSinceSeesEveryDeletionInTheHistory(t *testing.T) {
 		check(1, 5, true)
 	}
 }
+
+func swapOf(key []byte, modRevision int64) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: modRevision}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: putOf(key, 7)}}},
+	}
+}

@@ -9,24 +9,13 @@ func (s *Store) assertApplied(before counters) {
 	invariant.Ordered("the clock moves forward, by a tick at most", before.clock, s.clock, before.clock+MaxTickMillis)
 	invariant.Ordered("compaction is never undone", before.compacted, s.compacted)
 	invariant.Ordered("clients' compaction <= compacted <= revision", s.explicit, s.compacted, s.rev)
-	skipped := s.revisionsSkipped()
-	invariant.Ordered("each new revision has a record", s.rev-before.rev-skipped, int64(s.nextSeq-before.nextSeq))
+	invariant.Ordered("each new revision has a record", s.rev-before.rev, int64(s.nextSeq-before.nextSeq))
 	invariant.Holds("records are written only at new revisions", s.rev > before.rev || s.nextSeq == before.nextSeq)
 	invariant.Ordered("the history starts among the records", 1, s.historySeq, s.nextSeq)
 	invariant.Ordered("0 <= cost of compacted records <= cost of all", 0, s.compactedSpent, s.spent)
 	invariant.Ordered("0 <= bytes of live keys", 0, s.liveBytes)
 	invariant.Ordered("0 <= bytes of deletion markers", 0, s.markerBytes)
 	if s.nextSeq > before.nextSeq {
-		invariant.Holds("the newest record is at the revision", s.revisionOf(s.nextSeq-1) == s.rev || skipped > 0)
+		invariant.Holds("the newest record is at the revision", s.revisionOf(s.nextSeq-1) == s.rev)
 	}
-}
-
-// revisionsSkipped counts those that skips have used up in the latest entry.
-func (s *Store) revisionsSkipped() (n int64) {
-	for _, p := range s.supervision.TakeRevision {
-		if p.Index == s.index && p.Term == s.term {
-			n++
-		}
-	}
-	return n + s.advanced
 }

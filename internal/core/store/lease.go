@@ -143,7 +143,6 @@ func (w *writer) grant(owner uint32, id, ttl int64) error {
 // Sessions are random, which keeps a cluster that is rebuilt from reissuing old IDs.
 func (s *Store) drawLeaseID(draw uint64) int64 {
 	if s.rules < 1 {
-		s.noteDrawFromHash()
 		return int64(mix(s.Hash(), s.index, s.term) >> 1)
 	}
 	return int64(mix(s.running.GetSession(), s.running.GetSequence(), s.index, s.term, s.position, draw) >> 1)

@@ -79,18 +79,15 @@ type Store struct {
 	defrag    defragmenter
 	awaited   func(*api.Command) bool
 
-	advanced int64  // the revisions that the latest entry used up after a skip
-	rules    uint32 // of the entry being applied; see version.Rules
-	ration   ration
-	running  *api.Command
-	meter    meter // of the running command
-	nested   []nestedField
+	rules   uint32 // of the entry being applied; see version.Rules
+	ration  ration
+	running *api.Command
+	meter   meter // of the running command
+	nested  []nestedField
 
-	supervision Supervision
-	agreement   agreement
-	position    uint64 // of the latest command, in its entry
-	skipping    bool   // that command is not to be run
-	replay      replayCheck
+	observer func(Place, *api.Command)
+	position uint64 // of the latest command, in its entry
+	skipping bool   // that command is not to be run
 
 	noSpace   bool  // as the latest entry says
 	noPuts    bool  // likewise
@@ -150,7 +147,7 @@ func (s *Store) Reset() {
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
 		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited,
-		epoch: s.epoch + 1, supervision: s.supervision,
+		epoch: s.epoch + 1, observer: s.observer,
 	}
 	s.resetTable()
 	s.leases.reset()
@@ -178,7 +175,6 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	s.noPuts = e.GetNoPuts()
-	s.beginReplay(e)
 	s.ration.beginEntry(e)
 	s.sliceKeys = e.GetDeleteSliceKeys()
 	firstSeq, addedBefore := s.nextSeq, s.added
@@ -208,9 +204,6 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if s.rules >= 1 && s.trimBytes(2*(s.added-addedBefore)) {
 		s.trim(0) // A deletion may have been in its way.
 	}
-	s.advance(e)
-	s.noteRevision(e)
-	s.replay.applied(e, s.rev, s.advanced)
 	s.observeRest()
 }
 
@@ -255,11 +248,7 @@ func (s *Store) tick(t *wire.Tick) {
 		s.quotaLimit = t.QuotaBytes
 	}
 	s.advanceDeletions()
-	leases := len(s.leases.byID)
 	s.expireLeases(s.clock - min(max(t.RenewalWaitMs, 0), MaxRenewalWaitMillis))
-	if len(s.leases.byID) < leases {
-		s.noteExpiry()
-	}
 	s.noteRoom()
 	s.sessions.expire(s.clock)
 	s.sessions.expireExports(s.clock)

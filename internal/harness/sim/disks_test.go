@@ -19,7 +19,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
-	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -507,41 +506,6 @@ func TestDamagedDisksAreLeftAloneWhileTheyWaitForAnOperator(t *testing.T) {
 		}
 		within(t, c, 2*time.Second, "the return", c.Whole)
 		requireValue(t, c, 1, value)
-	}
-}
-
-func TestAnEmptiedReplicaNeverReplaysASkippedCommand(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		c := founded(t, Config{Replicas: 3})
-		for _, m := range c.Machines {
-			m.tainted = true
-		}
-		leader, emptied := c.Leader(), followers(c)[0]
-		c.Run(10 * ms)
-		index, term := leader.store.Applied()
-		for _, m := range c.Machines {
-			m.store.Supervise(store.Supervision{Skip: []store.Place{{Index: index + 1, Term: term, Position: 1}}})
-		}
-		if err := settle(t, c, leader, putOf(0, 10)); err != api.ErrSkipped {
-			t.Fatalf("the command gave %v", err)
-		}
-		c.Run(time.Second)
-		for _, m := range c.Machines {
-			if restarts {
-				m.Kill()
-				m.Start()
-			}
-		}
-		within(t, c, 2*time.Second, "the restart", c.Whole)
-
-		emptied.Replace(vfs.NewMem())
-		emptied.store.Supervise(store.Supervision{Observe: func(_ store.Place, command *api.Command) {
-			if command != nil {
-				t.Fatal("the emptied replica ran the command")
-			}
-		}})
-		emptied.Start()
-		within(t, c, 2*time.Second, "the return", c.Whole)
 	}
 }
 

@@ -86,25 +86,13 @@ func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Rec
 	if err != nil {
 		return nil, Recovered{}, err
 	}
-	chain, damage, err := checkpoint.Load(fs, m)
-	if err != nil {
+	if err := refuseLiveSkips(folder, id); err != nil {
 		return nil, Recovered{}, err
 	}
-	got := Recovered{Damage: damage}
-	got.Checkpoint, got.CheckpointBytes = chain.Latest()
-	if label <= labelUnreadable && !log.Owned() && got.CheckpointBytes > 0 {
-		return nil, Recovered{}, ErrUnowned
-	}
-	how, err := got.replay(fs, log, opt, m)
+	var got Recovered
+	chain, how, err := got.load(fs, label, log, opt, m)
 	if err != nil {
 		return nil, Recovered{}, err
-	}
-	got.noteMissingFiles(label, log)
-	got.Damage = append(got.Damage, fs.damage()...)
-	got.State.Whole = got.State.Whole && len(got.Damage) == 0
-	if len(got.Damage) > 0 {
-		// Never let a disk that has lost everything pass for a new one, which may found a cluster.
-		got.State.Term = max(got.State.Term, 1)
 	}
 
 	// Nothing has been altered so far. Resume records Whole first of all.
@@ -127,6 +115,53 @@ func Open(folder vfs.FS, id Identity, opt Options, m Machine) (_ *Storage, _ Rec
 		}
 	}
 	return s, got, nil
+}
+
+// load fills m, and alters nothing in the folder.
+func (got *Recovered) load(fs *forgivingFS, label labelState, log *wal.Recovery, opt Options, m Machine) (*checkpoint.Chain, wal.Resumption, error) {
+	chain, damage, err := checkpoint.Load(fs, m)
+	if err != nil {
+		return nil, wal.Resumption{}, err
+	}
+	got.Damage = damage
+	got.Checkpoint, got.CheckpointBytes = chain.Latest()
+	if label <= labelUnreadable && !log.Owned() && got.CheckpointBytes > 0 {
+		return nil, wal.Resumption{}, ErrUnowned
+	}
+	how, err := got.replay(fs, log, opt, m)
+	if err != nil {
+		return nil, wal.Resumption{}, err
+	}
+	got.noteMissingFiles(label, log)
+	got.Damage = append(got.Damage, fs.damage()...)
+	got.State.Whole = got.State.Whole && len(got.Damage) == 0
+	if len(got.Damage) > 0 {
+		// Never let a disk that has lost everything pass for a new one, which may found a cluster.
+		got.State.Term = max(got.State.Term, 1)
+	}
+	return chain, how, nil
+}
+
+// Read recovers a folder into m as Open does, but alters nothing, and leaves nothing open.
+func Read(folder vfs.FS, id Identity, m Machine) (Recovered, error) {
+	if err := refuseLiveSkips(folder, id); err != nil {
+		return Recovered{}, err
+	}
+	return read(folder, id, m)
+}
+
+func read(folder vfs.FS, id Identity, m Machine) (got Recovered, err error) {
+	fs := forgive(folder)
+	label, log, err := inspect(fs, id, Options{})
+	if err == nil {
+		_, _, err = got.load(fs, label, log, Options{}, m)
+	}
+	return got, err
+}
+
+// Unapplied returns the entries that the folder does not know to be committed.
+func (got *Recovered) Unapplied() []*raftpb.Entry {
+	return got.Entries[got.State.Commit-got.Base.Index:]
 }
 
 // resumeOnce makes the folder hold what was recovered and no more, unless that has been done.
