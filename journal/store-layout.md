@@ -54,7 +54,7 @@ The benchmark is still kinder than the real leader, where the old code took 7 µ
 depends on when a replica tidies.
 
 **etcd's oddities are kept.** Sorting without an order sorts only the first limit+1 keys; a keys-only
-range omits leases; a put followed by a deletion to the end of the keys passes the duplicate check,
+range omitted leases, until that proved to be a regression of etcd's that hides Vitess's locks (B301); a put followed by a deletion to the end of the keys passes the duplicate check,
 so a key can change twice in a revision. 18,376 random requests from this package's generator got
 the same answers from etcd 3.7.4. The deliberate differences:
 - A tree of transactions has at most 2,048 operations and comparisons in all.

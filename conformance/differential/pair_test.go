@@ -105,7 +105,7 @@ func (p *pair) do(req proto.Message) proto.Message {
 	if mayBeStale(req) {
 		p.settle()
 	}
-	want, wantErr := p.etcd.do(ctx, req)
+	want, wantErr := p.askEtcd(ctx, req)
 	got, gotErr := p.steady.do(ctx, req)
 	if ctx.Err() != nil || describeError(wantErr) != describeError(gotErr) {
 		p.t.Fatalf("at revision %d, %s\n      etcd: %s\nSteadyhand: %s", p.revision, describe(req), describeError(wantErr), describeError(gotErr))

@@ -13,11 +13,11 @@ const (
 	Checkpoint = 1 // a checkpoint file
 	State      = 9 // the chunks in checkpoints, catch-ups and backups
 	Backup     = 1 // a backup file
-	Peer       = 8 // the protocol between replicas, and what the log's entries may say
+	Peer       = 9 // the protocol between replicas, and what the log's entries may say
 
 	// Rules is the edition of what commands do. Each entry names its own, so that one which was
 	// logged by an older program replays as it first ran. Entries that name none have edition 0.
-	Rules = 2
+	Rules = 3
 
 	// OldestFolder is the oldest that can still be read. It is marked as Folder when it is opened.
 	OldestFolder = 1

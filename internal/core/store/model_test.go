@@ -186,9 +186,6 @@ func (m *model) get(r *pb.RangeRequest) *pb.RangeResponse {
 	for _, kv := range kvs {
 		if r.KeysOnly {
 			kv.Value = nil
-			if r.SortTarget != pb.RangeRequest_VALUE {
-				kv.Lease = 0
-			}
 		}
 	}
 	response.Kvs = kvs

@@ -32,6 +32,7 @@ type ranging struct {
 	o         *operation
 	rev       int64 // to read at
 	headerRev int64
+	detail    detail
 	uncounted bool // it may stop at its limit; never so in a transaction, whose result may be logged
 
 	stage   stage
@@ -58,7 +59,7 @@ const (
 )
 
 func (s *Store) newRanging(o *operation) ranging {
-	r := ranging{s: s, o: o, rev: o.rev, headerRev: s.rev, from: o.key}
+	r := ranging{s: s, o: o, rev: o.rev, headerRev: s.rev, from: o.key, detail: o.detail()}
 	if o.rev <= 0 {
 		r.rev = s.rev
 	}
@@ -163,13 +164,10 @@ func (o *rangeOptions) admits(r *record) bool {
 }
 
 func (o *rangeOptions) detail() detail {
-	switch {
-	case !o.keysOnly:
-		return whole
-	case o.target == pb.RangeRequest_VALUE:
+	if o.keysOnly {
 		return withoutValue
 	}
-	return withoutValueOrLease // etcd answers these from an index that has no leases
+	return whole
 }
 
 func (t *table) compareBy(target pb.RangeRequest_SortTarget, x, y ref) int {
@@ -231,7 +229,7 @@ func (r *ranging) unsort(budget *int) (done bool) {
 
 func (r *ranging) measure(budget *int) (done bool) {
 	for ; r.next < r.found.len && *budget > 0; r.next++ {
-		r.kvBytes += nestedSize(r.s.kvSize(r.s.record(*r.found.at(r.next)), r.o.detail()))
+		r.kvBytes += nestedSize(r.s.kvSize(r.s.record(*r.found.at(r.next)), r.detail))
 		*budget--
 	}
 	return r.next == r.found.len
@@ -250,7 +248,7 @@ func (r *ranging) encode(b []byte, budget *int) (_ []byte, done bool) {
 			return b, false
 		}
 		before := len(b)
-		b = r.s.appendKV(b, 2, r.s.record(*r.found.at(r.next)), r.o.detail())
+		b = r.s.appendKV(b, 2, r.s.record(*r.found.at(r.next)), r.detail)
 		*budget -= 1 + (len(b)-before)/bytesPerVisit
 	}
 	return appendInt(appendInt(b, 3, boolInt(r.more)), 4, r.count), true

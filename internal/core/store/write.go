@@ -384,6 +384,9 @@ func (w *writer) rangeNow(o *operation) {
 	}
 	budget := unlimited
 	r := w.newRanging(o)
+	if w.rules < 3 && o.keysOnly && o.target != pb.RangeRequest_VALUE {
+		r.detail = withoutValueOrLease // The result is kept, and so is part of the state.
+	}
 	r.prepare(&budget)
 	if w.fits(r.size()) {
 		w.out, _ = r.encode(r.appendHead(w.out), &budget)
