@@ -15,7 +15,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
@@ -47,8 +46,9 @@ func awaitVoters(t *testing.T, c *local.Cluster, via, want int) {
 }
 
 // grownFromOne returns a cluster of three voters, which the first founded alone.
-func grownFromOne(t *testing.T) *local.Cluster {
-	c := localtest.Start(t, 1)
+func grownFromOne(t *testing.T) *local.Cluster { return growToThree(t, localtest.Start(t, 1)) }
+
+func growToThree(t *testing.T, c *local.Cluster) *local.Cluster {
 	for range 2 {
 		i := spare(t, c)
 		must(t, c.RestartWith(i, addMember(t, c, c, i)...))
@@ -113,7 +113,6 @@ func restartUnheard(t *testing.T, c *local.Cluster) (serves bool) {
 
 func TestAFounderThatFoundedAgainStopsWhenItIsCalled(t *testing.T) {
 	c := grownFromOne(t)
-	must(t, logged(c.Log(0), "add --initial-cluster-state existing"))
 	restartUnheard(t, c)
 	must(t, c.Resume(1))
 	must(t, c.Resume(2))
@@ -123,15 +122,6 @@ func TestAFounderThatFoundedAgainStopsWhenItIsCalled(t *testing.T) {
 	must(t, c.Wipe(0))
 	must(t, c.RestartWith(0, "--initial-cluster-state", "existing"))
 	requireValue(t, c, "v", 0)
-}
-
-// Its flags, its disk and all that it hears are those of its first start, at which it had to serve.
-func TestAnEmptiedSoleFounderThatNobodyCallsDoesNotServe(t *testing.T) {
-	var err error
-	if restartUnheard(t, grownFromOne(t)) {
-		err = errors.New("it serves an empty store")
-	}
-	knownbug.Expect(t, "B5", err)
 }
 
 func TestFormerFoundersThatFoundedAgainAllStop(t *testing.T) {

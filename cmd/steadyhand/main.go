@@ -29,7 +29,7 @@ func main() {
 	// The first signal asks the command to finish; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	root.SetArgs(etcdflags.Arguments(os.Args, "serve"))
+	root.SetArgs(etcdflags.Arguments(os.Args, "serve", "init"))
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "steadyhand:", err)
 		os.Exit(1)

@@ -150,10 +150,6 @@ func (r *roster) add(ctx context.Context, name string, peerURLs []string, learne
 	}
 	r.members = resp.Members
 	fmt.Fprintf(r.out, "Added %s (%x), as a learner.\n", name, resp.Member.ID)
-	if len(r.members) == 2 {
-		fmt.Fprintf(r.out, "First add `--initial-cluster-state existing` to the flags of %s, for its next start. "+
-			"Without that, on an empty disk, it could found a second cluster.\n", r.members[0].Name)
-	}
 	r.explainStart(name, resp.Member)
 	return resp.Member, nil
 }

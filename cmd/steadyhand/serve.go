@@ -34,6 +34,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 		Use:   "serve",
 		Short: "Run one replica",
 		Long: "Run one replica. With no flags it is a cluster of one, on this machine.\n" +
+			"A cluster of one with a peer address beyond loopback is founded by `steadyhand init`.\n" +
 			"The flags are etcd's, and each can also be set as in etcd: --data-dir by ETCD_DATA_DIR.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -145,8 +145,7 @@ func outOfReach(peerURLs []string, listeners []net.Listener) string {
 		return ""
 	}
 	for _, u := range peerURLs {
-		address, _ := ports.HostPort(u)
-		if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		if beyondLoopback(u) {
 			return u
 		}
 	}

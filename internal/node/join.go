@@ -67,17 +67,19 @@ var errMistakenIdentity = errors.New("this replica took the ID of a removed memb
 
 // mistookIdentity reports whether a newcomer was first called by a member with an old roster.
 func (n *node) mistookIdentity() bool {
-	return n.cfg.Existing && !n.foundDamage && n.replica.RemovedAndEmpty() && slices.ContainsFunc(n.cluster.roster.Members, n.isAt)
+	return !n.founds && !n.foundDamage && n.replica.RemovedAndEmpty() && slices.ContainsFunc(n.cluster.roster.Members, n.isAt)
 }
 
 // identify returns nil if ctx ends first.
 func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
-	if !s.cfg.Existing {
-		return s.flags, nil
+	owner, err := datadir.Owner(folder)
+	if err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", s.cfg.DataDir, err)
 	}
-	switch owner, err := datadir.Owner(folder); {
-	case err != nil:
-		return nil, err
+	s.founds = s.mayFound(owner)
+	switch {
+	case s.founds:
+		return s.flags, nil
 	case owner.ClusterID == s.flags.id && owner.MemberID == s.flags.self:
 		return s.flags, nil // a founder, with the founders' flags
 	case owner.MemberID != 0:
@@ -104,7 +106,7 @@ func (s *setup) listen(ctx context.Context) (*cluster, error) {
 	}
 	defer closeAll()
 	calls := make(chan *wire.Hello)
-	stop, err := n.standBy("joining: "+uncalled, func(ctx context.Context, conn net.Conn) {
+	stop, err := n.standBy("joining: "+n.whyUncalled(), func(ctx context.Context, conn net.Conn) {
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		if hello, err := peer.Overhear(conn); err == nil && members.WellFormed(hello.Roster) && n.admitsInviter(conn, hello) {
 			select {
@@ -118,6 +120,13 @@ func (s *setup) listen(ctx context.Context) (*cluster, error) {
 	}
 	defer stop()
 	return n.awaitCall(ctx, calls), nil
+}
+
+func (n *node) whyUncalled() string {
+	if n.cfg.Existing {
+		return uncalled
+	}
+	return uninitialized
 }
 
 // standBy answers probes and `status` for a node that has no replica, until stop is called.
@@ -145,9 +154,9 @@ func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (s
 // awaitCall returns who the callers say that this replica is, or nil if ctx ends first.
 func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster {
 	var decide <-chan time.Time
-	remind, callers, why := time.After(0), map[uint64]*cluster{}, uncalled
+	remind, callers, why := time.After(0), map[uint64]*cluster{}, n.whyUncalled()
 	explain := func(reason string) {
-		if why == uncalled {
+		if why == n.whyUncalled() {
 			remind = time.After(0)
 		}
 		why = reason
@@ -163,7 +172,7 @@ func (n *node) awaitCall(ctx context.Context, calls <-chan *wire.Hello) *cluster
 		case hello := <-calls:
 			c := &cluster{id: hello.ClusterId, self: hello.To, roster: hello.Roster}
 			if err := n.checkCaller(c); err != nil {
-				explain(fmt.Sprintf("waiting to be called by the cluster, and ignoring a call from cluster %x: %v", c.id, err))
+				explain(fmt.Sprintf("%s. It is ignoring a call from cluster %x: %v", n.whyUncalled(), c.id, err))
 				continue
 			}
 			if decide == nil {
@@ -276,11 +285,6 @@ func (e effects) SetRoster(roster *wire.Roster) {
 				n.log.Warn("a member cannot be called", "error", err)
 			}
 		}
-	}
-	if n.foundsAlone && len(addresses) > 0 {
-		n.foundsAlone = false // once is enough
-		n.log.Warn("this replica's flags name it alone, so on an empty disk it could found a second cluster: " +
-			"add --initial-cluster-state existing to them")
 	}
 	n.cluster.roster = roster
 	n.transport.SetPeers(addresses, roster)

@@ -39,6 +39,7 @@ type setup struct {
 	cfg       Config
 	flags     *cluster // the one that --initial-cluster and the token would found
 	keys      keys
+	founds    bool // see mayFound
 	confirmed bool // a caller has shown the data folder to be of the flags' cluster
 	trusted   bool // the next run follows a confirmed one, and the data folder has been held since
 }
@@ -81,6 +82,7 @@ type node struct {
 
 	readiness    *readiness
 	endorsements endorsements
+	founds       bool // as in setup
 	confirmed    bool // as in setup
 	restored     bool // as in wire.Hello; it is set before any peer is called
 
@@ -90,7 +92,6 @@ type node struct {
 	statusWaiters []chan struct{}          // see FreshStatus
 	restoredCalls map[uint64]time.Duration // see noteForeignCall
 	foundDamage   bool                     // in the data folder, which may then hold more than was recovered
-	foundsAlone   bool                     // its flags would, on an empty disk, and it has not warned of that
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early, with the
@@ -130,7 +131,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	cfg := s.cfg
 	cfg.TrustDisk = cfg.TrustDisk || s.trusted
 	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, confirmed: s.confirmed, started: time.Now()}
-	n.foundsAlone = !cfg.Existing && len(s.flags.roster.Members) == 1
+	n.founds = s.founds
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
@@ -228,7 +229,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	others.Go(func() { processor.Run(running) })
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flags.id,
-		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: n.cfg.Existing, Limits: n.cfg.Budget.Limits,
+		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
 		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},

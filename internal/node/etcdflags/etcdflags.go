@@ -113,8 +113,8 @@ func trimmed(items []string) (result []string) {
 }
 
 // Arguments returns a command line's arguments as pflag needs them. A program that is run under
-// the name etcd is taken to mean serve, after which long flags may have one dash, as in etcd.
-func Arguments(commandLine []string, serve string) []string {
+// the name etcd is taken to mean serve, after which, or a command that is alike, long flags may have one dash, as in etcd.
+func Arguments(commandLine []string, serve string, alike ...string) []string {
 	args := slices.Clone(commandLine[1:])
 	if filepath.Base(commandLine[0]) == "etcd" {
 		if slices.Equal(args, []string{"--version"}) {
@@ -122,7 +122,7 @@ func Arguments(commandLine []string, serve string) []string {
 		}
 		args = slices.Insert(args, 0, serve)
 	}
-	if len(args) == 0 || args[0] != serve {
+	if len(args) == 0 || args[0] != serve && !slices.Contains(alike, args[0]) {
 		return args
 	}
 	known := names()

@@ -25,6 +25,8 @@ const (
 type Identity struct {
 	ClusterID, MemberID uint64
 	Name                string
+	// Founder says that an operator made the folder for a new cluster.
+	Founder bool `json:",omitempty"`
 }
 
 // A label is the identity file's one line: a checksum, a space and this as JSON.
@@ -69,12 +71,20 @@ const (
 var ErrOtherCluster = errors.New("the data folder belongs to another cluster")
 
 // Owner returns whose a folder says that it is, or the zero Identity if it does not say.
+// If only the log says it, there are just the IDs.
 func Owner(folder vfs.FS) (Identity, error) {
-	l, _, err := readLabel(forgive(folder))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+	l, copies, err := readLabel(forgive(folder))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Identity{}, err
 	}
-	return l.Identity, err
+	if copies > 0 {
+		return l.Identity, nil
+	}
+	_, err = wal.Inspect(forgive(folder), wal.Owner{}, 0)
+	if owned := new(wal.OwnerError); errors.As(err, &owned) {
+		return Identity{ClusterID: owned.Found.ClusterID, MemberID: owned.Found.MemberID}, nil
+	}
+	return Identity{}, err
 }
 
 // Disown makes a closed folder that holds no entries and no state as good as new. The identity

@@ -117,9 +117,9 @@ func TestOtherFoldersAreRefusedAndLeftAlone(t *testing.T) {
 		id     Identity
 		change func(vfs.FS)
 	}{
-		"another cluster": {Identity{9, self.MemberID, "a"}, func(vfs.FS) {}},
-		"another replica": {Identity{self.ClusterID, 9, "b"}, func(vfs.FS) {}},
-		"replica a1 of":   {Identity{self.ClusterID, 9, "b"}, func(fs vfs.FS) { put(fs, identityName, nil) }},
+		"another cluster": {Identity{ClusterID: 9, MemberID: self.MemberID, Name: "a"}, func(vfs.FS) {}},
+		"another replica": {Identity{ClusterID: self.ClusterID, MemberID: 9, Name: "b"}, func(vfs.FS) {}},
+		"replica a1 of":   {Identity{ClusterID: self.ClusterID, MemberID: 9, Name: "b"}, func(fs vfs.FS) { put(fs, identityName, nil) }},
 		"etcd":            {self, func(fs vfs.FS) { put(fs, "member", nil) }},
 		"format 99":       {self, func(fs vfs.FS) { put(fs, identityName, encodeLabel(label{99, self})) }},
 		"restore":         {self, func(fs vfs.FS) { put(fs, foundingName, nil) }},

@@ -62,6 +62,14 @@ type Record struct {
 // Owner says whose log this is. Every segment repeats it.
 type Owner struct{ ClusterID, MemberID uint64 }
 
+// An OwnerError is the refusal of somebody else's log.
+type OwnerError struct{ Found, Wanted Owner }
+
+func (e *OwnerError) Error() string {
+	return fmt.Sprintf("it belongs to replica %x of cluster %x, not to replica %x of cluster %x",
+		e.Found.MemberID, e.Found.ClusterID, e.Wanted.MemberID, e.Wanted.ClusterID)
+}
+
 // A segment is a file that is part of the log.
 type segment struct {
 	number uint64

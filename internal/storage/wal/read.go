@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -51,8 +50,7 @@ func examine(fs vfs.FS, number uint64, owner Owner, distrust bool) (*found, erro
 	case err != nil && err != errMalformed:
 		return nil, err
 	case err == nil && h.owner != owner:
-		return nil, fmt.Errorf("it belongs to replica %x of cluster %x, not to replica %x of cluster %x",
-			h.owner.MemberID, h.owner.ClusterID, owner.MemberID, owner.ClusterID)
+		return nil, &OwnerError{Found: h.owner, Wanted: owner}
 	case err != nil || h.number != number:
 		f.salt = le.Uint64(b[headerBytes:]) // the first frame's: good enough to salvage a vote
 		return f, nil

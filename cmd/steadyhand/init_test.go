@@ -1,0 +1,82 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+)
+
+func byInit(int) []string { return []string{"init"} }
+
+// reachableFounder returns a cluster of one that listens for peers on every address.
+func reachableFounder(t *testing.T) *local.Cluster {
+	c := localtest.Start(t, 1)
+	must(t, c.Wipe(0))
+	must(t, c.RestartWith(0, "--listen-peer-urls", "http://0.0.0.0:0"))
+	awaitRefusal(t, c, 0, "steadyhand init")
+	c.Kill(0)
+	if _, stderr, code := steadyhand(t, initArgs(c)...); code != 0 {
+		t.Fatal(stderr)
+	}
+	must(t, c.Restart(0))
+	must(t, c.WaitServing(patient(t)))
+	return c
+}
+
+func initArgs(c *local.Cluster) []string {
+	return []string{"init", "-name", c.Name(0), "--data-dir", c.DataDir(0), "--initial-cluster", c.Name(0) + "=" + c.PeerURL(0)}
+}
+
+func TestAnEmptiedSoleFounderThatNobodyCallsDoesNotServe(t *testing.T) {
+	c := growToThree(t, reachableFounder(t))
+	was := inspect(t, c, 0)
+	must(t, c.Pause(1))
+	must(t, c.Pause(2))
+	must(t, c.Wipe(0))
+	must(t, c.Restart(0))
+	awaitRefusal(t, c, 0, "steadyhand init")
+
+	// Nor if it was called once, and stopped before any data came.
+	must(t, c.Wipe(0))
+	stamp(t, c.DataDir(0), datadir.Identity{ClusterID: was.ClusterId, MemberID: was.MemberId, Name: c.Name(0)})
+	must(t, c.Restart(0))
+	awaitRefusal(t, c, 0, "cannot found a cluster")
+
+	must(t, c.Wipe(0))
+	must(t, c.Restart(0))
+	must(t, c.Resume(1))
+	must(t, c.Resume(2))
+	requireValue(t, c, "v", 0, 1, 2)
+}
+
+func TestInitLeavesAUsedFolderAlone(t *testing.T) {
+	c := localtest.Found(t, 3, byInit)
+	putValue(t, c, 0, "v")
+	c.Kill(0)
+	before := contents(t, c.DataDir(0))
+	mustRefuse(t, "already belongs", initArgs(c)...)
+	if !bytes.Equal(before, contents(t, c.DataDir(0))) {
+		t.Error("the folder was changed")
+	}
+	mustRefuse(t, "needs no init", "init", "--initial-cluster-state", "existing")
+}
+
+func TestTheMarkOfInitDoesNotOutliveTheLog(t *testing.T) {
+	c := reachableFounder(t)
+	c.Kill(0)
+	files, err := filepath.Glob(filepath.Join(c.DataDir(0), "*"))
+	must(t, err)
+	for _, file := range files {
+		if !strings.HasSuffix(file, "identity") {
+			must(t, os.Remove(file))
+		}
+	}
+	must(t, c.Restart(0))
+	awaitRefusal(t, c, 0, "accept-risk")
+}
