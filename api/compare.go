@@ -2,7 +2,15 @@ package api
 
 import pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-// UnchangedSince is a comparison that the Lock and Election services use. It holds if the key has been neither written
-// nor deleted after the given ModRevision, and that has not been compacted. etcd's own cannot tell a key that has come
-// and gone from one that never was. Older replicas take it to hold.
-const UnchangedSince pb.Compare_CompareResult = 140
+// These comparisons are for the Lock and Election services.
+const (
+	// UnchangedSince holds if the key has been neither written nor deleted after the given ModRevision, and that has not
+	// been compacted. etcd's own cannot tell a key that has come and gone from one that never was.
+	UnchangedSince pb.Compare_CompareResult = 140
+	// Contending always holds. It says that the transaction is a service's own write of the key, which is Withdrawable if
+	// this write creates it.
+	Contending pb.Compare_CompareResult = 141
+	// Withdrawable holds if a Contending transaction created the key, and no other kind has named it in a put since,
+	// in either branch. That is how a client's own mutex takes over a key that it finds.
+	Withdrawable pb.Compare_CompareResult = 142
+)

@@ -328,7 +328,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B247](b247-slow-beside-short.md): a slow disk beside a short one had puts refused and the history dropped.
 - [B248](b248-mapped-file-fault.md): a replica whose btrfs disk filled just after a restart crashed with SIGBUS.
 - [B249](b249-token-loses-result.md): a token that expired between two copies of a write lost its large result.
-- [B250](b250-mutex-adopts-key.md): a failed Lock call can release a lock that a Mutex has taken with the same lease (open).
+- [B250](b250-mutex-adopts-key.md): a failed Lock call can release a lock that a Mutex has taken with the same lease.
+- [B300](b300-observe-skips.md): Observe left out values across a copy of the state.
 - [B251](b251-refused-twice.md): a watch whose stream was refused twice ended with EOF.
 - [B252](b252-endless-copy-after-risk.md): after `accept-risk`, a copy of the state could go on for ever.
 - [B253](b253-leftover-skip.md): a `--skip-command` that was left on skipped a new command.

@@ -1,4 +1,4 @@
-# B250: a failed Lock call can release a lock that a Mutex has taken with the same lease (open)
+# B250: a failed Lock call can release a lock that a Mutex has taken with the same lease
 
 **Found by** reading the code, while weighing a longer limit for [B140](b140-unanswered-join.md).
 
@@ -22,6 +22,15 @@ These were weighed, and not built:
 - Let a withdrawal lapse after a short time. A Mutex can come sooner than any limit, and a replica that is cut off cannot tell when its caller left.
 - A hidden mark on the key, in place of a write. It needs a new format of the state, and would leave the second bug above.
 
-**Cost.** Two hold the lock, and the first is not told. `If(mutex.IsOwner())` does refuse its writes. A caller avoids this by repeating the call at the service, or by taking a new lease.
+**The fix is that mark after all.** Two holders are a wrong answer, and a key that stays until its lease ends is not. The store has a set of the keys that the service created. Any other transaction that names
+one in a put, in a branch taken or not, takes it out of the set, with no revision or event. A withdrawal needs its key to be in the set.
 
-**Test.** `steadyhand.TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease`, which is expected to fail.
+- The opposite set, of keys that were adopted, would nearly always be empty. But it misses a Mutex that *created* its key, which a late Lock call then writes and withdraws.
+- A bit in the key's record would need no set. But records never change, which is what lets a checkpoint or a copy send only the new ones.
+- A mark in the lease would confuse the locks of a lease that serves several.
+
+The set is ordered by key, so that a range that is deleted in slices leaves it at one index on every replica. It holds only a key's first 256 bytes, since no budget counts them.
+
+**Cost.** A caller that mixes the two ways with one lease can leave a key behind until that lease ends. While the service has any key, each put of a transaction costs one more lookup of its key. That was not timed.
+
+**Test.** `steadyhand.TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease`, which failed before, and `store.TestOnlyAKeyThatTheServiceAloneHasUsedIsWithdrawable`.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
 )
@@ -155,7 +153,6 @@ func TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease(t *testing.T) {
 	<-ended
 	owns, err := cli.Txn(ctx).If(mutex.IsOwner()).Commit()
 	if must(t, err); !owns.Succeeded {
-		err = errors.New("the holder's key was deleted")
+		t.Error("the holder's key was deleted")
 	}
-	knownbug.Expect(t, "B250", err)
 }

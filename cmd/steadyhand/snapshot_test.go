@@ -508,9 +508,9 @@ func TestOtherVersionsAreToldSo(t *testing.T) {
 	if err != nil || kind != api.Kind_KIND_GOODBYE || !strings.Contains(string(message), `speaks version "9"`) {
 		t.Errorf("a newer client got %v %q, %v", kind, message, err)
 	}
-	dial(t, strings.TrimPrefix(inspect(t, c, 0).Members[0].PeerUrls[0], "http://"), []byte("steadyp\x09"))
+	dial(t, strings.TrimPrefix(inspect(t, c, 0).Members[0].PeerUrls[0], "http://"), []byte("steadyp\x63"))
 	eventually(t, func() error {
-		if log := c.Log(0); !strings.Contains(log, "it speaks version 9 of the peer protocol") {
+		if log := c.Log(0); !strings.Contains(log, "it speaks version 99 of the peer protocol") {
 			return errors.New(log)
 		}
 		return nil

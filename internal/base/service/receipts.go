@@ -34,9 +34,10 @@ func MayOutlastToken(c *api.Command, scope api.Scope) bool {
 	}
 	var read pb.RangeRequest
 	if c.Op == api.Op_OP_RANGE && proto.Unmarshal(c.Body, &read) == nil {
-		if read.Revision > 0 {
-			return read.Revision == scope.Revision()
+		if read.Revision > 0 && read.Revision == scope.Revision() {
+			return true
 		}
+		read.Revision = 0
 		return api.ScopeOf(read.Key) == scope && proto.Equal(&read, HeadOfLine(bytes.TrimSuffix(read.Key, slash)))
 	}
 	var txn pb.TxnRequest

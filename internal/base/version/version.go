@@ -8,12 +8,12 @@ import (
 
 // A format's number goes up with any change that an older program would misread.
 const (
-	Folder     = 6 // which files a data folder has, and what the log's entries may say
-	Log        = 3 // a segment of the log
-	Checkpoint = 1 // a checkpoint file
-	State      = 9 // the chunks in checkpoints, catch-ups and backups
-	Backup     = 1 // a backup file
-	Peer       = 9 // the protocol between replicas, and what the log's entries may say
+	Folder     = 6  // which files a data folder has, and what the log's entries may say
+	Log        = 3  // a segment of the log
+	Checkpoint = 1  // a checkpoint file
+	State      = 10 // the chunks in checkpoints, catch-ups and backups
+	Backup     = 1  // a backup file
+	Peer       = 9  // the protocol between replicas, and what the log's entries may say
 
 	// Rules is the edition of what commands do. Each entry names its own, so that one which was
 	// logged by an older program replays as it first ran. Entries that name none have edition 0.

@@ -157,6 +157,7 @@ func (w *writer) deleteInSlices(o *operation) (done bool) {
 	d.resume = d.key
 	w.deletions, w.writing = append(w.deletions, d), append(w.writing, d)
 	w.byKey.clearLive(o.key, o.end)
+	w.withdrawable.removeRange(o.key, o.end)
 	w.liveKeys -= count
 	w.rev, w.nextSeq, w.spent = d.rev, d.max, d.spentThrough(d.max-1)
 	w.written += count * (usualRecordPrefix + int64(len(o.key)))

@@ -65,6 +65,7 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 		e.list = listWriter{end: s.nextSeq, compacted: s.compacted}
 		e.stages = append(e.stages, e.list.stage(&s.table))
 	}
+	e.stages = append(e.stages, s.withdrawable.stage())
 	e.stages = append(e.stages, bytesStage(&head), leasesStage(s.leases.byDeadline.Copy()),
 		bytesStage(&sessionsHead), e.sweep(&ss.table), bytesStage(&e.sessions),
 		bytesStage(&keptHead), e.kept.stage, bytesStage(&stubsHead), e.stubs.stage, bytesStage(&rest))

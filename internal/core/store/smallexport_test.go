@@ -155,7 +155,8 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	from, to := fleetStore(t, 100, 50), newStore(t)
 	chunk, _ := from.Export(nil, nil)
-	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes)
+	noneWithdrawable, _ := from.withdrawable.stage()(nil, 1)
+	old := slices.Delete(chunk.Data[:len(chunk.Data)-crc32.Size], chunkHeaderBytes, chunkHeaderBytes+progressBytes+len(noneWithdrawable))
 	newer := from.exportDeletions(from.exportFloorsAndSkips(from.exportLineage(nil))) // that format had none of these
 	at := bytes.LastIndex(old, newer)
 	old = slices.Delete(old, at, at+len(newer))

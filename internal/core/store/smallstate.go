@@ -39,6 +39,7 @@ func (s *Store) importFloorsAndSkips(d *decoder, format uint8) (ok bool) {
 
 func (s *Store) importSmallState(data []byte, format uint8) error {
 	d := &decoder{rest: data}
+	s.withdrawable = restoreWithdrawableSet(d, format)
 	hash, index, term, rev := d.uint(), d.uint(), d.uint(), d.int()
 	newest := s.rev
 	s.rev, s.spent, s.explicit, s.historySeq = rev, d.int(), d.int(), d.uint()

@@ -54,6 +54,8 @@ type Store struct {
 	lineage  lineage.Lineage
 	skipped  skips
 
+	withdrawable withdrawableSet
+
 	// The rest is local: it may differ between replicas, and changes no command's result.
 	index, term uint64
 	tidiedSeq   uint64                 // records before this one have lost their predecessors
@@ -152,6 +154,7 @@ func (s *Store) Reset() {
 	s.resetTable()
 	s.leases.reset()
 	s.sessions.reset()
+	s.withdrawable = newWithdrawableSet()
 }
 
 // Close empties the store and returns its memory to the system.

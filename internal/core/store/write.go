@@ -127,6 +127,9 @@ func (s *Store) change(e ref, r record, value []byte) {
 		} else {
 			r.prevRev, cost = old.rev, max(cost, old.size())
 		}
+		if old.lease != 0 && old.lease != r.lease {
+			s.withdrawable.remove(newContender(s.keyOf(old), old.create))
+		}
 	}
 	s.nextSeq++
 	s.written += usualRecordPrefix + s.entry(e).size() + int64(len(value))
@@ -259,6 +262,7 @@ func (w *writer) checkedTxn(t *txn) error {
 		return err
 	}
 	w.txn(t)
+	w.updateWithdrawable(t)
 	if !w.overflow {
 		var header [16]byte
 		w.out = w.nesting.insert(w.out, appendHeader(header[:0], w.rev))
@@ -298,6 +302,9 @@ func (s *Store) holds(c *comparison, m *meter) bool {
 	}
 	if c.result == api.UnchangedSince && s.rules >= 2 {
 		return s.unchangedSince(c.key, c.number)
+	}
+	if c.result == api.Withdrawable && s.rules >= withdrawableRules {
+		return s.isWithdrawable(c.key)
 	}
 	found, holds := false, true
 	s.eachLive(c.key, c.end, func(e ref) bool {

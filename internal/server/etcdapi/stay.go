@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -35,7 +36,8 @@ func (s *Server) noteCatchingUp() bool {
 
 // outwait is locks.Service's Outwait.
 func (s *Server) outwait(ctx context.Context, err error) bool {
-	if !errors.Is(err, errTryElsewhere) || !stays(ctx) {
+	turnedAway := errors.Is(err, errTryElsewhere) || errors.Is(err, api.ErrNotServing)
+	if !turnedAway || !stays(ctx) {
 		return false
 	}
 	if replica, ok := s.backend.(service.Maintainer); ok && !s.noteCatchingUp() {

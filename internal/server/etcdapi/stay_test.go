@@ -2,17 +2,17 @@ package etcdapi
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -63,15 +63,12 @@ func TestAnObserverHearsOfALeaderThatCameDuringAPause(t *testing.T) {
 		event(mvccpb.Event_DELETE, "e/2", "", 8),
 		event(mvccpb.Event_PUT, "e/1", "second", 9),
 	}}), nil)
-	var missed error
 	for i, want := range []string{"first", "second"} {
 		resp, err := observer.Recv()
 		if err != nil || string(resp.Kv.Value) != want || resp.Header.Revision != int64(6+3*i) {
-			missed = fmt.Errorf("got %v; want %q: %w", resp, want, err)
-			break
+			t.Fatalf("got %v; want %q: %v", resp, want, err)
 		}
 	}
-	knownbug.Expect(t, "B270", missed)
 }
 
 func TestAnObserverWatchesOnlyItsLeaderOnceThereIsOne(t *testing.T) {
@@ -90,7 +87,7 @@ func TestAnObserverWatchesOnlyItsLeaderOnceThereIsOne(t *testing.T) {
 	}
 }
 
-func TestAnObserverOfNobodyOutwaitsARefusalAfterACompaction(t *testing.T) {
+func TestAnObserverOfNobodyEndsAtACompactionSinceALeaderMayHaveComeAndGone(t *testing.T) {
 	f := start(t)
 	observer, sink := f.observeNobody(t)
 	f.update(func(st *service.Status) { st.WatchesPaused = true })
@@ -99,7 +96,7 @@ func TestAnObserverOfNobodyOutwaitsARefusalAfterACompaction(t *testing.T) {
 	f.answerAll(t, service.Answer{Body: encode(&pb.RangeResponse{
 		Header: &pb.ResponseHeader{Revision: 9}, Kvs: []*mvccpb.KeyValue{{Key: []byte("e/1"), ModRevision: 6}},
 	})})
-	if _, err := observer.Recv(); err != nil {
+	if _, err := observer.Recv(); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		t.Error(err)
 	}
 }
@@ -109,11 +106,10 @@ func TestAnObserverOutwaitsAPauseThatBeginsBeforeItsWatchOpens(t *testing.T) {
 	observer, sink := f.observeNobody(t)
 	f.update(func(st *service.Status) { st.WatchesPaused = true })
 	sink.End(api.ErrNotServing)
-	var ended error
 	select {
-	case ended = <-async(observer.Recv):
+	case err := <-async(observer.Recv):
+		t.Error(err)
 	case <-f.calls:
 	case <-f.watches:
 	}
-	knownbug.Expect(t, "B270", ended)
 }

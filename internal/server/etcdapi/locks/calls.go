@@ -4,13 +4,11 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -96,50 +94,4 @@ func (s *Service) Leader(ctx context.Context, req *v3electionpb.LeaderRequest) (
 		return nil, errNoLeader
 	}
 	return &v3electionpb.LeaderResponse{Header: resp.Header, Kv: resp.Kvs[0]}, nil
-}
-
-// Observe sends the present leader's value, and then each new value or leader. As in etcd, a
-// leader that has come and gone before its predecessor's end is noticed is skipped.
-func (s *Service) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
-	line := service.HeadOfLine(req.Name)
-	ctx, release := s.Outlast(stream.Context(), api.ScopeOf(line.Key))
-	defer release()
-	var sent int64 // the mod revision of the last value
-	send := func(header *pb.ResponseHeader, kv *mvccpb.KeyValue) bool {
-		if kv.ModRevision == sent {
-			return true
-		}
-		sent = kv.ModRevision
-		// A failure ends ctx, and so the loop.
-		return stream.Send(&v3electionpb.LeaderResponse{Header: header, Kv: kv}) == nil
-	}
-	for begun := false; ; begun = true {
-		resp, err := s.kv.Range(ctx, line)
-		if err != nil && begun && s.Outwait(ctx, err) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		var leader *mvccpb.KeyValue
-		from := resp.GetHeader().GetRevision() + 1
-		if len(resp.Kvs) > 0 {
-			leader = resp.Kvs[0]
-			send(resp.Header, leader)
-		} else if err := s.watch(ctx, func(header *pb.ResponseHeader, e *mvccpb.Event) bool {
-			// The first to join an empty line leads.
-			leader, header.Revision, from = e.Kv, e.Kv.ModRevision, e.Kv.ModRevision+1
-			send(header, leader)
-			return false
-		}, &pb.WatchCreateRequest{Key: line.Key, RangeEnd: line.RangeEnd, StartRevision: from}); err != nil {
-			return err
-		}
-		if leader == nil {
-			continue
-		}
-		if err := s.watch(ctx, func(header *pb.ResponseHeader, e *mvccpb.Event) bool {
-			return e.Type == mvccpb.Event_PUT && send(header, e.Kv)
-		}, &pb.WatchCreateRequest{Key: leader.Key, StartRevision: from}); err != nil {
-			return err
-		}
-	}
 }

@@ -134,7 +134,8 @@ func (p *place) revokes() bool { return p.ownLease && p.doubted }
 //
 // A call that fails gives up its place, and must not take with it a turn that a retry has been
 // given meanwhile. So every call writes the key, even if it is there; is given the turn only while
-// its own write is the latest; and withdraws only on the same condition.
+// its own write is the latest; and withdraws only on the same condition. A client's own mutex takes
+// a key without writing it, so a withdrawal also needs the key to be api.Withdrawable.
 //
 // Nor may a call that its client has given up undo what the retry has done since. Any of its writes
 // may land late, so each depends on the state of the key that the call last saw.
@@ -299,7 +300,7 @@ func (s *Service) writeIf(ctx context.Context, p *place, write *pb.PutRequest, c
 	head := service.HeadOfLine(p.name)
 	head.KeysOnly = true
 	req := &pb.TxnRequest{
-		Compare: conditions,
+		Compare: append(conditions, hasProperty(p.key, api.Contending)),
 		Success: []*pb.RequestOp{put(write), get(&pb.RangeRequest{Key: p.key, KeysOnly: true}), get(head)},
 		Failure: []*pb.RequestOp{get(&pb.RangeRequest{Key: p.key, KeysOnly: write.IgnoreLease})}, // only a join needs the value
 	}
@@ -354,7 +355,11 @@ func (s *Service) advance(ctx context.Context, p *place) (_ *pb.ResponseHeader, 
 			return &pb.WatchCreateRequest{Key: key, StartRevision: resp.Header.Revision + 1,
 				Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}}
 		}
-		return nil, false, s.watch(ctx, func(*pb.ResponseHeader, *mvccpb.Event) bool { return false }, deletion(ahead.Key), deletion(p.key))
+		err = s.watch(ctx, func(*pb.WatchResponse) bool { return false }, deletion(ahead.Key), deletion(p.key))
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			err = nil // The next step looks at the line again.
+		}
+		return nil, false, err
 	case own.ModRevision != p.written:
 		// This changes neither the value, which may have been proclaimed, nor a key that has been unlocked.
 		resp, first, err = s.writeIf(ctx, p, &pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true}, createdAt(p.key, p.created))
@@ -387,7 +392,7 @@ func (s *Service) withdraw(ctx context.Context, p *place) (settled bool) {
 		return !worthRepeating(err)
 	}
 	_, err := s.kv.Txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{modifiedAt(p.key, p.written)},
+		Compare: []*pb.Compare{modifiedAt(p.key, p.written), hasProperty(p.key, api.Withdrawable)},
 		Success: []*pb.RequestOp{remove(p.key)},
 	})
 	return !worthRepeating(err)
@@ -402,9 +407,8 @@ func unsettled(err error) bool {
 	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
 }
 
-// watch passes events to more until that returns false. It also returns nil if the history
-// has been trimmed past the start, so its caller must look again in either case.
-func (s *Service) watch(ctx context.Context, more func(*pb.ResponseHeader, *mvccpb.Event) bool, watches ...*pb.WatchCreateRequest) error {
+// watch passes each response that has events to more, until that returns false.
+func (s *Service) watch(ctx context.Context, more func(*pb.WatchResponse) bool, watches ...*pb.WatchCreateRequest) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := s.watches.Watch(ctx)
@@ -420,12 +424,12 @@ func (s *Service) watch(ctx context.Context, more func(*pb.ResponseHeader, *mvcc
 		case err != nil:
 			return err
 		case resp.CompactRevision != 0:
-			return nil
+			return rpctypes.ErrGRPCCompacted
 		case resp.Canceled:
 			return status.Error(codes.Unknown, resp.CancelReason)
 		case resp.Header == nil || slices.ContainsFunc(resp.Events, func(e *mvccpb.Event) bool { return e.Kv == nil }):
 			return errBadResponse
-		case slices.ContainsFunc(resp.Events, func(e *mvccpb.Event) bool { return !more(resp.Header, e) }):
+		case len(resp.Events) > 0 && !more(resp):
 			return nil
 		}
 	}
@@ -451,6 +455,10 @@ func unchangedSince(key []byte, revision int64) *pb.Compare {
 	c := modifiedAt(key, revision)
 	c.Result = api.UnchangedSince
 	return c
+}
+
+func hasProperty(key []byte, property pb.Compare_CompareResult) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_MOD, Result: property}
 }
 
 func get(r *pb.RangeRequest) *pb.RequestOp {

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+const (
+	// withdrawableRules and withdrawableFormat are the first rules, and the first format of the state, that have the set.
+	withdrawableRules  = 3
+	withdrawableFormat = 10
+	// contenderPrefixBytes is as much of a key as the set copies.
+	contenderPrefixBytes = 256
+)
+
+// A withdrawableSet holds the keys for which api.Withdrawable holds. It is replicated state, but
+// changes with no revision or event, so that a client's mutex that finds its key still only reads.
+//
+// Every key in it exists and has a lease, which bounds the set. A key never returns to it.
+type withdrawableSet struct {
+	keys *btree.BTreeG[contender]
+	hash uint64
+}
+
+// A contender names one life of one key, since a revision adds at most one to the set.
+type contender struct {
+	prefix []byte
+	create int64
+}
+
+func newContender(key []byte, create int64) contender {
+	return contender{key[:min(len(key), contenderPrefixBytes)], create}
+}
+
+func (c contender) less(other contender) bool {
+	return cmp.Or(bytes.Compare(c.prefix, other.prefix), cmp.Compare(c.create, other.create)) < 0
+}
+
+func (c contender) hash() uint64 { return mix(xxhash.Sum64(c.prefix), uint64(c.create)) }
+
+func newWithdrawableSet() withdrawableSet {
+	return withdrawableSet{keys: btree.NewBTreeGOptions(contender.less, btree.Options{NoLocks: true})}
+}
+
+func (w *withdrawableSet) has(c contender) bool {
+	_, found := w.keys.Get(c)
+	return found
+}
+
+func (w *withdrawableSet) add(c contender) {
+	c.prefix = bytes.Clone(c.prefix)
+	if _, replaced := w.keys.Set(c); !replaced {
+		w.hash += c.hash()
+	}
+}
+
+func (w *withdrawableSet) remove(c contender) {
+	if _, found := w.keys.Delete(c); found {
+		w.hash -= c.hash()
+	}
+}
+
+// removeRange may also remove keys that differ from a bound only beyond their prefix.
+func (w *withdrawableSet) removeRange(key, end []byte) {
+	var within []contender
+	w.keys.Ascend(newContender(key, 0), func(c contender) bool {
+		if !unbounded(end) && bytes.Compare(c.prefix, end) >= 0 {
+			return false
+		}
+		within = append(within, c)
+		return true
+	})
+	for _, c := range within {
+		w.remove(c)
+	}
+}
+
+// stage is the set's part of a smallExport. It takes a copy of the tree, which shares its nodes until they change.
+func (w *withdrawableSet) stage() func([]byte, int) ([]byte, bool) {
+	keys := w.keys.Copy()
+	var next contender
+	return func(b []byte, limit int) (_ []byte, done bool) {
+		done = true
+		keys.Ascend(next, func(c contender) bool {
+			next = c
+			done = len(b) < limit
+			if done {
+				b = appendBlob(appendNumbers(b, c.create), c.prefix)
+			}
+			return done
+		})
+		if done {
+			b = appendNumbers(b, 0)
+		}
+		return b, done
+	}
+}
+
+func restoreWithdrawableSet(d *decoder, format uint8) withdrawableSet {
+	w := newWithdrawableSet()
+	if format < withdrawableFormat {
+		return w
+	}
+	for create := d.int(); create != 0 && !d.short; create = d.int() {
+		w.add(newContender(d.blob(), create))
+	}
+	return w
+}
+
+func (s *Store) isWithdrawable(key []byte) bool {
+	r := s.live(s.find(key))
+	return r != nil && s.withdrawable.has(newContender(key, r.create))
+}
+
+// updateWithdrawable is given each transaction that has just run.
+func (s *Store) updateWithdrawable(t *txn) {
+	i := slices.IndexFunc(t.compares, func(c comparison) bool { return c.result == api.Contending })
+	switch {
+	case s.rules < withdrawableRules:
+	case i >= 0:
+		key := t.compares[i].key
+		if r := s.live(s.find(key)); r != nil && r.create == s.writeRev && r.lease != 0 {
+			s.withdrawable.add(newContender(key, r.create))
+		}
+	case s.withdrawable.keys.Len() > 0:
+		t.eachPut(func(key []byte) {
+			if r := s.live(s.find(key)); r != nil && r.lease != 0 {
+				s.withdrawable.remove(newContender(key, r.create))
+			}
+		})
+	}
+}
+
+// eachPut visits the keys of the puts in every branch, taken or not.
+func (t *txn) eachPut(visit func(key []byte)) {
+	for _, ops := range [][]operation{t.success, t.failure} {
+		for i := range ops {
+			switch o := &ops[i]; o.kind {
+			case opPut:
+				visit(o.key)
+			case opTxn:
+				o.txn.eachPut(visit)
+			}
+		}
+	}
+}
