@@ -285,7 +285,7 @@ func (r *fakeReplica) Status() (*service.Status, <-chan struct{}) {
 	return &status, r.changed
 }
 
-func (r *fakeReplica) AcceptRisk(context.Context, []byte) error {
+func (r *fakeReplica) AcceptRisk(context.Context, []byte, []byte) error {
 	return errors.New("nothing to accept")
 }
 

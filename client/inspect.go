@@ -48,23 +48,6 @@ func inspect(ctx context.Context, endpoint string, tlsConfig *tls.Config, as *ap
 	return status, nil
 }
 
-// AcceptRisk gives the replica at endpoint the operator's word that the members now present may
-// elect a leader, although a missing or emptied one may have held the only copy of a write. It
-// fails unless the cluster is waiting for just that. tlsConfig may be nil.
-func AcceptRisk(ctx context.Context, endpoint string, tlsConfig *tls.Config) error {
-	return AcceptRiskAs(ctx, endpoint, tlsConfig, "", "")
-}
-
-// AcceptRiskAs is AcceptRisk by a user, who logs in at that replica.
-func AcceptRiskAs(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string) error {
-	token, err := logInAt(ctx, endpoint, tlsConfig, user, password)
-	if err != nil {
-		return err
-	}
-	_, err = ask(ctx, endpoint, tlsConfig, api.Kind_KIND_ACCEPT_RISK, &api.Command{Credential: token})
-	return err
-}
-
 // logInAt returns a token from one replica, or none if there is no user or no authentication.
 func logInAt(ctx context.Context, endpoint string, tlsConfig *tls.Config, user, password string) ([]byte, error) {
 	if user == "" {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -24,21 +25,27 @@ const (
 	electionPoll = 100 * time.Millisecond
 
 	riskWarning = `Acknowledged writes may be lost for good: those whose only remaining copies are on the missing
-members, which takes a member present whose disk is old, empty or damaged. Revisions, and so
-fencing tokens, may then be given out a second time, and a lock may have two holders.
+members, which takes a member present whose disk is old, empty or damaged. A lock may then
+have two holders. The revision jumps, so new fencing tokens are above all earlier ones, and
+every watch ends with an error.
 
 A missing member that returns with writes that the others lack keeps them, and stays out of
-service. Empty the data folder of such a member, once you have kept a copy.
-
-Restart the clients that use etcd's own library: they cannot be told that the history changed.`
+service. Empty the data folder of such a member, once you have kept a copy.`
 )
 
 func init() { root.AddCommand(acceptRiskCommand()) }
 
+// riskFlags say where the risk is accepted, and whether to ask first.
+type riskFlags struct {
+	clusterFlags
+	dataDir string
+	yes     bool
+}
+
 func acceptRiskCommand() *cobra.Command {
-	var target clusterFlags
+	var target riskFlags
 	cmd := &cobra.Command{
-		Use:   "accept-risk",
+		Use:   "accept-risk --data-dir FOLDER",
 		Short: "Go on without the members that a restarted cluster is waiting for, at the risk of losing writes",
 		Long: `After most replicas have restarted, the cluster waits for every member, because a restarted
 replica cannot tell whether its disk is old. Bringing the missing members back loses nothing.
@@ -46,29 +53,78 @@ If they cannot come back, this command lets those present, who must be a majorit
 leader. It does nothing unless the cluster is waiting for just that, or while a missing member
 is seen to be starting.
 
+Run it on the machine of a member that is present, as a user who may write to that member's data
+folder, and have that member among the endpoints. It asks before it acts.
+
 ` + riskWarning,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := target.check(); err != nil {
 				return err
 			}
+			if target.dataDir == "" {
+				return errors.New("--data-dir is needed: run this on the machine of a member that is present, and name its data folder")
+			}
+			if !target.yes {
+				if err := confirmRisk(cmd, target.clusterFlags); err != nil {
+					return err
+				}
+			}
 			return acceptRisk(cmd.Context(), cmd.OutOrStdout(), target)
 		},
 	}
 	target.register(cmd, 2*time.Second)
+	cmd.Flags().StringVar(&target.dataDir, "data-dir", "", "the data folder of a running member, as proof that you are its operator")
+	cmd.Flags().BoolVar(&target.yes, "yes", false, "do not ask for confirmation")
 	return cmd
 }
 
-func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
+// askWaiting returns what the endpoints say, or else why there is no risk to accept.
+func askWaiting(ctx context.Context, target clusterFlags) ([]survey.Answer, error) {
 	answers := target.ask(ctx)
 	if survey.Mixed(answers) {
-		return errMixed
+		return nil, errMixed
 	}
 	// A replica that is cut off may wait while the others work. Its view must not decide.
 	if leader := survey.Summarize(answers).Leader; leader != "" {
-		return fmt.Errorf("the cluster is not waiting for an operator: %s leads it", leader)
+		return nil, fmt.Errorf("the cluster is not waiting for an operator: %s leads it", leader)
 	}
-	if err := refuseIfStarting(ctx, target, answers); err != nil {
+	return answers, refuseIfStarting(ctx, target, answers)
+}
+
+// confirmRisk shows what is at stake, and returns an error unless the operator agrees.
+func confirmRisk(cmd *cobra.Command, target clusterFlags) error {
+	ctx, out := cmd.Context(), cmd.ErrOrStderr()
+	answers, err := askWaiting(ctx, target)
+	if err != nil {
+		return err
+	}
+	for _, a := range answers {
+		if a.Err != nil {
+			fmt.Fprintln(out, a.Err)
+		} else {
+			fmt.Fprintf(out, "%s says: %s\n", a.Endpoint, a.Status.Waiting)
+		}
+	}
+	fmt.Fprintf(out, "\n%s\n\nGo on with the members present? Type yes: ", riskWarning)
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // Input that fails is no consent.
+		typed <- strings.TrimSpace(line)
+	}()
+	select {
+	case reply := <-typed:
+		if strings.EqualFold(reply, "yes") {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("nothing was done, since the answer was not yes; a script can give --yes")
+}
+
+func acceptRisk(ctx context.Context, out io.Writer, target riskFlags) error {
+	answers, err := askWaiting(ctx, target.clusterFlags) // A member may have come back while the operator thought.
+	if err != nil {
 		return err
 	}
 	var refusals []string
@@ -79,12 +135,15 @@ func acceptRisk(ctx context.Context, out io.Writer, target clusterFlags) error {
 		}
 		// One replica is enough, since it tells the others.
 		asking, cancel := context.WithTimeout(ctx, target.timeout)
-		err := client.AcceptRiskAs(asking, a.Endpoint, target.tls, target.user, target.password)
+		err := client.AcceptRiskAs(asking, a.Endpoint, target.dataDir, target.tls, target.user, target.password)
 		cancel()
 		if err == nil {
 			waiting, _, _ := strings.Cut(a.Status.Waiting, ";")
-			fmt.Fprintf(out, "The cluster was %s.\nIt will now go on with the members present.\n\n%s\n\n", waiting, riskWarning)
-			return awaitLeader(ctx, out, target)
+			fmt.Fprintf(out, "The cluster was %s.\nIt will now go on with the members present.\n", waiting)
+			if target.yes {
+				fmt.Fprintf(out, "\n%s\n\n", riskWarning)
+			}
+			return awaitLeader(ctx, out, target.clusterFlags)
 		}
 		refusals = append(refusals, a.Endpoint+": "+status.Convert(err).Message())
 	}

@@ -1,9 +1,14 @@
 package main
 
 import (
+	"errors"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 func TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting(t *testing.T) {
@@ -25,10 +30,45 @@ func TestAcceptRiskDoesNotGoOnWithoutAMemberThatIsStarting(t *testing.T) {
 
 	others := "--endpoints=" + strings.Join(c.Endpoints()[:2], ",")
 	for _, endpoints := range []string{endpointsFlag(c), others} {
-		mustRefuse(t, "r3 is running, but has not joined the others yet", "accept-risk", endpoints)
+		mustRefuse(t, "r3 is running, but has not joined the others yet", "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpoints)
 	}
 	c.Kill(2)
-	if _, stderr, code := steadyhand(t, "accept-risk", others); code != 0 {
+	if _, stderr, code := steadyhand(t, "accept-risk", "--yes", "--data-dir", c.DataDir(0), others); code != 0 {
 		t.Errorf("with that member stopped: %s", stderr)
+	}
+}
+
+// The users went with the disks, so only the folder can tell an operator from a stranger.
+func TestAcceptRiskTakesAMembersFolderAndConsent(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, 3)
+	putValue(t, c, 0, "v")
+	c.Kill(2)
+	must(t, errors.Join(c.Wipe(0), c.Wipe(1), c.Restart(0), c.Restart(1)))
+	awaitStatus(t, c, 1, "r1, r2 say: waiting for r3")
+
+	mustRefuse(t, "--data-dir is needed", "accept-risk", "--yes", endpointsFlag(c))
+	mustRefuse(t, "no such file", "accept-risk", "--yes", endpointsFlag(c), "--data-dir", filepath.Join(t.TempDir(), "missing"))
+	for _, other := range []string{t.TempDir(), c.DataDir(2)} {
+		mustRefuse(t, "has not proved its access", "accept-risk", "--yes", endpointsFlag(c), "--data-dir", other)
+	}
+	answer := func(typed string) (said string, err error) {
+		cmd := exec.CommandContext(patient(t), localtest.Binary(t), "accept-risk", endpointsFlag(c), "--data-dir", c.DataDir(1))
+		cmd.Stdin = strings.NewReader(typed)
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	for _, typed := range []string{"", "\n", "no\n"} {
+		if said, err := answer(typed); err == nil || !strings.Contains(said, "may be lost") || !strings.Contains(said, "nothing was done") {
+			t.Fatalf("after %q it ended with %v:\n%s", typed, err, said)
+		}
+	}
+	awaitStatus(t, c, 1, "r1, r2 say: waiting for r3")
+	if said, err := answer("yes\n"); err != nil {
+		t.Fatalf("%v:\n%s", err, said)
+	}
+	must(t, c.WaitServing(patient(t), 0, 1))
+	if left, _ := filepath.Glob(filepath.Join(c.DataDir(1), "proof-*")); len(left) > 0 {
+		t.Errorf("it left %q", left)
 	}
 }

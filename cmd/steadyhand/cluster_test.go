@@ -163,18 +163,18 @@ func TestAMissingMemberIsNamedAndAcceptRiskGoesOn(t *testing.T) {
 	c := localtest.Start(t, 3)
 	check := plant(t, c)
 	awaitStatus(t, c, 0, "The cluster is healthy")
-	mustRefuse(t, "not waiting for an operator", "accept-risk", endpointsFlag(c))
+	mustRefuse(t, "not waiting for an operator", "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpointsFlag(c))
 
 	for i := range 3 {
 		c.Kill(i)
 	}
 	must(t, c.Restart(0))
 	awaitStatus(t, c, 1, "waiting for a majority: r2, r3 cannot be reached")
-	mustRefuse(t, "waiting for a majority", "accept-risk", endpointsFlag(c))
+	mustRefuse(t, "waiting for a majority", "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpointsFlag(c))
 
 	must(t, c.Restart(1))
 	awaitStatus(t, c, 1, "There is no leader", "r1, r2 say: waiting for r3", "steadyhand accept-risk")
-	out, stderr, code := steadyhand(t, "accept-risk", endpointsFlag(c))
+	out, stderr, code := steadyhand(t, "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpointsFlag(c))
 	for _, want := range []string{"waiting for r3", "may be lost", "Empty the data folder", "now leads"} {
 		if code != 0 || !strings.Contains(out, want) {
 			t.Fatalf("accept-risk: exit code %d, want 0 and %q in:\n%s%s", code, want, out, stderr)

@@ -98,7 +98,7 @@ func TestAWatchDoesNotOutlastACopyFromAfterAnAcceptedRisk(t *testing.T) {
 		must(t, c.Restart(i))
 	}
 	eventually(t, func() error {
-		if _, stderr, code := steadyhand(t, "accept-risk", "--endpoints="+strings.Join(endpoints, ",")); code != 0 {
+		if _, stderr, code := steadyhand(t, "accept-risk", "--yes", "--data-dir", c.DataDir(others[0]), "--endpoints="+strings.Join(endpoints, ",")); code != 0 {
 			return fmt.Errorf("accept-risk: %s", stderr)
 		}
 		return nil

@@ -26,7 +26,7 @@ func TestANativeWatchEndsAtAnAcceptedRisk(t *testing.T) {
 	must(t, c.Restart(0))
 	must(t, c.Restart(1))
 	awaitStatus(t, c, 1, "r1, r2 say: waiting for r3")
-	if _, stderr, code := steadyhand(t, "accept-risk", endpointsFlag(c)); code != 0 {
+	if _, stderr, code := steadyhand(t, "accept-risk", "--yes", "--data-dir", c.DataDir(0), endpointsFlag(c)); code != 0 {
 		t.Fatal(stderr)
 	}
 	_, err = cli.Put(patient(t), "k", "after")

@@ -107,14 +107,20 @@ func (n *node) Pass(call *service.Call) {
 	}
 }
 
-func (n *node) AcceptRisk(ctx context.Context, credential []byte) error {
+func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte) error {
+	if !n.looping.Load() {
+		return api.ErrNotServing
+	}
+	if err := n.checkFolderProof(secret); err != nil {
+		return err
+	}
 	result := make(chan error, 1)
 	accept := func(now time.Duration) {
 		if ctx.Err() == nil { // or else the operator has been told that it failed
 			result <- n.replica.AcceptRisk(credential, now)
 		}
 	}
-	if !n.looping.Load() || !n.inbox.Offer(event{do: accept}, eventOverhead) {
+	if !n.inbox.Offer(event{do: accept}, eventOverhead) {
 		return api.ErrNotServing
 	}
 	select {

@@ -230,7 +230,7 @@ func (r *Relay) publish() {
 }
 
 // AcceptRisk implements service.Backend.
-func (r *Relay) AcceptRisk(context.Context, []byte) error {
+func (r *Relay) AcceptRisk(context.Context, []byte, []byte) error {
 	return status.Error(codes.FailedPrecondition, "steadyhand: this is a relay; ask the replicas themselves")
 }
 

@@ -470,7 +470,8 @@ func TestARelayAndAClientKeepTheMembersThatTheyFoundAtAnAcceptedRisk(t *testing.
 	c.Kill(3)
 	must(t, c.Restart(4))
 	must(t, c.Restart(3))
-	for ctx := patient(t); exec.CommandContext(ctx, localtest.Binary(t), "accept-risk", "--endpoints", strings.Join(c.Endpoints()[3:], ",")).Run() != nil; {
+	acceptRisk := []string{"accept-risk", "--yes", "--data-dir", c.DataDir(3), "--endpoints", strings.Join(c.Endpoints()[3:], ",")}
+	for ctx := patient(t); exec.CommandContext(ctx, localtest.Binary(t), acceptRisk...).Run() != nil; {
 		must(t, ctx.Err())
 		time.Sleep(100 * time.Millisecond)
 	}

@@ -52,8 +52,9 @@ type Backend interface {
 
 	// AcceptRisk is the operator's word that the members now present may elect a leader,
 	// although a missing or emptied one may have held the only copy of a write. It fails
-	// unless the cluster is waiting for just that, and the credential is root's.
-	AcceptRisk(ctx context.Context, credential []byte) error
+	// unless the cluster is waiting for just that, the credential is root's, and the data folder
+	// has the file that api.FolderProofName gives for the secret.
+	AcceptRisk(ctx context.Context, credential, secret []byte) error
 }
 
 // A Call is one command and the way back to its client.

@@ -117,7 +117,7 @@ func (r *Replica) refuseRisk(credential []byte) error {
 	}
 	if i := slices.IndexFunc(r.peers, r.hasNewerUsers); i >= 0 && r.LacksAuth() {
 		return fmt.Errorf("this replica is not serving, and lacks the users that %s has: bring that one back and ask it, "+
-			"or else stop it and restart this one, which then lets anyone accept the risk", r.peers[i].Name)
+			"or else stop it and restart this one, which then asks for no user", r.peers[i].Name)
 	}
 	return r.RequireRoot(credential)
 }

@@ -55,7 +55,7 @@ func (b *fakeBackend) Submit(c *service.Call) {
 	b.calls <- c
 }
 
-func (b *fakeBackend) AcceptRisk(context.Context, []byte) error { return nil }
+func (b *fakeBackend) AcceptRisk(context.Context, []byte, []byte) error { return nil }
 
 func (*fakeBackend) Party(_ []byte, address share.Party) share.Party { return address }
 
