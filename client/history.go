@@ -19,7 +19,7 @@ import (
 
 // ErrHistoryChanged ends a watch, or a write whose outcome is unknown, that began before the cluster was
 // restored from a backup or made to go on at the risk of losing writes. What the client saw before may have
-// been undone, and revisions may be used again, so the application should read afresh whatever it keeps.
+// been undone, so the application should read afresh whatever it keeps.
 //
 // It also ends a watch once most endpoints lead to an unrelated cluster, such as one founded afresh, and the
 // client's own has been gone for 10 s. Only a new client will use that cluster.

@@ -19,15 +19,15 @@ const foundingHelp = `
 Run it for every member, with the same file and flags but for --name and --data-dir. Then start
 them with the same --initial-cluster and --initial-cluster-token. The data folder must be empty.
 
-Clients that outlive the old cluster may have seen revisions that the file does not have.
---bump-revision moves the revision past them and compacts the history, so that their watches end
-and their fencing tokens are not given out again. If a cluster has been restored since the file
-was made, the bump must also cover that one's bump and writes. See docs/backup.md.`
+Clients that outlive the old cluster may have seen revisions that the file does not have. So without
+--keep-revisions the new cluster jumps to the time in microseconds, and compacts its history: their
+watches end, and their fencing tokens are not given out again. See docs/backup.md.`
 
 // foundingFlags describe a member of a new cluster. They are those of `etcdutl snapshot restore`.
 type foundingFlags struct {
 	cfg           node.Config
 	bump          int64
+	keepRevisions bool
 	markCompacted bool
 	asJSON        bool
 }
@@ -39,8 +39,10 @@ func (f *foundingFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.cfg.InitialCluster, "initial-cluster", "", "every replica of the new cluster, as name=peerURL,... (default: this one alone)")
 	flags.StringVar(&f.cfg.InitialClusterToken, "initial-cluster-token", node.DefaultToken, "tells the new cluster from the old one")
 	flags.StringSliceVar(&f.cfg.InitialAdvertisePeerURLs, "initial-advertise-peer-urls", nil, "where other replicas can reach this one")
-	flags.Int64Var(&f.bump, "bump-revision", 0, "add this to the revision, and compact the history")
-	flags.BoolVar(&f.markCompacted, "mark-compacted", false, "compact the history; --bump-revision implies it")
+	flags.Int64Var(&f.bump, "bump-revision", 0, "jump by at least this many revisions")
+	flags.BoolVar(&f.keepRevisions, "keep-revisions", f.keepRevisions,
+		"go on from the file's revision, with its history; safe only if no client has seen a later one")
+	flags.BoolVar(&f.markCompacted, "mark-compacted", false, "compact the history even with --keep-revisions")
 	flags.BoolVar(&f.asJSON, "json", false, "print one line of JSON")
 	f.cfg.ListenPeerURLs = []string{"http://localhost:2380"} // as for serve
 }
@@ -49,6 +51,9 @@ func (f *foundingFlags) register(cmd *cobra.Command) {
 func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clusterID uint64) (snapshot.Origin, error)) error {
 	if f.bump < 0 {
 		return errors.New("--bump-revision must not be negative")
+	}
+	if f.bump > 0 && f.keepRevisions && cmd.Flags().Changed("keep-revisions") {
+		return errors.New("--bump-revision and --keep-revisions contradict each other")
 	}
 	f.cfg.DataDir = cmp.Or(f.cfg.DataDir, f.cfg.Name+".steadyhand")
 	founding, err := node.NewFounding(f.cfg)
@@ -59,10 +64,8 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 	st := store.New()
 	defer st.Close()
 	origin, err := load(st, founding.ClusterID())
-	if err == nil && (f.bump > 0 || f.markCompacted) {
-		if err = st.CompactAt(st.Revision() + f.bump); err != nil {
-			err = fmt.Errorf("--bump-revision: %w", err)
-		}
+	if err == nil {
+		err = f.planRevisions(st)
 	}
 	switch {
 	case err != nil && cmd.Context().Err() == nil:
@@ -77,6 +80,20 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 	}
 	return backup{origin, snapshot.Summarize(st)}.print(cmd, f.asJSON,
 		fmt.Sprintf("Made %s, for %s of the new cluster %x", f.cfg.DataDir, f.cfg.Name, founding.ClusterID()))
+}
+
+// planRevisions settles where the new cluster's revisions go on from.
+func (f *foundingFlags) planRevisions(st *store.Store) error {
+	if f.bump > 0 || !f.keepRevisions {
+		if err := st.PlanJump(f.bump); err != nil {
+			return fmt.Errorf("--bump-revision: %w", err)
+		}
+		return nil
+	}
+	if f.markCompacted {
+		return st.CompactAt(st.Revision())
+	}
+	return nil
 }
 
 func restoreCommand() *cobra.Command {
@@ -104,7 +121,7 @@ func restoreCommand() *cobra.Command {
 }
 
 func importCommand() *cobra.Command {
-	var f foundingFlags
+	f := foundingFlags{keepRevisions: true} // A move from etcd loses nothing, and its clients resume their watches.
 	var skipSum bool
 	historyBytes := budget.Bytes(store.DefaultHistoryBytes)
 	cmd := &cobra.Command{

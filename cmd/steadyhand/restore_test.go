@@ -1,33 +1,34 @@
 package main
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
-func TestASecondRestoreOfOneFileRepeatsNoRevision(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "backup")
-	saved := snapshotJSON(t, "save", file, endpointsFlag(localtest.Start(t, 1)))
-	firstRevision := func(bump int64) int64 {
-		c := localtest.Found(t, 1, func(int) []string {
-			return []string{"snapshot", "restore", file, fmt.Sprint("--bump-revision=", bump)}
-		})
+func TestNoRestoreRepeatsARevision(t *testing.T) {
+	t.Parallel()
+	first := filepath.Join(t.TempDir(), "backup")
+	highest := snapshotJSON(t, "save", first, endpointsFlag(localtest.Start(t, 1))).Revision
+	restore := func(file string, flags ...string) (itsBackup string) {
+		t.Helper()
+		c := localtest.Found(t, 1, func(int) []string { return append([]string{"snapshot", "restore", file}, flags...) })
+		itsBackup = filepath.Join(t.TempDir(), "backup")
+		snapshotJSON(t, "save", itsBackup, endpointsFlag(c))
 		resp, err := connect(t, c.Endpoints()...).Put(patient(t), "lock", "")
 		must(t, err)
-		return resp.Header.Revision
+		if got := resp.Header.Revision; got <= highest || got >= 1<<53 {
+			t.Errorf("revision %d was given out after %d", got, highest)
+		}
+		highest = resp.Header.Revision
+		return itsBackup
 	}
-	first := firstRevision(1000)
-	const seconds = 1_800_000_000 // as the guide has the clock choose
-	if later := firstRevision(seconds*1_000_000 - saved.Revision); later != seconds*1_000_000+1 {
-		t.Errorf("a bump by the clock led to revision %d", later)
+	second := restore(first)
+	restore(first)
+	restore(second)
+	restore(first)
+	for range 2 { // This bump reaches beyond the clock.
+		restore(second, "--bump-revision=1000000000")
 	}
-	var repeated error
-	if again := firstRevision(1000); again <= first {
-		repeated = fmt.Errorf("revision %d was given out after %d", again, first)
-	}
-	knownbug.Expect(t, "B254", repeated)
 }

@@ -111,7 +111,7 @@ func TestABackupUnderLoadRestoresToTheSameState(t *testing.T) {
 		if i == 0 {
 			return nil
 		}
-		return []string{"snapshot", "restore", file}
+		return []string{"snapshot", "restore", file, "--keep-revisions"}
 	}, "--keep-stock-clients")
 	for _, endpoint := range append(restored.Endpoints(), old.Endpoints()...) {
 		if got := keysHash(t, endpoint, saved.Revision); got != saved.KeysHash {
@@ -245,6 +245,7 @@ func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {
 	mustRefuse(t, "not empty", "snapshot", "restore", file, "--data-dir", dir)
 	mustRefuse(t, "snapshot restore", "snapshot", "import", file)
 	mustRefuse(t, "out of range", "snapshot", "restore", file, "--bump-revision", "9223372036854775807")
+	mustRefuse(t, "contradict", "snapshot", "restore", file, "--bump-revision=1", "--keep-revisions")
 	mustRefuse(t, "no such file", "snapshot", "save", filepath.Join(dir, "missing", "backup"), endpointsFlag(c))
 
 	damaged, folder := filepath.Join(dir, "damaged"), filepath.Join(dir, "data")
@@ -266,7 +267,7 @@ func TestRestoreRefusesWhatIsUnsafe(t *testing.T) {
 		t.Errorf("a watch from a lost revision got %+v", resp)
 	}
 	if resp, err := cli.Put(patient(t), "planted", "again", clientv3.WithPrevKV()); err != nil ||
-		resp.Header.Revision != saved.Revision+1001 || string(resp.PrevKv.GetValue()) != "safe" {
+		resp.Header.Revision < saved.Revision+1001 || string(resp.PrevKv.GetValue()) != "safe" {
 		t.Errorf("after revision %d and a bump, a put gave %v, %v", saved.Revision, resp, err)
 	}
 }

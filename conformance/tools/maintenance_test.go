@@ -23,7 +23,7 @@ func TestEtcdctlSnapshot(t *testing.T) {
 	one.says(`Snapshot saved at `, "snapshot", "save", file)
 	hash := one.says(`, (\d+), 2\n`, "endpoint", "hashkv")
 
-	restored := ctl.at(localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", file} }).Endpoints())
+	restored := ctl.at(localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", file, "--keep-revisions"} }).Endpoints())
 	restored.says(`^a\n1\n$`, "get", "a")
 	restored.says(`, `+hash+`, 2\n`, "endpoint", "hashkv")
 }

@@ -52,6 +52,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMicros))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.LeaderSkips) > 0 {
 		for iNdEx := len(m.LeaderSkips) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LeaderSkips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -813,6 +820,9 @@ func (m *Entry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ClockMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1458,6 +1468,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMicros", wireType)
+			}
+			m.ClockMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

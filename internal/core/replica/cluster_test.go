@@ -220,6 +220,7 @@ func (n *node) startTrusting(trustDisk bool) {
 		ClusterID: 1, ID: n.id, Name: n.name, Limits: c.limits, Effects: n, TrustDisk: trustDisk,
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(slog.NewTextHandler(n, nil)),
 		Processor: func() health.Processor { return c.processor },
+		TimeOfDay: func() int64 { return time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(n.now).UnixMicro() },
 	}
 	if members.Find(c.founders, n.id) != nil {
 		cfg.Roster = c.founders

@@ -45,6 +45,8 @@ type Config struct {
 	// Stopwatch, if not nil, reads a clock that also runs during a Step. It is used only to time
 	// the replica's own work, for its peers to compare with theirs.
 	Stopwatch func() time.Duration
+	// TimeOfDay returns the microseconds since 1970. It is used only to choose the revision at which a new history begins.
+	TimeOfDay func() (micros int64)
 
 	// Rand must differ from run to run, since it names the run.
 	Rand    *rand.Rand
@@ -194,6 +196,8 @@ func DefaultLimits() Limits {
 func (c *Config) check() error {
 	l := c.Limits
 	switch {
+	case c.TimeOfDay == nil:
+		return errors.New("the time of day is needed")
 	case c.Roster != nil && !members.WellFormed(c.Roster):
 		return errors.New("the roster is malformed")
 	case min(l.DoorBytes, l.RenewalBytes, l.BatchBytes, l.WindowBytes, l.TailBytes, l.FetchBytes, l.CopyBytesASecond) <= 0,

@@ -194,6 +194,7 @@ func (r *Replica) propose(e *wire.Entry) {
 	}
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
+	e.ClockMicros = r.clockForJump()
 	size := e.SizeVT()
 	o.encoded = slices.Grow(o.encoded[:0], size)[:size]
 	if _, err := e.MarshalToSizedBufferVT(o.encoded); err != nil {

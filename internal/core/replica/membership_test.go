@@ -37,7 +37,7 @@ func TestNoCampaignByARosterThatIsTwoChangesOld(t *testing.T) {
 		}
 		watcher, st := new(campaignWatcher), store.New()
 		r, err := New(Config{
-			ID: 1, Roster: &wire.Roster{Version: 1, Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}, TrustDisk: true,
+			ID: 1, Roster: &wire.Roster{Version: 1, Members: []*wire.Member{{Id: 1}, {Id: 2}, {Id: 3}}}, TrustDisk: true, TimeOfDay: time.Now().UnixMicro,
 			Limits: DefaultLimits(), Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler), Effects: watcher,
 		}, st, datadir.Recovered{
 			State:   wal.State{Term: 1, Whole: true},

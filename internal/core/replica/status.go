@@ -48,6 +48,8 @@ func (r *Replica) whyNotServing() string {
 		return copyingReason
 	case !r.recovery.confirmed() || !r.store.Lineage().Named():
 		return "restarted: waiting to catch up and be confirmed by the others"
+	case r.awaitsJump():
+		return jumpReason
 	case leader != nil && leader.report.FirstIndex > r.memLog.last().Index+1:
 		return behindReason
 	case r.leftBehindAt != 0 && r.now-r.leftBehindAt >= leftBehindAfter:

@@ -25,7 +25,7 @@ func (s *Store) digest() uint64 {
 
 func (s *Store) exportLineage(b []byte) []byte {
 	encoded, _ := s.lineage.Encode().MarshalVT() // it cannot fail
-	return appendBlob(b, encoded)
+	return s.exportJump(appendBlob(b, encoded))
 }
 
 func (s *Store) importLineage(d *decoder, format uint8) (ok bool) {
@@ -34,5 +34,5 @@ func (s *Store) importLineage(d *decoder, format uint8) (ok bool) {
 		return false
 	}
 	s.lineage = lineage.Decode(encoded)
-	return true
+	return s.importJump(d, format)
 }

@@ -52,6 +52,7 @@ type Store struct {
 	auth     *auth.State
 	alarms   alarms
 	lineage  lineage.Lineage
+	jump     jump
 	skipped  skips
 
 	withdrawable withdrawableSet
@@ -169,6 +170,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if s.partial {
 		panic("store: Apply during an import")
 	}
+	s.jumpIfDue(term, e)
 	if invariant.Enabled {
 		defer s.assertApplied(s.counters)
 	}
@@ -274,7 +276,7 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
 	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash() + s.deletionsHash()
-	return parts + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+	return parts + uint64(s.jump) + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

@@ -80,9 +80,10 @@ type Cluster struct {
 	up      bool // a majority runs
 	outages []checker.Outage
 
-	ledger   ledger
-	clients  clients
-	operator operator
+	ledger    ledger
+	revisions revisionCheck
+	clients   clients
+	operator  operator
 }
 
 // New starts a cluster on empty disks. Close frees it.
@@ -101,6 +102,7 @@ func New(cfg Config) *Cluster {
 		}
 	}
 	c.ledger.start(c)
+	c.revisions = revisionCheck{fail: cfg.Fail, before: map[uint64]int64{0: 0}}
 	if cfg.Hardware != nil {
 		c.installHardware()
 	}

@@ -28,7 +28,7 @@ type recollection struct {
 	stream *watch.Stream
 }
 
-// Audit asks every running replica for all keys at each past revision, for a watch from the first revision,
+// Audit asks every running replica for all keys at each revision that the leader keeps, for a watch from the first,
 // and for a backup. It returns an error if any answer differs from the leader's. Unlike the ledger and the
 // clients' history, this holds after an accepted risk or a restore: writes may be lost, but whoever
 // answers must tell the same story. A replica that is cut off cannot know better, so none may be.
@@ -39,7 +39,7 @@ func (c *Cluster) Audit() error {
 	}
 	recollections := make([]*recollection, len(c.Machines))
 	for i, m := range c.Machines {
-		recollections[i] = m.recollect(leader.store.Revision())
+		recollections[i] = m.recollect(max(leader.store.Compacted(), 1), leader.store.Revision())
 	}
 	c.Run(auditTime)
 	want := recollections[leader.index]
@@ -58,13 +58,13 @@ func (c *Cluster) Audit() error {
 	return nil
 }
 
-func (m *Machine) recollect(upTo int64) *recollection {
+func (m *Machine) recollect(from, upTo int64) *recollection {
 	a, p := &recollection{said: map[string]string{}}, m.process
 	if p == nil {
 		return a
 	}
 	p.post(input{do: func(now time.Duration) {
-		for revision := int64(1); revision <= upTo; revision++ {
+		for revision := from; revision <= upTo; revision++ {
 			read := &pb.RangeRequest{Key: everyKey, RangeEnd: everyKey, Revision: revision, Serializable: true}
 			p.submit(command(api.Op_OP_RANGE, read), store.StaleRead, false, now, func(answer service.Answer) {
 				a.noteRead("a read", revision, answer.Body, answer.Err)
@@ -73,7 +73,7 @@ func (m *Machine) recollect(upTo int64) *recollection {
 		a.backUp(p, store.New(), nil)
 		a.stream = p.replica.OpenWatch(a)
 		if a.stream != nil {
-			create := &pb.WatchCreateRequest{Key: everyKey, RangeEnd: everyKey, StartRevision: 1}
+			create := &pb.WatchCreateRequest{Key: everyKey, RangeEnd: everyKey, StartRevision: from}
 			a.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 		}
 	}})
@@ -95,7 +95,7 @@ func (a *recollection) backUp(p *process, into *store.Store, from store.Cursor) 
 			a.backUp(p, into, chunk.Next)
 			return
 		}
-		for revision := int64(1); err == nil && revision <= into.Revision(); revision++ {
+		for revision := max(into.Compacted(), 1); err == nil && revision <= into.Revision(); revision++ {
 			read := command(api.Op_OP_RANGE, &pb.RangeRequest{Key: everyKey, RangeEnd: everyKey, Revision: revision})
 			result, _ := into.Read(read.Op, read.Body).Step(1 << 30)
 			a.noteRead("a backup", revision, result.Body, result.Err)

@@ -113,7 +113,7 @@ func (m *Machine) start(trustDisk bool) {
 	c.ledger.started(p, recovered, trustDisk)
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
-		Processor: p.Usage, Uplink: p.Uplink, Stopwatch: p.Elapsed,
+		Processor: p.Usage, Uplink: p.Uplink, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,
 		WatchProgressEvery: 300 * time.Millisecond,
 		Rand:               rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())
@@ -220,7 +220,7 @@ func (m *Machine) JumpClock(d time.Duration) {
 }
 
 // AcceptRisk gives the operator's word. Promises may be broken afterwards, so if it is
-// taken, all checking ends.
+// taken, all checking ends but that of revisions.
 func (m *Machine) AcceptRisk() error {
 	p := m.process
 	err := p.replica.AcceptRisk(nil, p.clock())

@@ -129,6 +129,7 @@ func (p *process) turn() {
 		p.status, p.statusAt = p.replica.Status(), now
 	}
 	c.ledger.stepped(p)
+	c.revisions.stepped(p)
 
 	if p.stopped != nil && (p.replica.Idle() || now >= p.stopBy) {
 		p.close()

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+)
+
+// A history that begins with a restore or an accepted risk lacks revisions that clients may have seen.
+// So it begins with a jump over them, and compacts all that came before. See journal/revision-jump.md.
+//
+//   - That a jump is due is replicated state, so neither a crash nor a change of leader loses it.
+//   - The history's first entry that holds anything carries its leader's time of day, and the jump
+//     comes before the rest of that entry. Every replica therefore reaches the same revision.
+//   - While clocks are right, a jump ends at the time in microseconds, which writes never catch up with.
+//     Each history is then above every earlier one, whichever state it began from.
+
+const (
+	// jumpFormat is the first format of the state that can have a jump due.
+	jumpFormat = 10
+
+	// A clock outside these limits, in microseconds, is wrong. They are the start of 2026 and of 2200.
+	earliestClock = 1_767_225_600_000_000
+	latestClock   = 7_258_118_400_000_000
+
+	// blindJump is the least that is added when the clock is of no use. It is 200 days of 60,000 writes a second.
+	blindJump = 1 << 40
+	// Such a jump still grows by one for every blindPace microseconds, so that two from one state end far apart.
+	blindPace = 16
+)
+
+// A jump is the least that a new history has yet to add to its revision, or zero if none is due.
+type jump int64
+
+// from returns where a jump from a revision ends. For one state, a later clock gives a later end.
+func (j jump) from(revision, clockMicros int64) int64 {
+	least := revision + int64(j)
+	if !ClockIsAhead(clockMicros, revision) {
+		return least + blindJump + min(max(clockMicros, 0), latestClock)/blindPace
+	}
+	// A bump may reach beyond the clock. The end then moves at half the clock's pace, until that has caught up.
+	return max(clockMicros, least+(clockMicros-revision)/2)
+}
+
+// ClockIsAhead reports whether a time of day is credible and after a revision, so that a jump can go by it.
+func ClockIsAhead(clockMicros, revision int64) bool {
+	return max(revision, earliestClock) < clockMicros && clockMicros < latestClock
+}
+
+// PlanJump has the cluster that is founded on this state begin with a jump, of at least bump revisions.
+func (s *Store) PlanJump(bump int64) error {
+	if bump < 0 || bump > max(maxFoundingRevision-s.rev, 0) {
+		return errors.New("the revision would be out of range")
+	}
+	s.jump = jump(max(bump, 1))
+	return nil
+}
+
+// JumpDue reports whether the history has yet to make its jump. Until then the state must not be served.
+func (s *Store) JumpDue() bool { return s.jump != 0 }
+
+// jumpIfDue comes before all else that an entry does.
+func (s *Store) jumpIfDue(term uint64, e *wire.Entry) {
+	if lineage.Era(term) != lineage.Era(s.term) {
+		s.jump = max(s.jump, 1)
+	}
+	if !s.JumpDue() || e == nil {
+		return
+	}
+	if clock := e.GetClockMicros(); clock != 0 { // or else it was logged before histories jumped
+		s.rev = s.jump.from(s.rev, clock)
+		_ = s.compact(s.rev) // it cannot fail at a new revision
+	}
+	s.jump = 0
+}
+
+func (s *Store) exportJump(b []byte) []byte { return appendNumbers(b, int64(s.jump)) }
+
+func (s *Store) importJump(d *decoder, format uint8) (ok bool) {
+	s.jump = 0
+	if format >= jumpFormat {
+		s.jump = jump(d.int())
+	}
+	return s.jump >= 0 && s.jump <= maxFoundingRevision
+}
