@@ -55,6 +55,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [small-disks](small-disks.md): a replica keeps room for one whole checkpoint, since nothing else can free its disk.
 - [restart](restart.md): loading is spread over several goroutines, and a replica that has caught up takes etcd's clients back at once.
 - [lineage](lineage.md): histories have identities, so that those parted by a restore or by `accept-risk` are never merged or served as one.
+- [revision-jump](revision-jump.md): a new history begins with a jump in the revision.
 - [backups](backups.md): a backup is an export, and a restore founds a cluster with a new token.
 
 ## etcd's API, and operators
@@ -333,7 +334,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B251](b251-refused-twice.md): a watch whose stream was refused twice ended with EOF.
 - [B252](b252-endless-copy-after-risk.md): after `accept-risk`, a copy of the state could go on for ever.
 - [B253](b253-leftover-skip.md): a `--skip-command` that was left on skipped a new command.
-- [B254](b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions (open).
+- [B254](b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions.
+- [B303](b303-stranger-accepts-risk.md): a stranger accepts the risk where the users are lost.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
 - [B257](b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired (partly open).
