@@ -32,7 +32,7 @@ const (
 	Kind_KIND_REQUEST       Kind = 1 // Request
 	Kind_KIND_WATCH_CONTROL Kind = 2 // WatchControl
 	Kind_KIND_INSPECT       Kind = 3 // Request whose command, if any, has only a credential; the answer's body is a Status
-	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command, if any, has only a credential; the answer has no body
+	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command has a credential, and as its body the secret of FolderProofName; the answer has no body
 	Kind_KIND_PING          Kind = 5 // Request whose command, if any, has only a credential; a notice is sent at once, and no answer
 	// From the replica. Clients skip kinds that they do not know.
 	Kind_KIND_ANSWER     Kind = 16 // Answer
