@@ -380,3 +380,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
 - [B297](b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.
 - [B298](b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again (open).
+- [B308](b308-initial-settings.md): a member refused its own folder when its initial settings changed.

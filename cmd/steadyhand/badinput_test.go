@@ -85,15 +85,14 @@ func TestAFolderInUseOrOfAnotherIsRefused(t *testing.T) {
 	for _, m := range inspect(t, c, 0).Members {
 		members = append(members, m.Name+"="+m.PeerUrls[0])
 	}
-	onFirstFolder := func(name string, flags ...string) []string {
-		return serveAnywhere(append(flags, "--name", name, "--data-dir", c.DataDir(0), "--initial-cluster", strings.Join(members, ","))...)
+	onFirstFolder := func(name string) []string {
+		return serveAnywhere("--name", name, "--data-dir", c.DataDir(0), "--initial-cluster", strings.Join(members, ","))
 	}
 	mustRefuse(t, "locked by another process", onFirstFolder(c.Name(0))...)
 
 	c.Kill(0)
 	before := contents(t, c.DataDir(0))
 	mustRefuse(t, "belongs to another replica", onFirstFolder(c.Name(1))...)
-	mustRefuse(t, "belongs to another cluster", onFirstFolder(c.Name(0), "--initial-cluster-token", "other")...)
 	if !bytes.Equal(before, contents(t, c.DataDir(0))) {
 		t.Error("a refused folder was changed")
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
 	"github.com/quarrystone/steadyhand/internal/server/login"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -74,16 +75,39 @@ func (c *Config) openFolder() (vfs.FS, error) {
 type cluster struct {
 	id, self uint64
 	roster   *wire.Roster // nil if nothing
+
+	initialCluster, token string // that the roster was parsed from, if it was
 }
 
 func (c *cluster) member() *wire.Member { return members.Find(c.roster, c.self) }
+
+func (c *cluster) identity(name string) datadir.Identity {
+	return datadir.Identity{ClusterID: c.id, MemberID: c.self, Name: name, InitialCluster: c.initialCluster, Token: c.token}
+}
+
+// clusterOf returns what a data folder says of its replica.
+func clusterOf(owner datadir.Identity) (*cluster, error) {
+	if owner.InitialCluster == "" {
+		return &cluster{id: owner.ClusterID, self: owner.MemberID}, nil
+	}
+	return (&Config{Name: owner.Name, InitialCluster: owner.InitialCluster, InitialClusterToken: owner.Token}).parseCluster()
+}
+
+// ownPeerURLs returns those that the replica advertises or listens on.
+func (c *Config) ownPeerURLs(flags *cluster) []string {
+	return slices.Concat(flags.member().PeerUrls, c.ListenPeerURLs)
+}
 
 // parseCluster derives the IDs from the names, the peer URLs and the token, so that two
 // clusters never take each other's members or data folders for their own.
 func (c *Config) parseCluster() (*cluster, error) {
 	urls := map[string][]string{}
 	owners := map[string]string{}
-	for item := range strings.SplitSeq(cmp.Or(c.InitialCluster, c.aloneCluster()), ",") {
+	initialCluster := cmp.Or(c.InitialCluster, c.aloneCluster())
+	for item := range strings.SplitSeq(initialCluster, ",") {
+		if strings.TrimSpace(item) == "" {
+			continue
+		}
 		name, peerURL, ok := strings.Cut(strings.TrimSpace(item), "=")
 		if ok && name == "" && c.Existing {
 			continue // `etcdctl member add` prints that for a member that has not started yet.
@@ -113,6 +137,7 @@ func (c *Config) parseCluster() (*cluster, error) {
 	}
 
 	parsed := &cluster{roster: &wire.Roster{Version: members.Founders, Token: hashID([]string{c.InitialClusterToken})}}
+	parsed.initialCluster, parsed.token = initialCluster, c.InitialClusterToken
 	var everything []string
 	for name, peerURLs := range urls {
 		id := hashID(append([]string{c.InitialClusterToken, name}, slices.Sorted(slices.Values(peerURLs))...))

@@ -45,7 +45,8 @@ func Init(cfg Config) (uint64, error) {
 	}
 	empty := store.New()
 	defer empty.Close()
-	identity := datadir.Identity{ClusterID: founders.id, MemberID: founders.self, Name: cfg.Name, Founder: true}
+	identity := founders.identity(cfg.Name)
+	identity.Founder = true
 	files, _, err := datadir.Open(folder, identity, datadir.Options{}, replica.Machine(empty))
 	if err != nil {
 		return 0, fmt.Errorf("data folder %s: %w", cfg.DataDir, err)
@@ -56,7 +57,7 @@ func Init(cfg Config) (uint64, error) {
 // mayFound reports whether the replica may take part in founding the flags' cluster, on a folder of this owner.
 func (s *setup) mayFound(owner datadir.Identity) bool {
 	alone := len(s.flags.roster.Members) == 1
-	reachable := slices.ContainsFunc(slices.Concat(s.flags.member().PeerUrls, s.cfg.ListenPeerURLs), beyondLoopback)
+	reachable := slices.ContainsFunc(s.cfg.ownPeerURLs(s.flags), beyondLoopback)
 	needsInit := alone && reachable
 	return !s.cfg.Existing && (owner.Founder || !needsInit)
 }

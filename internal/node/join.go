@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -17,43 +18,75 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/ports"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
-// This file finds out who a replica is. A founder's flags say so. One of an existing cluster learns it
-// from its data folder, or else from the members, who keep calling everyone in their roster. That works
-// without a quorum. But addresses and disks are used again, so neither is believed unless the flags agree.
+// This file finds out who a replica is. Its data folder says so, unless the witnesses refute that. On an empty folder, a founder's
+// flags do. Any other learns it from the members, who keep calling everyone in their roster. That works without a quorum.
+// But addresses are used again, so a caller is not believed unless the flags agree.
 
 const (
 	// listenTime lets every member that is up call this one a few times.
 	listenTime  = 200 * time.Millisecond
 	remindEvery = 10 * time.Second
-	// confirmWithin is how long the refusal of a data folder waits for a caller who shows it to be the right one.
-	confirmWithin = 5 * time.Second
 
 	uncalled = "waiting to be called by the cluster; if this lasts, check that `member list` has this replica"
 )
+
+// newSetup reads the flags. As in etcd, a mistake in the initial ones matters only until the folder has been used.
+func newSetup(cfg Config) (*setup, error) {
+	s := &setup{cfg: cfg}
+	mistake := s.readFlags()
+	if mistake == nil || !cfg.hasOwnedFolder() {
+		return s, mistake
+	}
+	s.cfg.InitialCluster, s.cfg.InitialAdvertisePeerURLs, s.cfg.Existing = "", nil, true
+	if err := s.readFlags(); err != nil {
+		return nil, err
+	}
+	cfg.Log.Warn("the --initial-* settings are ignored, but would not do for an empty data folder", "error", mistake)
+	return s, nil
+}
+
+func (s *setup) readFlags() (err error) {
+	if s.flags, err = s.cfg.parseCluster(); err != nil {
+		return err
+	}
+	s.keys, err = s.cfg.loadKeys(s.flags)
+	return err
+}
+
+// hasOwnedFolder reports whether the data folder says whose it is. It does not create one.
+func (c *Config) hasOwnedFolder() bool {
+	if _, err := os.Stat(c.DataDir); err != nil {
+		return false
+	}
+	folder, err := c.openFolder()
+	if err != nil {
+		return false
+	}
+	defer folder.Close()
+	owner, err := datadir.Owner(folder)
+	return err == nil && owner.MemberID != 0
+}
 
 // serve finds out who the replica is, and runs it.
 func (s *setup) serve(ctx context.Context, folder vfs.FS) error {
 	for {
 		c, err := s.identify(ctx, folder)
-		if c == nil {
-			return err
+		if c != nil {
+			err = s.runAs(ctx, *c, folder)
 		}
-		err = s.runAs(ctx, *c, folder)
 		var stranded strandedError
 		again := errors.As(err, &stranded)
 		if s.trusted = stranded.confirmed; again {
 			s.cfg.Log.Warn(err.Error())
 			continue
 		}
-		if errors.Is(err, errNoMemberInCommon) && s.confirm(ctx, c) {
-			continue
-		}
 		if errors.Is(err, datadir.ErrOtherCluster) && len(s.flags.roster.Members) > 1 {
 			s.standAside(ctx, err)
 		}
-		if !errors.Is(err, errMistakenIdentity) {
+		if !errors.Is(err, errMistakenIdentity) && !errors.Is(err, errFlagsCorrected) {
 			return err
 		}
 		s.cfg.Log.Warn(err.Error())
@@ -70,32 +103,33 @@ func (n *node) mistookIdentity() bool {
 	return !n.founds && !n.foundDamage && n.replica.RemovedAndEmpty() && slices.ContainsFunc(n.cluster.roster.Members, n.isAt)
 }
 
+var errFlagsCorrected = errors.New("the data folder has no data yet, and was made with other --initial-* settings: it counts as empty")
+
+// flagsWereCorrected reports whether a founder has other flags than at its last start, and has not even voted.
+func (n *node) flagsWereCorrected(found datadir.Recovered) bool {
+	blank := found.State == wal.State{} && len(found.Entries) == 0 && found.CheckpointBytes == 0
+	return blank && n.cluster.initialCluster != "" && n.cluster.id != n.flags.id
+}
+
 // identify returns nil if ctx ends first.
 func (s *setup) identify(ctx context.Context, folder vfs.FS) (*cluster, error) {
 	owner, err := datadir.Owner(folder)
 	if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", s.cfg.DataDir, err)
 	}
-	s.founds = s.mayFound(owner)
+	empty := owner.MemberID == 0
+	ofFounders := owner.ClusterID == s.flags.id && members.Find(s.flags.roster, owner.MemberID) != nil
+	s.founds = (empty || ofFounders) && s.mayFound(owner)
 	switch {
-	case s.founds:
-		return s.flags, nil
-	case owner.ClusterID == s.flags.id && owner.MemberID == s.flags.self:
-		return s.flags, nil // a founder, with the founders' flags
-	case owner.MemberID != 0:
-		return &cluster{id: owner.ClusterID, self: owner.MemberID}, nil
+	case s.founds || ofFounders:
+		return s.flags, nil // Opening the folder refuses another founder's.
+	case empty:
+		return s.listen(ctx)
 	}
-	return s.listen(ctx)
-}
-
-// confirm reports whether the cluster that c's folder belongs to calls it, and fits the flags. The
-// folder's own roster may be from before the members that they name.
-func (s *setup) confirm(ctx context.Context, c *cluster) bool {
-	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
-	defer cancel()
-	caller, _ := s.listen(ctx)
-	s.confirmed = caller != nil && caller.id == c.id && caller.self == c.self
-	return s.confirmed
+	if err := s.newWitnesses().check(ctx, owner.ClusterID); err != nil {
+		return nil, err
+	}
+	return clusterOf(owner)
 }
 
 // listen returns who the callers say that this replica is, or nil if ctx ends first.
@@ -245,23 +279,20 @@ func predatesFlags(roster *wire.Roster) bool {
 	return roster.Token == 0 && !slices.ContainsFunc(roster.Members, func(m *wire.Member) bool { return m.Flags != 0 })
 }
 
-// checkFolder returns an error if the roster in the data folder shows it to be of another cluster than the
-// flags'. Having no member in common shows nothing if the flags name no other, or may be the member's first.
-func (n *node) checkFolder(stored *wire.Roster) error {
+// flagsToRecord returns what the roster should have as this member's flags, by which an empty replica knows its cluster.
+// Flags that seem to mean another cluster are not recorded, or this one would claim the replica for good.
+func (n *node) flagsToRecord(stored *wire.Roster) uint64 {
 	c := &cluster{id: n.cluster.id, self: n.cluster.self, roster: stored}
-	if c.member() == nil {
-		return nil
+	namesOthers := len(n.flags.roster.Members) > 1
+	if c.member() != nil && namesOthers && n.checkCluster(c) != nil {
+		return c.member().Flags
 	}
-	err := n.checkCluster(c)
-	if err == nil || errors.Is(err, errNoMemberInCommon) && (n.confirmed || len(n.flags.roster.Members) == 1 || c.member().Flags == 0) {
-		return nil
-	}
-	return fmt.Errorf("data folder %s: %w, %x: %w; correct the flags, or start on an empty folder", n.cfg.DataDir, datadir.ErrOtherCluster, c.id, err)
+	return n.flags.id
 }
 
 // isAt reports whether m has one of this replica's addresses.
 func (n *node) isAt(m *wire.Member) bool {
-	return shareAddress(m.PeerUrls, slices.Concat(n.flags.member().PeerUrls, n.cfg.ListenPeerURLs))
+	return shareAddress(m.PeerUrls, n.cfg.ownPeerURLs(n.flags))
 }
 
 func shareAddress(urls, others []string) bool {

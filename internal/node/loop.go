@@ -77,9 +77,6 @@ func (n *node) loop(ctx context.Context) error {
 		if stranded, confirmed := n.replica.Stranded(); stranded {
 			return strandedError{confirmed}
 		}
-		if n.superseded(now) {
-			return n.errSuperseded()
-		}
 		if stop == nil && (n.replica.Idle() || now >= stopBy) {
 			return nil
 		}
@@ -93,6 +90,8 @@ func (n *node) loop(ctx context.Context) error {
 		case <-n.inbox.Ready():
 		case <-timer.C:
 		case err := <-n.writer.failed:
+			return err
+		case err := <-n.witnesses.refusal:
 			return err
 		case <-stop:
 			n.log.Info("stopping")

@@ -36,12 +36,11 @@ import (
 
 // A setup is what a replica has before it knows who it is.
 type setup struct {
-	cfg       Config
-	flags     *cluster // the one that --initial-cluster and the token would found
-	keys      keys
-	founds    bool // see mayFound
-	confirmed bool // a caller has shown the data folder to be of the flags' cluster
-	trusted   bool // the next run follows a confirmed one, and the data folder has been held since
+	cfg     Config
+	flags   *cluster // the one that --initial-cluster and the token would found
+	keys    keys
+	founds  bool // see mayFound
+	trusted bool // the next run follows a confirmed one, and the data folder has been held since
 }
 
 type node struct {
@@ -83,24 +82,19 @@ type node struct {
 	readiness    *readiness
 	endorsements endorsements
 	founds       bool // as in setup
-	confirmed    bool // as in setup
+	witnesses    *witnesses
 	restored     bool // as in wire.Hello; it is set before any peer is called
 
 	// The loop's alone.
 	replica       *replica.Replica
 	store         *store.Store
-	statusWaiters []chan struct{}          // see FreshStatus
-	restoredCalls map[uint64]time.Duration // see noteForeignCall
-	foundDamage   bool                     // in the data folder, which may then hold more than was recovered
+	statusWaiters []chan struct{} // see FreshStatus
+	foundDamage   bool            // in the data folder, which may then hold more than was recovered
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early, with the
 // reason, if the replica cannot start or its disk fails.
 func Run(ctx context.Context, cfg Config) error {
-	flags, err := cfg.parseCluster()
-	if err != nil {
-		return err
-	}
 	for _, advertised := range cfg.AdvertiseClientURLs {
 		// One that is also listened on may be only the default, and is checked under that flag.
 		if err := ports.CheckClientURL(advertised); err != nil && !slices.Contains(cfg.ListenClientURLs, advertised) {
@@ -113,30 +107,30 @@ func Run(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("--listen-peer-urls: %w", err)
 		}
 	}
-	keys, err := cfg.loadKeys(flags)
+	s, err := newSetup(cfg)
 	if err != nil {
 		return err
 	}
-	defer keys.watch()()
+	defer s.keys.watch()()
 	folder, err := cfg.openFolder()
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	return (&setup{cfg: cfg, flags: flags, keys: keys}).serve(ctx, folder)
+	return s.serve(ctx, folder)
 }
 
 // open returns a node that is listening, and a function that ends it.
 func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	cfg := s.cfg
 	cfg.TrustDisk = cfg.TrustDisk || s.trusted
-	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, confirmed: s.confirmed, started: time.Now()}
+	n = &node{cfg: cfg, log: cfg.Log, cluster: &c, flags: s.flags, keys: s.keys, witnesses: s.newWitnesses(), started: time.Now()}
 	n.founds = s.founds
 	n.inbox = queue.New[event](cfg.Budget.InboxBytes / 2) // As much again may be in the loop's hands.
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
-	n.readiness, n.restoredCalls = newReadiness(n.log), map[uint64]time.Duration{}
+	n.readiness = newReadiness(n.log)
 	n.endorsements.bySigner, n.endorsements.changed = map[uint64]endorsed{}, make(chan struct{}, 1)
 	closeAll = func() {
 		ports.CloseAll(slices.Concat(n.clientListeners, n.peerListeners))
@@ -180,7 +174,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 func (n *node) connect() {
 	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
-		Secure: n.keys.dialPeer, Greet: n.greet, Greeted: n.endorsements.note, Foreign: n.noteForeignCall,
+		Secure: n.keys.dialPeer, Greet: n.greet, Greeted: n.endorsements.note, Foreign: n.witnesses.doubt,
 		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
 			n.hedges.Heard(from, n.now())
@@ -228,7 +222,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	processor := new(cpuquota.Watcher)
 	others.Go(func() { processor.Run(running) })
 	n.replica, err = replica.New(replica.Config{
-		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flags.id,
+		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
 		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
@@ -245,6 +239,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { n.shareFigures(running) })
 	others.Go(func() { n.transport.Run(running) })
+	others.Go(func() { n.witnesses.watch(running, n.cluster.id) })
 	others.Go(func() { n.keepEndorsements(running) })
 	others.Go(func() { n.runBackups(running) })
 	others.Go(func() {
@@ -270,7 +265,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 
 // recoverState loads the data folder into st, waiting for room if the disk is full.
 func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store) (*datadir.Storage, datadir.Recovered, error) {
-	identity := datadir.Identity{ClusterID: n.cluster.id, MemberID: n.cluster.self, Name: n.cfg.Name}
+	identity := n.cluster.identity(n.cfg.Name)
 	n.loading.Store(true)
 	defer n.loading.Store(false)
 	for {
@@ -280,15 +275,10 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 		for _, damage := range recovered.Damage {
 			n.log.Error("the data folder is damaged, and will be repaired from the other replicas", "damage", damage)
 		}
-		if err == nil {
-			if err = n.checkFolder(st.Roster()); err != nil {
-				return nil, recovered, errors.Join(err, files.Close())
-			}
+		if err == nil && n.flagsWereCorrected(recovered) {
+			return nil, recovered, errors.Join(errFlagsCorrected, files.Close())
 		}
 		if !errors.Is(err, vfs.ErrFull) {
-			if errors.Is(err, datadir.ErrOtherCluster) {
-				err = fmt.Errorf("%w; if it was added later, or --initial-cluster has been edited, use --initial-cluster-state existing", err)
-			}
 			if err != nil {
 				err = fmt.Errorf("data folder %s: %w", n.cfg.DataDir, err)
 			}

@@ -42,7 +42,7 @@ func (f *Founding) ClusterID() uint64 { return f.cluster.id }
 // Write fills the folder from st, which it alters. Progress gets a copy of all that is written.
 func (f *Founding) Write(ctx context.Context, st *store.Store, progress io.Writer) error {
 	index, term := st.Refound()
-	identity := datadir.Identity{ClusterID: f.cluster.id, MemberID: f.cluster.self, Name: f.cfg.Name}
+	identity := f.cluster.identity(f.cfg.Name)
 	err := datadir.Found(f.folder, identity, func(add func([]byte) error) (_ checkpoint.Meta, err error) {
 		var chunk store.Chunk
 		for buffer := make([]byte, 0, 1<<20); !chunk.Final && err == nil; {

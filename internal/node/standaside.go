@@ -3,15 +3,12 @@ package node
 import (
 	"context"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
-	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/peer"
-	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 // standAsideFor is how long a replica with another cluster's folder stays after the last call from a restored one.
@@ -20,28 +17,6 @@ const standAsideFor = 2 * time.Second
 func (n *node) greet(h *wire.Hello) {
 	h.Restored = n.restored
 	n.endorse(h)
-}
-
-// noteForeignCall keeps the time at which a restored member of the cluster that the flags would found has called this one.
-func (n *node) noteForeignCall(h *wire.Hello) {
-	if from := h.From; h.Restored && h.ClusterId == n.flags.id && h.To == n.flags.self && members.Find(n.flags.roster, from) != nil {
-		n.inbox.Put(event{do: func(now time.Duration) { n.restoredCalls[from] = now }}, eventOverhead)
-	}
-}
-
-// superseded reports whether the folder is of a cluster that a restored majority has replaced. The folder itself need not
-// show that: it may record no token, or the flags may give none. One member restored by mistake stops nobody.
-func (n *node) superseded(now time.Duration) bool {
-	if len(n.restoredCalls) <= len(n.flags.roster.Members)/2 {
-		return false
-	}
-	maps.DeleteFunc(n.restoredCalls, func(_ uint64, at time.Duration) bool { return now-at > standAsideFor })
-	status := n.status.Load()
-	return len(n.restoredCalls) > len(n.flags.roster.Members)/2 && (!status.Serving || status.CutOff)
-}
-
-func (n *node) errSuperseded() error {
-	return fmt.Errorf("data folder %s: %w, %x, and most members of the one in the flags have been restored", n.cfg.DataDir, datadir.ErrOtherCluster, n.cluster.id)
 }
 
 // standAside is for a founder whose data folder has been refused. A restored cluster's first election takes every

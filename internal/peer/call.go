@@ -141,15 +141,10 @@ func (t *Transport) dialAny(ctx context.Context, addresses []string) (_ net.Conn
 }
 
 // greet makes a new connection ready for use, within the time given.
-func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, to *route, lane wire.Lane, patience time.Duration) (_ *link, err error) {
+func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, to *route, lane wire.Lane, patience time.Duration) (*link, error) {
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	conn, began := socket, time.Now()
-	_ = conn.SetDeadline(began.Add(patience))
-	if t.cfg.Secure != nil {
-		if conn, err = t.cfg.Secure(ctx, socket, address); err != nil {
-			return nil, err
-		}
-	}
+	began := time.Now()
+	_ = socket.SetDeadline(began.Add(patience))
 	hello := &wire.Hello{
 		ClusterId: t.cfg.ClusterID, From: t.cfg.ID, To: to.id, Lane: uint32(lane),
 		ClientUrls: t.cfg.ClientURLs, Roster: t.peers.Load().roster,
@@ -157,11 +152,7 @@ func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, 
 	if t.cfg.Greet != nil {
 		t.cfg.Greet(hello)
 	}
-	l := newLink(conn)
-	if err := writeHello(l, hello); err != nil {
-		return nil, err
-	}
-	answer, err := readHello(l.reader)
+	l, answer, err := t.exchange(ctx, socket, address, hello)
 	if err != nil {
 		return nil, err
 	}
@@ -172,4 +163,19 @@ func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, 
 	_ = l.SetDeadline(time.Time{})
 	l.roundTrip = time.Since(began)
 	return l, nil
+}
+
+// exchange secures a new connection, sends a greeting on it, and returns the answer.
+func (t *Transport) exchange(ctx context.Context, conn net.Conn, address string, hello *wire.Hello) (l *link, answer *wire.Hello, err error) {
+	if t.cfg.Secure != nil {
+		if conn, err = t.cfg.Secure(ctx, conn, address); err != nil {
+			return nil, nil, err
+		}
+	}
+	l = newLink(conn)
+	if err := writeHello(l, hello); err != nil {
+		return nil, nil, err
+	}
+	answer, err = readHello(l.reader)
+	return l, answer, err
 }

@@ -51,8 +51,8 @@ type Config struct {
 
 	// Greet, if not nil, adds to each outgoing greeting. Greeted is shown each incoming one that is accepted.
 	Greet, Greeted func(*wire.Hello)
-	// Foreign, if not nil, is shown each incoming greeting from another cluster.
-	Foreign func(*wire.Hello)
+	// Foreign, if not nil, is called at each incoming greeting from another cluster.
+	Foreign func()
 
 	// Deliver takes a message of the given size. It may block, which slows that one connection.
 	Deliver func(from uint64, m *wire.Message, bytes int)
@@ -141,12 +141,15 @@ func (t *Transport) answer(l *link) error {
 	if err != nil {
 		return err
 	}
+	if hello.Inquiry {
+		return t.answerInquiry(l)
+	}
 	t.noteRoster(hello)
 	from, answer := t.route(hello.From), &wire.Hello{ClusterId: t.cfg.ClusterID, From: t.cfg.ID}
 	if answer.Refusal = t.refusal(hello, from); hello.ClusterId == t.cfg.ClusterID {
 		answer.Roster, answer.ClientUrls = t.peers.Load().roster, t.cfg.ClientURLs
 	} else if t.cfg.Foreign != nil {
-		t.cfg.Foreign(hello)
+		t.cfg.Foreign()
 	}
 	if err := writeHello(l, answer); err != nil {
 		return err
@@ -174,7 +177,8 @@ func (t *Transport) noteClientURLs(id uint64, h *wire.Hello) {
 func (t *Transport) refusal(h *wire.Hello, from *route) string {
 	switch {
 	case h.ClusterId != t.cfg.ClusterID:
-		return fmt.Sprintf("cluster %x called cluster %x; every member needs the same --initial-cluster and --initial-cluster-token", h.ClusterId, t.cfg.ClusterID)
+		return fmt.Sprintf("cluster %x called cluster %x; every founder needs the same --initial-cluster and --initial-cluster-token, "+
+			"and an empty member of a running cluster needs --initial-cluster-state existing", h.ClusterId, t.cfg.ClusterID)
 	case h.To != t.cfg.ID:
 		return fmt.Sprintf("member %x was called, but this address is member %x", h.To, t.cfg.ID)
 	case from == nil:

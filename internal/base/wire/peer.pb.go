@@ -141,6 +141,7 @@ type Hello struct {
 	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`             // the sender's, so that news also passes between those who are not yet, or no longer, peers
 	Endorsements  []*Endorsement         `protobuf:"bytes,70,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // from a caller with TLS: its own, and the latest that it has of others'
 	Restored      bool                   `protobuf:"varint,150,opt,name=restored,proto3" json:"restored,omitempty"`       // the caller started on a restored state, with nothing logged after it
+	Inquiry       bool                   `protobuf:"varint,210,opt,name=inquiry,proto3" json:"inquiry,omitempty"`         // the caller only asks which cluster this is, and the answer has the roster
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +235,13 @@ func (x *Hello) GetEndorsements() []*Endorsement {
 func (x *Hello) GetRestored() bool {
 	if x != nil {
 		return x.Restored
+	}
+	return false
+}
+
+func (x *Hello) GetInquiry() bool {
+	if x != nil {
+		return x.Inquiry
 	}
 	return false
 }
@@ -1855,7 +1863,7 @@ var File_internal_base_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xa9\x02\n" +
+	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xc4\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -1867,7 +1875,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04lane\x18d \x01(\rR\x04lane\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12@\n" +
 	"\fendorsements\x18F \x03(\v2\x1c.steadyhand.wire.EndorsementR\fendorsements\x12\x1b\n" +
-	"\brestored\x18\x96\x01 \x01(\bR\brestored\"m\n" +
+	"\brestored\x18\x96\x01 \x01(\bR\brestored\x12\x19\n" +
+	"\ainquiry\x18\xd2\x01 \x01(\bR\ainquiry\"m\n" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +

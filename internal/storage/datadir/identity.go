@@ -27,6 +27,8 @@ type Identity struct {
 	Name                string
 	// Founder says that an operator made the folder for a new cluster.
 	Founder bool `json:",omitempty"`
+	// InitialCluster and Token are a founder's settings of those names. Until its state has a roster, nothing else names the members.
+	InitialCluster, Token string `json:",omitempty"`
 }
 
 // A label is the identity file's one line: a checksum, a space and this as JSON.
