@@ -26,6 +26,10 @@ func TestEtcdctlSnapshot(t *testing.T) {
 	restored := ctl.at(localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", file, "--keep-revisions"} }).Endpoints())
 	restored.says(`^a\n1\n$`, "get", "a")
 	restored.says(`, `+hash+`, 2\n`, "endpoint", "hashkv")
+
+	jumped := ctl.at(localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", file} }).Endpoints())
+	jumped.says(`^a\n1\n$`, "get", "a")
+	jumped.says(`, `+hash+`, \d{16}\n`, "endpoint", "hashkv")
 }
 
 func TestEtcdctlAlarm(t *testing.T) {
