@@ -336,6 +336,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B253](b253-leftover-skip.md): a `--skip-command` that was left on skipped a new command.
 - [B254](b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions.
 - [B303](b303-stranger-accepts-risk.md): a stranger accepts the risk where the users are lost.
+- [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
 - [B257](b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired (partly open).

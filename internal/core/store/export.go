@@ -19,9 +19,6 @@ import (
 // goes on with its own newer records instead. No cursor is too old: see sweep.go.
 func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	at, detail := cursor{Seq: 1, Horizon: s.compacted}, cursorDetail{}
-	if s.Deleting() {
-		at.Horizon = min(at.Horizon, s.writing[0].rev) // its keys may yet be sent
-	}
 	if len(from) != 0 {
 		var ok bool
 		if at, detail, ok = decodeCursor(from); !ok {
@@ -37,6 +34,9 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	}
 	if s.partial || at.Index > s.index || at.Seq > s.nextSeq {
 		return Chunk{}, ErrCursorAhead
+	}
+	if s.Deleting() {
+		at.Horizon = min(at.Horizon, s.writing[0].rev) // its keys may yet be sent, whichever store began the export
 	}
 	s.writeMarkers(1 + room/maxRecordPrefix)
 	listRoom := 0
