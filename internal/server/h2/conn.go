@@ -51,6 +51,8 @@ type conn struct {
 	closed         bool
 	wasted         int // bytes that a stranger has sent for calls that were refused
 	controlAccount controlAccount
+	proxyWindow    proxyWindow
+	unacknowledged int // of our SETTINGS
 	trial          trial
 	echoes         echoes
 	greetedAt      time.Time // when the client first acknowledged our settings

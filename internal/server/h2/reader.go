@@ -24,8 +24,7 @@ type reader struct {
 	holder share.Holder // of the latest call that was not a stranger's
 	work   int          // done in this turn
 
-	unacknowledged int  // of our SETTINGS
-	tableDropped   bool // see dropTable
+	tableDropped bool // see dropTable
 
 	decoder *hpack.Decoder
 	request request // whose headers are arriving, if its stream is not 0
@@ -282,6 +281,9 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 		setting := http2.Setting{ID: http2.SettingID(binary.BigEndian.Uint16(p)), Val: binary.BigEndian.Uint32(p[2:])}
 		if setting.ID == http2.SettingEnablePush {
 			c.proxied.Store(true)
+		}
+		if setting.ID == http2.SettingMaxConcurrentStreams && setting.Val > 0 {
+			c.noteProxy()
 		}
 		if invalid, ok := errors.AsType[http2.ConnectionError](setting.Valid()); ok {
 			return http2.ErrCode(invalid)

@@ -102,6 +102,7 @@ func (c *conn) open(r *request) (started *Stream) {
 	if r.timeout != "" && !c.tableDropped {
 		c.dropTable()
 	}
+	c.fitProxyWindow()
 	c.etcdClient.Store(r.etcdClient)
 	method, known := c.server.methods[r.path]
 	timeout, valid := ParseTimeout(r.timeout)
@@ -136,9 +137,7 @@ func (c *conn) open(r *request) (started *Stream) {
 // timeout, so the tables would only churn, and fill both heaps with pointers. It needs c.mu.
 func (c *conn) dropTable() {
 	c.tableDropped = true
-	c.unacknowledged++
-	c.control = appendSettings(c.control, http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0})
-	c.wakeLocked()
+	c.changeSetting(http2.SettingHeaderTableSize, 0)
 }
 
 // explain answers a complete request that is not gRPC. It needs c.mu.

@@ -424,7 +424,7 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 	case s.notGRPC:
 		s.grant(len(data) + padding)
 		return nil
-	case len(s.unread)+len(data) > c.server.limits.mostUnread():
+	case len(s.unread)+len(data) > c.mostUnread():
 		s.reset(http2.ErrCodeFlowControl)
 	case !s.settleRequests(len(data)):
 		s.refuse("too many requests are waiting to be read")

@@ -183,6 +183,7 @@ func (s *Stream) expectNext() {
 	if n > repeatedBytes {
 		s.conn.sentLargeAt = s.uploadBegan
 	}
+	s.conn.fitProxyWindow()
 	request := s.requests
 	room := s.conn.server.limits.Room
 	size := room.Cost(n)
