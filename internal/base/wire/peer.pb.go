@@ -1100,6 +1100,7 @@ type Report struct {
 	LinkLimit     int64   `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
 	LinkFull      int64   `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
 	DiskHolds     int64   `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
+	MemoryHolds   int64   `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
 	NoRoomForBase bool    `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
 	RefusingPuts  bool    `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
@@ -1431,6 +1432,13 @@ func (x *Report) GetDiskHolds() int64 {
 	return 0
 }
 
+func (x *Report) GetMemoryHolds() int64 {
+	if x != nil {
+		return x.MemoryHolds
+	}
+	return 0
+}
+
 func (x *Report) GetNoRoomForBase() bool {
 	if x != nil {
 		return x.NoRoomForBase
@@ -1509,6 +1517,7 @@ type Accusation struct {
 	Usual         int64                  `protobuf:"varint,4,opt,name=usual,proto3" json:"usual,omitempty"`
 	Loss          uint32                 `protobuf:"varint,5,opt,name=loss,proto3" json:"loss,omitempty"` // in millionths
 	UsualLoss     uint32                 `protobuf:"varint,6,opt,name=usual_loss,json=usualLoss,proto3" json:"usual_loss,omitempty"`
+	Pause         bool                   `protobuf:"varint,270,opt,name=pause,proto3" json:"pause,omitempty"` // delay and usual are silences, and not round trips
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1583,6 +1592,13 @@ func (x *Accusation) GetUsualLoss() uint32 {
 		return x.UsualLoss
 	}
 	return 0
+}
+
+func (x *Accusation) GetPause() bool {
+	if x != nil {
+		return x.Pause
+	}
+	return false
 }
 
 // An Invitation asks a follower to stand for election, once it has the leader's whole log.
@@ -1946,7 +1962,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xef\f\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x93\r\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1999,7 +2015,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"link_limit\x18\\ \x01(\x03R\tlinkLimit\x12\x1b\n" +
 	"\tlink_full\x18] \x01(\x03R\blinkFull\x12\x1d\n" +
 	"\n" +
-	"disk_holds\x18Q \x01(\x03R\tdiskHolds\x12'\n" +
+	"disk_holds\x18Q \x01(\x03R\tdiskHolds\x12\"\n" +
+	"\fmemory_holds\x18\x8f\x02 \x01(\x03R\vmemoryHolds\x12'\n" +
 	"\x10no_room_for_base\x18R \x01(\bR\rnoRoomForBase\x12#\n" +
 	"\rrefusing_puts\x18S \x01(\bR\frefusingPuts\x12!\n" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1e\n" +
@@ -2011,7 +2028,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +
-	"\adrained\x183 \x01(\bR\adrainedJ\x04\b\r\x10\x0eJ\x04\b+\x10,J\x04\b,\x10-\"\x9f\x01\n" +
+	"\adrained\x183 \x01(\bR\adrainedJ\x04\b\r\x10\x0eJ\x04\b+\x10,J\x04\b,\x10-\"\xb6\x01\n" +
 	"\n" +
 	"Accusation\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x1a\n" +
@@ -2020,7 +2037,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x05usual\x18\x04 \x01(\x03R\x05usual\x12\x12\n" +
 	"\x04loss\x18\x05 \x01(\rR\x04loss\x12\x1d\n" +
 	"\n" +
-	"usual_loss\x18\x06 \x01(\rR\tusualLoss\"?\n" +
+	"usual_loss\x18\x06 \x01(\rR\tusualLoss\x12\x15\n" +
+	"\x05pause\x18\x8e\x02 \x01(\bR\x05pause\"?\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +

@@ -949,6 +949,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MemoryHolds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryHolds))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.KeepAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAfter))
 		i--
@@ -1411,6 +1418,18 @@ func (m *Accusation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pause {
+		i--
+		if m.Pause {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.UsualLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsualLoss))
@@ -2190,6 +2209,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.KeepAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAfter))
 	}
+	if m.MemoryHolds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryHolds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2217,6 +2239,9 @@ func (m *Accusation) SizeVT() (n int) {
 	}
 	if m.UsualLoss != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualLoss))
+	}
+	if m.Pause {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5649,6 +5674,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryHolds", wireType)
+			}
+			m.MemoryHolds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryHolds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5805,6 +5849,26 @@ func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pause = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

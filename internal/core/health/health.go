@@ -53,6 +53,7 @@ type Accusation struct {
 	Resource        Resource
 	Delay, Usual    time.Duration
 	Loss, UsualLoss uint32 // in millionths
+	Pause           bool   // Delay and Usual are silences, and not round trips
 }
 
 // Evidence is the accusation in words.
@@ -61,6 +62,9 @@ func (a Accusation) Evidence() string {
 		return fmt.Sprintf("loses %.1f%% of packets against %.1f%% on its peers", float64(a.Loss)/1e4, float64(a.UsualLoss)/1e4)
 	}
 	what := "replies take"
+	if a.Pause {
+		what = "falls silent for"
+	}
 	switch a.Resource {
 	case None:
 		return ""
@@ -75,7 +79,11 @@ func (a Accusation) Evidence() string {
 	case Silent:
 		what = "no reply for"
 	}
-	return fmt.Sprintf("%s %s against %s on its peers", what, latency.Text(a.Delay), latency.Text(a.Usual))
+	text := latency.Text
+	if text(a.Delay) == text(a.Usual) {
+		text = func(d time.Duration) string { return fmt.Sprintf("%.3f ms", 1000*d.Seconds()) }
+	}
+	return fmt.Sprintf("%s %s against %s on its peers", what, text(a.Delay), text(a.Usual))
 }
 
 // Gross reports whether the fault is far beyond any that load could cause.
@@ -373,7 +381,6 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		m.throttling = throttling(m.testimony.Capacity, usualCapacity)
 		silence := d.Silence(m.id, now)
 		m.pauses.observe(pauseRule, silence, usualPause, elapsed, now)
-		m.pauses.usual = usualReply // for the evidence, since a quorum's silence is nearly always none
 		m.pauseTail.observe(silence, elapsed)
 		reply := m.probes.delay(now)
 		m.replies.observe(reply, usualReply, queueMargin+2*usualReply+m.throttling, noise, elapsed, now)
@@ -446,7 +453,7 @@ func (m *member) ifFresh(delay, now time.Duration) time.Duration {
 // diagnose names the likeliest cause of whatever this observer holds against m.
 func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 	charge := func(r Resource, g *gauge) Accusation {
-		return Accusation{Member: m.id, Resource: r, Delay: g.delay, Usual: g.usual}
+		return Accusation{Member: m.id, Resource: r, Delay: g.delay, Usual: g.usual, Pause: g == &m.pauses}
 	}
 	reply := &m.pauses
 	if !reply.tripped(now) {

@@ -136,7 +136,7 @@ func (r *Replica) report() *wire.Report {
 	}
 	for _, a := range r.health.Accusations() {
 		report.Accusations = append(report.Accusations,
-			&wire.Accusation{Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual), Loss: a.Loss, UsualLoss: a.UsualLoss})
+			&wire.Accusation{Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual), Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause})
 	}
 	return report
 }
@@ -242,7 +242,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	for _, a := range report.Accusations {
 		testimony.Accusations = append(testimony.Accusations, health.Accusation{
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual),
-			Loss: a.Loss, UsualLoss: a.UsualLoss})
+			Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause})
 	}
 	lag := r.lagOf(report.Applied)
 	if report.Leading || r.leader == raft.None {

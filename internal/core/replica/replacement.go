@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -176,8 +175,12 @@ func (r *Replica) logReplacement() {
 	// With no verdict and no reason of its own, this replica has joined others that found the leader silent.
 	if x.reason == failover.Silent || x.judgedIn == r.term && resource == health.None {
 		resource = health.Silent
-		evidence = fmt.Sprintf("overdue by %s, where its peers pause for up to %s",
-			latency.Text(x.silence), latency.Text(r.health.Noise(r.now)))
+		evidence = "overdue by " + latency.Text(x.silence)
+		if noise := r.health.Noise(r.now); x.silence > noise {
+			evidence += ", where its peers pause for up to " + latency.Text(noise)
+		} else if x.reason != failover.Silent {
+			evidence = "other replicas have found it silent"
+		}
 	}
 	r.log.Info("replacing the leader", "leader", r.name(x.leader), "term", r.term, "resource", resource.String(), "evidence", evidence)
 }
