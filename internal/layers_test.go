@@ -32,7 +32,7 @@ var layers = []string{
 	"store wal checkpoint",
 	"members auth detour lineage hedge",
 	"service wire vfs queue poll pace admission background",
-	"routing api latency chart version invariant knownbug share uplink",
+	"routing api latency chart version invariant knownbug share uplink cgroup",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.
