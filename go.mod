@@ -24,7 +24,6 @@ require (
 )
 
 require (
-	github.com/KimMachineGun/automemlimit v0.7.5
 	github.com/cockroachdb/datadriven v1.0.2
 	github.com/dustin/go-humanize v1.0.1
 	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58

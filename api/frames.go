@@ -30,9 +30,13 @@ func IsOtherPreface(greeting []byte) bool {
 const (
 	// MaxBodyBytes is the largest command body that a frame may carry. As in etcd it is above
 	// the largest that is run, so that a request a little too large gets etcd's own error.
-	MaxBodyBytes = 2 << 20
+	MaxBodyBytes = 32<<20 + 512<<10
+	// DefaultBodyBytes is the same for a server whose limit has not been raised.
+	DefaultBodyBytes = 2 << 20
+	// EnvelopeBytes is what a request's frame may hold besides the body.
+	EnvelopeBytes = 1 << 10
 	// MaxClientFrameBytes and MaxServerFrameBytes limit a frame's message, by who sends it.
-	MaxClientFrameBytes = MaxBodyBytes + 1<<10
+	MaxClientFrameBytes = MaxBodyBytes + EnvelopeBytes
 	MaxServerFrameBytes = math.MaxInt32
 
 	// SmallFrameBytes is the largest message that a server reads without first finding room for it in
@@ -115,10 +119,26 @@ func (r *FrameReader) NextSize() (int, error) {
 }
 
 // NextAnswerID returns the ID of the next frame, which must be a large one, without reading it. It is zero unless that is an answer.
-func (r *FrameReader) NextAnswerID() uint64 {
+func (r *FrameReader) NextAnswerID() uint64 { return r.nextID(Kind_KIND_ANSWER) }
+
+// SkipRequest discards the next frame, which must be a large one, and returns its ID. Any but a request is ErrFrameTooLarge.
+func (r *FrameReader) SkipRequest() (id uint64, _ error) {
+	kind, size, err := r.peek()
+	if err != nil {
+		return 0, err
+	}
+	if kind != Kind_KIND_REQUEST {
+		return 0, fmt.Errorf("%w: %d bytes", ErrFrameTooLarge, size)
+	}
+	id = r.nextID(kind)
+	_, err = r.in.Discard(headerBytes + int(size))
+	return id, unexpected(err)
+}
+
+func (r *FrameReader) nextID(kind Kind) uint64 {
 	const idField = 1
 	start, err := r.in.Peek(headerBytes + 1 + binary.MaxVarintLen64)
-	if err != nil || Kind(start[4]) != Kind_KIND_ANSWER || uint64(start[headerBytes]) != protowire.EncodeTag(idField, protowire.VarintType) {
+	if err != nil || Kind(start[4]) != kind || uint64(start[headerBytes]) != protowire.EncodeTag(idField, protowire.VarintType) {
 		return 0
 	}
 	id, _ := protowire.ConsumeVarint(start[headerBytes+1:])

@@ -67,7 +67,7 @@ type router struct {
 func newRouter(cli *clientv3.Client, cfg clientv3.Config, opts options, main *router) *router {
 	r := &router{
 		options: opts, cli: cli, config: cfg,
-		maxSendBytes: min(cmp.Or(max(cfg.MaxCallSendMsgSize, 0), api.MaxBodyBytes), api.MaxBodyBytes),
+		maxSendBytes: min(cmp.Or(max(cfg.MaxCallSendMsgSize, 0), api.DefaultBodyBytes), api.MaxBodyBytes),
 		maxRecvBytes: cmp.Or(max(cfg.MaxCallRecvMsgSize, 0), math.MaxInt32),
 		calls:        map[uint64]*call{},
 		sessions:     map[string]*session{},

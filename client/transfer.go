@@ -16,7 +16,7 @@ const (
 	// largeBytes is the least request or answer whose transfer is followed.
 	largeBytes = 64 << 10
 	// keptResultBytes is the most of a write's result that the cluster keeps.
-	keptResultBytes = api.MaxBodyBytes
+	keptResultBytes = api.DefaultBodyBytes
 	// A transfer that has not moved for stalledAfter no longer puts off a hedge.
 	stalledAfter = 100 * time.Millisecond
 	// An answer that is still arriving is looked at every reviewEvery. One that is not needed is

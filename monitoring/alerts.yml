@@ -89,7 +89,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.queue }} on {{ $labels.instance }} is over 80% full"
-          description: docs/architecture.md says what happens when each queue fills. keys_and_values is the quota.
+          description: docs/architecture.md says what happens when each queue fills. Growth is refused when keys_and_values, state_in_memory or state_on_disk does.
+
+      - alert: SteadyhandWritesRefused
+        expr: max by (job, type) (steadyhand_alarm) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The alarm {{ $labels.type }} is raised, and writes are refused"
+          description: The replicas' logs name the limit that was reached, unless an operator raised the alarm.
 
       - alert: SteadyhandReplicaNotServing
         expr: steadyhand_serving == 0 or up{job=~".*steadyhand.*"} == 0

@@ -62,6 +62,8 @@ tests:
       - {series: 'steadyhand_request_duration_seconds_bucket{job="steadyhand", instance="a", le="0.025"}', values: 0+980x400}
       - {series: 'steadyhand_request_duration_seconds_count{job="steadyhand", instance="a"}', values: 0+1000x400}
       - {series: 'steadyhand_requests_failed_total{job="steadyhand", instance="a"}', values: 0+20x400}
+      - {series: 'steadyhand_alarm{job="steadyhand", instance="a", type="NOSPACE"}', values: 1x400}
+      - {series: 'steadyhand_alarm{job="steadyhand", instance="a", type="CORRUPT"}', values: 0x400}
       - {series: 'steadyhand_queue_depth{job="steadyhand", instance="a", queue="door", unit="bytes", retains="false"}', values: 90x400}
       - {series: 'steadyhand_queue_limit{job="steadyhand", instance="a", queue="door", unit="bytes", retains="false"}', values: 100x400}
       - {series: 'steadyhand_queue_depth{job="steadyhand", instance="a", queue="tail", unit="bytes", retains="true"}', values: 100x400}
@@ -78,4 +80,5 @@ tests:
           - {labels: '{alertname="SteadyhandHighLatency"}', value: 1}
           - {labels: '{alertname="SteadyhandRequestsFailing"}', value: 1}
           - {labels: '{alertname="SteadyhandQueueNearlyFull"}', value: 1}
+          - {labels: '{alertname="SteadyhandWritesRefused"}', value: 1}
           - {labels: '{alertname="SteadyhandReplicaNotServing"}', value: 2}

@@ -200,10 +200,10 @@ func TestBadAndUnimplementedCalls(t *testing.T) {
 		_, err := pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("planted"), Value: make([]byte, bytes)})
 		return err
 	}
-	if err := put(service.MaxRequestBytes + 1); !errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
+	if err := put(service.DefaultRequestBytes + 1); !errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
 		t.Errorf("a put a little too large: %v", err)
 	}
-	if err := put(2 * service.MaxRequestBytes); status.Code(err) != codes.ResourceExhausted {
+	if err := put(2 * service.DefaultRequestBytes); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("a put much too large: %v", err)
 	}
 	for _, method := range []string{"/etcdserverpb.Auth/NoSuchCall", "/no.Such/Call"} {

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
 	"github.com/quarrystone/steadyhand/internal/relay"
@@ -50,6 +51,7 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 	f.StringSliceVar(&cfg.Gateway.Hosts, "host-whitelist", []string{"*"}, "the host names under which the JSON API answers")
 	f.BoolVar(&cfg.EnablePprof, "enable-pprof", false, "serve profiles under /debug/pprof/")
 	f.IntVar(&cfg.ClientLimits.Connections, "max-connections", 0, "hang up on clients beyond this many (default: as many as there are file descriptors for)")
+	f.IntVar(&upstream.RequestBytes, "max-request-bytes", service.DefaultRequestBytes, "the size of the largest request, up to 32 MiB; give the replicas' own")
 	clientTLSFlags(f, &cfg.Security.Clients)
 	logging.register(f)
 	_ = cmd.MarkFlagRequired("endpoints") // The flag exists.

@@ -2,13 +2,11 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/spf13/pflag"
 
 	"github.com/quarrystone/steadyhand/internal/base/secure"
-	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/node"
 )
 
@@ -49,7 +47,6 @@ func securityFlags(f *pflag.FlagSet, cfg *node.Config) {
 	limits := &cfg.ClientLimits
 	f.IntVar(&limits.Connections, "max-connections", 0, "hang up on clients beyond this many (default: as many as there are file descriptors for)")
 	f.IntVar(&limits.Streams, "max-concurrent-streams", 0, "the gRPC calls, or native watches, that one connection may have open (default: 16384 calls, and its share of the watches)")
-	f.IntVar(&limits.RequestBytes, "max-request-bytes", service.MaxRequestBytes, "the size of the largest write; it can only be lowered")
 }
 
 // settleSecurity checks the flags, and gives the peers those that both sides share.
@@ -66,8 +63,6 @@ func settleSecurity(cfg *node.Config) error {
 		return errors.New("--max-connections must not be negative")
 	case limits.Streams < 0 || int64(limits.Streams) > math.MaxUint32:
 		return errors.New("--max-concurrent-streams is out of range")
-	case limits.RequestBytes < 0 || limits.RequestBytes > service.MaxRequestBytes:
-		return fmt.Errorf("--max-request-bytes must be at most %d", service.MaxRequestBytes)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/etcdflags"
@@ -66,7 +67,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				return err
 			}
 			defer cfg.LogOutput.Close()
-			for _, note := range notes {
+			for _, note := range slices.Concat(notes, cfg.Budget.Warnings) {
 				cfg.Log.Warn(note)
 			}
 
@@ -119,7 +120,9 @@ func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
 	f.Var(quotaFlag{(*budget.Bytes)(&w.QuotaBytes)}, "quota-backend-bytes", "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
 	f.Var((*budget.Bytes)(&w.HistoryBytes), "history-bytes", "how much history to keep for watches and reads at past revisions (default: 1/20 of the budget, up to 256 MiB)")
 	f.Var((*budget.Bytes)(&w.MaxCommandCost), "max-command-cost",
-		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB)")
+		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB, or more with raised limits on requests)")
+	f.Uint64Var(&w.RequestBytes, "max-request-bytes", uint64(store.DefaultRequestLimits.Bytes), "the size of the largest write, up to 32 MiB and 1/48 of the budget")
+	f.Uint64Var(&w.TxnOps, "max-txn-ops", uint64(store.DefaultRequestLimits.TxnOps), "the most operations or comparisons in a list of a transaction, up to 16384")
 	f.Uint32Var(&w.LinkMbit, "link-mbit", 0, "what this machine's network can send, in Mbit/s; a leader that would use half of it has the others pass writes to each other (default: no limit)")
 	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that a transaction or a delete with prev_kv may cover, or one lease hold, or 0 for any number")
 }

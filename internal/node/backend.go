@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
@@ -90,15 +88,13 @@ func (n *node) Submit(call *service.Call) {
 
 func (n *node) Pass(call *service.Call) {
 	status := n.status.Load()
-	kind, err := store.Check(call.Command.Op, call.Command.Body)
+	kind, err := n.cfg.Budget.Requests.Check(call.Command.Op, call.Command.Body)
 	if call.Room != nil && !etcdapi.WriteReturnsKeys(call.Command.Op, call.Command.Body) {
 		call.Room = nil
 	}
 	switch {
 	case err != nil:
 		call.Done(service.Answer{Err: err, Index: status.Applied})
-	case kind == store.Write && len(call.Command.Body) > cmp.Or(n.cfg.ClientLimits.RequestBytes, service.MaxRequestBytes):
-		call.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge, Index: status.Applied})
 	case !status.Serving:
 		call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused, Index: status.Applied})
 	case !n.backlog.offer(call.Holder(), task{call: call, kind: kind, at: n.now()}, len(call.Command.Body)):

@@ -110,6 +110,7 @@ func (n *node) shareFigures(ctx context.Context) {
 	}
 	m := n.monitor
 	recent := []snapshot{{new(service.Figures), n.now()}}
+	space := newSpaceLog(n.log)
 	var shared *api.Vitals
 	share := func(v *api.Vitals, status *service.Status) {
 		v.Waiting, v.Troubles = waitingFor(status), status.Troubles
@@ -147,6 +148,7 @@ func (n *node) shareFigures(ctx context.Context) {
 		v := vitalsBetween(recent[0].Figures, f)
 		v.Window = int64(now - recent[0].at)
 		status, _ = n.Status()
+		space.observe(f.Queues, status.Alarms, now)
 		noteDetours(v, status.Members)
 		share(v, status)
 		recent = append(recent[max(0, len(recent)+1-vitalsWindow):], snapshot{f, now})

@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/node/heap"
 )
 
 const (
@@ -106,6 +107,10 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 	turn := make(chan struct{}, 1)
 	st.OrderBuffers(func(order *store.Order) {
 		running.Go(func() {
+			if order.Oversized && !n.awaitHeapFor(order.Bytes) {
+				n.inbox.Force(event{do: func(time.Duration) { order.Deliver(nil) }})
+				return
+			}
 			buffer := unclearedBuffer(order.Bytes)
 			for piece := range slices.Chunk(buffer, pieceBytes) {
 				turn <- struct{}{}
@@ -115,6 +120,15 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 			n.inbox.Force(event{do: func(time.Duration) { order.Deliver(buffer) }})
 		})
 	})
+}
+
+// awaitHeapFor reports whether an oversized response can borrow what the queues are not using. The heap itself is measured,
+// so earlier responses count wherever they wait to be read. There must be room to turn this one into JSON, and some to spare.
+func (n *node) awaitHeapFor(responseBytes int) bool {
+	const copies, patience = 3, 2 * time.Second
+	plan := n.cfg.Budget
+	needed := min(copies*responseBytes, plan.Limits.LargestResponseBytes)
+	return heap.AwaitBelow(plan.HeapBytes()/8*7-needed, patience)
 }
 
 // unclearedBuffer uses a Builder, since nothing else allocates without clearing, which for a large

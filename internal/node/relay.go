@@ -38,6 +38,8 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		}
 	}
 	nativeServer, etcdServer, mux := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log), http.NewServeMux()
+	nativeServer.LimitRequests(upstream.RequestBytes)
+	etcdServer.LimitRequests(upstream.RequestBytes)
 	gateway.AddProbes(mux, r)
 	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
 	if cfg.EnablePprof {

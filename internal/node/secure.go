@@ -22,9 +22,8 @@ type Security struct {
 
 // ClientLimits bound what clients can hold. Zero leaves one at its built-in value.
 type ClientLimits struct {
-	Connections  int // over all protocols
-	Streams      int // on one connection
-	RequestBytes int // of a write
+	Connections int // over all protocols
+	Streams     int // on one connection
 }
 
 // keys are nil for a side that has no https URL.

@@ -88,8 +88,7 @@ func (r *Relay) roomFor(c *service.Call) *share.Limit {
 // Submit implements service.Backend. All parsing is done here, so that it does not hold up the loop.
 func (r *Relay) Submit(request *service.Call) {
 	command := request.Command
-	if len(command.Body) > service.MaxRequestBytes {
-		// A frame over the voter's limit would cost every client on the link.
+	if len(command.Body) > cmp.Or(r.cfg.RequestBytes, service.DefaultRequestBytes) {
 		request.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge})
 		return
 	}
@@ -100,9 +99,7 @@ func (r *Relay) Submit(request *service.Call) {
 		c.wantedBytes = store.FirstRoom(len(command.Body))
 	}
 	if command.Session == 0 && !c.isRead {
-		kind, err := store.Check(command.Op, command.Body)
-		c.isWrite = err == nil && kind == store.Write
-		c.isRead = err == nil && !c.isWrite && command.Op == api.Op_OP_TXN
+		c.isWrite, c.isRead = classify(command)
 	}
 	room := r.roomFor(request)
 	if !room.Take(request.Holder(), callBytes(request)) {

@@ -50,6 +50,8 @@ type Config struct {
 	Endpoints []string    // their client URLs; given a majority, the relay follows the members
 	TLS       *tls.Config // for https, and for endpoints without a scheme
 	Log       *slog.Logger
+	// RequestBytes is the largest request. Zero leaves the default.
+	RequestBytes int
 }
 
 // A Relay is a service.Backend, once Run has been called.
@@ -95,6 +97,9 @@ func New(cfg Config) (*Relay, error) {
 	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes)
 	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
+	}
+	if cfg.RequestBytes < 0 || cfg.RequestBytes > service.MaxRequestBytes {
+		return nil, errors.New("--max-request-bytes must be from 0 to 32 MiB")
 	}
 	r.epoch = time.Now()
 	r.now, r.servedAt = r.epoch, r.epoch

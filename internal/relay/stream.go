@@ -70,7 +70,7 @@ func (s *stream) Request(from *pb.WatchRequest) {
 	switch {
 	case s.overrun.Load():
 		return
-	case proto.Size(from) > service.MaxRequestBytes:
+	case proto.Size(from) > service.DefaultRequestBytes:
 		s.refuse(rpctypes.ErrGRPCRequestTooLarge)
 		return
 	case from.GetCancelRequest() != nil:

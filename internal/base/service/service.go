@@ -13,8 +13,19 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
-// MaxRequestBytes is the largest command body, as in etcd.
-const MaxRequestBytes = 1536 << 10
+const (
+	// DefaultRequestBytes is the largest body of a write, as in etcd. It can be raised to MaxRequestBytes.
+	DefaultRequestBytes = api.DefaultBodyBytes - messageMargin
+	MaxRequestBytes     = api.MaxBodyBytes - messageMargin
+
+	// messageMargin is etcd's, so that a request a little over the limit gets the error that clients recognise, and not gRPC's.
+	messageMargin = 512 << 10
+)
+
+// MessageBytes is the largest request that a server reads, given the limit on writes.
+func MessageBytes(requestBytes int) int {
+	return max(requestBytes, DefaultRequestBytes) + messageMargin
+}
 
 // maxLoginBytes is more than an ordinary name and password take.
 const maxLoginBytes = 2 << 10
@@ -205,6 +216,7 @@ type Status struct {
 	Revision            int64
 	StateBytes          int64
 	QuotaBytes          int64
+	Space               []Queue // the limits at which growth is refused; see Usage
 	Alarms              []Alarm
 	Received            uint64 // commands sent to this run, copies and refused ones included
 

@@ -80,7 +80,7 @@ func (s *State) Change(op api.Op, body []byte, rules uint32) (*State, error) {
 	switch {
 	case err != nil || !changed:
 		return s, err
-	case next.lastID > MaxUserID || next.bytes > max(before, maxBytes):
+	case next.lastID > MaxUserID || next.bytes > max(before, MaxBytes):
 		return s, errFull
 	case op != api.Op_OP_AUTH_ENABLE: // as in etcd
 		next.changes++

@@ -25,8 +25,8 @@ const (
 	// MaxUserID is the highest number that a user can have. A session has three bytes for it,
 	// and keeps the last three values for itself.
 	MaxUserID = 1<<24 - 4
-	// maxBytes bounds the encoded users and roles, which end every checkpoint.
-	maxBytes = 16 << 20
+	// MaxBytes bounds the encoded users and roles, which end every checkpoint.
+	MaxBytes = 16 << 20
 	// stampField is the one field that a user's record has beyond etcd's. It says how many changes
 	// had been made when the password was last set again, and so differs each time, though the hash may not.
 	stampField = 75
@@ -86,6 +86,14 @@ type role struct {
 
 // Enabled reports whether credentials matter.
 func (s *State) Enabled() bool { return s != nil && s.enabled }
+
+// Bytes is what counts against MaxBytes.
+func (s *State) Bytes() int {
+	if s == nil {
+		return 0
+	}
+	return s.bytes
+}
 
 // User returns the user of that name, or nil.
 func (s *State) User(name string) *User {

@@ -156,6 +156,8 @@ type Limits struct {
 	DeleteSliceKeys int64
 	// ResponseBytes bounds the responses that long reads are building. Zero means 2 GiB.
 	ResponseBytes int
+	// LargestResponseBytes lets one response at a time be larger than that.
+	LargestResponseBytes int
 	// Memory bounds the store's own, and Watches the watch hub's. Zero leaves their defaults.
 	Memory  store.MemoryLimits
 	Watches watch.Limits

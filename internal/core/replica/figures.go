@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -28,7 +30,7 @@ func (r *Replica) Figures() *service.Figures {
 	f := &service.Figures{
 		Traffic: r.traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
 		Pending: len(r.frontend.calls), Compacted: r.store.Compacted(), Leases: r.store.Leases(),
-		Copying: r.fetcher.importing(), Queues: append(r.queues(), r.store.Queues()...),
+		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.store.Queues()),
 	}
 	f.WatchStreams, f.LaggingWatchers = r.watches.Counts()
 	if r.fetcher.phase == copyingState || r.fetcher.phase == savingState {

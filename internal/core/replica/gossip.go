@@ -121,7 +121,8 @@ func (r *Replica) report() *wire.Report {
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
-		DiskHolds: r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
+		MemoryHolds: r.limits.StateBytes,
+		DiskHolds:   r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.renewalWait), AuthHash: users.Hash(),
 	}
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {

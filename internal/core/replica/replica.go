@@ -105,6 +105,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	st.LimitMemory(r.limits.Memory)
 	st.LimitResponses(cmp.Or(r.limits.ResponseBytes, math.MaxInt32))
+	st.AllowOversized(r.limits.LargestResponseBytes)
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
 	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })

@@ -97,12 +97,12 @@ func (r *Replica) awaitsRoom() bool {
 	return !r.checkpoints.disk.baseMayFit && !r.noRoomForBase() && r.cfg.Effects.DiskRoom() > 2*r.minLogBytes()
 }
 
-// limitByDisks is what a quorum's disks allow. Less history is kept first, then growth is refused, and
-// if the log is all that can still be written, its room is saved for deletes and renewals.
+// surveyDisks returns the largest base that a quorum's disks hold, or zero if no quorum is heard; how many
+// voters have room for a base now; and whether any has none.
 // With everyone, a voter that is absent or cannot acknowledge counts as it last reported.
-func (r *Replica) limitByDisks(everyone bool) diskLimit {
+func (r *Replica) surveyDisks(everyone bool) (most int64, withRoom int, short bool) {
 	var room [8]int64
-	holds, withRoom, short := room[:0], 0, false
+	holds := room[:0]
 	count := func(bytes int64, noRoom, acknowledges bool) {
 		holds, short = append(holds, cmp.Or(bytes, math.MaxInt64)), short || noRoom
 		if !noRoom && (everyone || acknowledges) {
@@ -116,16 +116,32 @@ func (r *Replica) limitByDisks(everyone bool) diskLimit {
 		}
 	}
 	if len(holds) < r.quorum {
-		return diskLimit{historyBytes: r.limits.HistoryBytes}
+		return 0, withRoom, short
 	}
 	slices.Sort(holds)
-	most, state := holds[len(holds)-r.quorum], r.store.ExportBytes()
+	return holds[len(holds)-r.quorum], withRoom, short
+}
+
+// baseBytes is what the state counts for against the disks, with a margin.
+func (r *Replica) baseBytes() int64 {
+	state := r.store.ExportBytes()
+	return state + state/24
+}
+
+// limitByDisks is what a quorum's disks allow. Less history is kept first, then growth is refused, and
+// if the log is all that can still be written, its room is saved for deletes and renewals.
+func (r *Replica) limitByDisks(everyone bool) diskLimit {
+	most, withRoom, short := r.surveyDisks(everyone)
+	if most == 0 {
+		return diskLimit{historyBytes: r.limits.HistoryBytes}
+	}
+	state := r.store.ExportBytes()
 	history := min(max(state/64, int64(r.limits.BatchBytes)), r.limits.HistoryBytes) // the least
 	if short && withRoom < r.quorum {
 		return diskLimit{noGrowth: true, noPuts: true, historyBytes: history}
 	}
 	// The history's limit lags by a tick, so it has only half of what is left.
-	limit := diskLimit{noGrowth: state+state/24 >= most, historyBytes: min(max((most-state)/2, history), r.limits.HistoryBytes)}
+	limit := diskLimit{noGrowth: r.baseBytes() >= most, historyBytes: min(max((most-state)/2, history), r.limits.HistoryBytes)}
 	if short && !everyone && r.commitsAwaitShortDisk() {
 		limit.noGrowth, limit.noPuts = true, true // The history stays, since a disk that seems hung may only be very slow.
 	}

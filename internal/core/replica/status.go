@@ -155,7 +155,7 @@ func (r *Replica) Status() *service.Status {
 	s := &service.Status{
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
 		Commit: r.commit, Applied: r.applied(), Revision: r.store.Revision(),
-		StateBytes: r.store.Bytes(), QuotaBytes: r.limits.QuotaBytes, Alarms: r.store.Alarms(),
+		StateBytes: r.store.Bytes(), QuotaBytes: r.store.Quota(), Space: r.space(), Alarms: r.store.Alarms(),
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.watches.Paused(),
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()

@@ -46,7 +46,7 @@ func (s *Store) Alarms() []service.Alarm {
 // noteFull raises the store's own alarm, until the refused write would fit. Growth that no store
 // could take, or that is more than one request's, keeps it up only until a tenth of the quota is free.
 func (s *Store) noteFull(growth int64) {
-	if growth > min(s.quotaLimit, service.MaxRequestBytes) {
+	if growth > min(s.quotaLimit, service.DefaultRequestBytes) {
 		growth = min(growth, s.quotaLimit/10+1)
 	}
 	s.alarms.wanted = growth

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ const (
 	largestSmallSlot = 16 << 10
 	smallPageBytes   = 256 << 10
 	largePageBytes   = 8 << 20
+	// A giant page holds a slot for the largest value that any request can carry. Only what is used of it is resident.
+	giantPageBytes = 36 << 20
 
 	firstRegionBytes   = 1 << 20
 	largestRegionBytes = 64 << 20
@@ -31,7 +34,7 @@ type arena struct {
 	memory  [][]byte // by page number; apart from pages so that it stays in the cache
 	pages   []page
 	open    []uint32 // by class: the first page with a free slot
-	pools   [2]pool  // small and large pages
+	pools   [len(pageSizes)]pool
 	regions [][]byte
 	mapped  int
 
@@ -65,6 +68,8 @@ const (
 	leafSlot
 	slotKinds
 )
+
+var pageSizes = [...]int{smallPageBytes, largePageBytes, giantPageBytes}
 
 type pool struct {
 	empty    []uint32
@@ -107,7 +112,7 @@ func (a *arena) alloc(kind slotKind, n int) ref {
 		a.open = append(a.open, 0)
 	}
 	if a.open[class] == 0 {
-		number := a.emptyPage(slotBytes > largestSmallSlot)
+		number := a.emptyPage(pageFor(slotBytes))
 		a.pages[number] = page{class: class, slotBytes: slotBytes, kind: kind, resident: a.pages[number].resident}
 		a.openPage(number)
 	}
@@ -168,21 +173,26 @@ func (a *arena) closePage(number uint32) {
 	}
 }
 
-func (a *arena) pool(large bool) (_ *pool, pageBytes int) {
-	if large {
-		return &a.pools[1], largePageBytes
+func pageFor(slotBytes uint32) (pageBytes int) {
+	switch {
+	case slotBytes <= largestSmallSlot:
+		return smallPageBytes
+	case slotBytes <= largePageBytes:
+		return largePageBytes
 	}
-	return &a.pools[0], smallPageBytes
+	return giantPageBytes
 }
 
+func (a *arena) pool(pageBytes int) *pool { return &a.pools[slices.Index(pageSizes[:], pageBytes)] }
+
 func (a *arena) retire(number uint32) {
-	pool, _ := a.pool(len(a.memory[number]) == largePageBytes)
+	pool := a.pool(len(a.memory[number]))
 	pool.empty = append(pool.empty, number)
 	a.pages[number] = page{resident: a.pages[number].resident}
 }
 
-func (a *arena) emptyPage(large bool) uint32 {
-	pool, pageBytes := a.pool(large)
+func (a *arena) emptyPage(pageBytes int) uint32 {
+	pool := a.pool(pageBytes)
 	for _, list := range [...]*[]uint32{&pool.empty, &pool.released} {
 		if n := len(*list); n > 0 {
 			number := (*list)[n-1]
@@ -191,41 +201,40 @@ func (a *arena) emptyPage(large bool) uint32 {
 		}
 	}
 	if len(pool.spare) < pageBytes {
-		pool.spare = a.nextRegion(large)
+		pool.spare = a.nextRegion(pageBytes)
 	}
 	if len(a.pages) == 0 { // page 0 stands for none
 		a.pages, a.memory = append(a.pages, page{}), append(a.memory, nil)
 	}
 	a.pages, a.memory = append(a.pages, page{}), append(a.memory, pool.spare[:pageBytes:pageBytes])
 	pool.spare = pool.spare[pageBytes:]
-	if !large { // its region may have been populated ahead, or have huge pages
+	if pageBytes == smallPageBytes { // its region may have been populated ahead, or have huge pages
 		a.setResident(&a.pages[len(a.pages)-1], smallPageBytes)
 	}
 	return uint32(len(a.pages) - 1)
 }
 
-func (a *arena) nextRegion(large bool) []byte {
-	if large || a.ahead == nil {
-		return a.mapRegion(large)
+func (a *arena) nextRegion(pageBytes int) []byte {
+	if pageBytes > smallPageBytes || a.ahead == nil {
+		return a.mapRegion(pageBytes)
 	}
 	region := a.reserve
 	if region == nil {
-		region = a.mapRegion(false)
+		region = a.mapRegion(smallPageBytes)
 	}
-	a.reserve = a.mapRegion(false)
+	a.reserve = a.mapRegion(smallPageBytes)
 	a.ahead(a.reserve)
 	return region
 }
 
-func (a *arena) mapRegion(large bool) []byte {
-	_, pageBytes := a.pool(large)
+func (a *arena) mapRegion(pageBytes int) []byte {
 	size := min(max(a.mapped, firstRegionBytes), largestRegionBytes, cmp.Or(a.regionLimit, largestRegionBytes))
 	size = max(size/pageBytes, 1) * pageBytes
 	region, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("store: out of memory: mapping %d bytes beside %d: %v", size, a.mapped, err))
 	}
-	if large {
+	if pageBytes > smallPageBytes {
 		avoidHugePages(region)
 	} else if size >= hugeRegionBytes {
 		preferHugePages(region)

@@ -245,7 +245,7 @@ func BenchmarkFirstTouch(b *testing.B) {
 	var times []time.Duration
 	for b.Loop() {
 		for a.close(); a.mapped < 1<<30; {
-			for piece := range slices.Chunk(a.mapRegion(false), 2<<20) {
+			for piece := range slices.Chunk(a.mapRegion(smallPageBytes), 2<<20) {
 				start := time.Now()
 				for i := 0; i < len(piece); i += 4096 {
 					piece[i] = 1

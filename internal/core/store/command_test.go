@@ -70,7 +70,7 @@ func TestCheck(t *testing.T) {
 		"two puts":          {command: command(txnOf(put, put)), err: rpctypes.ErrGRPCDuplicateKey},
 		"nested second put": {command: command(txnOf(put, txnOf(put))), err: rpctypes.ErrGRPCDuplicateKey},
 		"put and delete":    {command: command(txnOf(put, &pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("z")})), err: rpctypes.ErrGRPCDuplicateKey},
-		"too large":         {command: command(putOf(k, service.MaxRequestBytes)), err: rpctypes.ErrGRPCRequestTooLarge},
+		"too large":         {command: command(putOf(k, service.DefaultRequestBytes)), err: rpctypes.ErrGRPCRequestTooLarge},
 		"cut short":         {command: &api.Command{Op: api.Op_OP_PUT, Body: command(put).Body[:5]}, err: errMalformed},
 		"unknown":           {command: &api.Command{Op: 99}, err: errUnknownOp},
 	} {

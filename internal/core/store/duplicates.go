@@ -19,7 +19,7 @@ func checkDuplicates(ops []operation) error {
 		return nil
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	var writes writeSet
+	writes := newWriteSet(len(keys))
 	if !writes.collect(ops, keys) {
 		return rpctypes.ErrGRPCDuplicateKey
 	}
@@ -39,12 +39,12 @@ func appendPutKeys(keys [][]byte, ops []operation) [][]byte {
 }
 
 // A keySet has a bit for each place in the sorted list of keys that a transaction puts.
-type keySet [maxNestedOps / 64]uint64
+type keySet []uint64
 
-func (s *keySet) has(i int) bool { return s[i/64]>>(i%64)&1 != 0 }
+func (s keySet) has(i int) bool { return s[i/64]>>(i%64)&1 != 0 }
 
 // addRun adds the places from one up to another.
-func (s *keySet) addRun(from, to int) {
+func (s keySet) addRun(from, to int) {
 	for from < to {
 		n := min(to-from, 64-from%64)
 		s[from/64] |= ^uint64(0) >> (64 - n) << (from % 64)
@@ -54,6 +54,12 @@ func (s *keySet) addRun(from, to int) {
 
 // A writeSet is the keys that a list of operations may write, in any of its branches.
 type writeSet struct{ put, deleted keySet }
+
+func newWriteSet(keys int) writeSet {
+	words := (keys + 63) / 64
+	both := make(keySet, 2*words)
+	return writeSet{put: both[:words], deleted: both[words:]}
+}
 
 // collect fills an empty set, and reports whether the list is free of duplicates. It has the same
 // blind spots as etcd: it overlooks a deletion that runs to the end of the keys, and one in a nested
@@ -95,7 +101,7 @@ func (w *writeSet) addDeletion(o *operation, keys [][]byte) {
 
 // addTxn adds both branches. Only one of them runs, so they may write the same keys.
 func (w *writeSet) addTxn(t *txn, keys [][]byte) bool {
-	var success, failure writeSet
+	success, failure := newWriteSet(len(keys)), newWriteSet(len(keys))
 	if !success.collect(t.success, keys) || !failure.collect(t.failure, keys) {
 		return false
 	}

@@ -33,6 +33,7 @@ type ranging struct {
 	rev       int64 // to read at
 	headerRev int64
 	detail    detail
+	pageBytes int  // with a limit, it returns fewer keys rather than more bytes than this
 	uncounted bool // it may stop at its limit; never so in a transaction, whose result may be logged
 
 	stage   stage
@@ -59,7 +60,7 @@ const (
 )
 
 func (s *Store) newRanging(o *operation) ranging {
-	r := ranging{s: s, o: o, rev: o.rev, headerRev: s.rev, from: o.key, detail: o.detail()}
+	r := ranging{s: s, o: o, rev: o.rev, headerRev: s.rev, from: o.key, detail: o.detail(), pageBytes: unlimited}
 	if o.rev <= 0 {
 		r.rev = s.rev
 	}
@@ -229,7 +230,12 @@ func (r *ranging) unsort(budget *int) (done bool) {
 
 func (r *ranging) measure(budget *int) (done bool) {
 	for ; r.next < r.found.len && *budget > 0; r.next++ {
-		r.kvBytes += nestedSize(r.s.kvSize(r.s.record(*r.found.at(r.next)), r.detail))
+		size := nestedSize(r.s.kvSize(r.s.record(*r.found.at(r.next)), r.detail))
+		if pageIsFull := r.o.limit > 0 && r.next > 0 && r.kvBytes+size > r.pageBytes; pageIsFull {
+			r.found.len, r.more = r.next, true
+			break
+		}
+		r.kvBytes += size
 		*budget--
 	}
 	return r.next == r.found.len

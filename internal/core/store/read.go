@@ -43,6 +43,7 @@ type longRead struct {
 	present  bool  // that was the newest, and the request names none
 	added    int64 // the store's, when it began
 	prepared int   // ranges
+	kvBytes  int   // in those
 	begun    int   // ranges whose head is in out
 	encoded  int   // ranges
 	size     int   // of the response, once they are prepared
@@ -163,8 +164,8 @@ func (r *Reading) start() {
 		return
 	}
 	var req request
-	kind, err := req.parse(r.op, r.body)
-	r.meter = newMeter(len(r.body), r.allowance, s.ration.maxCost)
+	kind, err := req.parse(r.op, r.body, HighestRequestLimits)
+	r.meter = newMeter(len(r.body), r.allowance, s.ration.maxCostOf(len(r.body), req.parts))
 	r.meter.charge(int64(req.parts) * parseCost)
 	switch {
 	case err != nil:
@@ -237,9 +238,12 @@ func (s *Store) newLongRead(op api.Op, req request) *longRead {
 func (r *Reading) advance(budget int) {
 	l := r.long
 	for ; l.prepared < len(l.ranges); l.prepared++ {
-		if !l.ranges[l.prepared].prepare(&budget) {
+		current := &l.ranges[l.prepared]
+		current.pageBytes = r.s.responses.pageBytes() - l.kvBytes
+		if !current.prepare(&budget) {
 			return
 		}
+		l.kvBytes += current.kvBytes
 	}
 	if !r.findBuffer() {
 		return

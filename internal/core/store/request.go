@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
@@ -27,30 +26,12 @@ const (
 	StaleRead
 )
 
-const (
-	// maxTxnOps is etcd's limit on each list in a transaction, shared along a path of nesting.
-	maxTxnOps = 128
-	// maxNestedOps limits a whole tree of transactions, which etcd does not. It bounds the work and
-	// memory of decoding one.
-	maxNestedOps = 2048
-)
-
 var (
 	errMalformed = status.Error(codes.InvalidArgument, "steadyhand: the request is not a well-formed protobuf message")
 	errUnknownOp = status.Error(codes.Unimplemented, "steadyhand: unknown operation")
 )
 
 var checkers = sync.Pool{New: func() any { return new(request) }}
-
-// Check classifies a command and does all the validation that needs no state. Any goroutine
-// may call it.
-func Check(op api.Op, body []byte) (Kind, error) {
-	r := checkers.Get().(*request)
-	kind, err := r.parse(op, body)
-	r.clear()
-	checkers.Put(r)
-	return kind, err
-}
 
 // A request is a decoded command body, whose bytes it shares.
 type request struct {
@@ -128,15 +109,15 @@ func (r *request) clear() {
 
 // parse checks the size last, and only of what would go into the log, as etcd does. The servers
 // bound what they read.
-func (r *request) parse(op api.Op, body []byte) (Kind, error) {
-	kind, err := r.parseAnySize(op, body)
-	if err == nil && kind == Write && len(body) > service.MaxRequestBytes {
+func (r *request) parse(op api.Op, body []byte, limits RequestLimits) (Kind, error) {
+	kind, err := r.parseAnySize(op, body, limits)
+	if err == nil && kind == Write && len(body) > limits.Bytes {
 		return Write, rpctypes.ErrGRPCRequestTooLarge
 	}
 	return kind, err
 }
 
-func (r *request) parseAnySize(op api.Op, body []byte) (Kind, error) {
+func (r *request) parseAnySize(op api.Op, body []byte, limits RequestLimits) (Kind, error) {
 	r.clear()
 	switch op {
 	case api.Op_OP_RANGE:
@@ -150,12 +131,12 @@ func (r *request) parseAnySize(op api.Op, body []byte) (Kind, error) {
 	case api.Op_OP_DELETE_RANGE:
 		return Write, cmp.Or(r.op.parseDelete(body), r.op.validate(0))
 	case api.Op_OP_TXN:
-		room := maxNestedOps
+		room := limits.txnRoom()
 		if err := r.txn.parse(body, &room); err != nil {
 			return Write, err
 		}
-		r.parts = maxNestedOps - room
-		if err := r.txn.validate(maxTxnOps); err != nil {
+		r.parts = limits.txnRoom().parts - room.parts
+		if err := r.txn.validate(limits.TxnOps); err != nil {
 			return Write, err
 		}
 		return r.txn.kind(), cmp.Or(checkDuplicates(r.txn.success), checkDuplicates(r.txn.failure))
@@ -272,16 +253,16 @@ func (o *operation) parseDelete(body []byte) error {
 	return f.err()
 }
 
-func (o *operation) parse(body []byte, room *int) (err error) {
+func (o *operation) parse(body []byte, room *txnRoom) (err error) {
 	f := fields{rest: body, delimited: requestOpFields}
 	for err == nil && f.next() {
 		if f.number > 4 {
 			continue
 		}
 		if o.kind != 0 { // Each further member is as much work as another operation.
-			*room--
+			room.parts--
 		}
-		if *room < 0 {
+		if room.parts < 0 {
 			return rpctypes.ErrGRPCTooManyOps
 		}
 		// As in any oneof, another member replaces the last, and the same member is merged with it.
@@ -298,6 +279,10 @@ func (o *operation) parse(body []byte, room *int) (err error) {
 		case opTxn:
 			if o.kind != opTxn {
 				o.kind, o.txn = opTxn, new(txn)
+			}
+			room.txns--
+			if room.txns < 0 {
+				return rpctypes.ErrGRPCTooManyOps
 			}
 			err = o.txn.parse(f.data, room)
 		}
@@ -328,10 +313,10 @@ func (c *comparison) parse(body []byte) error {
 	return f.err()
 }
 
-func (t *txn) parse(body []byte, room *int) (err error) {
+func (t *txn) parse(body []byte, room *txnRoom) (err error) {
 	f := fields{rest: body, delimited: txnFields, repeats: true}
 	for err == nil && f.next() {
-		if *room--; *room < 0 {
+		if room.parts--; room.parts < 0 {
 			return rpctypes.ErrGRPCTooManyOps
 		}
 		switch f.number {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/quarrystone/steadyhand/api"
 )
 
@@ -23,7 +25,7 @@ func ReadsMany(op api.Op, body []byte) bool {
 	r := checkers.Get().(*request)
 	defer checkers.Put(r)
 	defer r.clear()
-	if kind, err := r.parse(op, body); err != nil || kind == Write {
+	if kind, err := r.parse(op, body, DefaultRequestLimits); err != nil || kind == Write {
 		return false
 	}
 	many := func(o operation) bool { return len(o.end) > 0 && !o.countOnly && (o.limit <= 0 || o.limit > fewKeys) }
@@ -34,13 +36,33 @@ func ReadsMany(op api.Op, body []byte) bool {
 // responses outlives a Reset, as an order may.
 type responses struct {
 	limitBytes   int
+	largestBytes int
 	order        func(*Order)
-	orderedBytes int // and not yet delivered
+	orderedBytes int  // and not yet delivered
+	oversized    bool // such a response is on order, and is not in orderedBytes
+}
+
+// pageBytes is the most that ranges with a limit return, less room for the headers.
+func (all *responses) pageBytes() int { return all.limitBytes - all.limitBytes/64 }
+
+// note counts an order as outstanding, or no longer so.
+func (all *responses) note(o *Order, outstanding bool) {
+	switch {
+	case o.Oversized:
+		all.oversized = outstanding
+	case outstanding:
+		all.orderedBytes += o.Bytes
+	default:
+		all.orderedBytes -= o.Bytes
+	}
 }
 
 // LimitResponses bounds the responses that readings are building. One that would not fit beside
-// the others waits for them, and one that never would fails.
+// the others waits for them. One that never would is cut short if its range has a limit, and is otherwise oversized.
 func (s *Store) LimitResponses(bytes int) { s.responses.limitBytes = min(bytes, math.MaxInt32) }
+
+// AllowOversized lets one oversized response at a time be built beside the others, up to so many bytes. A larger one fails.
+func (s *Store) AllowOversized(bytes int) { s.responses.largestBytes = min(bytes, math.MaxInt32) }
 
 // OrderBuffers makes readings ask for the memory of a large response, and wait for it. Allocating
 // it, and touching it for the first time, take far longer than a step may. Order must not block.
@@ -48,15 +70,23 @@ func (s *Store) OrderBuffers(order func(*Order)) { s.responses.order = order }
 
 // An Order is a request for a buffer. It counts against LimitResponses until it is delivered.
 type Order struct {
-	Bytes   int
+	Bytes int
+	// Oversized says that no memory has been set aside for it, so it may be declined.
+	Oversized bool
+
 	reading *Reading
 	long    *longRead // which the reading drops if it ends, or begins again
 }
 
-// Deliver must be called once, by the store's owner, with a buffer that has room for o.Bytes.
+// Deliver must be called once, by the store's owner, with a buffer that has room for o.Bytes, or with nil to decline.
 func (o *Order) Deliver(buffer []byte) {
 	r := o.reading
-	if r.s.responses.orderedBytes -= o.Bytes; r.long == o.long {
+	r.s.responses.note(o, false)
+	switch {
+	case r.long != o.long:
+	case buffer == nil:
+		r.finish(Result{Err: rpctypes.ErrGRPCRequestTooManyRequests})
+	default:
 		r.long.out, r.long.buffer = append(buffer[:0], r.long.out...), held
 	}
 }
@@ -88,14 +118,16 @@ func (r *Reading) findBuffer() bool {
 		}
 	}
 	switch {
-	case l.size > all.limitBytes:
+	case l.size > max(all.limitBytes, all.largestBytes):
 		r.finish(Result{Err: errResponseTooLarge})
 	case l.buffer != wanted || !r.s.hasRoomForResponse(l.size):
 	case l.size < largeResponseBytes || all.order == nil:
 		l.out, l.buffer = append(make([]byte, 0, l.size), l.out...), held
 	default:
-		l.buffer, all.orderedBytes = ordered, all.orderedBytes+l.size
-		all.order(&Order{Bytes: l.size, reading: r, long: l})
+		order := &Order{Bytes: l.size, Oversized: l.size > all.limitBytes, reading: r, long: l}
+		l.buffer = ordered
+		all.note(order, true)
+		all.order(order)
 	}
 	return l.buffer == held
 }
@@ -104,12 +136,21 @@ func (s *Store) hasRoomForResponse(size int) bool {
 	if size < largeResponseBytes {
 		return true
 	}
+	all := &s.responses
+	taken, oversized := all.orderedBytes, all.oversized
 	for _, r := range s.readings {
-		if r.long.buffer == held {
-			size += r.long.size
+		switch {
+		case r.long.buffer != held:
+		case r.long.size > all.limitBytes:
+			oversized = true
+		default:
+			taken += r.long.size
 		}
 	}
-	return size+s.responses.orderedBytes <= s.responses.limitBytes
+	if size > all.limitBytes {
+		return !oversized
+	}
+	return taken+size <= all.limitBytes
 }
 
 // refsAPiece is at least maxSortAtOnce, so that what is sorted at once lies in one piece.

@@ -21,7 +21,7 @@ import (
 
 func TestSizeClassesFitAndStayApart(t *testing.T) {
 	sizes := map[uint32]uint32{}
-	for n := 1; n <= service.MaxRequestBytes+int(recordBytes); n++ {
+	for n := 1; n <= service.DefaultRequestBytes+int(recordBytes); n++ {
 		class, size := sizeClass(n)
 		if known := sizes[class]; int(size) < n || int(size) > n+max(15, n/8) || size%16 != 0 || known != 0 && known != size {
 			t.Fatalf("%d bytes get class %d of size %d, which had size %d", n, class, size, known)
@@ -100,9 +100,9 @@ func TestMemoryIsFlat(t *testing.T) {
 func TestLargestValues(t *testing.T) {
 	s, other := newStore(t), newStore(t)
 	for i := range 12 {
-		must[proto.Message](t, s, putOf(keyName(i%8), service.MaxRequestBytes-40-i))
+		must[proto.Message](t, s, putOf(keyName(i%8), service.DefaultRequestBytes-40-i))
 	}
-	must[proto.Message](t, s, putOf([]byte(strings.Repeat("k", service.MaxRequestBytes-10)), 1))
+	must[proto.Message](t, s, putOf([]byte(strings.Repeat("k", service.DefaultRequestBytes-10)), 1))
 	transfer(t, s, other, nil, 1024)
 	if !proto.Equal(must[proto.Message](t, s, everything()), must[proto.Message](t, other, everything())) {
 		t.Error("the importer's keys differ")

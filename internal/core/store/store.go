@@ -232,13 +232,16 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 	if refusal != nil && c.GetOp() != api.Op_OP_AUTH_STATUS {
 		return s.writeOnce(c, lent, user, refusal) // with no look at the body
 	}
-	kind, err := s.request.parse(c.GetOp(), c.GetBody())
+	kind, err := s.request.parse(c.GetOp(), c.GetBody(), HighestRequestLimits)
 	if err != nil {
 		return Result{Err: err}
 	}
 	if kind != Write { // No door logs a read, so these need no limit on their ranges.
 		result, _ := s.Read(c.Op, c.Body).As(c.Credential).Step(unlimited)
 		return Result{Body: result.Body, Err: result.Err}
+	}
+	if maxCost := s.ration.maxCostOf(len(c.Body), s.request.parts); maxCost != s.ration.maxCost {
+		s.meter = newMeter(len(c.Body), s.ration.allowance(), maxCost)
 	}
 	s.meter.charge(int64(s.request.parts) * parseCost)
 	return s.writeOnce(c, lent, user, refusal)

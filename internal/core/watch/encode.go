@@ -14,7 +14,7 @@ const (
 	stepBytes   = 1 << 20
 	stepChanges = 4096
 	// fragmentBytes is etcd's size for splitting a response, for watchers that allow it.
-	fragmentBytes = service.MaxRequestBytes + 512<<10
+	fragmentBytes = service.DefaultRequestBytes + 512<<10
 
 	maxHeadBytes   = 128 // without a cancel reason
 	headBlockBytes = 4 << 10

@@ -9,10 +9,11 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
-	// Least is the smallest budget.
+	// Least is the smallest budget that holds under any load.
 	Least = 512 << 20
 	// full is the budget that gives every queue its default size, which suits 60 MB of writes a
 	// second. A smaller one shrinks them all alike, and a larger one goes to the keys.
@@ -48,6 +49,9 @@ const (
 	// a copy of state, and is borrowed from the garbage's room as bursts are.
 	catchUpShare = 8
 
+	// maxResponseBytes is the most that gRPC and a native frame can carry, with room for the header.
+	maxResponseBytes = 1<<31 - 1<<10
+
 	// leastGarbageShare is the fraction of GarbageBytes that is left when every queue is full.
 	leastGarbageShare = 8
 )
@@ -68,6 +72,10 @@ type Plan struct {
 	EtcdBytes, LoginBytes int
 	// WatchStreams is how many native clients may have together.
 	WatchStreams int
+	// Requests are the limits on this replica's own clients.
+	Requests store.RequestLimits
+	// Warnings are for the operator.
+	Warnings []string
 }
 
 // Wishes are an operator's figures.
@@ -75,19 +83,24 @@ type Wishes struct {
 	Total, HistoryBytes, QuotaBytes int64  // zero leaves one to be derived
 	MaxWriteKeys                    uint32 // zero means any number
 	MaxCommandCost                  int64  // zero leaves the default
+	RequestBytes, TxnOps            uint64 // likewise
 	LinkMbit                        uint32 // what the network can send; zero if that is no limit
 }
 
 // Share makes a plan. Without a total it takes one from the machine.
-func Share(w Wishes) (Plan, error) {
+func Share(w Wishes) (Plan, error) { return thisMachine().share(w) }
+
+func (m machine) share(w Wishes) (Plan, error) {
 	if min(w.Total, w.HistoryBytes, w.QuotaBytes) < 0 {
 		return Plan{}, errors.New("--memory-budget, --history-bytes and --quota-backend-bytes must be positive")
 	}
-	p := Plan{Total: w.Total, Limits: replica.DefaultLimits()}
-	if p.Total == 0 {
-		p.Total = max(available(), Least)
-	} else if p.Total < Least {
-		return Plan{}, fmt.Errorf("--memory-budget must be at least %s", text(Least))
+	total, warning, err := m.budget(w.Total)
+	if err != nil {
+		return Plan{}, err
+	}
+	p := Plan{Total: total, Limits: replica.DefaultLimits()}
+	if warning != "" {
+		p.Warnings = []string{warning}
 	}
 	shrink := p.shrink
 	l := &p.Limits
@@ -98,23 +111,27 @@ func Share(w Wishes) (Plan, error) {
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	l.CatchUpTailBytes = int(p.Total / catchUpShare)
 	p.FrameBytes = shrink(fullFrameBytes)
-	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, 1<<31-1)), int64(w.MaxWriteKeys)
+	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, maxResponseBytes)), int64(w.MaxWriteKeys)
 	p.EtcdBytes, p.LoginBytes = int(p.Total/etcdShare), shrink(fullLoginBytes)
 	p.WatchStreams = int(p.Total / streamShare / streamBytes)
 	l.Watches.EventBytes, l.Watches.WatcherBytes = int(p.Total/eventShare), int(p.Total/watcherShare)
 	l.Memory.HeldBytes = int64(shrink(fullHeldBytes))
 	l.Memory.SlackBytes = int64(max(shrink(fullSlackBytes), leastSlackBytes))
-	if w.MaxCommandCost != 0 && w.MaxCommandCost < l.MaxCost {
-		return Plan{}, fmt.Errorf("--max-command-cost must be at least %d MiB, or some valid requests could never run", l.MaxCost>>20)
+	if err := p.fitRequests(w); err != nil {
+		return Plan{}, err
 	}
-	l.MaxCost = cmp.Or(w.MaxCommandCost, l.MaxCost)
 	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
 	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(shrink(int(l.HistoryBytes))))
 
-	if l.StateBytes = p.Total - p.reserved(); l.HistoryBytes > p.Total || l.StateBytes < p.Total/10 {
+	l.StateBytes = p.Total - p.reserved()
+	if p.Total < Least && l.HistoryBytes <= p.Total/20 { // It fits only while the queues are not all full.
+		l.StateBytes = max(l.StateBytes, p.Total/10)
+	}
+	if l.HistoryBytes > p.Total || l.StateBytes < p.Total/10 {
 		return Plan{}, fmt.Errorf("--history-bytes %d leaves no room for keys in a --memory-budget of %s", l.HistoryBytes, text(p.Total))
 	}
 	l.Memory.ArenaBytes = l.StateBytes + p.pastBytes()
+	l.LargestResponseBytes = min(p.HeapBytes()/5*3, maxResponseBytes)
 	l.QuotaBytes = cmp.Or(w.QuotaBytes, min(l.QuotaBytes, l.StateBytes))
 	return p, nil
 }
@@ -151,6 +168,9 @@ func (p Plan) RuntimeLimit(storeBytes int64) int64 {
 	m := p.Limits.Memory
 	return p.Total - programBytes - min(storeBytes, m.ArenaBytes+m.SlackBytes+min(p.Limits.StateBytes/10, p.Total/16))
 }
+
+// HeapBytes is what the heap may have however much the store grows.
+func (p Plan) HeapBytes() int { return int(p.RuntimeLimit(p.Total)) }
 
 // String describes the plan for the log.
 func (p Plan) String() string {

@@ -15,6 +15,7 @@ func TestFiveGiBHoldTwoMillionKeysAtFullSpeed(t *testing.T) {
 		t.Fatalf("%v, %v", p, err)
 	}
 	want.StateBytes, want.QuotaBytes, want.ResponseBytes = got.StateBytes, got.StateBytes, got.ResponseBytes
+	want.LargestResponseBytes = got.LargestResponseBytes
 	want.Memory, want.Watches, want.CatchUpTailBytes = got.Memory, got.Watches, 5<<30/8
 	if got != want {
 		t.Errorf("limits are %+v, want %+v", got, want)

@@ -43,7 +43,6 @@ var rules = []rule{
 	{refused: true, flags: "discovery discovery-endpoints discovery-token discovery-srv",
 		why: "there is no discovery of members; list them in --initial-cluster"},
 	{refused: true, flags: "force-new-cluster?", why: "use `steadyhand accept-risk`, or restore a backup"},
-	{refused: true, flags: "max-txn-ops=128", why: "the limit is fixed at etcd's default"},
 	{refused: true, flags: "auto-tls? peer-auto-tls?", why: "certificates that nobody checks protect little; supply your own"},
 	{refused: true, flags: "auth-token=simple", why: "there is one kind of token"},
 }
@@ -66,7 +65,8 @@ var differences = map[string]string{
 	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it, [through a relay too](security.md#relays)",
 	"bcrypt-cost":                       "a cost out of range is an error",
 	"max-concurrent-streams":            "16,384 by default, and if given also limits a native connection's watches",
-	"max-request-bytes":                 "can only be lowered",
+	"max-request-bytes":                 "lowered, with a warning, to 32 MiB or a 48th of the memory budget",
+	"max-txn-ops":                       "lowered, with a warning, to 16384",
 	"peer-client-cert-auth":             "always on with https, which needs --peer-trusted-ca-file",
 	"peer-skip-client-san-verification": "without it a peer's certificate must name a member's host, wherever it calls from",
 	"host-whitelist":                    "applies to the JSON API, with TLS as well as without",

@@ -5,12 +5,14 @@ package metrics
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -46,6 +48,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s := scrape{out, status, figures}
 	s.asEtcd()
 	s.traffic()
+	s.alarms()
 	s.members()
 	s.queues()
 }
@@ -67,9 +70,10 @@ func (s scrape) asEtcd() {
 	s.gauge("etcd_server_proposals_applied_total", "The applied index.", float64(st.Applied))
 	s.gauge("etcd_server_proposals_pending", "Writes taken by this replica and not yet answered.", float64(f.Pending))
 	s.counter("etcd_server_proposals_failed_total", "Writes taken by this replica that got no result.", f.FailedWrites)
-	s.gauge("etcd_server_quota_backend_bytes", "The size beyond which keys and values may not grow.", float64(st.QuotaBytes))
-	s.gauge("etcd_mvcc_db_total_size_in_bytes", "The size that counts against the quota.", float64(st.StateBytes))
-	s.gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "The same, since nothing is ever fragmented.", float64(st.StateBytes))
+	size, quota := st.Usage()
+	s.gauge("etcd_server_quota_backend_bytes", "The lowest limit on the state: its quota, memory or disks.", float64(quota))
+	s.gauge("etcd_mvcc_db_total_size_in_bytes", "The size that counts against that. Growth is refused when they meet.", float64(size))
+	s.gauge("etcd_mvcc_db_total_size_in_use_in_bytes", "The same, since nothing is ever fragmented.", float64(size))
 	s.gauge("etcd_debugging_mvcc_current_revision", "The store's revision.", float64(st.Revision))
 	s.gauge("etcd_debugging_mvcc_compact_revision", "The oldest revision that can be read.", float64(max(f.Compacted, 0)))
 	s.gauge("etcd_debugging_mvcc_watch_stream_total", "Open watch streams.", float64(f.WatchStreams))
@@ -100,6 +104,13 @@ func (s scrape) traffic() {
 	s.gauge("steadyhand_disk_delay_seconds", "The latest sync of the log, or the one in progress if that is longer.", f.DiskDelay.Seconds())
 	s.gauge("steadyhand_loop_delay_seconds", "The most that the loop has lately been kept waiting.", f.LoopDelay.Seconds())
 	s.gauge("steadyhand_copied_bytes", "State copied from a peer so far, while catching up that way.", float64(f.CopiedBytes))
+}
+
+func (s scrape) alarms() {
+	for _, kind := range []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT} {
+		raised := slices.ContainsFunc(s.status.Alarms, func(a service.Alarm) bool { return a.Type == kind })
+		s.gauge("steadyhand_alarm", "1 while an alarm is raised, and writes are refused.", bit(raised), "type", kind.String())
+	}
 }
 
 var resources = []string{"disk", "cpu", "network", "behind", "silent"}

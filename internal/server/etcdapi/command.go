@@ -82,6 +82,9 @@ func (g *generation) run(ctx context.Context, op api.Op, body []byte) ([]byte, e
 	}
 	for {
 		response, err := g.runOnce(ctx, op, body)
+		if metered && !g.conversion.allows(op, response) {
+			return nil, errTooLargeToConvert
+		}
 		if err != nil || room.tryHold(len(response)) {
 			return response, err
 		}

@@ -7,9 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// MaxMessageBytes is the largest request that gRPC may carry.
-const MaxMessageBytes = maxMessageBytes
-
 // Messages are those of a gRPC call that did not come through the transport.
 type Messages interface {
 	// Recv returns io.EOF after the last request. It may still be running, or be called, when the call has ended.

@@ -16,7 +16,7 @@ import (
 const (
 	firstChunkKeys = 10
 	// chunkBytes is the size that chunks aim for, judging by the keys in the one before.
-	chunkBytes = service.MaxRequestBytes / 2
+	chunkBytes = service.DefaultRequestBytes / 2
 )
 
 // rangeStream reads a range in chunks, all at one revision, so that neither side need hold

@@ -17,7 +17,7 @@ import (
 
 const (
 	// promisedBytes holds any one value.
-	promisedBytes = service.MaxRequestBytes + 16<<10
+	promisedBytes = service.DefaultRequestBytes + 16<<10
 	// A transaction with more than plainOps operations may have a response that is not small, whatever they are.
 	plainOps = 32
 	// framingBytes is what a response gains on its way out.

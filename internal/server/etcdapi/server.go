@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/locks"
@@ -25,9 +26,6 @@ import (
 )
 
 const (
-	// maxMessageBytes leaves etcd's margin, so that a request a little over the limit gets
-	// the backend's error, which clients recognise, and not gRPC's.
-	maxMessageBytes   = service.MaxRequestBytes + 512<<10
 	maxStreamsPerConn = 16384
 	callStall         = time.Minute
 	writeStall        = 30 * time.Second
@@ -57,7 +55,8 @@ type Server struct {
 	sinks    sync.Map     // the keys are the open streams' *watchSink
 	backlogs *share.Limit // of those sinks
 	// overdraft is held by the one JSON write whose response is being encoded although there is no room for that.
-	overdraft atomic.Bool
+	overdraft  atomic.Bool
+	conversion conversionLimit
 
 	resubmitAt atomic.Int64 // by the usher's clock, the last turn that a write waiting for room has reserved
 
@@ -82,7 +81,7 @@ type Server struct {
 // NewServer returns a server whose stance is Welcoming. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s := &Server{backend: b, log: log, leader: newLeaderMonitor(), usher: newUsher(), limits: h2.Limits{
-		MessageBytes: maxMessageBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
+		MessageBytes: api.DefaultBodyBytes, Streams: maxStreamsPerConn, WriteStall: writeStall, CallStall: callStall,
 	}}
 	s.streamLeader = newLeaderMonitor()
 	s.streamLeader.grace = streamGrace

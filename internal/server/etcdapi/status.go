@@ -75,13 +75,14 @@ func (g *generation) status(ctx context.Context, _ *pb.StatusRequest) (*pb.Statu
 	if err != nil {
 		return nil, err
 	}
+	size, quota := st.Usage()
 	return &pb.StatusResponse{
 		Header:           header(st, st.Revision),
 		Version:          Version,
 		StorageVersion:   StorageVersion,
-		DbSize:           max(1, st.StateBytes), // etcdctl divides by it
-		DbSizeInUse:      max(1, st.StateBytes),
-		DbSizeQuota:      st.QuotaBytes,
+		DbSize:           max(1, size), // etcdctl divides by it
+		DbSizeInUse:      max(1, size),
+		DbSizeQuota:      quota,
 		Leader:           st.Leader,
 		RaftIndex:        st.Commit,
 		RaftTerm:         st.Term,

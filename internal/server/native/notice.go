@@ -135,10 +135,11 @@ func wireMember(m service.Member) *api.Member {
 
 // Describe returns a status as operators are sent it.
 func Describe(s *service.Status) *api.Status {
+	size, quota := s.Usage()
 	out := &api.Status{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Leader: s.Leader, Term: s.Term,
 		Commit: s.Commit, Applied: s.Applied, Revision: s.Revision,
-		StateBytes: s.StateBytes, QuotaBytes: s.QuotaBytes, Serving: s.Serving, Waiting: s.Waiting,
+		StateBytes: size, QuotaBytes: quota, Serving: s.Serving, Waiting: s.Waiting,
 		Received: s.Received, Ancestry: s.Ancestry,
 	}
 	for _, m := range s.Members {

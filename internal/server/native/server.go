@@ -57,9 +57,10 @@ var defaultLimits = limits{
 
 // A Server speaks the native protocol on the connections that it is given.
 type Server struct {
-	backend service.Backend
-	log     *slog.Logger
-	limits  limits
+	backend    service.Backend
+	log        *slog.Logger
+	limits     limits
+	frameBytes int // see LimitRequests
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -96,6 +97,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.GateHedges(new(hedge.Gate), func() time.Duration { return time.Since(started) })
 	s.allowances.seed = maphash.MakeSeed()
 	s.frameRoom, s.streams = share.NewLimit(largeFrameBytes), share.NewLimit(totalStreams)
+	s.LimitRequests(service.DefaultRequestBytes)
 	s.LimitUnsent(defaultUnsentBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for i := range s.turns {

@@ -178,15 +178,18 @@ func (c *conn) readFrame(frames *api.FrameReader) (open bool, violation error) {
 		return false, readFailure(err)
 	}
 	if size > api.SmallFrameBytes {
-		holder := c.holder()
-		for wait := time.Millisecond; !c.server.frameRoom.Take(holder, int64(size)); wait = min(2*wait, roomPoll) {
+		holder, room := c.holder(), int64(min(size, c.server.frameBytes))
+		for wait := time.Millisecond; !c.server.frameRoom.Take(holder, room); wait = min(2*wait, roomPoll) {
 			if !c.pause(wait) {
 				return false, nil
 			}
 		}
-		defer c.server.frameRoom.Release(holder, int64(size))
+		defer c.server.frameRoom.Release(holder, room)
 		_ = c.socket.SetReadDeadline(time.Now().Add(largeFrameTime)) // It fails only if the read will too.
 		defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
+	}
+	if size > c.server.frameBytes {
+		return c.refuseOversize(frames, size)
 	}
 	kind, message, err := frames.Next()
 	if err != nil {

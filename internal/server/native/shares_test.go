@@ -342,7 +342,7 @@ func TestWritesWaitForRoomForTheirResults(t *testing.T) {
 			}
 			r.connect().write(request)
 			other := r.calls[len(r.calls)-1]
-			if other.Room != nil && !other.Room.Reserve(service.MaxRequestBytes) {
+			if other.Room != nil && !other.Room.Reserve(service.DefaultRequestBytes) {
 				r.Error("another client has no room for one value")
 			}
 			other.Done(service.Answer{})

@@ -27,13 +27,12 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
 
-// maxMessageBytes bounds one JSON message. It fits the largest request in base64, with room to
+// jsonBytes bounds one JSON message, given gRPC's limit. It fits the largest request in base64, with room to
 // spare, so that one a little too large gets the error that clients know.
-const maxMessageBytes = 2 * service.MaxRequestBytes
+func jsonBytes(messageBytes int) int { return messageBytes / 2 * 3 }
 
 // A stream of no more than shortStreamBytes, such as one renewal, is read before its call begins, and so leaves its connection usable.
 const shortStreamBytes = 4 << 10
@@ -54,7 +53,7 @@ func AddAPI(mux *http.ServeMux, server *etcdapi.Server, cfg Config) {
 		return
 	}
 	conn := server.Local()
-	codec := &boundedJSON{runtime.JSONPb{
+	codec := &boundedJSON{mostBytes: jsonBytes(server.MessageBytes()), JSONPb: runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 	}}
@@ -179,7 +178,10 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 }
 
 // boundedJSON limits each message of a body. A limit on the whole would end long streams.
-type boundedJSON struct{ runtime.JSONPb }
+type boundedJSON struct {
+	runtime.JSONPb
+	mostBytes int
+}
 
 // Marshal encodes a long range a key at a time, into a buffer that need not grow, for the reason
 // given at api.Join.
@@ -215,7 +217,7 @@ func (m *boundedJSON) NewDecoder(body io.Reader) runtime.Decoder {
 	limited := &io.LimitedReader{R: body}
 	decoder := m.JSONPb.NewDecoder(limited)
 	return runtime.DecoderFunc(func(v any) error {
-		limited.N = maxMessageBytes
+		limited.N = int64(m.mostBytes)
 		err := decoder.Decode(v)
 		if err != nil && limited.N == 0 {
 			return errTooLarge

@@ -127,7 +127,7 @@ func TestRefusals(t *testing.T) {
 	f := start(t, Config{Enabled: true, Origins: []string{"https://ours"}})
 	f.expect(http.StatusOK, "header", "/v3/kv/put", "{}", "Origin: https://ours")
 	f.expect(http.StatusForbidden, "--cors", "/v3/kv/put", "{}", "Origin: https://theirs")
-	f.expect(http.StatusBadRequest, "too large", "/v3/kv/put", `{"value": "`+strings.Repeat("A", maxMessageBytes))
+	f.expect(http.StatusBadRequest, "too large", "/v3/kv/put", `{"value": "`+strings.Repeat("A", jsonBytes(2<<20)))
 	start(t, Config{Enabled: true, Hosts: []string{"ours"}}).expect(http.StatusMisdirectedRequest, "--host-whitelist", "/v3/kv/put", "{}")
 	start(t, Config{}).expect(http.StatusNotFound, "", "/v3/kv/put", "{}")
 }
@@ -136,7 +136,7 @@ func TestAStreamRunsBothWaysUntilTheReplicaSheds(t *testing.T) {
 	f := start(t, Config{Enabled: true})
 	body, requests := io.Pipe()
 	defer requests.Close()
-	renew := func() { _, _ = io.WriteString(requests, strings.Repeat(" ", maxMessageBytes/2)+`{"ID": 1}`) }
+	renew := func() { _, _ = io.WriteString(requests, strings.Repeat(" ", jsonBytes(2<<20)/2)+`{"ID": 1}`) }
 	go renew()
 	resp, err := f.http.Client().Post(f.http.URL+"/v3/lease/keepalive", "", body)
 	if err != nil {
@@ -226,7 +226,7 @@ func TestALongRangeIsEncodedWithoutRegrowing(t *testing.T) {
 		want.Kvs = append(want.Kvs, &mvccpb.KeyValue{Key: fmt.Append(nil, i), Value: make([]byte, 10<<10),
 			CreateRevision: most, ModRevision: most, Version: most, Lease: -most})
 	}
-	text, err := (&boundedJSON{runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}).Marshal(want)
+	text, err := (&boundedJSON{JSONPb: runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}).Marshal(want)
 	got := new(pb.RangeResponse)
 	if err := errors.Join(err, protojson.Unmarshal(text, got)); err != nil || !proto.Equal(got, want) {
 		t.Fatalf("%v: %.200s", err, text)

@@ -37,7 +37,7 @@ func WithGRPC(server *etcdapi.Server, next http.Handler) http.Handler {
 		}
 		w.Header().Set("Content-Type", "application/grpc")
 		w.Header().Set("Trailer", "Grpc-Status, Grpc-Message")
-		call := &grpcCall{w: w, control: http.NewResponseController(w), body: r.Body}
+		call := &grpcCall{w: w, control: http.NewResponseController(w), body: r.Body, mostBytes: server.MessageBytes()}
 		if r.URL.Path == pb.Watch_Watch_FullMethodName || r.URL.Path == pb.Lease_LeaseKeepAlive_FullMethodName {
 			call.bothWays = true
 			runBothWays(w)
@@ -54,6 +54,7 @@ func WithGRPC(server *etcdapi.Server, next http.Handler) http.Handler {
 
 // A grpcCall is the messages of one call.
 type grpcCall struct {
+	mostBytes int // of a request
 	ctx       context.Context
 	w         http.ResponseWriter
 	control   *http.ResponseController
@@ -121,8 +122,8 @@ func (c *grpcCall) Recv() ([]byte, error) {
 	switch {
 	case head[0] != 0:
 		return nil, status.Error(codes.Unimplemented, "steadyhand: compression is not implemented")
-	case length < 0 || length > etcdapi.MaxMessageBytes:
-		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, etcdapi.MaxMessageBytes)
+	case length < 0 || length > c.mostBytes:
+		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", length, c.mostBytes)
 	}
 	if err := c.meter.Hold(c.headers + length*costOfMessageByte); err != nil {
 		return nil, err

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+// space measures the state against each limit that refuses its growth. They are the leader's limits, which apply to all.
+func (r *Replica) space() []service.Queue {
+	space := []service.Queue{service.Bytes(service.QuotaSpace, r.store.Bytes(), r.store.Quota())}
+	memory := r.limits.StateBytes
+	if leader := r.reportedLeader(); leader != nil {
+		memory = leader.report.MemoryHolds
+	}
+	if memory > 0 {
+		space = append(space, service.Bytes(service.MemorySpace, r.store.Footprint(), memory))
+	}
+	disk, _, _ := r.surveyDisks(false)
+	if r.putsRefused() {
+		disk = min(disk, r.baseBytes())
+	}
+	if disk > 0 && disk < math.MaxInt64 {
+		space = append(space, service.Bytes(service.DiskSpace, r.baseBytes(), disk))
+	}
+	return space
+}
