@@ -2,8 +2,8 @@ package main
 
 import (
 	"github.com/spf13/cobra"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
@@ -18,7 +18,7 @@ func init() { root.AddCommand(relayCommand()) }
 func relayCommand() *cobra.Command {
 	var cfg node.Config
 	var upstream relay.Config
-	var files transport.TLSInfo
+	var files secure.Settings
 	var logging logFlags
 	cmd := &cobra.Command{
 		Use:   "relay --endpoints URL,...",
@@ -27,15 +27,15 @@ func relayCommand() *cobra.Command {
 and has no vote, so start and stop as many as the fleet needs, and give the clients all their URLs.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if files.TrustedCAFile != "" || files.CertFile != "" || files.KeyFile != "" {
-				if upstream.TLS, err = files.ClientConfig(); err != nil {
-					return err
-				}
-			}
 			if err := logging.open(&cfg); err != nil {
 				return err
 			}
 			defer cfg.LogOutput.Close()
+			if files.TrustedCAFile != "" || files.CertFile != "" || files.KeyFile != "" {
+				if upstream.TLS, err = secure.Load(files, cfg.Log); err != nil {
+					return err
+				}
+			}
 			go heap.Manage(cmd.Context(), relayGarbageBytes)
 			return node.RunRelay(cmd.Context(), cfg, upstream)
 		},

@@ -26,6 +26,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	if err != nil {
 		return err
 	}
+	keys.peers = upstream.TLS
 	defer keys.watch()()
 	listeners, err := ports.Listen("--listen-client-urls", cfg.ListenClientURLs, keys.clients)
 	defer ports.CloseAll(listeners)

@@ -3,7 +3,6 @@ package relay
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/dial"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/routing"
@@ -29,32 +29,30 @@ const unsentBytes = 2*doorBytes + watchBytes/keyWeight
 // A voter is an address to keep a link to.
 type voter struct {
 	url, address string
-	tls          *tls.Config // nil for plain text
-	link         *link       // nil between attempts
+	keys         *secure.Keys // nil for plain text
+	link         *link        // nil between attempts
 	route        *route
 	failing      bool
 	history      api.History // that it was last heard serving
 }
 
-func newVoter(url string, config *tls.Config) (*voter, error) {
+func newVoter(url string, cfg Config) (*voter, error) {
 	scheme, address, ok := strings.Cut(strings.TrimSuffix(url, "/"), "://")
 	if !ok {
 		scheme, address = "", scheme
 	}
-	host, _, err := net.SplitHostPort(address)
+	_, _, err := net.SplitHostPort(address)
 	if err != nil || scheme != "" && scheme != "http" && scheme != "https" {
 		return nil, fmt.Errorf("the endpoint %q is not of the form http://host:port", url)
 	}
 	v := &voter{url: url, address: address}
-	if scheme == "https" || scheme == "" && config != nil {
-		if v.tls = config.Clone(); v.tls == nil {
-			v.tls = new(tls.Config)
-		}
-		if v.tls.NextProtos = nil; v.tls.ServerName == "" {
-			v.tls.ServerName = host
-		}
+	switch {
+	case scheme != "http" && cfg.TLS != nil:
+		v.keys = cfg.TLS
+	case scheme == "https":
+		v.keys, err = secure.Load(secure.Settings{}, cfg.Log) // which trusts the system's authorities
 	}
-	return v, nil
+	return v, err
 }
 
 // A link is one connection to a voter, from the start of dialling.
@@ -167,8 +165,10 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 		l.socket.Store(&raw)
 	}
 	conn := socket
-	if l.voter.tls != nil {
-		conn = tls.Client(socket, l.voter.tls)
+	if keys := l.voter.keys; keys != nil {
+		if conn, err = keys.Dial(ctx, socket, l.voter.address); err != nil {
+			return err
+		}
 	}
 	if _, err := io.WriteString(conn, api.Preface); err != nil {
 		return err

@@ -11,7 +11,6 @@ package relay
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -26,6 +25,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing"
@@ -47,8 +47,8 @@ const (
 
 // Config says where the voters are.
 type Config struct {
-	Endpoints []string    // their client URLs; given a majority, the relay follows the members
-	TLS       *tls.Config // for https, and for endpoints without a scheme
+	Endpoints []string     // their client URLs; given a majority, the relay follows the members
+	TLS       *secure.Keys // for https, and for endpoints without a scheme
 	Log       *slog.Logger
 	// RequestBytes is the largest request. Zero leaves the default.
 	RequestBytes int

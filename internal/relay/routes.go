@@ -42,7 +42,7 @@ type routes struct {
 func (r *Relay) clock() time.Duration { return r.now.Sub(r.epoch) }
 
 func (r *Relay) addVoter(url string) error {
-	v, err := newVoter(url, r.cfg.TLS)
+	v, err := newVoter(url, r.cfg)
 	if err != nil {
 		return err
 	}

@@ -13,9 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,10 +26,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
-const (
-	reloadEvery   = 500 * time.Millisecond
-	complainEvery = 10 * time.Second
-)
+const complainEvery = 10 * time.Second
 
 // Settings describe one kind of connection: those of clients, or those between peers.
 type Settings struct {
@@ -59,13 +54,8 @@ type Keys struct {
 	base         *tls.Config
 	current      atomic.Pointer[loaded]
 	turns        *turns
+	open         *openConns
 	complainedAt atomic.Int64
-}
-
-type loaded struct {
-	files          map[string][]byte
-	revoked        revocations
-	server, client *tls.Config
 }
 
 // Load reads the files.
@@ -84,97 +74,12 @@ func Load(s Settings, log *slog.Logger) (*Keys, error) {
 	if base.MaxVersion != 0 && base.MaxVersion < base.MinVersion {
 		return nil, errors.New("--tls-max-version is below --tls-min-version")
 	}
-	k := &Keys{settings: s, log: log, base: base, turns: newTurns()}
+	k := &Keys{settings: s, log: log, base: base, turns: newTurns(), open: newOpenConns()}
+	k.publish(new(loaded))
 	if _, err := k.reload(); err != nil {
 		return nil, err
 	}
 	return k, nil
-}
-
-// Watch reloads the files until ctx ends. While they are unusable, as between the writing of a
-// certificate and of its key, the last good set stays. Open connections are not affected.
-func (k *Keys) Watch(ctx context.Context) {
-	ticker := time.NewTicker(reloadEvery)
-	defer ticker.Stop()
-	for reported := ""; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		changed, err := k.reload()
-		if changed {
-			k.log.Info("reloaded the TLS files", "certificate", k.settings.CertFile)
-		} else if err != nil && err.Error() != reported {
-			k.log.Error("keeping the old TLS files, because the new ones are unusable", "error", err)
-		}
-		reported = fmt.Sprint(err)
-	}
-}
-
-func (k *Keys) reload() (changed bool, err error) {
-	s, files := &k.settings, map[string][]byte{}
-	for _, name := range []string{s.CertFile, s.KeyFile, s.ClientCertFile, s.ClientKeyFile, s.TrustedCAFile, s.CRLFile} {
-		if name != "" {
-			if files[name], err = os.ReadFile(name); err != nil {
-				return false, err
-			}
-		}
-	}
-	if old := k.current.Load(); old != nil && maps.EqualFunc(old.files, files, bytes.Equal) {
-		return false, nil
-	}
-	next, err := k.parse(files)
-	if err == nil {
-		err = s.checkOwnNames(next)
-	}
-	if err == nil {
-		k.current.Store(next)
-	}
-	return err == nil, err
-}
-
-func (k *Keys) parse(files map[string][]byte) (*loaded, error) {
-	s, server, client := &k.settings, k.base.Clone(), k.base.Clone()
-	for _, name := range []string{s.CertFile, s.ClientCertFile, s.TrustedCAFile} {
-		if _, _, err := decodePEM(files[name]); err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	for _, side := range []struct {
-		config    *tls.Config
-		cert, key string
-	}{{server, s.CertFile, s.KeyFile}, {client, cmp.Or(s.ClientCertFile, s.CertFile), cmp.Or(s.ClientKeyFile, s.KeyFile)}} {
-		if side.cert != "" {
-			pair, err := tls.X509KeyPair(files[side.cert], files[side.key])
-			if err != nil {
-				return nil, fmt.Errorf("%s and %s: %w", side.cert, side.key, err)
-			}
-			side.config.Certificates = []tls.Certificate{pair}
-		}
-	}
-	if s.TrustedCAFile != "" {
-		pool := x509.NewCertPool()
-		if !pool.AppendCertsFromPEM(files[s.TrustedCAFile]) {
-			return nil, fmt.Errorf("%s holds no certificate", s.TrustedCAFile)
-		}
-		server.ClientCAs, server.ClientAuth, client.RootCAs = pool, tls.RequireAndVerifyClientCert, pool
-	}
-	var revoked revocations
-	if s.CRLFile != "" {
-		var err error
-		if revoked, err = parseRevocations(files[s.CRLFile]); err != nil {
-			return nil, fmt.Errorf("%s: %w", s.CRLFile, err)
-		}
-		if old := k.current.Load(); old != nil {
-			revoked.inherit(old.revoked, files[s.TrustedCAFile])
-		}
-	}
-	// In this order curl gets HTTP/1.1, and HTTP/2 is left to gRPC.
-	server.NextProtos = []string{"http/1.1", "h2"}
-	server.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(revoked.check(state), s.checkAllowed(state)) }
-	client.VerifyConnection = server.VerifyConnection // A connection carries messages both ways, whoever made it.
-	return &loaded{files, revoked, server, client}, nil
 }
 
 func (s *Settings) checkAllowed(state tls.ConnectionState) error {
@@ -194,8 +99,8 @@ func (s *Settings) allows(cert *x509.Certificate) bool {
 
 // checkOwnNames refuses allowed names that cover only the certificate for dialling. Otherwise a cluster that
 // is given them one replica at a time would work until the last, and then no two could connect.
-func (s *Settings) checkOwnNames(own *loaded) error {
-	if s.CertFile != "" && s.allows(own.client.Certificates[0].Leaf) && !s.allows(own.server.Certificates[0].Leaf) {
+func (s *Settings) checkOwnNames(own ownCertificates) error {
+	if s.allows(own.dialling[0].Leaf) && !s.allows(own.serving[0].Leaf) {
 		return fmt.Errorf("%s has an allowed name, but %s has none, and peers check both: allow its name too, on every replica", s.ClientCertFile, s.CertFile)
 	}
 	return nil
@@ -241,14 +146,7 @@ func (l revocationList) sameSigner(other revocationList, cas []*x509.Certificate
 }
 
 // inherit keeps the lists of authorities that have none in a new file, since one that is cut between two lists looks whole.
-func (r revocations) inherit(old revocations, bundle []byte) {
-	var cas []*x509.Certificate
-	blocks, _, _ := decodePEM(bundle)
-	for _, der := range blocks {
-		if ca, err := x509.ParseCertificate(der); err == nil {
-			cas = append(cas, ca)
-		}
-	}
+func (r revocations) inherit(old revocations, cas []*x509.Certificate) {
 	for issuer, lists := range old {
 		inFile := r[issuer]
 		for _, list := range lists {
@@ -308,6 +206,9 @@ func (k *Keys) Dial(ctx context.Context, socket net.Conn, address string) (net.C
 	config := k.ClientConfig().Clone()
 	config.ServerName, _, _ = net.SplitHostPort(address)
 	conn, err := tlsconn.Client(ctx, socket, config)
+	if err == nil {
+		err = k.track(conn)
+	}
 	if err != nil {
 		k.complain(socket, err)
 		return nil, err
@@ -321,6 +222,9 @@ func (k *Keys) Accept(ctx context.Context, socket net.Conn) (net.Conn, error) {
 	address := share.Address(socket.RemoteAddr())
 	defer k.turns.leave(address)
 	conn, err := tlsconn.Server(ctx, socket, k.current.Load().server, k.turns.join(address))
+	if err == nil {
+		err = k.track(conn)
+	}
 	if err != nil {
 		k.complain(socket, err)
 		return nil, err
