@@ -46,7 +46,7 @@ func (s *State) Token(u *User, expires int64) api.Token {
 	var message [sealedBytes]byte
 	binary.BigEndian.PutUint32(message[0:], u.id)
 	binary.BigEndian.PutUint32(message[4:], uint32(expires))
-	binary.BigEndian.PutUint64(message[8:], s.epoch)
+	binary.BigEndian.PutUint64(message[8:], s.history+s.epoch) // Histories are random, and so far apart.
 	sum := hmacSHA256(&u.key, &message)
 	return api.Token{User: u.id, Expires: expires, Seal: [16]byte(sum[:])}
 }

@@ -38,6 +38,7 @@ type State struct {
 	enabled bool
 	changes uint64 // etcd's auth revision, less one
 	epoch   uint64 // how often authentication has been turned off, which voids all tokens
+	history uint64 // seals tokens too: see InHistory. Like the lineage, it is no part of Hash
 	lastID  uint64
 	rules   uint32 // of the change that made it, and of no use afterwards
 
@@ -93,6 +94,25 @@ func (s *State) Bytes() int {
 		return 0
 	}
 	return s.bytes
+}
+
+// InHistory returns a state that takes no token or receipt of any other history. Zero stands for all
+// histories from before tokens were sealed with one.
+func (s *State) InHistory(id uint64) *State {
+	if s == nil || s.history == id {
+		return s
+	}
+	next := s.draft()
+	next.history = id
+	return next
+}
+
+// History is what InHistory was given. Encode leaves it out.
+func (s *State) History() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.history
 }
 
 // User returns the user of that name, or nil.

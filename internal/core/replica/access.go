@@ -33,10 +33,12 @@ func (r *Replica) LatestAuth() *auth.State {
 	}
 	if l := &r.loggedAuth; l.from != r.Auth() || l.last != last {
 		var entries []*wire.Entry
+		var terms []uint64
 		for i := r.applied() + 1; i <= last.Index; i++ {
 			entries = append(entries, decodeEntry(r.memLog.at(i)))
+			terms = append(terms, r.memLog.at(i).GetTerm())
 		}
-		*l = loggedAuth{r.store.AuthAfter(entries), r.Auth(), last}
+		*l = loggedAuth{r.store.AuthAfter(entries, terms), r.Auth(), last}
 	}
 	return r.loggedAuth.users
 }

@@ -20,11 +20,15 @@ func (s *Store) Auth() *auth.State { return s.auth }
 // SetAuth replaces them, in a store that is being prepared to found a cluster.
 func (s *Store) SetAuth(state *auth.State) { s.auth = state }
 
-// AuthAfter returns the users and roles as they will be if these entries are the next to be applied. It
+// AuthAfter returns the users and roles as they will be if these entries, of these terms, are the next to be applied. It
 // changes nothing. A change that will be deferred or forgotten counts too, since root did ask for it.
-func (s *Store) AuthAfter(entries []*wire.Entry) *auth.State {
+func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 	users, seen := s.auth, map[[2]uint64]bool{}
-	for _, e := range entries {
+	history := s.lineage
+	for i, e := range entries {
+		history = history.Extend(s.index+1+uint64(i), terms[i]).WithName(e.GetTick().GetHistoryName())
+		sealed := sealing{history, terms[i], e.GetRules()}
+		users = sealed.of(users, users)
 		for _, b := range e.GetBatches() {
 			for _, c := range b.GetCommands() {
 				if !auth.Handles(c.GetOp()) || auth.IsQuery(c.Op) {
@@ -36,7 +40,8 @@ func (s *Store) AuthAfter(entries []*wire.Entry) *auth.State {
 					continue
 				}
 				seen[id] = true
-				users, _ = users.Change(c.Op, c.Body, e.Rules)
+				changed, _ := users.Change(c.Op, c.Body, e.Rules)
+				users = sealed.of(users, changed)
 			}
 		}
 	}
@@ -116,7 +121,8 @@ func (s *Store) runAs(user *auth.User, c *api.Command) (result Result) {
 	if err := s.meter.err(); err == ErrDeferred {
 		return Result{Err: err}
 	}
-	s.auth, result.Err = s.auth.Change(c.Op, c.Body, s.rules)
+	changed, err := s.auth.Change(c.Op, c.Body, s.rules)
+	s.auth, result.Err = s.sealing().of(s.auth, changed), err
 	if result.Err == nil {
 		result.Body = appendHeader(nil, s.rev)
 		s.sessions.inheritFloors(s.auth)
@@ -365,11 +371,14 @@ func (ss *sessions) vacate(s *session, users *auth.State) bool {
 }
 
 // importAccess reads the end of the small state, which is empty if there has never been a user or a role.
-func (s *Store) importAccess(d *decoder) (ok bool) {
+func (s *Store) importAccess(d *decoder, format uint8) (ok bool) {
 	if s.auth = nil; len(d.rest) == 0 {
 		return true
 	}
 	state, err := auth.Decode(d.blob())
+	if format >= sealedHistoryFormat {
+		state = state.InHistory(d.uint())
+	}
 	s.auth = state
 	// Only formats before sharesFormat list the sessions' owners here.
 	for id := d.uint(); id != 0; id = d.uint() {

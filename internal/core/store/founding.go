@@ -81,6 +81,8 @@ func (s *Store) CompactAt(rev int64) error {
 func (s *Store) Refound() (index, term uint64) {
 	s.index, s.term, s.alarms = s.index-s.index%foundingIndex+foundingIndex, 1, alarms{}
 	s.ForgetRoster()
-	s.lineage = lineage.Restored(s.digest(), s.index, s.term).From(s.lineage)
+	origin := s.digest()
+	s.lineage = lineage.Restored(origin, s.index, s.term).From(s.lineage)
+	s.auth = s.auth.InHistory(origin) // Old tokens are void even before a leader has named the history.
 	return s.index, s.term
 }

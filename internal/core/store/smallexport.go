@@ -59,7 +59,7 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 	keptHead, stubsHead := appendNumbers(nil, int64(ss.kept.len)), appendNumbers(nil, int64(ss.stubs.len))
 	rest := s.alarms.export(s.exportRoster(s.exportDeletions(s.exportFloorsAndSkips(s.exportLineage(nil)))))
 	if s.auth != nil {
-		rest = appendNumbers(appendBlob(rest, s.auth.Encode()), 0)
+		rest = appendNumbers(appendBlob(rest, s.auth.Encode()), int64(s.auth.History()), 0)
 	}
 	if h.Next.Horizon == overtaken {
 		e.list = listWriter{end: s.nextSeq, compacted: s.compacted}

@@ -53,7 +53,7 @@ func (s *Store) importSmallState(data []byte, format uint8) error {
 	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
-	if !ok || !s.importAccess(d) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
+	if !ok || !s.importAccess(d, format) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
 		return fmt.Errorf("%w: malformed small state", ErrCorrupt)
 	}
 	if got := s.Hash(); got != hash {
