@@ -108,6 +108,12 @@ func ScopeOfReceipt(receipt []byte) Scope {
 // ReceiptLife is how long a Receipt serves after it was given, or after its token's expiry if that is later.
 const ReceiptLife = time.Minute
 
+// ReceiptLimit is how long after a token's expiry its last Receipt lapses, however often that was renewed.
+const ReceiptLimit = 24 * time.Hour
+
+// LastLapse is when ReceiptLimit is reached.
+func (t Token) LastLapse() time.Time { return t.Expiry().Add(ReceiptLimit) }
+
 // LapseOfReceipt returns when a Receipt says that it lapses, in Unix seconds. It does not check the seal.
 func LapseOfReceipt(receipt []byte) int64 {
 	rest := receipt[len(TokenOfReceipt(receipt)):]

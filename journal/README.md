@@ -382,3 +382,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B297](b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.
 - [B298](b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again (open).
 - [B308](b308-initial-settings.md): a member refused its own folder when its initial settings changed.
+- [B304](b304-readmit-only-what-ended.md): an expired token opened a new watch after a brief cut.
+- [B305](b305-tokens-die-with-history.md): a restore revived a deleted user's token.
+- [B306](b306-lists-load-apart.md): a revoked certificate connected while the replica's own failed to reload.

@@ -52,7 +52,7 @@ type visit struct {
 	refusals int    // of that token, since the latest login: see secondChance
 	restEnds time.Time
 
-	watchToken, renewalsToken shownToken // see validToken
+	places places
 }
 
 type loginResult uint8
@@ -141,7 +141,7 @@ func (v *visit) absence(s *h2.Stream, sinceLast time.Duration) time.Duration {
 func (g *generation) stepsAside(s *h2.Stream, renews bool) bool {
 	v := visitOf(s)
 	sinceLast := v.sawStream(renews)
-	if !g.cannotServe.Load() || !s.EtcdClient() || s.Proxied() || g.holdsPlace(s) {
+	if !g.cannotServe.Load() || !s.EtcdClient() || s.Proxied() || holdsPlace(s) {
 		return false
 	}
 	absence, now := v.absence(s, sinceLast), time.Now()
@@ -180,7 +180,6 @@ func (g *generation) outOfStep(m h2.Method) h2.Method {
 	}
 	m.Start = func(s *h2.Stream) {
 		visitOf(s).sawToken(tokenOf(s.Values()))
-		visitOf(s).noteValidToken(s, m.Renews, g.usher.now())
 		if g.stepsAside(s, m.Renews) {
 			if s.DismissClient(g.expectBack); !m.Renews { // which end at their first request
 				go endWatches(s, time.Now(), cmp.Or(g.admitBy(s.Values(), g.streamLeader), errTryElsewhere))

@@ -61,13 +61,31 @@ func pinCredential(ctx context.Context) context.Context {
 type scopeKey struct{}
 
 // outlast lets the later steps of a call, made with the context that it returns, outlive their token until release
-// is called. At a replica a pinned credential is enough.
+// is called. At a replica a pinned credential is enough. At a relay the context ends while the last receipt still
+// serves, so that a waiter can give up its place.
 func (s *Server) outlast(ctx context.Context, scope api.Scope) (_ context.Context, release func()) {
 	keeper, ok := s.backend.(service.ReceiptKeeper)
 	if !ok {
 		return ctx, func() {}
 	}
-	return context.WithValue(ctx, scopeKey{}, scope), keeper.KeepReceipt(credentialOf(ctx), scope)
+	credential := credentialOf(ctx)
+	ctx = context.WithValue(ctx, scopeKey{}, scope)
+	drop := keeper.KeepReceipt(credential, scope)
+	token, isToken := api.ParseToken(credential)
+	if !isToken {
+		return ctx, drop
+	}
+	ctx, cancel := context.WithDeadline(ctx, token.LastLapse().Add(-api.ReceiptLife))
+	return ctx, func() {
+		cancel()
+		drop()
+	}
+}
+
+// outlivedReceipts reports whether a stream began with a token for which no receipt can be had any more.
+func outlivedReceipts(ctx context.Context) bool {
+	token, ok := api.ParseToken(credentialOf(ctx))
+	return ok && time.Until(token.LastLapse()) < api.ReceiptLife
 }
 
 type pinnedStream struct {

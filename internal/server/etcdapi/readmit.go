@@ -2,7 +2,9 @@ package etcdapi
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -11,10 +13,10 @@ import (
 )
 
 // A stream outlives its token, but a server that is cut off, however briefly, ends those of etcd's Go client. One with a fixed token
-// that has expired could open no other. So that server takes them back, on the same connection, and the others send its watches on
-// meanwhile: see secondChance. A client with a password logs in before each stream, and meets none of this.
+// that has expired could open no other. So that server takes back one stream for each that it ended, on the same connection, and
+// the others send its watches on meanwhile: see secondChance. A client with a password logs in before each stream, and meets none of this.
 
-// readmitFor is how long after it was cut off a server does so.
+// readmitFor is how long after it has ended a stream a server does so.
 const readmitFor = time.Minute
 
 // expiredToken returns a call's token, if that is well formed and has expired.
@@ -26,53 +28,112 @@ func expiredToken(ctx context.Context) string {
 	return ""
 }
 
-type shownToken struct {
-	token string
-	since time.Duration // by the usher's clock
+// A streamKind is a connection's watches, or its renewals, under one token.
+type streamKind struct {
+	token  string
+	renews bool
 }
 
-// validToken is the latest with which a stream of that kind began in time. It needs v.mu.
-func (v *visit) validToken(renews bool) *shownToken {
-	if renews {
-		return &v.renewalsToken
+// places counts the streams that one connection holds. A stream keeps its place while it is open, and for readmitFor after the server
+// has told its client to try again. Only a valid token adds a place, so an expired one never has more streams than it had in time.
+type places struct {
+	mu      sync.Mutex // is taken under the connection's
+	kinds   map[streamKind]*placeCount
+	sweptAt time.Time
+}
+
+type placeCount struct {
+	open    int
+	vacated []time.Time // oldest first
+}
+
+// find returns nil if a kind has no place left. It needs p.mu.
+func (p *places) find(kind streamKind, now time.Time) *placeCount {
+	count := p.kinds[kind]
+	if count == nil {
+		return nil
 	}
-	return &v.watchToken
-}
-
-// noteValidToken is shown each new stream.
-func (v *visit) noteValidToken(s *h2.Stream, renews bool, now time.Duration) {
-	credential := credentialOf(s.Values())
-	if _, ok := api.ParseToken(credential); ok && s.EtcdClient() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		if shown := v.validToken(renews); shown.token != string(credential) {
-			*shown = shownToken{string(credential), now}
-		}
+	lapsed, _ := slices.BinarySearchFunc(count.vacated, now.Add(-readmitFor), time.Time.Compare)
+	count.vacated = count.vacated[lapsed:]
+	if count.open == 0 && len(count.vacated) == 0 {
+		delete(p.kinds, kind)
+		return nil
 	}
+	return count
 }
 
-// readmits reports whether a new stream is taken in spite of its token's expiry.
-func (g *generation) readmits(s *h2.Stream, renews bool) bool {
-	token, v, until := expiredToken(s.Values()), visitOf(s), time.Duration(g.readmitUntil.Load())
-	if token == "" || g.usher.now() >= until {
+// take gives a stream a vacated place, or else a new one if its token is valid.
+func (p *places) take(kind streamKind, valid bool, now time.Time) (ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sweep(now)
+	count := p.find(kind, now)
+	switch {
+	case count != nil && len(count.vacated) > 0:
+		count.vacated = count.vacated[1:]
+	case !valid:
 		return false
+	case count == nil:
+		count = new(placeCount)
+		p.kinds[kind] = count
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	shown := v.validToken(renews)
-	return token == shown.token && shown.since <= until-readmitFor // A fault cannot have ended a stream that began after it.
+	count.open++
+	return true
 }
 
-// holdsPlace reports whether a new stream's connection is one to which its client's watches or renewals can come back.
+// sweep forgets the tokens that never came back. It needs p.mu.
+func (p *places) sweep(now time.Time) {
+	if p.kinds == nil {
+		p.kinds = map[streamKind]*placeCount{}
+	}
+	if now.Sub(p.sweptAt) < readmitFor {
+		return
+	}
+	p.sweptAt = now
+	for kind := range p.kinds {
+		p.find(kind, now)
+	}
+}
+
+// leave follows each take that succeeded.
+func (p *places) leave(kind streamKind, mayReturn bool, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	count := p.kinds[kind]
+	count.open--
+	if mayReturn {
+		count.vacated = append(count.vacated, now)
+	}
+	p.find(kind, now)
+}
+
+func (p *places) has(token string, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.find(streamKind{token, false}, now) != nil || p.find(streamKind{token, true}, now) != nil
+}
+
+// holdsPlace reports whether a new stream's connection is the only one on which its client's watches or renewals can go on.
 // To send that client away would close it.
-func (g *generation) holdsPlace(s *h2.Stream) bool {
-	return g.readmits(s, false) || g.readmits(s, true)
+func holdsPlace(s *h2.Stream) bool {
+	return visitOf(s).places.has(expiredToken(s.Values()), time.Now())
 }
 
 // pinStream is pinCredential for a stream of watches or renewals.
-func (g *generation) pinStream(ctx context.Context, s *h2.Stream, renews bool) context.Context {
-	if g.readmits(s, renews) {
-		return context.WithValue(ctx, credentialKey{}, []byte(expiredToken(ctx)))
+func (*generation) pinStream(ctx context.Context, s *h2.Stream, renews bool) context.Context {
+	ctx = pinCredential(ctx)
+	if !s.EtcdClient() {
+		return ctx
 	}
-	return pinCredential(ctx)
+	credential := credentialOf(ctx)
+	_, valid := api.ParseToken(credential)
+	if !valid {
+		credential = []byte(expiredToken(ctx))
+	}
+	held, kind := &visitOf(s).places, streamKind{string(credential), renews}
+	if len(credential) == 0 || !held.take(kind, valid, time.Now()) {
+		return ctx
+	}
+	s.OnEnd(func(unavailable bool) { held.leave(kind, unavailable, time.Now()) })
+	return context.WithValue(ctx, credentialKey{}, credential)
 }

@@ -37,9 +37,7 @@ func TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken(t *testing.T) {
 	f.refuseBadTokens(t)
 	ctx, conn := asEtcdClient(t, token.String()), f.dial(t)
 	leases := pb.NewLeaseClient(conn)
-	if err := renewOnce(ctx, leases); err != nil {
-		t.Fatal(err)
-	}
+	first := openRenewals(ctx, t, leases)
 	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
 	refused := func(what string, err error) {
 		t.Helper()
@@ -49,12 +47,8 @@ func TestAStreamThatABlipEndedIsTakenBackWithItsExpiredToken(t *testing.T) {
 	}
 	refused("before any fault, a new stream", renewOnce(ctx, leases))
 
-	f.server.Adopt(CutOff)
-	f.server.Adopt(Welcoming)
+	f.blip(t, first)
 	err := renewOnce(ctx, leases)
-	for errors.Is(err, errTryElsewhere) { // The recall is not instant.
-		err = renewOnce(ctx, leases)
-	}
 	if err != nil {
 		t.Errorf("the stream that came back got %v", err)
 	}
@@ -138,5 +132,67 @@ func TestAStrayWatchDoesNotCloseTheConnectionThatRenewalsCanComeBackTo(t *testin
 	}
 	if err != nil {
 		t.Errorf("the renewals that came back got %v", err)
+	}
+}
+
+// blip cuts the server off until it has ended a stream of renewals.
+func (f *fixture) blip(t *testing.T, stream pb.Lease_LeaseKeepAliveClient) {
+	t.Helper()
+	f.server.Adopt(CutOff)
+	if _, err := stream.Recv(); !errors.Is(err, errTryElsewhere) {
+		t.Fatalf("the stream ended with %v", err)
+	}
+	f.server.Adopt(Welcoming)
+}
+
+func openRenewals(ctx context.Context, t *testing.T, leases pb.LeaseClient) pb.Lease_LeaseKeepAliveClient {
+	t.Helper()
+	stream, err := leases.LeaseKeepAlive(ctx)
+	if err == nil {
+		err = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})
+	}
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return stream
+}
+
+func TestOnlyTheStreamsThatTheServerEndedAreTakenBack(t *testing.T) {
+	t.Parallel()
+	f, token := start(t), api.Token{User: 7, Expires: time.Now().Unix() + 4}
+	f.refuseBadTokens(t)
+	ctx, conn := asEtcdClient(t, token.String()), f.dial(t)
+	leases := pb.NewLeaseClient(conn)
+	brief, cancel := context.WithCancel(ctx)
+	openRenewals(brief, t, leases)
+	cancel()
+	if err := openRenewals(ctx, t, leases).CloseSend(); err != nil {
+		t.Fatal(err)
+	}
+	lasting := openRenewals(ctx, t, leases)
+	time.Sleep(time.Until(token.Expiry()) + 10*time.Millisecond)
+	f.blip(t, lasting)
+	openRenewals(ctx, t, leases)
+	if err := renewOnce(ctx, leases); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Errorf("one stream was ended, and a second in its place got %v", err)
+	}
+}
+
+func TestAPlaceIsForOneKindOfStreamAndLapses(t *testing.T) {
+	var p places
+	now, watches := time.Now(), streamKind{token: "token"}
+	p.take(watches, true, now)
+	p.leave(watches, true, now)
+	if p.take(streamKind{token: "token", renews: true}, false, now) {
+		t.Error("renewals took the place of a watch")
+	}
+	if !p.has("token", now.Add(readmitFor-time.Second)) {
+		t.Error("the place lapsed early")
+	}
+	if p.take(watches, false, now.Add(readmitFor+time.Second)) || len(p.kinds) != 0 {
+		t.Error("the place did not lapse")
 	}
 }

@@ -62,8 +62,7 @@ type Server struct {
 
 	cannotServe atomic.Bool // it was cut off or out of service at the latest Adopt
 
-	readmitUntil atomic.Int64 // by the usher's clock; see readmits
-	reopensBy    atomic.Int64 // likewise; see noteCatchingUp
+	reopensBy atomic.Int64 // likewise; see noteCatchingUp
 
 	mu        sync.Mutex
 	limits    h2.Limits

@@ -64,9 +64,6 @@ func (s *Server) Adopt(stance Stance) {
 	if stance == Shedding {
 		s.noteCatchingUp()
 	}
-	if stance == CutOff {
-		s.readmitUntil.Store(int64(s.usher.now() + readmitFor))
-	}
 	s.mu.Lock()
 	couldNotServe := s.cannotServe.Swap(cannotServe)
 	previous := s.usher.adopt(stance)

@@ -89,6 +89,9 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 			if (unconfirmed || expired && !readmitted && requests.fromRevision.Load()) && r.refusesToken() && restsForLogin(ctx) {
 				return errTryElsewhere
 			}
+			if r.refusesToken() && outlivedReceipts(ctx) {
+				return errTryElsewhere // Its client logs in again, and resumes.
+			}
 			if err := sink.deliver(stream, g.withHeader(r.head, r.events)); err != nil {
 				return err
 			}

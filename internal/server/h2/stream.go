@@ -46,6 +46,7 @@ type Stream struct {
 	repeatable        bool
 	cancel            context.CancelFunc
 	wake              func() // see Poll
+	onEnd             func(unavailable bool)
 	account
 
 	unread      []byte
@@ -355,6 +356,7 @@ func (s *Stream) interrupt() {
 	if s.cancel != nil {
 		s.cancel()
 	}
+	s.reportEnd()
 	s.announce()
 }
 

@@ -14,11 +14,17 @@ import (
 func (c *conn) credential(presented, receipt []byte, command *api.Command) []byte {
 	credential := c.caller.Credential(presented)
 	presented = bytes.TrimSuffix(presented, []byte(service.Unconfirmed))
+	if !service.IsBadToken(credential) {
+		return credential
+	}
+	if token, ok := api.ParseToken(presented); !ok || !time.Now().Before(token.LastLapse()) {
+		return credential
+	}
 	if c.keeps(presented) && (command == nil || command.Op == api.Op_OP_LEASE_RENEW) {
 		return presented
 	}
 	lapses, scope := api.LapseOfReceipt(receipt), api.ScopeOfReceipt(receipt)
-	if _, fresh := api.ParseToken(credential); fresh || lapses == 0 || time.Now().Unix() >= lapses {
+	if time.Now().Unix() >= lapses {
 		return credential
 	}
 	genuine := subtle.ConstantTimeCompare(receipt, c.server.receiptFor(presented, lapses, scope)) == 1
@@ -44,6 +50,7 @@ func (c *conn) sendReceipt(credential, shown, wantedScope []byte) {
 	}
 	token, _ := api.ParseToken(credential)
 	lapses := max(token.Expires, time.Now().Unix()) + int64(api.ReceiptLife/time.Second)
+	lapses = min(lapses, token.LastLapse().Unix())
 	if receipt := c.server.receiptFor(credential, lapses, scope); receipt != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()

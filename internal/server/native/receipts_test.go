@@ -178,3 +178,22 @@ func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
 		}
 	})
 }
+
+func TestReceiptsCannotBeRenewedForEver(t *testing.T) {
+	simulate(t, func(r rig) {
+		now := time.Now().Unix()
+		token, p := []byte(api.Token{User: 7, Expires: now + 5 - 24*60*60}.String()), r.connect()
+		p.control(&api.WatchControl{Credential: token, Receipt: r.Receipt(token, now+1, api.Scope{}), WantReceipt: true})
+		var given api.Receipt
+		p.read(api.Kind_KIND_RECEIPT, &given)
+		if left := api.LapseOfReceipt(given.Receipt) - now; left != 5 {
+			r.Errorf("5 s before the limit, a receipt was given for %d s", left)
+		}
+		token = []byte(api.Token{User: 7, Expires: now - 24*60*60}.String())
+		renewal := &api.Command{Op: api.Op_OP_LEASE_RENEW, Credential: token}
+		p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: renewal, Receipt: r.Receipt(token, now+30, api.ScopeOfRenewals())}))
+		if !service.IsBadToken(r.calls[len(r.calls)-1].Command.Credential) {
+			r.Error("a token was believed at the limit")
+		}
+	})
+}
