@@ -25,7 +25,7 @@ var layers = []string{
 	"lab sim local",
 	"node",
 	"console metrics ports heap logqueue cpuquota",
-	"survey",
+	"survey salvage",
 	"relay client checker budget",
 	"replica etcdapi native peer login secure",
 	"h2 watch datadir health failover snapshot etcdimport",

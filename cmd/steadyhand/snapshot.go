@@ -25,10 +25,10 @@ const saveStall = 10 * time.Second
 
 func init() {
 	cmd := &cobra.Command{
-		Use: "snapshot", Short: "Save, verify and restore backups, or import one of etcd's",
+		Use: "snapshot", Short: "Save, salvage, verify and restore backups, or import one of etcd's",
 		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(saveCommand(), verifyCommand(), restoreCommand(), importCommand())
+	cmd.AddCommand(saveCommand(), verifyCommand(), restoreCommand(), importCommand(), salvageCommand(nil))
 	root.AddCommand(cmd)
 }
 

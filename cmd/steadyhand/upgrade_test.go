@@ -134,6 +134,16 @@ func checkOldBackupRestores(t *testing.T, dir string) {
 	requireAsRecorded(t, dir, "contents", describeContents(t, connectAsOldRoot(t, c.Endpoints()...)))
 }
 
+func checkOldFoldersSalvage(t *testing.T, folders []string, then backup) {
+	args := []string{"snapshot", "salvage", filepath.Join(t.TempDir(), "salvaged")}
+	for _, folder := range folders {
+		args = append(args, "--data-dir", folder)
+	}
+	if got := mustSalvage(t, args...); got.KeysHash != then.KeysHash || got.Revision != then.Revision || len(got.Salvage.MayDiffer) > 0 {
+		t.Errorf("a salvage gives %+v, and the backup has %+v", got, then)
+	}
+}
+
 func restoreCluster(t *testing.T, file string, cfg local.Config) *local.Cluster {
 	cfg.Prepare = func(_ int, identity []string) error {
 		snapshotJSON(t, append([]string{"restore", file}, identity...)...)
@@ -190,6 +200,7 @@ func TestWhatAnOlderProgramStoredOpensWhole(t *testing.T) {
 			for _, folder := range folders {
 				checkOldLogReplays(t, folder, then)
 			}
+			checkOldFoldersSalvage(t, folders, then)
 			checkOldFoldersServe(t, archive, dir, len(folders))
 			checkOldBackupRestores(t, dir)
 		})
@@ -219,6 +230,7 @@ func TestAnOlderProgramsLiveSkipIsRefusedUnchanged(t *testing.T) {
 	if err := c.WaitServing(patient(t)); c.Crashed() == nil || !strings.Contains(c.Log(0), advice) {
 		t.Fatalf("the start gave %v:\n%s", err, c.Log(0))
 	}
+	mustRefuse(t, advice, salvageArgs(c, filepath.Join(dir, "salvaged"), "", 0)...)
 	if after := fingerprint(t, folder); !slices.Equal(after, before) {
 		t.Errorf("the folder had %q, and has %q", before, after)
 	}

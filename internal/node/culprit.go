@@ -67,6 +67,18 @@ func newCulpritTracker(cfg Config, out io.Writer) *culpritTracker {
 	}
 }
 
+// NameCulprits tracks a store that is replayed outside any replica, in a file at path that outlasts only a kill.
+// The function that it returns must be deferred.
+func NameCulprits(st *store.Store, path string, out io.Writer, before func(*api.Command)) (stop func()) {
+	t := &culpritTracker{path: path, out: out, before: before, lastReplayed: math.MaxUint64}
+	t.reportLastRun()
+	st.Observe(t.observe)
+	return func() {
+		t.close()
+		_ = os.Remove(path) // There is none if nothing was applied.
+	}
+}
+
 // reportLastRun says what the previous run was applying when it ended, if that is known.
 func (t *culpritTracker) reportLastRun() {
 	var last application

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
@@ -43,6 +46,23 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	}
 	defer folder.Close()
 	return folder.Sync()
+}
+
+// Save writes a backup of a store that nothing else is using.
+func Save(ctx context.Context, path string, origin Origin, st *store.Store) (Summary, error) {
+	summary := Summarize(st)
+	return summary, WriteFile(path, func(file io.Writer) (err error) {
+		out := NewWriter(file, origin)
+		for chunk := (store.Chunk{}); !chunk.Final; {
+			if chunk, err = st.Export(chunk.Next, chunk.Data); err != nil {
+				return err
+			}
+			if err := errors.Join(out.Append(chunk.Data), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return out.Finish(summary)
+	})
 }
 
 type syncingWriter struct {

@@ -275,6 +275,9 @@ func (r *Replica) jitter(upTo time.Duration) time.Duration {
 // Machine returns the adapter through which datadir.Open recovers into st.
 func Machine(st *store.Store) datadir.Machine { return machine{st} }
 
+// DecodeEntry returns what a replica would apply for an entry of its log. It shares the entry's bytes.
+func DecodeEntry(e *raftpb.Entry) *wire.Entry { return decodeEntry(e) }
+
 type machine struct{ *store.Store }
 
 func (m machine) Import(chunk []byte) error {

@@ -14,10 +14,39 @@ type skips []skip
 // HasSkips reports whether the state lacks the effects of some command of the log that led to it.
 func (s *Store) HasSkips() bool { return len(s.skipped) > 0 }
 
+// An Omission is a command that a salvage leaves out.
+type Omission struct {
+	Place
+	// TakesRevision has it use one up, so that later writes keep theirs.
+	TakesRevision bool
+}
+
+// Omit has commands skipped when their entries are applied. It survives Reset.
+// It is not for the store of a replica, which would differ from its peers.
+func (s *Store) Omit(commands []Omission) { s.omissions = commands }
+
+// UseUpRevisions raises the revision to at least rev. Like Omit, it is only for a salvage.
+func (s *Store) UseUpRevisions(rev int64) { s.rev = max(s.rev, rev) }
+
+// omit records the present command as skipped, if it is to be.
+func (s *Store) omit(c *api.Command) bool {
+	for _, o := range s.omissions {
+		if o.Place != (Place{s.index, s.term, s.position}) {
+			continue
+		}
+		s.skipped = append(s.skipped, skip{o.Place, c.GetSession(), c.GetSequence()})
+		if o.TakesRevision {
+			s.rev++
+		}
+		return true
+	}
+	return false
+}
+
 // command runs the entry's next command. One that is skipped is not even parsed.
 func (s *Store) command(c *api.Command, lent bool) Result {
 	s.position++
-	if s.skipped.cover(c) {
+	if s.omit(c) || s.skipped.cover(c) {
 		s.skipping = true
 		user, refusal := s.auth.Identify(c.GetCredential())
 		result := s.writeOnce(c, lent, user, refusal)

@@ -88,9 +88,10 @@ type Store struct {
 	meter   meter // of the running command
 	nested  []nestedField
 
-	observer func(Place, *api.Command)
-	position uint64 // of the latest command, in its entry
-	skipping bool   // that command is not to be run
+	omissions []Omission
+	observer  func(Place, *api.Command)
+	position  uint64 // of the latest command, in its entry
+	skipping  bool   // that command is not to be run
 
 	noSpace   bool  // as the latest entry says
 	noPuts    bool  // likewise
@@ -150,7 +151,7 @@ func (s *Store) Reset() {
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
 		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited,
-		epoch: s.epoch + 1, observer: s.observer,
+		epoch: s.epoch + 1, observer: s.observer, omissions: s.omissions,
 	}
 	s.resetTable()
 	s.leases.reset()
@@ -171,7 +172,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		panic("store: Apply during an import")
 	}
 	s.jumpIfDue(term, e)
-	if invariant.Enabled {
+	if invariant.Enabled && s.omissions == nil { // Their revisions have no records.
 		defer s.assertApplied(s.counters)
 	}
 	s.index, s.term, s.position = index, term, 0
