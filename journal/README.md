@@ -374,8 +374,10 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B289](b289-namesake-removed.md): a fix let `member replace` remove the newcomer, and was undone.
 - [B290](b290-renewal-with-other-name.md): a renewed certificate that peers would refuse was loaded without a word.
 - [B291](b291-unknown-permission-type.md): an import merged a permission of an unknown type into write access.
-- [B292](b292-changed-words-lose-writes.md): changing a skip's words after a repair lost acknowledged writes (partly open).
-- [B293](b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering (partly open).
+- [B292](b292-changed-words-lose-writes.md): changing a skip's words after a repair lost acknowledged writes.
+- [B293](b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.
+- [Offline salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
+- [Discarded checkpoints](discard-excused-damage.md): the simulator excused too much damage.
 - [B294](b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up (partly open).
 - [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait (open).
 - [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.

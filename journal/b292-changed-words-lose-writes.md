@@ -1,4 +1,4 @@
-# B292: changing a skip's words after a repair lost acknowledged writes (partly open)
+# B292: changing a skip's words after a repair lost acknowledged writes
 
 **Found by** an independent test of the fix for [B279](b279-regardless-reuses-revisions.md), which brought `:advance`. With `:revision` the bug is older.
 
@@ -21,3 +21,5 @@ An independent test then dropped `:revision` and kept `:advance`, which made up 
 
 **Still open,** by a last independent test. One skip's `:advance` hides that *another's* `:revision` was dropped, and a swap was lost in 3 runs of 3: `TestOneSkipsAdvanceDoesNotHideAnothersDroppedRevision` is expected to fail.
 And the check for one skip wrongly refuses two with `:advance`, if the first one's shortfall partly recovers. `:unchecked` starts them, and that has no test. A wider check would widen that refusal, so none was made.
+
+**Closed** by deleting `--skip-command`, with its tests, in favour of [an offline salvage](offline-salvage.md).

@@ -1,4 +1,4 @@
-# B293: a lagging replica that lacked `:advance` diverged, and went on answering (partly open)
+# B293: a lagging replica that lacked `:advance` diverged, and went on answering
 
 **Found by** the same test as [B292](b292-changed-words-lose-writes.md). The fix for [B279](b279-regardless-reuses-revisions.md) caused it.
 
@@ -15,3 +15,5 @@
 **Still open,** by a last independent test. With `--trust-disk` and the third replica down, one that was told of a skip and a leader that was not both answered, and a swap was lost, in 3 runs of 3, as on earlier versions.
 Stopping the first was tried, and [stopped whole clusters](b296-one-leader-stops-all.md). `store.TestAReplicaAndALeaderThatWasNotToldOfItsSkipDoNotBothGoOn` is expected to fail.
 Since that was undone, a lagging replica without `:advance` also gave one stale read before it stopped, in 6 rounds of 6. The test above no longer guards against that, and none covers the stop in `replica/apply.go`.
+
+**Closed** by deleting `--skip-command`, with its tests, in favour of [an offline salvage](offline-salvage.md).
