@@ -104,7 +104,7 @@ func (x *chaos) strike(m *Machine) {
 	f.strike(x, m, d)
 
 	m = pick(x.rand, x.Machines...)
-	x.backups[m.index] = append(x.backups[m.index], m.Disk.Clone())
+	x.backups[m.index] = append(x.backups[m.index], m.copyDisk(m.Disk))
 }
 
 func (x *chaos) blackout(_ *Machine, d time.Duration) {
@@ -130,7 +130,7 @@ func (x *chaos) wipe(m *Machine, d time.Duration) {
 func (x *chaos) rollBack(m *Machine, d time.Duration) {
 	if backups := x.backups[m.index]; len(backups) > 0 && x.mayLose(m) && !x.cfg.TrustDisk {
 		x.Reached["disk rolled back"]++
-		m.Replace(pick(x.rand, backups...).Clone())
+		m.Replace(m.copyDisk(pick(x.rand, backups...)))
 		m.StartAfter(d / 4)
 	}
 }

@@ -596,7 +596,8 @@ func TestDisksThatHaveShrunkBelowABaseStillTakeADelete(t *testing.T) {
 	requireADeleteMakesRoom(t, c, put)
 }
 
-func TestAFollowerCatchesUpOnADiskThatSufficesForTheOthers(t *testing.T) {
+// outgrownFollower has just started again, with no room for a copy beside its checkpoints.
+func outgrownFollower(t *testing.T) (*Cluster, *Machine) {
 	const capacity, before, after = 6 << 20, 200, 340
 	c, put := onSmallDisks(t, capacity, 128<<10)
 	away := followers(c)[0]
@@ -616,6 +617,40 @@ func TestAFollowerCatchesUpOnADiskThatSufficesForTheOthers(t *testing.T) {
 	away.PowerOff()
 	mustPutAll(t, put, after)
 	away.Start()
+	return c, away
+}
+
+func TestDiscardedCheckpointsExcuseDamageOnlyUntilTheCopyEnds(t *testing.T) {
+	var excused int
+	for _, wait := range []time.Duration{0, ms, 4 * ms, 16 * ms, 64 * ms, time.Second} {
+		c, away := outgrownFollower(t)
+		within(t, c, 30*time.Second, "the discard", func() bool { return c.Reached["checkpoints discarded"] > 0 })
+		c.Run(wait)
+		away.PowerOff()
+		away.Start()
+		excused += c.Reached["damage found"]
+		within(t, c, 30*time.Second, "the return", c.Whole)
+		c.Run(time.Second)
+
+		away.PowerOff()
+		names, _ := away.Disk.List()
+		base := vfs.NumberedName("checkpoint-", vfs.Numbers(names, "checkpoint-")[0])
+		if err := away.Disk.Remove(base); err != nil {
+			t.Fatal(err)
+		}
+		var failed []string
+		c.cfg.Fail = func(v Violation) { failed = append(failed, v.Check) }
+		if away.Start(); !slices.Contains(failed, damageCheck) {
+			t.Errorf("with a power cut %v into the copy, the later loss of %s was excused", wait, base)
+		}
+	}
+	if excused == 0 {
+		t.Error("no power cut came during a copy")
+	}
+}
+
+func TestAFollowerCatchesUpOnADiskThatSufficesForTheOthers(t *testing.T) {
+	c, away := outgrownFollower(t)
 	within(t, c, 30*time.Second, "the return", c.Whole)
 	if c.Reached["checkpoints discarded"] == 0 {
 		t.Error("the copy fitted beside the old checkpoints, so the test shows nothing")

@@ -56,6 +56,8 @@ type Machine struct {
 	lost    bool // its disk has lost something, and it has not been confirmed since
 	flipped bool // its disk may hold a flipped bit
 	tainted bool // its state may rightly differ from the others'
+
+	chainless []*vfs.Mem // those of its disks, old copies too, whose checkpoints were discarded and not replaced
 }
 
 func newMachine(c *Cluster, index int) *Machine {
@@ -102,11 +104,7 @@ func (m *Machine) start(trustDisk bool) {
 	}
 	c.trace(m.name, "starts: %+v, checkpoint %d, log after %v +%d, damage %q",
 		recovered.State, recovered.Checkpoint.Index, recovered.Base, len(recovered.Entries), recovered.Damage)
-	if len(recovered.Damage) > 0 {
-		if c.Reached["damage found"]++; !m.flipped {
-			c.fail("a torn write is not damage", "%s: %q", m.name, recovered.Damage)
-		}
-	}
+	m.checkDamage(recovered.Damage)
 	p := &process{Machine: m, files: files, startedAt: c.now, status: downStatus}
 	m.process = p
 	c.noteOutage()

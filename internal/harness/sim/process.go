@@ -295,11 +295,8 @@ func (p *process) writeChunk() {
 	}
 	p.onDisk(p.c.around(takes), &p.filesHungUntil, func() {
 		p.files.Log.Yield(int64(len(chunk.Data)))
-		if chunk.Discard {
-			p.c.Reached["checkpoints discarded"]++
-			p.flipped = true // A restart before the copy ends will find damage.
-		}
 		err := chunk.WriteTo(p.files.Checkpoints)
+		p.noteChunk(chunk, err)
 		if failure := p.files.Log.Failed(); p.Disk.Crashed() || err != nil && failure != nil {
 			p.exit(cmp.Or(failure, vfs.ErrCrashed))
 			return

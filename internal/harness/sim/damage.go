@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+)
+
+// A start may find damage only if a bit was flipped, or if it concerns checkpoints that the
+// replica gave up for a copy of the state which never ended.
+
+const damageCheck = "a torn write is not damage"
+
+func (m *Machine) checkDamage(damage []string) {
+	if len(damage) == 0 {
+		m.endExcuse()
+		return
+	}
+	m.c.Reached["damage found"]++
+	elsewhere := slices.ContainsFunc(damage, func(report string) bool { return !strings.Contains(report, "checkpoint") })
+	discarded := slices.Contains(m.chainless, m.Disk) && !elsewhere
+	if !m.flipped && !discarded {
+		m.c.fail(damageCheck, "%s: %q", m.name, damage)
+	}
+}
+
+// noteChunk is told of each attempt to write part of a checkpoint.
+func (m *Machine) noteChunk(chunk replica.Chunk, err error) {
+	if chunk.Discard {
+		m.c.Reached["checkpoints discarded"]++
+		m.chainless = append(m.chainless, m.Disk)
+	}
+	if chunk.Commit != nil && err == nil {
+		m.endExcuse()
+	}
+}
+
+func (m *Machine) endExcuse() {
+	m.chainless = slices.DeleteFunc(m.chainless, func(d *vfs.Mem) bool { return d == m.Disk })
+}
+
+// copyDisk clones one of the machine's disks, with its excuse.
+func (m *Machine) copyDisk(disk *vfs.Mem) *vfs.Mem {
+	clone := disk.Clone()
+	if slices.Contains(m.chainless, disk) {
+		m.chainless = append(m.chainless, clone)
+	}
+	return clone
+}
