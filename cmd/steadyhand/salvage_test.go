@@ -197,7 +197,7 @@ func TestAClusterThatACommandKillsIsSalvagedWithEveryOtherWrite(t *testing.T) {
 			program, _ := filepath.Abs(os.Args[0])
 			restored := restoreCluster(t, file, local.Config{Binary: program, Replicas: 3, Env: []string{deathVariable + "=" + death}})
 			cli := connect(t, restored.Endpoints()...)
-			if _, err := cli.Put(client.WithIdentity(patient(t), identity), "bad", poison); !errors.Is(err, api.) {
+			if _, err := cli.Put(client.WithIdentity(patient(t), identity), "bad", poison); !errors.Is(err, client.ErrHistoryChanged) {
 				t.Errorf("the retry gave %v", err)
 			}
 			got, err := cli.Get(patient(t), "", clientv3.WithPrefix())

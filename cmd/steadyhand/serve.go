@@ -20,7 +20,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/etcdflags"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
-	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 func init() { root.AddCommand(serveCommand(node.Run)) }
@@ -47,9 +46,6 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				return fmt.Errorf("--initial-cluster-state must be new or existing, not %q", clusterState)
 			}
 			cfg.Existing = clusterState == "existing"
-			if os.Getenv("ETCD_SKIP_COMMAND") != "" { // To ignore it, as other unknown variables are, would run the command.
-				return fmt.Errorf("ETCD_SKIP_COMMAND is set: %w", datadir.ErrLiveSkip)
-			}
 			if cfg.DataDir, err = dataFolder(cfg.DataDir, cfg.Name); err != nil {
 				return err
 			}

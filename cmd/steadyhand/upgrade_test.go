@@ -234,6 +234,10 @@ func TestAnOlderProgramsLiveSkipIsRefusedUnchanged(t *testing.T) {
 	if after := fingerprint(t, folder); !slices.Equal(after, before) {
 		t.Errorf("the folder had %q, and has %q", before, after)
 	}
+	checkOldBackupRestores(t, dir)
+	config := filepath.Join(dir, "config.yaml")
+	must(t, os.WriteFile(config, []byte(`skip-command: ["5:1:1"]`), 0o600))
+	mustRefuse(t, advice, "serve", "--config-file", config)
 	t.Setenv("ETCD_SKIP_COMMAND", "5:1:1")
 	mustRefuse(t, advice, "serve")
 }

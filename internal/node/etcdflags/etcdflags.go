@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
+
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 // A standIn is the value of a flag that the program does not define.
@@ -64,6 +66,9 @@ func Complete(flags *pflag.FlagSet) {
 	})
 }
 
+// skipCommand is a setting that is gone. To ignore it, as other unknown ones are, would run the command.
+const skipCommand = "skip-command"
+
 // Load applies the environment and the configuration file to completed flags that have been
 // parsed. It returns what the user should be told about settings that have no effect.
 func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error) {
@@ -75,6 +80,9 @@ func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error
 	}
 	for _, variable := range slices.Sorted(maps.Keys(variables)) {
 		name := strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(variable, "ETCD_"), "_", "-"))
+		if name == skipCommand {
+			return nil, fmt.Errorf("%s: %w", variable, datadir.ErrLiveSkip)
+		}
 		if f := flags.Lookup(name); f == nil {
 			notes = append(notes, variable+" is not a known variable")
 		} else if !f.Changed {

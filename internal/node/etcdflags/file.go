@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
 // loadFile replaces every setting of etcd's with the file's, as etcd does. The program's own
@@ -57,6 +59,8 @@ func loadFile(flags *pflag.FlagSet, path string) (notes []string, err error) {
 		case value == "":
 		case f == nil && strings.Contains(name, "allowed"):
 			return nil, fmt.Errorf("%s is not supported, and to ignore it would let more in", name)
+		case name == skipCommand:
+			return nil, fmt.Errorf("%s: %w", name, datadir.ErrLiveSkip)
 		case f == nil:
 			notes = append(notes, name+" in --config-file is not a known setting")
 		default:
