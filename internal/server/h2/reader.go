@@ -276,14 +276,14 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 		}
 		return http2.ErrCodeNo
 	}
-	window := c.streamWindow
+	window, allowsStreams := c.streamWindow, false
 	for p := f.payload; len(p) > 0; p = p[6:] {
 		setting := http2.Setting{ID: http2.SettingID(binary.BigEndian.Uint16(p)), Val: binary.BigEndian.Uint32(p[2:])}
 		if setting.ID == http2.SettingEnablePush {
 			c.proxied.Store(true)
 		}
-		if setting.ID == http2.SettingMaxConcurrentStreams && setting.Val > 0 {
-			c.noteProxy()
+		if setting.ID == http2.SettingMaxConcurrentStreams {
+			allowsStreams = setting.Val > 0
 		}
 		if invalid, ok := errors.AsType[http2.ConnectionError](setting.Valid()); ok {
 			return http2.ErrCode(invalid)
@@ -305,6 +305,9 @@ func (c *conn) applySettings(f frame) http2.ErrCode {
 		}
 	}
 	c.control = appendFrameHead(c.control, http2.FrameSettings, http2.FlagSettingsAck, 0, 0)
+	if allowsStreams {
+		c.noteProxy()
+	}
 	c.wakeLocked()
 	return http2.ErrCodeNo
 }
