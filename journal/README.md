@@ -383,7 +383,14 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
 - [B297](b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.
 - [B298](b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again (open).
+- [B301](b301-keys-only-lease.md): a keys-only range gave every key lease 0.
 - [B308](b308-initial-settings.md): a member refused its own folder when its initial settings changed.
 - [B304](b304-readmit-only-what-ended.md): an expired token opened a new watch after a brief cut.
 - [B305](b305-tokens-die-with-history.md): a restore revived a deleted user's token.
 - [B306](b306-lists-load-apart.md): a revoked certificate connected while the replica's own failed to reload.
+- [B309](b309-large-reads.md): a response over a sixteenth of the budget was refused for good.
+- [B310](b310-real-memory-limit.md): the default budget missed the real limit.
+- [B311](b311-full-but-green.md): a full store showed 17% used.
+- [B313](b313-proxy-deadlock.md): puts of 64 KB stalled behind HAProxy.
+- [B315](b315-raised-limits.md): raised limits on requests stopped the program.
+- [B318](b318-contradictory-evidence.md): a verdict's evidence contradicted it.
