@@ -24,7 +24,7 @@ var layers = []string{
 	"etcdflags demo attack",
 	"lab sim local",
 	"node",
-	"console metrics ports heap logqueue cpuquota",
+	"console metrics ports heap logqueue cpuquota runrecord",
 	"survey salvage",
 	"relay client checker budget",
 	"replica etcdapi native peer login secure",

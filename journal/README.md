@@ -8,6 +8,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
+- [resume](resume.md): a restarted process votes by a record in its machine's memory, once a quorum knows of no later run (B307).
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
 - [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
 - [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.

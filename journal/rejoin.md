@@ -39,6 +39,8 @@ heartbeats or clients, nor votes in ordinary elections. It may fetch committed e
 6. **Founding** is a unanimous election of an empty log, so it needs every log to be empty. A disk is marked *whole* by
    founding or by being confirmed. If most disks are not whole the cluster waits for an operator, rather than guess.
 
+A process that restarts without a reboot has [a third way in](resume.md).
+
 ## The model
 
 `model/rejoin.pml`, checked by `go test ./model`. It checks, after every step, that:

@@ -23,6 +23,9 @@ func TestRulesAreSafe(t *testing.T) {
 		"N=3 CAMPAIGNS=3 ENTRIES=2 PRUNED FOUNDED",
 		"N=5 CAMPAIGNS=2 ENTRIES=1 PRUNED",
 		"N=5 CAMPAIGNS=2 ENTRIES=2 PRUNED FOUNDED",
+		"N=3 CAMPAIGNS=2 ENTRIES=1 FOUNDED RECORDS",
+		"N=3 CAMPAIGNS=2 ENTRIES=1 PRUNED FOUNDED RECORDS MOVES=2",
+		"N=5 CAMPAIGNS=1 ENTRIES=2 PRUNED FOUNDED RECORDS MOVES=2 ONLY_MOVES",
 	} {
 		t.Run(bounds, func(t *testing.T) {
 			t.Parallel()
@@ -41,6 +44,9 @@ func TestRulesAreSafeWithinWiderBounds(t *testing.T) {
 		"N=5 CAMPAIGNS=2 ENTRIES=1",
 		"N=5 CAMPAIGNS=2 ENTRIES=3 PRUNED FOUNDED",
 		"N=5 CAMPAIGNS=3 ENTRIES=1 PRUNED FOUNDED",
+		"N=3 CAMPAIGNS=2 ENTRIES=2 PRUNED FOUNDED RECORDS",
+		"N=3 CAMPAIGNS=3 ENTRIES=1 PRUNED FOUNDED RECORDS",
+		"N=5 CAMPAIGNS=2 ENTRIES=1 PRUNED FOUNDED RECORDS MOVES=2 ONLY_MOVES",
 	} {
 		t.Run(bounds, func(t *testing.T) {
 			search{defines: bounds, optimize: true, large: true}.mustFindNothing(t)
@@ -51,6 +57,7 @@ func TestRulesAreSafeWithinWiderBounds(t *testing.T) {
 // TestBrokenRulesAreCaught shows that each rule is needed, and that each property can fail.
 // The unbroken rules pass within the same bounds or wider ones.
 func TestBrokenRulesAreCaught(t *testing.T) {
+	const withRecords = "N=3 CAMPAIGNS=2 ENTRIES=1 FOUNDED RECORDS MOVES=2"
 	for _, c := range []struct{ bug, bounds, property string }{
 		{"UNCONFIRMED_VOTE", "N=3 CAMPAIGNS=2 ENTRIES=1 FOUNDED", "committedEntryLost"},
 		{"UNCONFIRMED_VOTE", "N=3 CAMPAIGNS=2 ENTRIES=1", "needsOperator"},
@@ -63,6 +70,14 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 		{"NO_FRESH_TERM", "N=3 CAMPAIGNS=2 ENTRIES=1", "twoLeadersInATerm"},
 		{"NO_FRESH_TERM", "N=3 CAMPAIGNS=2 ENTRIES=1", "oldEntryConfirms"},
 		{"OLD_ENTRY_CONFIRMS", "N=3 CAMPAIGNS=2 ENTRIES=2 FOUNDED", "committedEntryLost"},
+		{"TOO_FEW_WITNESSES", withRecords, "committedEntryLost"},
+		{"ANYONE_TESTIFIES", withRecords, "committedEntryLost"},
+		{"NO_UNANIMOUS_FLOOR", withRecords, "falseMatch"},
+		{"ENTRY_WITHOUT_FLOORS", withRecords, "committedEntryLost"},
+		{"LOG_UNCHECKED", withRecords, "committedEntryLost"},
+		{"BALLOT_UNCHECKED", withRecords, "committedEntryLost"},
+		{"NO_CEILING", withRecords, "falseMatch"},
+		{"WITNESS_UNCHECKED", "N=5 CAMPAIGNS=1 ENTRIES=2 FOUNDED RECORDS MOVES=2 ONLY_MOVES", "falseMatch"},
 		{"MAJORITY_LOST", "N=3 CAMPAIGNS=1 ENTRIES=1 FOUNDED", "committedEntryLost"},
 	} {
 		t.Run(c.bug+" "+c.property, func(t *testing.T) {
@@ -128,11 +143,7 @@ func (s search) run(t *testing.T) (report, trace string) {
 		}
 		return string(out)
 	}
-	source, err := os.ReadFile("rejoin.pml")
-	if err == nil {
-		err = os.WriteFile(filepath.Join(dir, "rejoin.pml"), source, 0o600)
-	}
-	if err != nil {
+	if err := os.CopyFS(dir, os.DirFS(".")); err != nil {
 		t.Fatal(err)
 	}
 	defines := strings.Fields(s.defines)

@@ -1,6 +1,7 @@
 /*
  * Steadyhand's elections, rejoining, and return from a power cut: internal/core/replica's
  * recovery.go, election.go, consensus.go, walqueue.go, fetcher.go and leader.go.
+ * With RECORDS, also record.go and floors.go: see resume.pml.
  * journal/rejoin.md says what is abstracted, and why that hides no violation.
  *
  * There are no message queues. A grant or an acknowledgement is tallied when it is sent and
@@ -85,6 +86,9 @@
 typedef Entry {
 	byte path;        /* itself and all before it */
 	byte term;
+#ifdef RECORDS
+	byte floors; byte floorTerm; /* the leader's, as in Record */
+#endif
 	byte committedIn  /* the term of the leader that first committed it */
 }
 #define holds(log, e) ((e) == 0 || has(entry[log].path, e))
@@ -97,6 +101,14 @@ typedef Campaign {
 	bit unanimous;
 	bit won;
 	bit live          /* its run has neither ended nor moved on */
+}
+
+/* What a machine keeps in memory of a member's runs. */
+typedef Record {
+	bit held;         /* there is one, and the disk agrees with it */
+	byte reached;     /* the best log that it has had while confirmed */
+	byte floors;      /* entries that it knows to have set a floor */
+	byte floorTerm    /* the floor for everyone: its latest unanimous vote */
 }
 
 /* No field names a replica, so that states which differ only by names can be merged. */
@@ -115,6 +127,13 @@ typedef Replica {
 	byte granted;     /* campaigns */
 	byte acked;       /* entries: the leader's Match */
 	byte echoed;      /* deposed leaders whose heartbeat it could answer */
+#ifdef RECORDS
+	Record here;
+	Record left;      /* on a machine that it has moved away from, */
+	byte leftTerm; byte leftVote; byte leftLog; /* with the disk as it then was */
+	byte flooredBy;   /* entries that set a floor for this member */
+	bit resumed;      /* confirmed by its record, and not yet by an entry */
+#endif
 	/* What no replica knows. */
 	byte lost;        /* wiped or rolled back, and not confirmed since */
 	byte campaigns
@@ -134,7 +153,7 @@ bit powerWasCut;
 #define inMemory(i) (leading(i) -> campaign[r[i].running].tip : r[i].log)
 
 /* The step that was chosen, and its arguments. All are zero between steps. */
-mtype = { Restart, LoseDisk, Stand, StandUnanimously, Grant, Propose, Append, Pull };
+mtype = { Restart, LoseDisk, Stand, StandUnanimously, Grant, Propose, Append, Pull, Respawn, CopyBack, Move, Return, Resume };
 mtype step;
 byte who, x, y;
 
@@ -152,6 +171,20 @@ hidden byte falseMatch, oldEntryConfirms, needsOperator, recovered;
 #define NEVER(name, condition) name = (condition); assert(!ONLY)
 #else
 #define NEVER(name, condition) name = (condition); assert(!name)
+#endif
+
+#ifdef RECORDS
+#include "resume.pml"
+#else
+#define dropRecord()        skip
+#define recordVote(c)       skip
+#define recordProposal()    skip
+#define recordLogs()        skip
+#define endResumption(i)    skip
+#define awaitsEntry(i)      (r[i].standing != CONFIRMED)
+#define key3(i)             0
+#define key4(i)             0
+#define SWAP_RECORDS        skip
 #endif
 
 inline closeBallot(ballot) {
@@ -183,7 +216,8 @@ inline follow(newTerm) {
 
 inline restart() {
 	endCampaign();
-	r[who].standing = UNCONFIRMED; r[who].bootedAt = entries; r[who].asked = 0
+	r[who].standing = UNCONFIRMED; r[who].bootedAt = entries; r[who].asked = 0;
+	endResumption(who)
 }
 
 /* The disk goes back to any log that ever existed, and forgets as much else as it can. */
@@ -203,13 +237,15 @@ inline stand(inTerm, all) {
 	r[who].running = campaigns; r[who].vote = campaigns;
 	r[who].granted = r[who].granted | only(campaigns);
 	EACH_REPLICA(j) { WHEN(mayAdmit(campaigns), r[j].asked = r[j].asked | only(campaigns)) };
-	WHEN(all && r[who].log == 0, r[who].whole = true)
+	WHEN(all && r[who].log == 0, r[who].whole = true);
+	recordVote(campaigns)
 }
 
 inline grant(c) {
 	follow(campaign[c].term);
 	WHEN(campaign[c].unanimous && campaign[c].tip == 0 && has(r[who].asked, c), r[who].whole = true);
-	r[who].vote = c; r[who].granted = r[who].granted | only(c)
+	r[who].vote = c; r[who].granted = r[who].granted | only(c);
+	recordVote(c)
 }
 
 /* The entry is only in the leader's memory. Its own disk takes it by an Append, like any other. */
@@ -217,7 +253,8 @@ inline propose(office) {
 	entries++;
 	entry[entries].term = campaign[office].term;
 	entry[entries].path = entry[campaign[office].tip].path | only(entries);
-	campaign[office].tip = entries
+	campaign[office].tip = entries;
+	recordProposal()
 }
 
 inline append(c, last) {
@@ -280,10 +317,11 @@ inline confirmRuns() {
 	EACH_REPLICA(j) {
 		EACH_ENTRY(e) {
 			if
-			:: r[j].standing != CONFIRMED && confirms(e, j) && holds(r[j].log, e) &&
+			:: awaitsEntry(j) && confirms(e, j) && holds(r[j].log, e) &&
 			   holds(committed, e) && r[j].term >= entry[e].committedIn ->
 				r[j].standing = CONFIRMED; r[j].bootedAt = 0; r[j].whole = true;
-				lostDisks = lostDisks - r[j].lost; r[j].lost = false
+				lostDisks = lostDisks - r[j].lost; r[j].lost = false;
+				endResumption(j)
 			:: else
 			fi
 		}
@@ -342,15 +380,17 @@ inline checkRecovery() {
 #define key1(i) (r[i].term | r[i].vote << 3 | r[i].log << 6 | r[i].whole << 9 | r[i].standing << 10 | \
 	r[i].bootedAt << 12 | r[i].running << 15 | r[i].lost << 18 | r[i].campaigns << 19)
 #define key2(i) (r[i].asked | r[i].granted << 6 | r[i].acked << 12 | r[i].echoed << 18)
+#define before(a, b) (key1(a) < key1(b) || key1(a) == key1(b) && (key2(a) < key2(b) || key2(a) == key2(b) && \
+	(key3(a) < key3(b) || key3(a) == key3(b) && key4(a) < key4(b))))
 #define SWAP(field) spare = r[k].field; r[k].field = r[k - 1].field; r[k - 1].field = spare
 
 inline sortReplicas() {
 	for (j : 1 .. N - 1) {
 		k = j;
 		do
-		:: k > 0 && (key1(k) < key1(k - 1) || key1(k) == key1(k - 1) && key2(k) < key2(k - 1)) ->
+		:: k > 0 && before(k, k - 1) ->
 			SWAP(term); SWAP(vote); SWAP(log); SWAP(whole); SWAP(standing); SWAP(bootedAt); SWAP(running);
-			SWAP(asked); SWAP(granted); SWAP(acked); SWAP(echoed); SWAP(lost); SWAP(campaigns);
+			SWAP(asked); SWAP(granted); SWAP(acked); SWAP(echoed); SWAP(lost); SWAP(campaigns); SWAP_RECORDS;
 			k--
 		:: else -> break
 		od
@@ -408,7 +448,7 @@ inline sortReplicas() {
 
 #define OPTION(name, a, b) :: can##name(who, a, b) -> step = name; x = a; y = b
 #define OPTIONS(name, b) OPTION(name, 1, b) OPTION(name, 2, b) OPTION(name, 3, b) OPTION(name, 4, b) OPTION(name, 5, b)
-#define twins(a, b) (key1(a) == key1(b) && key2(a) == key2(b))
+#define twins(a, b) (key1(a) == key1(b) && key2(a) == key2(b) && key3(a) == key3(b) && key4(a) == key4(b))
 #define PICK(i) :: i < N && mayMove(i % N) && (i == 0 || !twins(i % N, (i + N - 1) % N)) -> who = i
 
 active proctype cluster() {
@@ -417,7 +457,7 @@ active proctype cluster() {
 	d_step {
 		stand(1, false);
 		EACH_REPLICA(j) { r[j].term = 1; r[j].vote = 1; r[j].standing = CONFIRMED; r[j].whole = true };
-		elect(1); skip
+		elect(1); recordLogs(); skip
 	};
 #endif
 	do
@@ -425,30 +465,48 @@ active proctype cluster() {
 		if PICK(0) PICK(1) PICK(2) PICK(3) PICK(4) :: else -> break fi;
 		if
 		OPTION(Restart, 0, 0)
+#ifndef ONLY_MOVES
 		OPTION(LoseDisk, 0, 0) OPTIONS(LoseDisk, 0)
+#endif
 		OPTIONS(Stand, 0)
 		OPTIONS(StandUnanimously, 0)
 		OPTIONS(Grant, 0)
 		OPTION(Propose, 0, 0)
 		OPTIONS(Append, 1) OPTIONS(Append, 2) OPTIONS(Append, 3) OPTIONS(Append, 4) OPTIONS(Append, 5)
 		OPTIONS(Pull, 0)
+#ifdef RECORDS
+		OPTION(Respawn, 0, 0)
+#ifndef ONLY_MOVES
+		OPTION(CopyBack, 0, 0) OPTIONS(CopyBack, 0) OPTION(CopyBack, 0, 1) OPTIONS(CopyBack, 1)
+#endif
+		OPTION(Move, 0, 0)
+		OPTION(Return, 0, 0) OPTION(Return, 1, 0)
+		OPTION(Resume, 0, 0)
+#endif
 		:: else
 		fi;
 		d_step {
 			printf("%e(%d, %d) at the replica with term %d, log %d, standing %d, campaign %d\n",
 				step, x, y, r[who].term, r[who].log, r[who].standing, r[who].running);
 			if
-			:: step == Restart          -> restart()
-			:: step == LoseDisk         -> loseDisk(x)
+			:: step == Restart          -> restart(); dropRecord()
+			:: step == LoseDisk         -> loseDisk(x); dropRecord()
 			:: step == Stand            -> stand(x, false)
 			:: step == StandUnanimously -> stand(x, true)
 			:: step == Grant            -> grant(x)
 			:: step == Propose          -> propose(r[who].running)
 			:: step == Append           -> append(x, y)
 			:: step == Pull             -> pull(x)
+#ifdef RECORDS
+			:: step == Respawn          -> restart()
+			:: step == CopyBack         -> restart(); copyBack(x, y)
+			:: step == Move             -> restart(); move()
+			:: step == Return           -> restart(); comeBack(x)
+			:: step == Resume           -> resume()
+#endif
 			:: else
 			fi;
-			countVotes(); countAcks(); confirmRuns();
+			countVotes(); countAcks(); confirmRuns(); recordLogs();
 			checkLeaders(); checkDisks(); checkRecovery();
 			sortReplicas();
 			step = 0; who = 0; x = 0; y = 0

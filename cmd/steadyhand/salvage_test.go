@@ -77,7 +77,7 @@ func servePoisonable(death string) {
 func startPoisonable(t *testing.T, replicas int, death string) *local.Cluster {
 	program, err := filepath.Abs(os.Args[0])
 	must(t, err)
-	c, err := local.Start(local.Config{Binary: program, Replicas: replicas, Env: []string{deathVariable + "=" + death}})
+	c, err := local.Start(local.Config{Binary: program, Replicas: replicas, Flags: []string{"--runtime-dir="}, Env: []string{deathVariable + "=" + death}})
 	must(t, err)
 	t.Cleanup(func() {
 		for i := 0; t.Failed() && i < replicas; i++ {

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/node/budget"
 	"github.com/quarrystone/steadyhand/internal/node/etcdflags"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
+	"github.com/quarrystone/steadyhand/internal/node/runrecord"
 )
 
 func init() { root.AddCommand(serveCommand(node.Run)) }
@@ -77,6 +78,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
 	budgetFlags(f, &wishes)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
+	f.StringVar(&cfg.RuntimeDir, "runtime-dir", runrecord.DefaultDir,
+		"a folder in memory that outlasts the process, for the record that tells a restart from an old disk; empty for none")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "vote at once after a restart; safe only if this disk can never go back to an older copy")
 	f.BoolVar(&cfg.KeepStockClients, "keep-stock-clients", false, "do not send etcd's own clients away while this replica is slow")
 	f.StringSliceVar(&httpURLs, "listen-client-http-urls", nil, "more places to listen for clients")

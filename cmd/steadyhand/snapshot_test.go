@@ -295,7 +295,7 @@ func TestAMemberRestoredFromAnotherBackupNeverServes(t *testing.T) {
 		snapshotJSON(t, "save", filepath.Join(dir, name), endpointsFlag(old))
 	}
 	for odd := range 3 { // one of them is the first to stand for election
-		c, err := local.Start(local.Config{Binary: localtest.Binary(t), Replicas: 3, Flags: []string{"--keep-stock-clients"},
+		c, err := local.Start(local.Config{Binary: localtest.Binary(t), Replicas: 3, Flags: []string{"--keep-stock-clients", "--runtime-dir="},
 			Prepare: func(i int, identity []string) error {
 				snapshotJSON(t, append([]string{"restore", filepath.Join(dir, map[bool]string{true: "later", false: "earlier"}[i == odd])}, identity...)...)
 				return nil
@@ -329,7 +329,7 @@ func TestABackupOfAnEarlierRestoreDoesNotTakeOver(t *testing.T) {
 	save(localtest.Found(t, 1, func(int) []string { return []string{"snapshot", "restore", right} }), wrong)
 
 	files := []string{wrong, right, right}
-	c, err := local.Start(local.Config{Binary: localtest.Binary(t), Replicas: 3, Flags: []string{"--keep-stock-clients"},
+	c, err := local.Start(local.Config{Binary: localtest.Binary(t), Replicas: 3, Flags: []string{"--keep-stock-clients", "--runtime-dir="},
 		Prepare: func(i int, identity []string) error {
 			snapshotJSON(t, append([]string{"restore", files[i]}, identity...)...)
 			return nil

@@ -37,6 +37,8 @@ type Config struct {
 	// Existing says that the cluster has been founded, so that the members, or the data folder,
 	// say who this replica is.
 	Existing bool
+	// RuntimeDir is a folder in memory, for the record by which a restart is told from an old disk. Empty means none.
+	RuntimeDir string
 
 	Budget budget.Plan
 	// StoreBytes, unless it is nil, is kept at what the store has resident outside the Go heap.

@@ -221,12 +221,14 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	_, _ = crand.Read(seed[:])
 	processor := new(cpuquota.Watcher)
 	others.Go(func() { processor.Run(running) })
+	keeper, record := n.openRecord()
+	defer keeper.close()
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
 		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
-		TrustDisk: n.cfg.TrustDisk, WatchProgressEvery: n.cfg.WatchProgressEvery,
+		TrustDisk: n.cfg.TrustDisk, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {
@@ -260,7 +262,11 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		}
 		stopServing()
 	})()
-	return n.loop(serving)
+	err = n.loop(serving)
+	if errors.Is(err, strandedError{confirmed: true}) {
+		keeper.discard() // The next run is trusted even if it cannot open the record, which would then fall behind.
+	}
+	return err
 }
 
 // recoverState loads the data folder into st, waiting for room if the disk is full.

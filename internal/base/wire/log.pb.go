@@ -30,7 +30,9 @@ type Entry struct {
 	Tick    *Tick                  `protobuf:"bytes,2,opt,name=tick,proto3" json:"tick,omitempty"`
 	// The boots of the restarted replicas that this entry readmits.
 	Rejoins []uint64 `protobuf:"fixed64,3,rep,packed,name=rejoins,proto3" json:"rejoins,omitempty"`
-	// An entry with a change has nothing else.
+	// The leader's, in an entry with rejoins or a change. They alter nothing in the state.
+	Floors *Floors `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`
+	// An entry with a change has no batches, tick or rejoins.
 	Change *Change `protobuf:"bytes,20,opt,name=change,proto3" json:"change,omitempty"`
 	// The leader's time of day, if this entry may be the first of a new history. The revision then jumps, before all else.
 	ClockMicros int64 `protobuf:"varint,220,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
@@ -111,6 +113,13 @@ func (x *Entry) GetTick() *Tick {
 func (x *Entry) GetRejoins() []uint64 {
 	if x != nil {
 		return x.Rejoins
+	}
+	return nil
+}
+
+func (x *Entry) GetFloors() *Floors {
+	if x != nil {
+		return x.Floors
 	}
 	return nil
 }
@@ -831,15 +840,277 @@ func (x *Tick) GetHistoryName() uint64 {
 	return 0
 }
 
+// A Mark is a place in the log. Marks are ordered by term, and then by index.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_base_wire_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Mark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Mark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// A Floor says that a member's record is out of date unless it has reached some place.
+type Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"` // zero for every member
+	At            *Mark                  `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floor) Reset() {
+	*x = Floor{}
+	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floor) ProtoMessage() {}
+
+func (x *Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
+func (*Floor) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Floor) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Floor) GetAt() *Mark {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+type Floors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*Floor               `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floors) Reset() {
+	*x = Floors{}
+	mi := &file_internal_base_wire_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floors) ProtoMessage() {}
+
+func (x *Floors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floors.ProtoReflect.Descriptor instead.
+func (*Floors) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Floors) GetList() []*Floor {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// A RunRecord is what a replica keeps in its machine's memory, for its next process there.
+type RunRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Reached *Mark                  `protobuf:"bytes,2,opt,name=reached,proto3" json:"reached,omitempty"` // the best log that it has had on disk while confirmed
+	Floors  *Floors                `protobuf:"bytes,3,opt,name=floors,proto3" json:"floors,omitempty"`
+	// The disk has at least this.
+	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Vote uint64 `protobuf:"fixed64,5,opt,name=vote,proto3" json:"vote,omitempty"`
+	Last *Mark  `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	// Its term, and that of its last entry, are at most these.
+	QueuedTerm     uint64 `protobuf:"varint,7,opt,name=queued_term,json=queuedTerm,proto3" json:"queued_term,omitempty"`
+	QueuedLastTerm uint64 `protobuf:"varint,8,opt,name=queued_last_term,json=queuedLastTerm,proto3" json:"queued_last_term,omitempty"`
+	RosterVersion  uint64 `protobuf:"varint,9,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // the newest that it knew of
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RunRecord) Reset() {
+	*x = RunRecord{}
+	mi := &file_internal_base_wire_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunRecord) ProtoMessage() {}
+
+func (x *RunRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunRecord.ProtoReflect.Descriptor instead.
+func (*RunRecord) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RunRecord) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *RunRecord) GetReached() *Mark {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+func (x *RunRecord) GetFloors() *Floors {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *RunRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RunRecord) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *RunRecord) GetLast() *Mark {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *RunRecord) GetQueuedTerm() uint64 {
+	if x != nil {
+		return x.QueuedTerm
+	}
+	return 0
+}
+
+func (x *RunRecord) GetQueuedLastTerm() uint64 {
+	if x != nil {
+		return x.QueuedLastTerm
+	}
+	return 0
+}
+
+func (x *RunRecord) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
 var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xe7\x04\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x99\x05\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
-	"\arejoins\x18\x03 \x03(\x06R\arejoins\x12/\n" +
+	"\arejoins\x18\x03 \x03(\x06R\arejoins\x120\n" +
+	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\x12/\n" +
 	"\x06change\x18\x14 \x01(\v2\x17.steadyhand.wire.ChangeR\x06change\x12\"\n" +
 	"\fclock_micros\x18\xdc\x01 \x01(\x03R\vclockMicros\x12\x19\n" +
 	"\bno_space\x18+ \x01(\bR\anoSpace\x12$\n" +
@@ -905,7 +1176,26 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x12&\n" +
 	"\x0frenewal_wait_ms\x18\x05 \x01(\x03R\rrenewalWaitMs\x12!\n" +
-	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryNameB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
+	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\"0\n" +
+	"\x04Mark\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"F\n" +
+	"\x05Floor\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x06R\x06member\x12%\n" +
+	"\x02at\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x02at\"4\n" +
+	"\x06Floors\x12*\n" +
+	"\x04list\x18\x01 \x03(\v2\x16.steadyhand.wire.FloorR\x04list\"\xe6\x02\n" +
+	"\tRunRecord\x122\n" +
+	"\alineage\x18\x01 \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12/\n" +
+	"\areached\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\areached\x12/\n" +
+	"\x06floors\x18\x03 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x05 \x01(\x06R\x04vote\x12)\n" +
+	"\x04last\x18\x06 \x01(\v2\x15.steadyhand.wire.MarkR\x04last\x12\x1f\n" +
+	"\vqueued_term\x18\a \x01(\x04R\n" +
+	"queuedTerm\x12(\n" +
+	"\x10queued_last_term\x18\b \x01(\x04R\x0equeuedLastTerm\x12%\n" +
+	"\x0eroster_version\x18\t \x01(\x04R\rrosterVersionB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_log_proto_rawDescOnce sync.Once
@@ -919,7 +1209,7 @@ func file_internal_base_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_log_proto_rawDescData
 }
 
-var file_internal_base_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_base_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_base_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: steadyhand.wire.Entry
 	(*Place)(nil),       // 1: steadyhand.wire.Place
@@ -930,24 +1220,35 @@ var file_internal_base_wire_log_proto_goTypes = []any{
 	(*Change)(nil),      // 6: steadyhand.wire.Change
 	(*Batch)(nil),       // 7: steadyhand.wire.Batch
 	(*Tick)(nil),        // 8: steadyhand.wire.Tick
-	(*api.Command)(nil), // 9: steadyhand.api.Command
+	(*Mark)(nil),        // 9: steadyhand.wire.Mark
+	(*Floor)(nil),       // 10: steadyhand.wire.Floor
+	(*Floors)(nil),      // 11: steadyhand.wire.Floors
+	(*RunRecord)(nil),   // 12: steadyhand.wire.RunRecord
+	(*api.Command)(nil), // 13: steadyhand.api.Command
 }
 var file_internal_base_wire_log_proto_depIdxs = []int32{
 	7,  // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
 	8,  // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
-	6,  // 2: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
-	1,  // 3: steadyhand.wire.Entry.leader_skips:type_name -> steadyhand.wire.Place
-	5,  // 4: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
-	3,  // 5: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
-	4,  // 6: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
-	7,  // 7: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
-	2,  // 8: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
-	9,  // 9: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 2: steadyhand.wire.Entry.floors:type_name -> steadyhand.wire.Floors
+	6,  // 3: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
+	1,  // 4: steadyhand.wire.Entry.leader_skips:type_name -> steadyhand.wire.Place
+	5,  // 5: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
+	3,  // 6: steadyhand.wire.Roster.lineage:type_name -> steadyhand.wire.Lineage
+	4,  // 7: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
+	7,  // 8: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
+	2,  // 9: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
+	13, // 10: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	9,  // 11: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
+	10, // 12: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
+	3,  // 13: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
+	9,  // 14: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
+	11, // 15: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
+	9,  // 16: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_log_proto_init() }
@@ -961,7 +1262,7 @@ func file_internal_base_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_log_proto_rawDesc), len(file_internal_base_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -332,6 +332,7 @@ type Message struct {
 	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
 	Applied       uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
 	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
+	Floors        *Floors                `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's, with a vote or a piece
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +510,13 @@ func (x *Message) GetApplied() uint64 {
 func (x *Message) GetLineage() *Lineage {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Message) GetFloors() *Floors {
+	if x != nil {
+		return x.Floors
 	}
 	return nil
 }
@@ -1062,6 +1070,9 @@ type Report struct {
 	LastTerm   uint64                 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	Applied    uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	Standing   Standing               `protobuf:"varint,9,opt,name=standing,proto3,enum=steadyhand.wire.Standing" json:"standing,omitempty"`
+	Claim      *Mark                  `protobuf:"bytes,260,opt,name=claim,proto3" json:"claim,omitempty"`         // it is unconfirmed, and its record has reached this place
+	Testimony  *Floors                `protobuf:"bytes,261,opt,name=testimony,proto3" json:"testimony,omitempty"` // for a recipient with a claim, if the sender can vouch for having forgotten none
+	Resumed    bool                   `protobuf:"varint,262,opt,name=resumed,proto3" json:"resumed,omitempty"`    // it is confirmed by its record, and serves once an entry names it
 	Whole      bool                   `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`         // its disk is not known to have lost anything
 	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"` // it is replacing its state
 	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`         // it should not lead: it is stopping, diverged or short of state
@@ -1206,6 +1217,27 @@ func (x *Report) GetStanding() Standing {
 		return x.Standing
 	}
 	return Standing_STANDING_UNCONFIRMED
+}
+
+func (x *Report) GetClaim() *Mark {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Report) GetTestimony() *Floors {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+func (x *Report) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 func (x *Report) GetWhole() bool {
@@ -1896,7 +1928,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa2\a\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd4\a\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1922,7 +1954,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
 	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
 	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
-	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\"\x1d\n" +
+	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x120\n" +
+	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"t\n" +
 	"\x06Detour\x12\x12\n" +
@@ -1962,7 +1995,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\"9\n" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x93\r\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x94\x0e\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -1974,7 +2007,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x18\n" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x125\n" +
-	"\bstanding\x18\t \x01(\x0e2\x19.steadyhand.wire.StandingR\bstanding\x12\x14\n" +
+	"\bstanding\x18\t \x01(\x0e2\x19.steadyhand.wire.StandingR\bstanding\x12,\n" +
+	"\x05claim\x18\x84\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x05claim\x126\n" +
+	"\ttestimony\x18\x85\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\ttestimony\x12\x19\n" +
+	"\aresumed\x18\x86\x02 \x01(\bR\aresumed\x12\x14\n" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x1c\n" +
 	"\timporting\x18\v \x01(\bR\timporting\x12\x14\n" +
@@ -2113,7 +2149,9 @@ var file_internal_base_wire_peer_proto_goTypes = []any{
 	(*Batch)(nil),       // 20: steadyhand.wire.Batch
 	(*api.Vitals)(nil),  // 21: steadyhand.api.Vitals
 	(*Lineage)(nil),     // 22: steadyhand.wire.Lineage
-	(*Member)(nil),      // 23: steadyhand.wire.Member
+	(*Floors)(nil),      // 23: steadyhand.wire.Floors
+	(*Mark)(nil),        // 24: steadyhand.wire.Mark
+	(*Member)(nil),      // 25: steadyhand.wire.Member
 }
 var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	19, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
@@ -2134,20 +2172,23 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	5,  // 15: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
 	19, // 16: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
 	22, // 17: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	4,  // 18: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 19: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	9,  // 20: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 21: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 22: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	14, // 23: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	23, // 24: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 25: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 26: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 18: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
+	4,  // 19: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 20: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	9,  // 21: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 22: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 23: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	24, // 24: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	23, // 25: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	14, // 26: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	25, // 27: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 28: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 29: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }

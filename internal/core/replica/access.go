@@ -66,7 +66,7 @@ func (r *Replica) LacksAuth() bool {
 	if r.LatestAuth().Enabled() {
 		return false
 	}
-	return !r.recovery.confirmed() && !r.hearsQuorum() || slices.ContainsFunc(r.peers, r.hasNewerUsers)
+	return !r.recovery.current() && !r.hearsQuorum() || slices.ContainsFunc(r.peers, r.hasNewerUsers)
 }
 
 // hasNewerUsers reports whether p last said that it has authentication on, with later users than this replica's.

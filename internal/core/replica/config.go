@@ -35,6 +35,11 @@ type Config struct {
 	// TrustDisk lets a replica whose disk looks whole take part as soon as it starts, as in
 	// plain Raft. It is safe only where a disk can never go back to an earlier state.
 	TrustDisk bool
+	// Record is the last that KeepRecord was given for this member since the machine booted, if any.
+	Record []byte
+	// KeepRecord, if not nil, puts a record where it outlasts the process, but not the machine's memory. It
+	// must not block. Once it has returned, the earlier one must be gone. Record needs it.
+	KeepRecord func([]byte)
 	// WatchProgressEvery, if not zero, is the time between a watch's progress notices.
 	WatchProgressEvery time.Duration
 

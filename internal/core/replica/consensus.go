@@ -222,6 +222,7 @@ func (r *Replica) storeAppend(m *raftpb.Message) {
 	if m.Term != nil {
 		state.Term, state.Vote, state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
+	r.learnLoggedFloors(m.Entries)
 	r.writeLog(record, state)
 
 	for _, response := range m.Responses {
@@ -282,13 +283,14 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 		return
 	}
 	lane, unanimous, warning := wire.Log, false, uint64(0)
+	var known *wire.Floors
 	switch m.GetType() {
 	case raftpb.MsgVote:
 		lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term
 	case raftpb.MsgPreVote:
 		lane = wire.Control
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		lane, warning = wire.Control, r.warningForCandidates()
+		lane, warning, known = wire.Control, r.warningForCandidates(), r.record.floors.known
 	case raftpb.MsgApp:
 		m = r.skipKnownEntries(p, m)
 		if !r.wantsEntries(p) || p.link.laggard && p.link.term == r.term || p.link.repeatsAppend(m, r.now) {
@@ -299,7 +301,7 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 			return
 		}
 	}
-	r.send(p, lane, &wire.Message{ToBoot: toBoot, Raft: &wire.Raft{
+	r.send(p, lane, &wire.Message{ToBoot: toBoot, Floors: known, Raft: &wire.Raft{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
 		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
 		Context: m.Context, Entries: r.entriesFor(p, m), Unanimous: unanimous, Warning: warning,

@@ -219,6 +219,8 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 	case !r.hearsQuorum():
 		obstacle = fmt.Sprintf("waiting for a majority: %s cannot be reached", strings.Join(missing, ", "))
 	case r.riskDeadline() != 0:
+	case r.record.wentBack && len(r.voters) == 1:
+		obstacle = "waiting for an operator: " + wentBackReason + ", and it knows of no other voter; put the newer one back" + riskAdvice
 	case len(missing) > 0 && founding:
 		obstacle = fmt.Sprintf("waiting for %s: founding a cluster takes every member%s", strings.Join(missing, ", "), riskAdvice)
 	case len(missing) > 0:
@@ -314,6 +316,7 @@ func (r *Replica) campaignUnanimously(voters []*peer) {
 	}
 	r.election.unanimous = unanimousVote{term: r.term + 1, needed: len(voters), electors: []uint64{r.boot}}
 	r.election.unanimous.riskUntil, r.election.unanimous.present = riskUntil, voters
+	r.raiseFloor(everyone, &wire.Mark{Term: r.election.unanimous.term})
 	r.campaignNow()
 }
 
@@ -376,6 +379,9 @@ func (r *Replica) receiveVoteRequest(p *peer, envelope *wire.Message) {
 	if m.Unanimous { // A confirmed voter's grant counts even if the request was meant for an earlier run.
 		r.election.askedUnanimouslyIn = max(r.election.askedUnanimouslyIn, m.Term)
 		r.election.unanimousRequests++
+	}
+	if m.Unanimous {
+		r.raiseFloor(everyone, &wire.Mark{Term: m.Term})
 	}
 	r.election.asker = envelope.Boot
 	r.stepRaft(r.fromWire(p.ID, m))

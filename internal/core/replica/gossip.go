@@ -113,6 +113,7 @@ func (r *Replica) report() *wire.Report {
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.recovery.level, Whole: r.walQueue.state.Whole, Existing: r.cfg.Existing,
+		Claim: r.claim(), Resumed: r.recovery.resumed,
 		Importing: r.fetcher.importing(), KeepAfter: r.keepAfter(), Unfit: r.unfit(),
 		WantsChange: r.replacement.wantsIn,
 		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
@@ -179,6 +180,7 @@ func (r *Replica) broadcast(lane wire.Lane) {
 			r.health.Probed(p.ID, g.reportedAt)
 			r.probeDirectLink(p)
 		}
+		report.Testimony = r.testimony(p)
 		report.YouAreLeaving = r.asksToLeave(p.ID)
 		if left := r.riskLeft(); left > 0 {
 			report.RiskUntil = p.report.SentAt + int64(left) // its clock has passed that of its latest report

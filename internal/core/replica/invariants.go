@@ -29,7 +29,7 @@ func (r *Replica) assertStepped() {
 		invariant.Holds("a leader's log ends in its own term", last.Term == r.term)
 	}
 	invariant.Holds("only a confirmed replica with a whole store serves",
-		!r.serving || r.recovery.confirmed() && r.store.Whole())
+		!r.serving || r.recovery.current() && r.store.Whole())
 	invariant.Holds("a confirmed replica's disk is marked whole", !r.recovery.confirmed() || j.state.Whole)
 	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.heldBytes())
 

@@ -195,6 +195,9 @@ func (r *Replica) propose(e *wire.Entry) {
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
 	e.ClockMicros = r.clockForJump()
+	if e.Rejoins != nil || e.Change != nil {
+		e.Floors = r.record.floors.known
+	}
 	size := e.SizeVT()
 	o.encoded = slices.Grow(o.encoded[:0], size)[:size]
 	if _, err := e.MarshalToSizedBufferVT(o.encoded); err != nil {
@@ -212,8 +215,9 @@ func (r *Replica) proposeUpkeep() {
 	e := wire.Entry{Tick: r.nextTick()}
 	if r.now >= o.rejoinsAt && r.memLog.bytesAfter(r.commit) < r.limits.WindowBytes {
 		for _, p := range r.peers {
-			if p.present(r.now) && !p.report.Importing && !r.wantsEntries(p) {
-				e.Rejoins, o.rejoinsAt = append(e.Rejoins, p.boot), r.now+rejoinEvery
+			if p.present(r.now) && !p.report.Importing && (!r.wantsEntries(p) || p.report.Resumed) {
+				r.readmit(p, &e)
+				o.rejoinsAt = r.now + rejoinEvery
 			}
 		}
 	}

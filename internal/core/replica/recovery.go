@@ -4,13 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
-// A recovery is how far this run is trusted. A replica cannot tell that its disk is old, so
-// every run starts unconfirmed, and has two ways in:
+// A recovery is how far this run is trusted. Nothing on a disk shows that it is old, so
+// every run starts unconfirmed, and has three ways in:
 //
 //   - The others commit an entry that names this run. That entry is later than anything an
 //     earlier run acknowledged, and its quorum rules out any election that an earlier run's
@@ -18,10 +20,13 @@ import (
 //   - This run helps to elect a leader unanimously. Then no earlier promise can be
 //     outstanding, so its acknowledgements count at once. Its vote counts when it holds an
 //     entry of that leader's, and with it everything committed before.
+//   - Its machine's record and a quorum show that it has forgotten nothing (resume.go). It then
+//     votes and acknowledges at once, but serves only when it has caught up like any other.
 type recovery struct {
 	level wire.Standing
 
 	admittedIn uint64 // the term of the unanimous election, if any
+	resumed    bool   // it was confirmed by its record, and has yet to catch up
 	caughtUp   bool
 	durableAt  uint64 // the log record by which all that caughtUp stands for is on disk
 
@@ -31,12 +36,30 @@ type recovery struct {
 func (s *recovery) admitted() bool  { return s.level != wire.Standing_STANDING_UNCONFIRMED }
 func (s *recovery) confirmed() bool { return s.level == wire.Standing_STANDING_CONFIRMED }
 
+// current reports whether the run is confirmed, and has applied all that was committed before it began.
+func (s *recovery) current() bool { return s.confirmed() && !s.resumed }
+
+// looksWhole reports whether nothing on a disk says that it lacks anything. A founding vote is not
+// enough: the founding may have been cut short, or have come too late.
+func looksWhole(from datadir.Recovered) bool {
+	return from.State.Whole && !from.State.Provisional && from.Base.Index+uint64(len(from.Entries)) > 0
+}
+
 func (r *Replica) startRecovery(from datadir.Recovered) {
-	// A founding vote is not enough: the founding may have been cut short, or have come too late.
-	if r.cfg.TrustDisk && from.State.Whole && !from.State.Provisional && from.Base.Index+uint64(len(from.Entries)) > 0 {
+	r.record = openRecord(r.cfg.Record, from, r.lineage(), r.store.Roster().GetVersion())
+	if r.record.wentBack {
+		r.log.Warn(wentBackReason)
+	} else if r.cfg.TrustDisk && looksWhole(from) {
+		if !r.record.kept { // it must testify to no less than its earlier runs knew
+			r.record.floors.raise(everyone, markOf(r.memLog.last()))
+			r.record.floors.raise(everyone, &wire.Mark{Term: r.term})
+		}
 		r.recovery.level = wire.Standing_STANDING_CONFIRMED
 	}
+	r.keepRecord()
 }
+
+const wentBackReason = "the data folder is an older copy of the one that this replica last used on this machine"
 
 // noteTerm ends the trust in this run if others have gone on without it, on an operator's
 // word. Until their first entry is logged, their lineage does not show whether its history conflicts.
@@ -44,6 +67,9 @@ func (r *Replica) noteTerm(term uint64) {
 	if r.recovery.admitted() && lineage.Era(term) > lineage.Era(r.term) {
 		r.recovery, r.gossip.urgent = recovery{}, true
 		r.updateServing()
+	}
+	if era := lineage.Era(term); era > r.term {
+		r.raiseFloor(everyone, &wire.Mark{Term: era})
 	}
 }
 
@@ -57,22 +83,38 @@ func (r *Replica) noteElectors(term uint64, electors []uint64) {
 // noteApplied looks in a committed entry for what this run is waiting for.
 func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
 	s := &r.recovery
-	if s.confirmed() || s.caughtUp {
+	if s.current() || s.caughtUp {
 		return
 	}
-	if s.admitted() && term >= s.admittedIn || slices.Contains(e.GetRejoins(), r.boot) {
+	elected := s.level == wire.Standing_STANDING_ADMITTED && term >= s.admittedIn
+	proposed := s.resumed && r.role == raft.StateLeader && term == r.term
+	if elected || proposed || slices.Contains(e.GetRejoins(), r.boot) {
 		r.markWhole(false)
 		s.caughtUp, s.durableAt = true, r.walQueue.written
 	}
 }
 
+func (r *Replica) stepResumption() {
+	if r.mayResume() {
+		r.recovery.resumed = true
+		r.confirm()
+		r.log.Info("voting again: the disk has not gone back, and a majority knows of no later run")
+	}
+}
+
 func (r *Replica) stepRecovery() {
-	if s := &r.recovery; !s.confirmed() && s.caughtUp && r.walQueue.synced >= s.durableAt {
-		s.level, r.gossip.urgent = wire.Standing_STANDING_CONFIRMED, true
-		r.election.heardLeaderAt, s.confirmedAt = r.now, r.now
-		r.repeatAck()
+	if s := &r.recovery; !s.current() && s.caughtUp && r.walQueue.synced >= s.durableAt {
+		s.resumed = false
+		r.confirm()
 		r.log.Info("confirmed by the cluster", "index", r.applied())
 	}
+}
+
+func (r *Replica) confirm() {
+	r.recovery.level, r.gossip.urgent = wire.Standing_STANDING_CONFIRMED, true
+	r.election.heardLeaderAt, r.recovery.confirmedAt = r.now, r.now
+	r.keepRecord()
+	r.repeatAck()
 }
 
 // onlyRestarted reports whether nobody has accused this replica since just after it caught up.

@@ -57,6 +57,7 @@ type Replica struct {
 	membership
 	walQueue    walQueue
 	recovery    recovery
+	record      runRecord
 	histories   histories
 	loggedAuth  loggedAuth
 	election    election
@@ -123,12 +124,12 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.frontend.admission = admission.New(room, r.limits.BatchBytes)
 	r.applier.tickAt, r.applier.tickCameAt, r.gossip.busyAt = now, now, longAgo
 	r.startWALQueue(from)
-	r.startRecovery(from)
 	r.startCheckpoints(from)
 	if err := r.startConsensus(from); err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
 	r.startMembership()
+	r.startRecovery(from)
 	return r, nil
 }
 
@@ -163,6 +164,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	}
 	r.health.Received(from, r.now)
 	r.noteTerm(max(m.Raft.GetTerm(), m.Report.GetTerm()))
+	r.learnFloors(cmp.Or(m.Floors, m.Report.GetTestimony()))
 	switch forMe := m.ToBoot == r.boot; {
 	case m.Raft != nil:
 		r.receiveInOrder(p, m)
@@ -205,6 +207,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepRoutes()
 	r.stepReplacement()
 	r.stepLinkTest()
+	r.stepResumption()
 	r.stepElection()
 	r.stepSpread()
 	r.stepFrontend()

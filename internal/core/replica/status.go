@@ -46,7 +46,7 @@ func (r *Replica) whyNotServing() string {
 		return r.describeConflict()
 	case r.fetcher.importing():
 		return copyingReason
-	case !r.recovery.confirmed() || !r.store.Lineage().Named():
+	case !r.recovery.current() || !r.store.Lineage().Named():
 		return "restarted: waiting to catch up and be confirmed by the others"
 	case r.awaitsJump():
 		return jumpReason

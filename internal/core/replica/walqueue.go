@@ -36,6 +36,7 @@ type walQueue struct {
 type unsyncedRecord struct {
 	bytes  int
 	commit uint64 // what syncedCommit will be
+	disk   diskState
 }
 
 type heldMessage struct {
@@ -86,7 +87,11 @@ func (r *Replica) queueRecord(record wal.Record, state wal.State) {
 			j.unsynced[i].commit = 0
 		}
 	}
-	j.unsynced = append(j.unsynced, unsyncedRecord{bytes: size, commit: state.Commit})
+	disk := diskState{state.Term, state.Vote, r.memLog.last()}
+	if r.record.queue(disk) {
+		r.keepRecord()
+	}
+	j.unsynced = append(j.unsynced, unsyncedRecord{bytes: size, commit: state.Commit, disk: disk})
 	j.backlog += size
 	r.noteLogGrowth(size)
 	r.cfg.Effects.WriteLog(j.written, record)
@@ -146,8 +151,10 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	for ; j.synced < number; j.synced++ {
 		j.backlog -= j.unsynced[0].bytes
 		j.syncedCommit = j.unsynced[0].commit
+		r.record.synced = j.unsynced[0].disk
 		j.unsynced = j.unsynced[1:]
 	}
+	r.keepRecord()
 	j.lastSync, j.syncStarted = now-j.syncStarted, now
 
 	n := 0

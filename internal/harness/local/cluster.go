@@ -15,6 +15,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/internal/node/runrecord"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -209,6 +211,7 @@ func (c *Cluster) Crashed() error {
 func (c *Cluster) Stop() error {
 	for _, r := range c.replicas {
 		r.kill()
+		runrecord.Forget(runrecord.DefaultDir, r.dataDir)
 	}
 	for _, p := range c.ports {
 		p.release()

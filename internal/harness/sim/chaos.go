@@ -62,6 +62,9 @@ func newChaos(c *Cluster) *chaos {
 	for _, i := range c.rand.Perm(len(faults))[:pick(c.rand, 2, 4, 8, len(faults))] {
 		x.kinds = append(x.kinds, faults[i])
 	}
+	if c.cfg.Records {
+		x.kinds = append(x.kinds, recordFaults[c.rand.IntN(len(recordFaults)+1):]...)
+	}
 	return x
 }
 

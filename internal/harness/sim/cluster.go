@@ -30,6 +30,8 @@ type Config struct {
 	Spares    int
 	Limits    replica.Limits
 	TrustDisk bool
+	// Records gives each machine a folder in memory. Without it, every restart is like a reboot.
+	Records bool
 	// SegmentBytes is the size of the log's files.
 	SegmentBytes int64
 

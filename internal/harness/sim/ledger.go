@@ -44,6 +44,7 @@ type witness struct {
 	durable   wal.State // on its disk
 	backlog   int
 	mustReach uint64 // the index to apply before it may vote or answer
+	intact    bool   // it has a record, and has forgotten nothing, so it may vote sooner
 	applied   uint64
 	furthest  uint64       // that it has applied; copying the whole state starts again from nothing
 	invitedIn []uint64     // the terms of the unanimous elections that it was asked into
@@ -74,6 +75,7 @@ func (l *ledger) started(p *process, from datadir.Recovered, trustDisk bool) {
 	}
 	w.put(l.find(p, from.Base))
 	l.extend(p, from.Entries)
+	w.intact = p.record != nil && p.promises.keptBy(from.State.Term, w.log[len(w.log)-1], l.committed)
 	for e := w.log[len(w.log)-1]; e != nil && int(e.Index) >= len(l.committed); e = e.previous {
 		e.durableOn |= 1 << p.index
 	}
@@ -185,6 +187,7 @@ func (l *ledger) stepped(p *process) {
 			l.c.fail("one history", "%s serves, and cannot tell its clients which history", p.name)
 		}
 		p.lost = false
+		p.promises.votedIn = min(p.promises.votedIn, w.durable.Term) // a forgotten vote can decide nothing now
 	}
 }
 
@@ -197,9 +200,11 @@ func (l *ledger) leads(p *process, term uint64) {
 }
 
 // requireCaughtUp holds a restarted replica to having applied something that was committed
-// after it started, and so everything that it may have forgotten.
+// after it started, and so everything that it may have forgotten, unless that is nothing.
 func (l *ledger) requireCaughtUp(p *process, does string) {
-	l.requireIndex(p, p.witness.furthest, does)
+	if !p.witness.intact {
+		l.requireIndex(p, p.witness.furthest, does)
+	}
 }
 
 // requireCurrent is for what needs the store as well as the log: it is not enough to have
@@ -296,6 +301,10 @@ func (l *ledger) sentRaft(p *process, to uint64, m *wire.Raft) {
 		if slices.ContainsFunc(m.Entries, func(e *wire.LogEntry) bool { return len(e.Gaps) > 0 }) {
 			l.c.Reached["append with gaps"]++
 		}
+	case kind == raftpb.MsgAppResp:
+		if int(m.Index) < len(w.log) && w.log[m.Index] != nil && w.log[m.Index].durableOn>>p.index&1 != 0 {
+			p.promises.acknowledge(w.log[m.Index])
+		}
 	case kind == raftpb.MsgVote:
 		if requireVote(p.id); m.Unanimous {
 			l.c.Reached["unanimous vote asked"]++
@@ -305,11 +314,16 @@ func (l *ledger) sentRaft(p *process, to uint64, m *wire.Raft) {
 	case kind == raftpb.MsgVoteResp:
 		if requireVote(to); !slices.Contains(w.invitedIn, m.Term) {
 			l.requireCaughtUp(p, "votes")
+			p.promises.votedIn = max(p.promises.votedIn, m.Term)
 		}
 	}
 }
 
 func (l *ledger) sentReport(p *process, to uint64, r *wire.Report) {
+	if r.Resumed {
+		l.c.Reached["report of a resumed run"]++
+		l.requireCaughtUp(p, "resumes")
+	}
 	last := l.find(p, wal.Position{Index: r.LastIndex, Term: r.LastTerm})
 	base := p.witness.log[r.FirstIndex-1]
 	if base == nil {

@@ -53,6 +53,9 @@ type Machine struct {
 
 	pausedUntil, logHungUntil, filesHungUntil time.Duration
 
+	record   []byte // in its memory
+	promises promises
+
 	lost    bool // its disk has lost something, and it has not been confirmed since
 	flipped bool // its disk may hold a flipped bit
 	tainted bool // its state may rightly differ from the others'
@@ -111,6 +114,7 @@ func (m *Machine) start(trustDisk bool) {
 	c.ledger.started(p, recovered, trustDisk)
 	p.replica, err = replica.New(replica.Config{
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
+		Record: m.record, KeepRecord: m.keepRecord,
 		Processor: p.Usage, Uplink: p.Uplink, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,
 		WatchProgressEvery: 300 * time.Millisecond,
 		Rand:               rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
@@ -120,6 +124,12 @@ func (m *Machine) start(trustDisk bool) {
 	}
 	p.wake(c.now)
 	p.prepareSegments()
+}
+
+func (m *Machine) keepRecord(record []byte) {
+	if m.c.cfg.Records {
+		m.record = record
+	}
 }
 
 // StartAfter plans a Start, which any earlier Start or crash calls off.
@@ -166,9 +176,10 @@ func (m *Machine) Kill() {
 	m.Disk.Kill()
 }
 
-// PowerOff ends the process, and loses any part of what it had not synced.
+// PowerOff ends the process, and loses its record and any part of what it had not synced.
 func (m *Machine) PowerOff() {
 	m.Kill()
+	m.record = nil
 	m.Disk.Crash(m.c.rand)
 }
 

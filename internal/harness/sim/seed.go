@@ -93,6 +93,7 @@ func randomConfig(seed uint64) Config {
 	cfg.Limits.LinkBytesASecond = pick[int64](r, 0, 0, 0, 1, 1, 200*kb) // never spread, always, or in bursts
 	cfg.Load.Jobs = pick(r, 0, 0.2, 0.6)
 	cfg.Load.Costly = pick(r, 0, 0, 0, 0, 0.05, 0.3)
+	cfg.Records = r.IntN(4) != 0
 	if cfg.Load.Costly > 0 {
 		cfg.Limits.MaxCost = smallMaxCost
 	}

@@ -43,6 +43,7 @@ var rarePaths = []string{
 	"cluster of 1", "cluster of 3", "cluster of 5", "cluster of 7",
 	"disk wiped", "disk rolled back", "damage found", "clock jumped", "exit on a failed sync", "log waits for room",
 	"power cut within a disk operation", "recovery interrupted",
+	"folder copied back", "member moved back", "report of a resumed run",
 	"unanimous vote asked", "confirmed by the cluster", "log suffix replaced", "backlog near its limit",
 	"checkpoint written, base=true", "checkpoint written, base=false", "a checkpoint failed, and will be tried again",
 	"follower beyond the leader's tail", "follower within the leader's tail told to fetch",

@@ -188,6 +188,7 @@ func (c *Cluster) Stop() {
 		}
 		if r.volume != nil {
 			r.volume.Close()
+			_ = os.RemoveAll(r.memoryDir())
 		}
 	}
 	if c.net != nil {

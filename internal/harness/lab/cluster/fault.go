@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -247,7 +248,7 @@ func (r *replica) cutPower() error {
 	defer r.setDisk(supervise.Disk{})
 	err := r.host.Set(network.Link{Dark: true})
 	r.kill()
-	return errors.Join(err, r.volume.LosePower())
+	return errors.Join(err, r.volume.LosePower(), os.RemoveAll(r.memoryDir()))
 }
 
 // saveDisk copies the data at one instant, as a volume snapshot would. The replica is paused meanwhile.

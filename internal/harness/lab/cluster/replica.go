@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -68,6 +69,11 @@ func (r *replica) argv() []string {
 		"--listen-peer-urls", r.peerURL, "--initial-advertise-peer-urls", r.peerURL}, cluster, r.cluster.keys.serverFlags())
 }
 
+// memoryDir stands for the memory of the replica's machine, which outlasts its process but not a power cut.
+func (r *replica) memoryDir() string {
+	return fmt.Sprintf("/dev/shm/steadyhand-lab-%.8x", sha256.Sum256([]byte(r.volume.Data)))
+}
+
 func (r *replica) start() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -85,6 +91,9 @@ func (r *replica) startLocked() error {
 	}
 	if r.cores != "" {
 		helper = slices.Concat([]string{"taskset", "-c", r.cores}, helper)
+	}
+	if os.MkdirAll(r.memoryDir(), 0o700) == nil {
+		helper = slices.Concat([]string{"env", "ETCD_RUNTIME_DIR=" + r.memoryDir()}, helper)
 	}
 	spec := supervise.Spec{Argv: r.argv(), TrapSyncs: c.trapSyncs, Disk: r.diskLocked()}
 	if c.trapWrites {

@@ -98,6 +98,8 @@ func Found(t testing.TB, replicas int, command func(i int) []string, flags ...st
 func StartWith(t testing.TB, cfg local.Config) *local.Cluster {
 	t.Helper()
 	cfg.Binary, cfg.Env = Binary(t), append(cfg.Env, "GORACE=halt_on_error=1")
+	// Unless a test names a folder, its replicas keep no record, so that each restart is like a reboot.
+	cfg.Flags = append([]string{"--runtime-dir="}, cfg.Flags...)
 	c, err := local.Start(cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/wal"
+)
+
+// A runRecord is what a run leaves in its machine's memory for the next one. A copy of the data
+// folder does not include it, so it shows whether the folder has gone back.
+//
+// A run that keeps a record stores it before any vote or acknowledgement leaves. One that keeps none
+// leaves the old one alone, and is treated like a run on another machine: see floors.
+type runRecord struct {
+	kept     bool // the disk agreed with the record that was found, or the run has been confirmed since
+	wentBack bool // the disk is an older copy than that record describes
+
+	// reached is the best log that the member has had on disk while confirmed. It is what a restarted run claims.
+	reached *wire.Mark
+	floors  floors
+	// The disk is somewhere between these two.
+	synced, queued diskState
+}
+
+// A diskState is all that votes and acknowledgements vouch for.
+type diskState struct {
+	term, vote uint64
+	last       wal.Position
+}
+
+// openRecord compares a disk, which holds some history and version of the roster, with the record that the machine had, if any.
+func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage, roster uint64) runRecord {
+	disk := diskState{from.State.Term, from.State.Vote, from.Base}
+	if n := len(from.Entries); n > 0 {
+		disk.last = wal.PositionOf(from.Entries[n-1])
+	}
+	record := runRecord{floors: floors{new(wire.Floors)}, synced: disk, queued: disk}
+
+	found := new(wire.RunRecord)
+	readable := len(encoded) > 0 && found.UnmarshalVTUnsafe(encoded) == nil
+	if !readable || !looksWhole(from) || lineage.Compare(history, lineage.Decode(found.Lineage)) != lineage.None {
+		return record
+	}
+	// Such a disk was used elsewhere, where it may have learnt of floors that this record lacks, and no quorum need show.
+	wentOn := disk.term > found.QueuedTerm || disk.last.Term > found.QueuedLastTerm || roster > found.RosterVersion+1
+	// The process ended just after a new leader's entries had replaced the end of the log.
+	overwritten := disk.last.Term == found.QueuedTerm && disk.last.Term > found.Last.GetTerm()
+	switch {
+	case !holdsBallot(disk, found) || !holdsEntry(from, found.Last) && !overwritten:
+		record.wentBack = true
+	case !wentOn:
+		record.kept, record.reached = true, found.Reached
+		record.floors.merge(found.Floors, nil)
+	}
+	return record
+}
+
+func holdsBallot(disk diskState, found *wire.RunRecord) bool {
+	sameVote := found.Vote == raft.None || found.Vote == disk.vote
+	return disk.term > found.Term || disk.term == found.Term && sameVote
+}
+
+// holdsEntry reports whether the log has an entry, or a committed one in its place.
+func holdsEntry(from datadir.Recovered, at *wire.Mark) bool {
+	if at.GetIndex() <= from.State.Commit {
+		return true
+	}
+	offset := at.GetIndex() - from.Base.Index - 1
+	return offset < uint64(len(from.Entries)) && from.Entries[offset].GetTerm() == at.GetTerm()
+}
+
+// queue notes a write to the log, and reports whether the record must be stored before that is made.
+func (k *runRecord) queue(next diskState) (due bool) {
+	due = next.term != k.queued.term || next.last.Term != k.queued.last.Term
+	k.queued = next
+	return due
+}
+
+// confirm notes that the run is confirmed, with the disk as it is.
+func (k *runRecord) confirm() {
+	k.kept, k.wentBack = true, false
+	if last := markOf(k.synced.last); precedes(k.reached, last) {
+		k.reached = last
+	}
+}
+
+func (k *runRecord) encode(history lineage.Lineage, roster uint64) []byte {
+	encoded, err := (&wire.RunRecord{
+		Lineage: history.Encode(), RosterVersion: roster, Reached: k.reached, Floors: k.floors.known,
+		Term: k.synced.term, Vote: k.synced.vote, Last: markOf(k.synced.last),
+		QueuedTerm: k.queued.term, QueuedLastTerm: max(k.queued.last.Term, k.synced.last.Term),
+	}).MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
