@@ -33,7 +33,7 @@ const (
 	Op_OP_COMPACT            Op = 5  // CompactionRequest
 	Op_OP_LEASE_GRANT        Op = 6  // LeaseGrantRequest
 	Op_OP_LEASE_REVOKE       Op = 7  // LeaseRevokeRequest
-	Op_OP_LEASE_RENEW        Op = 8  // LeaseKeepAliveRequest
+	Op_OP_LEASE_RENEW        Op = 8  // LeaseKeepAliveRequest. It opens no session: a copy is known by the lease's latest renewal.
 	Op_OP_LEASE_TIME_TO_LIVE Op = 9  // LeaseTimeToLiveRequest
 	Op_OP_LEASE_LIST         Op = 10 // LeaseLeasesRequest
 	Op_OP_MEMBER_ADD         Op = 20 // MemberAddRequest

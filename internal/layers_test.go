@@ -30,9 +30,9 @@ var layers = []string{
 	"replica etcdapi native peer login secure",
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint",
-	"members auth detour lineage hedge",
+	"members auth detour lineage hedge lease",
 	"service wire vfs queue poll pace admission background",
-	"routing api latency chart version invariant knownbug share uplink cgroup",
+	"routing api latency chart version invariant knownbug share splitmix uplink cgroup",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.

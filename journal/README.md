@@ -46,6 +46,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 
 - [store-layout](store-layout.md): keys and values live in pages off the Go heap, and not in Pebble.
 - [lease-clock](lease-clock.md): leases expire by capped ticks in the log.
+- [Renewals as sets](lease-sets.md): a table for a million leases, and ticks in true time.
 - [quiet-watches](quiet-watches.md): a watch resumes from before the trimmed history by proving that it missed nothing.
 - [log-format](log-format.md): recycled segments, one sync for a group commit, and a torn end told from damage.
 - [export-by-revision](export-by-revision.md): state is copied in the order in which it was written, with nothing pinned.
@@ -253,7 +254,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B151](b151-watch-after-refounding.md): a watch waited in silence after its cluster was founded afresh.
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
 - [B153](b153-crowded-renewal.md): one client's large writes made another's lease expire.
-- [B154](b154-slow-lease-clock.md): while commits are slow, abandoned leases last a multiple of their TTL (open).
+- [B154](b154-slow-lease-clock.md): while commits are slow, abandoned leases last a multiple of their TTL.
 - [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes (partly open).
 - [B156](b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
 - [B157](b157-remove-detour.md): removing the member that carried a detour cost the quorum.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 // These tests give the exporter what a short run seldom or never puts in a log.
@@ -69,8 +69,8 @@ func TestExportSkipsCopiesThatDoNotRun(t *testing.T) {
 func TestExportRefusesAnExpiry(t *testing.T) {
 	grant := &api.Command{Op: api.Op_OP_LEASE_GRANT, Body: encode(t, &pb.LeaseGrantRequest{TTL: 2})}
 	contents := []*wire.Entry{entryOf(grant)}
-	for ms := int64(0); ms < 10_000; ms += store.MaxTickMillis {
-		contents = append(contents, &wire.Entry{Tick: &wire.Tick{FromMs: ms, ElapsedMs: store.MaxTickMillis}})
+	for ms := int64(0); ms < 10_000; ms += lease.UsualTickMillis {
+		contents = append(contents, &wire.Entry{Tick: &wire.Tick{FromMs: ms, ElapsedMs: lease.UsualTickMillis}})
 	}
 	_, _, err := exportRequests(logOf(t, contents...))
 	if !errors.Is(err, errExpiry) {

@@ -30,15 +30,6 @@ func MessageBytes(requestBytes int) int {
 // maxLoginBytes is more than an ordinary name and password take.
 const maxLoginBytes = 2 << 10
 
-// maxRenewalBytes is more than any lease ID takes, however it is encoded.
-const maxRenewalBytes = 32
-
-// IsRenewal reports whether a command may use the room that queues keep for lease renewals.
-// One that is padded with unknown fields is served as an ordinary write.
-func IsRenewal(c *api.Command) bool {
-	return c.Op == api.Op_OP_LEASE_RENEW && len(c.Body) <= maxRenewalBytes
-}
-
 // A Backend is a replica as the client-facing servers see it. Its methods are safe for
 // concurrent use, and only AcceptRisk blocks.
 type Backend interface {

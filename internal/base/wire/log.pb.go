@@ -689,6 +689,8 @@ type Batch struct {
 	// How much its commands may cost, together, beyond what is in proportion to their size. One that
 	// needs more is deferred: it does nothing, and the door sends it again when its turn comes.
 	CostAllowance int64 `protobuf:"varint,4,opt,name=cost_allowance,json=costAllowance,proto3" json:"cost_allowance,omitempty"`
+	// These are applied before the commands.
+	Renewals      []*Renewals `protobuf:"bytes,5,rep,name=renewals,proto3" json:"renewals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +753,83 @@ func (x *Batch) GetCostAllowance() int64 {
 	return 0
 }
 
+func (x *Batch) GetRenewals() []*Renewals {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+// Renewals is a set of leases to renew for one credential. It needs no session, and no result is kept.
+type Renewals struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Credential []byte                 `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
+	Leases     []int64                `protobuf:"fixed64,2,rep,packed,name=leases,proto3" json:"leases,omitempty"`
+	// The identity of each renewal, by which a late copy is known. Without these it is the batch's boot and number.
+	Sessions      []uint64 `protobuf:"fixed64,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Sequences     []uint64 `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewals) Reset() {
+	*x = Renewals{}
+	mi := &file_internal_base_wire_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewals) ProtoMessage() {}
+
+func (x *Renewals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewals.ProtoReflect.Descriptor instead.
+func (*Renewals) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Renewals) GetCredential() []byte {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+func (x *Renewals) GetLeases() []int64 {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *Renewals) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Renewals) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // A Tick advances the logged clock, by which leases and idle sessions expire. It also
 // carries the leader's storage limits, so that all replicas enforce the same ones.
 type Tick struct {
@@ -761,8 +840,11 @@ type Tick struct {
 	ElapsedMs    int64 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	HistoryBytes int64 `protobuf:"varint,3,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	QuotaBytes   int64 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	// How long renewals have been waiting to be logged. This tick spares the leases that ran out so lately.
-	RenewalWaitMs int64  `protobuf:"varint,5,opt,name=renewal_wait_ms,json=renewalWaitMs,proto3" json:"renewal_wait_ms,omitempty"`
+	// How long renewals may have been on their way to the log. This tick spares the leases that ran out so lately.
+	RenewalWaitMs int64 `protobuf:"varint,5,opt,name=renewal_wait_ms,json=renewalWaitMs,proto3" json:"renewal_wait_ms,omitempty"`
+	// How long this leader's last tick, or else its first entry, took to commit. It changes nothing in the
+	// state, and tells this and later leaders how long a wait may be without being an outage.
+	CommitMs      int64  `protobuf:"varint,6,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
 	HistoryName   uint64 `protobuf:"fixed64,15,opt,name=history_name,json=historyName,proto3" json:"history_name,omitempty"` // a random name for the history, if it has none yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -770,7 +852,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[8]
+	mi := &file_internal_base_wire_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +864,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[8]
+	mi := &file_internal_base_wire_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +877,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tick) GetFromMs() int64 {
@@ -833,6 +915,13 @@ func (x *Tick) GetRenewalWaitMs() int64 {
 	return 0
 }
 
+func (x *Tick) GetCommitMs() int64 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
 func (x *Tick) GetHistoryName() uint64 {
 	if x != nil {
 		return x.HistoryName
@@ -851,7 +940,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[9]
+	mi := &file_internal_base_wire_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +952,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[9]
+	mi := &file_internal_base_wire_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +965,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mark) GetTerm() uint64 {
@@ -904,7 +993,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	mi := &file_internal_base_wire_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1005,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[10]
+	mi := &file_internal_base_wire_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1018,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Floor) GetMember() uint64 {
@@ -955,7 +1044,7 @@ type Floors struct {
 
 func (x *Floors) Reset() {
 	*x = Floors{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[11]
+	mi := &file_internal_base_wire_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1056,7 @@ func (x *Floors) String() string {
 func (*Floors) ProtoMessage() {}
 
 func (x *Floors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[11]
+	mi := &file_internal_base_wire_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1069,7 @@ func (x *Floors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floors.ProtoReflect.Descriptor instead.
 func (*Floors) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Floors) GetList() []*Floor {
@@ -1010,7 +1099,7 @@ type RunRecord struct {
 
 func (x *RunRecord) Reset() {
 	*x = RunRecord{}
-	mi := &file_internal_base_wire_log_proto_msgTypes[12]
+	mi := &file_internal_base_wire_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1111,7 @@ func (x *RunRecord) String() string {
 func (*RunRecord) ProtoMessage() {}
 
 func (x *RunRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_log_proto_msgTypes[12]
+	mi := &file_internal_base_wire_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1124,7 @@ func (x *RunRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRecord.ProtoReflect.Descriptor instead.
 func (*RunRecord) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunRecord) GetLineage() *Lineage {
@@ -1162,12 +1251,20 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06roster\x18\x03 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x1a\n" +
 	"\bresponse\x18\x04 \x01(\fR\bresponse\x12!\n" +
 	"\frefusal_code\x18\x05 \x01(\rR\vrefusalCode\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\"\x8f\x01\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"\xc6\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
 	"\bcommands\x18\x03 \x03(\v2\x17.steadyhand.api.CommandR\bcommands\x12%\n" +
-	"\x0ecost_allowance\x18\x04 \x01(\x03R\rcostAllowance\"\xcf\x01\n" +
+	"\x0ecost_allowance\x18\x04 \x01(\x03R\rcostAllowance\x125\n" +
+	"\brenewals\x18\x05 \x03(\v2\x19.steadyhand.wire.RenewalsR\brenewals\"|\n" +
+	"\bRenewals\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x01 \x01(\fR\n" +
+	"credential\x12\x16\n" +
+	"\x06leases\x18\x02 \x03(\x10R\x06leases\x12\x1a\n" +
+	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x1c\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xec\x01\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
@@ -1175,7 +1272,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\x03 \x01(\x03R\fhistoryBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
 	"quotaBytes\x12&\n" +
-	"\x0frenewal_wait_ms\x18\x05 \x01(\x03R\rrenewalWaitMs\x12!\n" +
+	"\x0frenewal_wait_ms\x18\x05 \x01(\x03R\rrenewalWaitMs\x12\x1b\n" +
+	"\tcommit_ms\x18\x06 \x01(\x03R\bcommitMs\x12!\n" +
 	"\fhistory_name\x18\x0f \x01(\x06R\vhistoryName\"0\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -1209,7 +1307,7 @@ func file_internal_base_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_log_proto_rawDescData
 }
 
-var file_internal_base_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_base_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_base_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: steadyhand.wire.Entry
 	(*Place)(nil),       // 1: steadyhand.wire.Place
@@ -1219,17 +1317,18 @@ var file_internal_base_wire_log_proto_goTypes = []any{
 	(*Member)(nil),      // 5: steadyhand.wire.Member
 	(*Change)(nil),      // 6: steadyhand.wire.Change
 	(*Batch)(nil),       // 7: steadyhand.wire.Batch
-	(*Tick)(nil),        // 8: steadyhand.wire.Tick
-	(*Mark)(nil),        // 9: steadyhand.wire.Mark
-	(*Floor)(nil),       // 10: steadyhand.wire.Floor
-	(*Floors)(nil),      // 11: steadyhand.wire.Floors
-	(*RunRecord)(nil),   // 12: steadyhand.wire.RunRecord
-	(*api.Command)(nil), // 13: steadyhand.api.Command
+	(*Renewals)(nil),    // 8: steadyhand.wire.Renewals
+	(*Tick)(nil),        // 9: steadyhand.wire.Tick
+	(*Mark)(nil),        // 10: steadyhand.wire.Mark
+	(*Floor)(nil),       // 11: steadyhand.wire.Floor
+	(*Floors)(nil),      // 12: steadyhand.wire.Floors
+	(*RunRecord)(nil),   // 13: steadyhand.wire.RunRecord
+	(*api.Command)(nil), // 14: steadyhand.api.Command
 }
 var file_internal_base_wire_log_proto_depIdxs = []int32{
 	7,  // 0: steadyhand.wire.Entry.batches:type_name -> steadyhand.wire.Batch
-	8,  // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
-	11, // 2: steadyhand.wire.Entry.floors:type_name -> steadyhand.wire.Floors
+	9,  // 1: steadyhand.wire.Entry.tick:type_name -> steadyhand.wire.Tick
+	12, // 2: steadyhand.wire.Entry.floors:type_name -> steadyhand.wire.Floors
 	6,  // 3: steadyhand.wire.Entry.change:type_name -> steadyhand.wire.Change
 	1,  // 4: steadyhand.wire.Entry.leader_skips:type_name -> steadyhand.wire.Place
 	5,  // 5: steadyhand.wire.Roster.members:type_name -> steadyhand.wire.Member
@@ -1237,18 +1336,19 @@ var file_internal_base_wire_log_proto_depIdxs = []int32{
 	4,  // 7: steadyhand.wire.Lineage.forks:type_name -> steadyhand.wire.Fork
 	7,  // 8: steadyhand.wire.Change.batch:type_name -> steadyhand.wire.Batch
 	2,  // 9: steadyhand.wire.Change.roster:type_name -> steadyhand.wire.Roster
-	13, // 10: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
-	9,  // 11: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
-	10, // 12: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
-	3,  // 13: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
-	9,  // 14: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
-	11, // 15: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
-	9,  // 16: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 10: steadyhand.wire.Batch.commands:type_name -> steadyhand.api.Command
+	8,  // 11: steadyhand.wire.Batch.renewals:type_name -> steadyhand.wire.Renewals
+	10, // 12: steadyhand.wire.Floor.at:type_name -> steadyhand.wire.Mark
+	11, // 13: steadyhand.wire.Floors.list:type_name -> steadyhand.wire.Floor
+	3,  // 14: steadyhand.wire.RunRecord.lineage:type_name -> steadyhand.wire.Lineage
+	10, // 15: steadyhand.wire.RunRecord.reached:type_name -> steadyhand.wire.Mark
+	12, // 16: steadyhand.wire.RunRecord.floors:type_name -> steadyhand.wire.Floors
+	10, // 17: steadyhand.wire.RunRecord.last:type_name -> steadyhand.wire.Mark
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_log_proto_init() }
@@ -1262,7 +1362,7 @@ func file_internal_base_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_log_proto_rawDesc), len(file_internal_base_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

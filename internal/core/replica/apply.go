@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 )
 
@@ -16,6 +17,8 @@ const (
 	// Records that one step may scan for lagging watchers, and free from trimmed history.
 	watchBudget = 1024
 	tidyBudget  = 512
+	// siftBudget is the same for leases that are filed again.
+	siftBudget = 1024
 
 	// Progress is remembered at this grain, and for so many marks: longer than a far replica may lag.
 	markEvery = time.Millisecond
@@ -66,11 +69,13 @@ func (r *Replica) stepApply() {
 	began := r.cfg.Stopwatch()
 	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
 		e := r.memLog.at(r.applied() + 1)
+		leases := r.store.Leases()
 		commands += r.apply(e)
 		budget -= entryBytes(e)
 		logBytes += entryBytes(e)
 		r.noteFanOut(len(e.Data))
-		if r.store.Deleting() && r.store.Clock() != clock {
+		endedMany := leases-r.store.Leases() > lease.ExpiriesPerTick/16
+		if endedMany || r.store.Deleting() && r.store.Clock() != clock {
 			break // each tick may write a slice, and a backlog can hold hundreds
 		}
 	}
@@ -82,6 +87,9 @@ func (r *Replica) stepApply() {
 		r.tally.applied += commands
 		r.markProgress()
 		r.memLog.trim(r.applied(), r.tailBytes())
+	}
+	if r.store.SiftLeases(siftBudget + commands) {
+		r.again()
 	}
 	// Watchers see each change before its record can be freed.
 	watchesLag := r.watches.Pump(r.now, watchBudget)
@@ -111,14 +119,14 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 	r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, r.answerWrite)
 	for _, b := range decoded.GetBatches() {
 		r.noteBatchApplied(b)
-		r.gossip.busyAt, commands = r.now, commands+len(b.Commands)
+		r.gossip.busyAt, commands = r.now, commands+b.Calls()
 	}
 	if decoded.GetChange() != nil {
 		r.noteChangeApplied()
 	}
 	if decoded.GetTick() != nil {
 		if e.GetIndex() > r.memLog.recovered { // or else it ended before this run began
-			r.applier.tickAt, r.applier.tickCameAt = r.now, r.memLog.held(e.GetIndex()).cameAt
+			r.noteTickApplied(e.GetIndex(), decoded.Tick)
 		}
 		r.noteHash(e.GetIndex())
 		r.again() // the leader may owe the next

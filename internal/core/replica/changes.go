@@ -106,7 +106,7 @@ func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
 		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(b.Commands), isChange)
-	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: rest, CostAllowance: b.CostAllowance}
+	return withCommands(b, rest)
 }
 
 func (r *Replica) decide(c *api.Command, frontend uint64) {

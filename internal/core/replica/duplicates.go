@@ -72,5 +72,5 @@ func (r *Replica) dropDuplicates(b *wire.Batch, applied uint64) *wire.Batch {
 	if rest == nil {
 		return b
 	}
-	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: rest, CostAllowance: b.CostAllowance}
+	return withCommands(b, rest)
 }

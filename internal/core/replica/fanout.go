@@ -107,7 +107,7 @@ func (r *Replica) stepSpread() {
 
 // spreadBatch sends copies of a batch that is about to go to the leader. It returns who has one.
 func (r *Replica) spreadBatch(b *wire.Batch) (holders []uint64) {
-	if !r.fanout.keeping || len(b.Commands) == 0 {
+	if !r.fanout.keeping || b.Calls() == 0 {
 		return nil
 	}
 	data, err := b.MarshalVT()

@@ -29,7 +29,7 @@ func (r *Replica) countAnswer(c *call, outcome service.Outcome) {
 func (r *Replica) Figures() *service.Figures {
 	f := &service.Figures{
 		Traffic: r.traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
-		Pending: len(r.frontend.calls), Compacted: r.store.Compacted(), Leases: r.store.Leases(),
+		Pending: len(r.frontend.calls) + r.frontend.unansweredRenewals(), Compacted: r.store.Compacted(), Leases: r.store.Leases(),
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.store.Queues()),
 	}
 	f.WatchStreams, f.LaggingWatchers = r.watches.Counts()

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -50,7 +51,8 @@ const (
 type frontend struct {
 	admission *admission.Controller
 
-	calls       map[identity]*call            // the unanswered writes
+	calls       map[identity]*call            // the unanswered writes, but for renewals
+	renewals    []*call                       // as they came, and perhaps answered
 	waiting     [admission.Classes]writeQueue // for a batch
 	costly      *pace.Queue[*call]            // deferred by the store, reads included
 	sent        []sentBatch                   // in order, and not yet seen in the log
@@ -88,6 +90,9 @@ type call struct {
 	rebirths      uint8
 	twin          *call // a later copy of the same write, which waits for the same result
 
+	inSet bool       // it is a renewal, and is not logged as a command
+	span  lease.Span // in the batch that last carried it
+
 	deferred    bool      // it is in door.costly
 	turn        pace.Turn // from there, until it has run
 	resultBytes int       // the room that its result is to have
@@ -118,9 +123,12 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 		timeout = min(timeout, request.Timeout)
 	}
 	c := &call{Call: request, write: kind == store.Write, takenAt: now, deadline: now + timeout}
-	if kind == store.Write {
+	switch {
+	case classOf(request) == admission.Renewal:
+		r.frontend.takeRenewal(c)
+	case kind == store.Write:
 		r.takeWrite(c)
-	} else {
+	default:
 		r.takeRead(c, kind)
 	}
 }
@@ -392,7 +400,7 @@ func (r *Replica) stepFrontend() {
 		d.sweptAt = r.now
 		r.expireWrites()
 		r.expireReads()
-		d.renewalWait = d.oldestRenewal(r.now)
+		d.timeRenewals(r.now)
 		d.admission.SetSyncTime(r.quorumSyncTime(), r.now)
 		d.admission.SetSaturated(r.health.Saturated(r.cfg.ID) || r.health.Saturated(r.leader))
 		if r.renewalsAreStarved() {
@@ -414,7 +422,7 @@ func (r *Replica) stepFrontend() {
 				r.forward()
 			}
 		}
-	case len(d.calls) > 0 && r.due(d.sentAt+nudgeAfter):
+	case (len(d.calls) > 0 || d.oldestRenewal() != nil) && r.due(d.sentAt+nudgeAfter):
 		r.forward()
 	}
 }
@@ -463,20 +471,6 @@ func (r *Replica) quorumSyncTime() time.Duration {
 	return 0
 }
 
-// oldestRenewal returns how long the oldest unanswered renewal has waited. One that is deferred for its
-// cost waits by its sender's own doing, and does not count.
-func (d *frontend) oldestRenewal(now time.Duration) (waited time.Duration) {
-	if d.admission.Held(admission.Renewal) == 0 {
-		return 0
-	}
-	for _, c := range d.calls {
-		if !c.deferred && classOf(c.Call) == admission.Renewal {
-			waited = max(waited, now-c.takenAt)
-		}
-	}
-	return waited
-}
-
 // room is how many more bytes of a class may be forwarded.
 func (d *frontend) room(class admission.Class) int {
 	if d.awaited != 0 {
@@ -504,12 +498,19 @@ func (r *Replica) forward() {
 	batch.CostAllowance = r.ordinaryAllowance()
 	calls := make([]*call, 0, room)
 	var bytes admission.Bytes
+	var renewals lease.Gathering
 	free, born := r.limits.BatchBytes, r.latestApplied()
 	for _, class := range []admission.Class{admission.Renewal, admission.Ordinary} {
 		most := min(free, d.room(class))
 		for bytes[class] < most && d.waiting[class].len() > 0 {
 			c := d.waiting[class].pop()
 			if r.expireWrite(c) {
+				continue
+			}
+			if c.inSet {
+				c.span, c.forwarded = renewals.Add(c.Command), true
+				calls = append(calls, c)
+				bytes[class] += (c.span.To-c.span.From)*renewedBytes + len(c.Command.Credential)
 				continue
 			}
 			if !c.forwarded && c.Command.Session == r.boot {
@@ -526,6 +527,7 @@ func (r *Replica) forward() {
 		}
 		free -= bytes[class]
 	}
+	batch.Renewals = renewals.Sets()
 	r.sendBatch(batch, calls, bytes)
 }
 
@@ -567,7 +569,9 @@ func (r *Replica) expireWrite(c *call) bool {
 		c.Call, c.takenAt, c.deadline, c.twin = next.Call, next.takenAt, next.deadline, next.twin
 		return false
 	}
-	delete(r.frontend.calls, identity{c.Command.Session, c.Command.Sequence})
+	if !c.inSet {
+		delete(r.frontend.calls, identity{c.Command.Session, c.Command.Sequence})
+	}
 	switch {
 	case c.forwarded:
 		r.answerCopy(c, unknown)

@@ -11,14 +11,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
-	// The logged clock advances this often while there are leases, and while there are none.
-	tickEvery     = 100 * time.Millisecond
-	idleTickEvery = store.MaxTickMillis * time.Millisecond
-
 	// rejoinEvery is how often a replica that still waits gets another rejoin entry. It may
 	// have skipped the last, by copying state.
 	rejoinEvery = 100 * time.Millisecond
@@ -47,9 +42,11 @@ type leaderState struct {
 	holders  recent[holders]
 	supplies map[supplyRoute]supply
 
+	electedAt   time.Duration
 	heartbeatAt time.Duration
 	tickIndex   uint64 // of the latest tick proposed
 	tickedAt    time.Duration
+	tickedTo    int64 // the clock, once that has been applied
 	firstTickAt time.Duration
 	rejoinsAt   time.Duration
 	changes     changes
@@ -71,7 +68,7 @@ type leaderRound struct {
 }
 
 func (r *Replica) resetLeaderState() {
-	r.leaderState = leaderState{proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, supplies: map[supplyRoute]supply{}}
+	r.leaderState = leaderState{electedAt: r.now, proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, supplies: map[supplyRoute]supply{}}
 }
 
 // takeBatch queues a front door's batch for the log. It drops what there is no room for, and
@@ -103,7 +100,12 @@ func (r *Replica) takeBatch(b *wire.Batch, frontend, appliedThere uint64, holder
 // onlyRenewals returns a batch without its other commands. Even an empty one shows its door what was lost.
 func onlyRenewals(b *wire.Batch) *wire.Batch {
 	renewals := slices.DeleteFunc(slices.Clone(b.Commands), func(c *api.Command) bool { return !service.IsRenewal(c) })
-	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: renewals, CostAllowance: b.CostAllowance}
+	return withCommands(b, renewals)
+}
+
+// withCommands returns a batch that is like b, but for its commands.
+func withCommands(b *wire.Batch, commands []*api.Command) *wire.Batch {
+	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: commands, CostAllowance: b.CostAllowance, Renewals: b.Renewals}
 }
 
 func (r *Replica) takeReadRequest(request readRequest) {
@@ -225,67 +227,15 @@ func (r *Replica) proposeUpkeep() {
 		return
 	}
 	r.propose(&e)
+	if e.Tick != nil {
+		r.proposeExpiries(e.Tick)
+	}
 	if r.drainRaft(); e.Tick != nil {
 		if o.tickIndex == 0 {
 			o.firstTickAt = r.now
 		}
 		o.tickIndex = r.memLog.last().Index
 	}
-}
-
-// nextTick returns a tick if one is due. It counts the time since this leader proposed the
-// previous one, or since it received its predecessor's: never more than has really passed,
-// and with next to nothing lost to a change of leader.
-func (r *Replica) nextTick() *wire.Tick {
-	if _, term := r.store.Applied(); r.fetcher.importing() || term != r.term || r.applied() < r.leaderState.tickIndex {
-		return nil
-	}
-	var spared int64
-	if r.health.MostSaturated() { // Renewals may then wait unread in their sockets, where no door can time them.
-		spared = store.MaxRenewalWaitMillis
-	}
-	every := idleTickEvery
-	if r.store.Behind() && r.usualRenewalWait() < tickEvery && spared == 0 { // or else they are being spared
-		every = time.Millisecond
-	} else if r.store.OverdueAfter(spared) || r.historyCrowdsDisks() || r.historyOverflows() {
-		every = tickEvery / 10
-	} else if r.store.Leases() > 0 {
-		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
-		every = min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
-	}
-	since := r.applier.tickCameAt
-	if r.leaderState.tickIndex != 0 {
-		if since = r.leaderState.tickedAt; !r.due(since + every) {
-			return nil
-		}
-	}
-	elapsed := (r.now - since).Milliseconds()
-	r.leaderState.tickedAt = since + time.Duration(elapsed)*time.Millisecond
-	tick := &wire.Tick{
-		FromMs: r.store.Clock(), ElapsedMs: min(elapsed, store.MaxTickMillis),
-		HistoryBytes: r.leaderState.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
-		RenewalWaitMs: r.usualRenewalWait().Milliseconds(),
-	}
-	if spared > 0 {
-		tick.RenewalWaitMs = spared
-	}
-	if !r.store.Lineage().Named() {
-		tick.HistoryName = r.boot
-	}
-	return tick
-}
-
-// usualRenewalWait is how long renewals have waited at a majority of the doors. Expiry lags by that much,
-// so a lease outlasts a renewal that reached a door in time. A slow minority cannot delay it.
-func (r *Replica) usualRenewalWait() time.Duration {
-	waits := []time.Duration{r.frontend.renewalWait}
-	for _, p := range r.peers {
-		if p.attends(r.now) {
-			waits = append(waits, time.Duration(p.report.RenewalWait))
-		}
-	}
-	slices.Sort(waits)
-	return waits[(len(waits)-1)/2]
 }
 
 func (r *Replica) startReadRound() {
@@ -306,12 +256,18 @@ func (r *Replica) finishReadRound(s raft.ReadState) {
 	o := &r.leaderState
 	for number := binary.BigEndian.Uint64(s.RequestCtx); len(o.readRounds) > 0 && o.readRounds[0].number <= number; {
 		for _, q := range o.readRounds[0].requests {
+			reply := &wire.ReadRound{Number: q.number, Index: s.Index, ClockMs: r.countedClock()}
 			if p := r.peer(q.from); p != nil {
-				r.send(p, wire.Log, &wire.Message{ToBoot: q.boot, ReadReply: &wire.ReadRound{Number: q.number, Index: s.Index}})
+				r.send(p, wire.Log, &wire.Message{ToBoot: q.boot, ReadReply: reply})
 			} else if q.from == r.cfg.ID {
-				r.confirmReads(q.number, s.Index)
+				r.takeReadReply(reply)
 			}
 		}
 		o.readRounds = slices.Delete(o.readRounds, 0, 1)
 	}
+}
+
+func (r *Replica) takeReadReply(reply *wire.ReadRound) {
+	r.store.ExpectClock(reply.ClockMs)
+	r.confirmReads(reply.Number, reply.Index)
 }

@@ -65,7 +65,8 @@ func (r *Replica) stepExports() {
 // it should wait, or a series of them could stop that clock: each change loses a moment, and all of a term that has no tick.
 func (r *Replica) NewInOffice(now time.Duration) bool {
 	o := &r.leaderState
-	return r.role == raft.StateLeader && !r.unfit() && (o.tickIndex == 0 || now < o.firstTickAt+tickEvery)
+	hasTicked := o.tickIndex != 0 && r.applier.tickAt >= o.firstTickAt && now >= o.firstTickAt+tickEvery
+	return r.role == raft.StateLeader && !r.unfit() && !hasTicked
 }
 
 // MoveLeader makes one attempt to hand over to another member. Raft's own way stops all writes

@@ -220,7 +220,7 @@ func (r *Replica) leaving() bool { return r.now < r.leavingUntil }
 
 // drained reports whether a replica that is leaving owes no answer, but to the very request.
 func (r *Replica) drained() bool {
-	if !r.leaving() || r.serving {
+	if !r.leaving() || r.serving || r.frontend.oldestRenewal() != nil {
 		return false
 	}
 	for _, c := range r.frontend.calls {

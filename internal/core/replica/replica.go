@@ -24,6 +24,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/background"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
 	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
@@ -68,6 +69,7 @@ type Replica struct {
 	held        held
 	reads       reads
 	applier     applier
+	timekeeper  lease.Timekeeper
 	gossip      gossip
 	fetcher     fetcher
 	donor       donor
@@ -116,6 +118,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 		r.watches.ProgressEvery = cfg.WatchProgressEvery
 	}
 	st.AnswerOnly(r.awaits)
+	st.ReportRenewals(r.answerRenewals)
 	r.frontend.costly = pace.New[*call](r.costUnit())
 	// A donor earns by whole entries, of up to batchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
@@ -183,7 +186,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Fetch != nil:
 		r.receiveFetch(p, m.Boot, m.Fetch)
 	case m.ReadReply != nil && forMe:
-		r.confirmReads(m.ReadReply.Number, m.ReadReply.Index)
+		r.takeReadReply(m.ReadReply)
 	case m.Echo != nil && forMe:
 		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
 		p.noteEcho(m.Boot, time.Duration(m.Echo.SentAt))
@@ -255,6 +258,7 @@ func (r *Replica) advance(now time.Duration) {
 		r.noteLoopDelay(late, now)
 	}
 	r.now = max(r.now, now)
+	r.timekeeper.Running(r.now)
 }
 
 // due reports whether the time has come, and otherwise asks for a Step when it does.

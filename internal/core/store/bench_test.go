@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 const (
@@ -133,7 +134,7 @@ func BenchmarkExpiry(b *testing.B) {
 			apply(s, entryOf(command(put)))
 			s.Tidy(4)
 		}
-		elapse(s, 2000+leaseSlackMillis-1)
+		elapse(s, 2000+lease.SlackMillis-1)
 		for s.Leases() > benchLeases {
 			start := time.Now()
 			elapse(s, 1)

@@ -23,12 +23,12 @@ func (s *Store) Footprint() int64 {
 	for _, d := range s.deletions {
 		keys += d.keys // none of their memory can be freed until it is settled
 	}
-	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.leaves.longBounds + s.leases.footprint()
+	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.leaves.longBounds + s.leasesFootprint()
 }
 
-func (ls *leases) footprint() int64 {
-	more := len(ls.byID)*moreLeaseBytes + ls.withKeys.Len()*keyedLeaseBytes + ls.byOwner.Len()*ownedLeaseBytes
-	return int64(len(ls.byID)*leaseOverhead + max(more-uncountedLeaseBytes, 0))
+func (s *Store) leasesFootprint() int64 {
+	more := s.leases.Len()*moreLeaseBytes + s.leases.Keyed()*keyedLeaseBytes + s.leases.Owned()*ownedLeaseBytes
+	return int64(s.leases.Len()*leaseOverhead + max(more-uncountedLeaseBytes, 0))
 }
 
 // ExportBytes estimates a whole export, history aside, and errs on the large side.
@@ -43,7 +43,7 @@ func (s *Store) ExportBytes() int64 {
 
 // smallStateBytes is the same for the leases, sessions and kept results, which end an export.
 func (s *Store) smallStateBytes() int64 {
-	const leaseBytes, sessionBytes, stubBytes = 24, 96, 24
+	const leaseBytes, sessionBytes, stubBytes = 40, 96, 24
 	ss := &s.sessions
 	return int64(s.Leases()*leaseBytes + ss.table.len*sessionBytes + ss.keptBytes + ss.stubs.len*stubBytes)
 }

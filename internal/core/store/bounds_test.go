@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 func TestAWriteCoversOnlySoManyKeys(t *testing.T) {
@@ -158,7 +159,7 @@ func TestTheFootprintCoversWhatLeasesTake(t *testing.T) {
 	before := heap()
 	for id := range int64(leases) {
 		s.attached[id+1] = attachment{keys: 1}
-		s.startLeaseOf(1, id+1, 60)
+		s.startLease(lease.Lease{ID: id + 1, TTL: 60, Owner: 1})
 	}
 	if taken := heap() - before; taken > s.Footprint()+uncountedLeaseBytes {
 		t.Errorf("they take %d bytes, and count as %d", taken, s.Footprint())

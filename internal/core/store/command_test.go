@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 func ops(requests ...proto.Message) (list []*pb.RequestOp) {
@@ -112,10 +113,13 @@ func TestAWriteWithAHugeResponseStillTakesEffect(t *testing.T) {
 }
 
 func TestTicks(t *testing.T) {
-	s := newStore(t)
-	for _, step := range []struct{ from, elapsed, want int64 }{{0, 100, 100}, {0, 100, 100}, {100, 9000, 600}, {600, -5, 600}, {700, 5, 600}} {
-		if apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: step.from, ElapsedMs: step.elapsed}}); s.Clock() != step.want {
-			t.Errorf("after %+v the clock is %d", step, s.Clock())
+	for rules, after := range map[uint32]int64{2: 600, 3: 10_100} {
+		s := newStore(t)
+		for _, step := range []struct{ from, elapsed, want int64 }{{0, 100, 100}, {0, 100, 100}, {100, 90_000, after}, {after, -5, after}, {700, 5, after}} {
+			s.Apply(s.index+1, 1, &wire.Entry{Rules: rules, Tick: &wire.Tick{FromMs: step.from, ElapsedMs: step.elapsed}}, nil)
+			if s.Clock() != step.want {
+				t.Errorf("in edition %d, after %+v the clock is %d", rules, step, s.Clock())
+			}
 		}
 	}
 }
@@ -153,7 +157,7 @@ func TestLateRenewalsPutOffExpiryWithinABound(t *testing.T) {
 			s.tick(&wire.Tick{ElapsedMs: 1, RenewalWaitMs: 1 << 40})
 		}
 	}
-	tickUntil(2000 + leaseSlackMillis + MaxRenewalWaitMillis - 1)
+	tickUntil(2000 + lease.SlackMillis + MaxRenewalWaitMillis - 1)
 	if ttl := must[*pb.LeaseKeepAliveResponse](t, s, &pb.LeaseKeepAliveRequest{ID: 1}).TTL; ttl != 2 || s.Leases() != 2 {
 		t.Errorf("a late renewal got a TTL of %d, and there are %d leases", ttl, s.Leases())
 	}
@@ -188,7 +192,7 @@ func TestALeaseLastsAsLongAsTimeToLiveSays(t *testing.T) {
 		if (said+1)*1000 <= ttl*1000-age {
 			t.Errorf("after %d ms of %d s it says %d s, which is less than rounding explains", age, ttl, said)
 		}
-		if elapse(s, 2*MaxTickMillis+said*1000-1); s.Leases() != 1 {
+		if elapse(s, 2*lease.UsualTickMillis+said*1000-1); s.Leases() != 1 {
 			t.Errorf("after %d ms of %d s it says %d s, but may end sooner", age, ttl, said)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 func instantTick(s *Store) { apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock()}}) }
@@ -44,8 +45,8 @@ func TestADeletionInSlicesIsLikeOneDoneAtOnce(t *testing.T) {
 			case 0:
 				sliced.Tidy(1 + g.pick(3))
 			case 1:
-				elapse(sliced, MaxTickMillis)
-				elapse(plain, MaxTickMillis)
+				elapse(sliced, lease.UsualTickMillis)
+				elapse(plain, lease.UsualTickMillis)
 			case 2:
 				request = &pb.HashKVRequest{Revision: g.revision()}
 			}

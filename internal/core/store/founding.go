@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 )
 
@@ -53,10 +54,10 @@ func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 
 // LoadLease adds a lease, with its whole time to live ahead of it.
 func (s *Store) LoadLease(id, ttl int64) error {
-	if _, taken := s.leases.byID[id]; taken || id == 0 || ttl > maxLeaseSeconds {
+	if s.leases.Has(id) || id == 0 || ttl > maxLeaseSeconds {
 		return fmt.Errorf("lease %x, of %d seconds, is repeated or invalid", id, ttl)
 	}
-	s.startLease(id, max(ttl, minLeaseSeconds))
+	s.startLease(lease.Lease{ID: id, TTL: max(ttl, minLeaseSeconds), Scaled: true})
 	return nil
 }
 

@@ -17,7 +17,7 @@ func (s *Store) KeysHash() uint32 {
 // contentHash answers etcd's Hash call. Unlike Store.Hash it leaves out what changes with mere
 // time, so replicas that are asked one after another agree.
 func (s *Store) contentHash() []byte {
-	h := fold(mix(s.presentHash(), s.leases.grantedHash, s.auth.Hash(), uint64(s.rev), uint64(s.explicit)))
+	h := fold(mix(s.presentHash(), s.leases.GrantHash(), s.auth.Hash(), uint64(s.rev), uint64(s.explicit)))
 	return appendInt(appendHeader(nil, s.rev), 2, int64(h))
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 type failer interface {
@@ -133,8 +134,8 @@ func putOf(key []byte, size int) *pb.PutRequest {
 func everything() *pb.RangeRequest { return &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}} }
 
 func elapse(s *Store, millis int64) {
-	for ; millis > 0; millis -= MaxTickMillis {
-		apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), ElapsedMs: min(millis, MaxTickMillis)}})
+	for ; millis > 0; millis -= lease.UsualTickMillis {
+		apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), ElapsedMs: min(millis, lease.UsualTickMillis)}})
 	}
 }
 

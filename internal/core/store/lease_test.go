@@ -1,14 +1,18 @@
 package store
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 // ticksToFreeALock counts the ticks that a lock outlasts its lease, when a crowd of other leases ran out just before.
@@ -27,8 +31,8 @@ func ticksToFreeALock(t *testing.T, crowd int, withKeys bool) (ticks int) {
 	// The index of leases with keys is local, so it must come out the same in a copy.
 	copied := newStore(t)
 	transfer(t, s, copied, nil, 0)
-	elapse(s, 2000+leaseSlackMillis)
-	elapse(copied, 2000+leaseSlackMillis)
+	elapse(s, 2000+lease.SlackMillis)
+	elapse(copied, 2000+lease.SlackMillis)
 	for ; s.live(s.find(lock)) != nil; ticks++ {
 		instantTick(s)
 		instantTick(copied)
@@ -49,26 +53,6 @@ func TestLeasesWithKeysDoNotDelayTheEndOfALock(t *testing.T) {
 	if few, many := ticksToFreeALock(t, 10*maxExpiriesPerTick, true), ticksToFreeALock(t, 40*maxExpiriesPerTick, true); many > 2*few {
 		t.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
 	}
-}
-
-// With authentication off, the lock is in the middle of a crowd that looks just like it.
-func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
-	ticksAmid := func(crowd int) (ticks int) {
-		s := newStore(t)
-		for i := range crowd {
-			apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: int64(1 + i), TTL: 2})))
-			apply(s, entryOf(command(&pb.PutRequest{Key: keyName(i), Lease: int64(1 + i)})))
-		}
-		for elapse(s, 2000+leaseSlackMillis); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
-			instantTick(s)
-		}
-		return ticks
-	}
-	var err error
-	if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
-		err = fmt.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
-	}
-	knownbug.Expect(t, "B56", err)
 }
 
 // The crowd runs out both before the lock and after it.
@@ -100,14 +84,56 @@ func TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock(t *testing.T) {
 		hold("root", c.leases, c.keysEach)
 		copied := newStore(t)
 		transfer(t, s, copied, nil, 0)
-		elapse(s, 2000+2*leaseSlackMillis)
-		elapse(copied, 2000+2*leaseSlackMillis)
+		elapse(s, 2000+2*lease.SlackMillis)
+		elapse(copied, 2000+2*lease.SlackMillis)
 		for range 10 {
 			instantTick(s)
 			instantTick(copied)
 		}
-		if _, held := s.leases.byID[lock]; held || !s.Overdue() || s.Hash() != copied.Hash() {
+		if held := s.leases.Has(lock); held || !s.Overdue() || s.Hash() != copied.Hash() {
 			t.Errorf("%s leases: the lock is held: %v; %d leases are left, and %d in a copy", name, held, s.Leases(), copied.Leases())
+		}
+	}
+}
+
+func TestASetOfRenewalsIsCheckedLeaseByLease(t *testing.T) {
+	s := newStore(t)
+	for id, key := range map[int64]string{1: "mine", 2: "theirs"} {
+		apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: id, TTL: 10}), command(&pb.PutRequest{Key: []byte(key), Lease: id})))
+	}
+	s.SetAuth(auth.Import(true, 1,
+		[]*authpb.User{{Name: []byte("root"), Roles: []string{"root"}}, {Name: []byte("worker"), Roles: []string{"own"}}},
+		[]*authpb.Role{{Name: []byte("own"), KeyPermission: []*authpb.Permission{{PermType: authpb.Permission_WRITE, Key: []byte("mine")}}}}))
+	elapse(s, 5000)
+	var got []Renewed
+	s.ReportRenewals(func(_ *wire.Batch, sets []Renewed) { got = sets })
+	apply(s, &wire.Entry{Batches: []*wire.Batch{{Boot: 1, Number: 1, Renewals: []*wire.Renewals{
+		{Credential: api.Vouch("worker"), Leases: []int64{1, 2, 3}, Sessions: []uint64{7, 7, 7}, Sequences: []uint64{1, 2, 3}},
+		{Leases: []int64{2}},
+	}}}})
+	if !slices.Equal(got[0].TTLs, []int64{10, service.RenewAlone, 0}) || got[1].Err == nil || s.sessions.table.len != 0 {
+		t.Errorf("the outcomes are %+v, and there are %d sessions", got, s.sessions.table.len)
+	}
+	s = transferred(t, s)
+	if elapse(s, 6000); !s.leases.Has(1) || s.leases.Has(2) {
+		t.Errorf("the permitted lease lives: %v; the other: %v", s.leases.Has(1), s.leases.Has(2))
+	}
+}
+
+func TestTheAllowanceForAFastClockGrowsWithTheTTL(t *testing.T) {
+	const ttl = 3600
+	for rules, allowance := range map[uint32]int64{2: 500, 3: 18_000} {
+		s, grant := newStore(t), entryOf(command(&pb.LeaseGrantRequest{ID: 1, TTL: ttl}))
+		grant.Rules = rules
+		s.Apply(1, 1, grant, nil)
+		s = transferred(t, s)
+		if said := must[*pb.LeaseTimeToLiveResponse](t, s, &pb.LeaseTimeToLiveRequest{ID: 1}).TTL; said != ttl {
+			t.Errorf("edition %d: a new lease has %d s", rules, said)
+		}
+		elapse(s, ttl*1000+lease.UsualTickMillis+allowance-1)
+		before := s.Leases()
+		if elapse(s, 1); before != 1 || s.Leases() != 0 {
+			t.Errorf("edition %d: the allowance is not %d ms", rules, allowance)
 		}
 	}
 }

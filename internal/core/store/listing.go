@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 // A listing is a read of all the leases, or of one lease's keys, in slices. It goes twice through a
@@ -49,10 +50,12 @@ func (s *Store) newKeyListing(id int64, withKeys bool) *longRead {
 // newLeaseListing begins a LeaseLeases, for which a user must be allowed to read every lease's keys.
 // Each lease is checked with the keys that it has when the listing reaches it.
 func (s *Store) newLeaseListing(user *auth.User) *longRead {
-	leases := s.leases.byDeadline.Copy()
+	leases := s.leases.Snapshot()
+	sorted := lease.NewSorted() // as etcd lists them
 	l := &listing{items: leases.Len()}
 	l.measure = func(i int) (size, visits int, err error) {
-		id := itemAt(leases, i).id
+		id := leases.At(i).ID
+		sorted.Add(leases.At(i))
 		m := newMeter(0, 0, 0)
 		check := permissionCheck{Store: s, meter: &m, user: user}
 		if !user.Unlimited() && !check.lease(id, auth.Read) {
@@ -61,7 +64,7 @@ func (s *Store) newLeaseListing(user *auth.User) *longRead {
 		return nestedSize(intSize(id)), 1 + int(m.spent/visitCost), nil
 	}
 	l.encode = func(b []byte, i int) []byte {
-		id := itemAt(leases, i).id
+		id := sorted.ID(i)
 		return appendInt(appendNested(b, 2, intSize(id)), 1, id)
 	}
 	return &longRead{oldest: s.rev, present: true, out: appendHeader(nil, s.rev), listing: l}

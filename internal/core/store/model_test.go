@@ -136,7 +136,13 @@ func (m *model) revoke(id int64) {
 }
 
 func (m *model) tick(millis int64) {
-	m.clock += min(millis, 500)
+	millis = min(millis, 10_000)
+	for _, l := range m.leases {
+		if l.renewed == m.clock {
+			l.renewed += max(millis-500, 0)
+		}
+	}
+	m.clock += millis
 	deadline := func(id int64) int64 { return m.leases[id].renewed + m.leases[id].ttl*1000 + 1000 }
 	ids := slices.SortedFunc(maps.Keys(m.leases), func(a, b int64) int {
 		return cmp.Or(cmp.Compare(deadline(a), deadline(b)), cmp.Compare(a, b))

@@ -66,7 +66,7 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 		e.stages = append(e.stages, e.list.stage(&s.table))
 	}
 	e.stages = append(e.stages, s.withdrawable.stage())
-	e.stages = append(e.stages, bytesStage(&head), leasesStage(s.leases.byDeadline.Copy()),
+	e.stages = append(e.stages, bytesStage(&head), leasesStage(s.leases.Snapshot()),
 		bytesStage(&sessionsHead), e.sweep(&ss.table), bytesStage(&e.sessions),
 		bytesStage(&keptHead), e.kept.stage, bytesStage(&stubsHead), e.stubs.stage, bytesStage(&rest))
 	return e
@@ -113,21 +113,6 @@ func bytesStage(rest *[]byte) func([]byte, int) ([]byte, bool) {
 		n := min(len(*rest), max(limit-len(b), 0))
 		b, *rest = append(b, (*rest)[:n]...), (*rest)[n:]
 		return b, len(*rest) == 0
-	}
-}
-
-// leasesStage takes a copy of the tree, which shares its nodes until they change.
-func leasesStage(leases *btree.BTreeG[lease]) func([]byte, int) ([]byte, bool) {
-	next, _ := leases.Min()
-	return func(b []byte, limit int) (_ []byte, done bool) {
-		done = true
-		leases.Ascend(next, func(l lease) bool {
-			if next, done = l, len(b) < limit; done {
-				b = appendNumbers(b, l.id, int64(l.owner)<<ttlBits|l.ttl, l.deadline)
-			}
-			return done
-		})
-		return b, done
 	}
 }
 

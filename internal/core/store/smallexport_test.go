@@ -14,13 +14,14 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 // fleetStore has a lease, a session and a kept result for each worker.
 func fleetStore(t testing.TB, workers, resultBytes int) *Store {
 	s := newStore(t)
 	for i := range workers {
-		s.startLease(int64(i+1), 10)
+		s.startLease(lease.Lease{ID: int64(i + 1), TTL: 10})
 		session, _ := s.sessions.admit(&api.Command{Session: uint64(i + 1), Sequence: 1}, 0, nil, 0, 0)
 		s.sessions.keep(session, 1, 0, Result{Body: make([]byte, resultBytes)})
 	}
@@ -49,10 +50,10 @@ func churn(s *Store, rng *rand.Rand, steps int) {
 				ss.spill(outcome{session: oldest.session, sequence: oldest.sequence, stub: true})
 			}
 		case 3, 4:
-			if l, ok := s.leases.byID[int64(id)]; ok {
-				s.leases.remove(l)
+			if s.leases.Has(int64(id)) {
+				s.leases.Remove(int64(id))
 			}
-			s.startLease(int64(id), int64(2+rng.IntN(100)))
+			s.startLease(lease.Lease{ID: int64(id), TTL: int64(2 + rng.IntN(100))})
 		default:
 			c := &api.Command{Session: id, Sequence: ss.uses + 1, LowestUnanswered: uint64(rng.IntN(2)) * ss.uses}
 			if session, _ := ss.admit(c, uint32(id%3), s.auth, 0, s.clock); session != nil {
@@ -160,6 +161,14 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	newer := from.exportDeletions(from.exportFloorsAndSkips(from.exportLineage(nil))) // that format had none of these
 	at := bytes.LastIndex(old, newer)
 	old = slices.Delete(old, at, at+len(newer))
+	var unstamped []byte
+	leases := from.leases.Snapshot()
+	for i := range leases.Len() {
+		l := leases.At(i)
+		unstamped = appendNumbers(unstamped, l.ID, l.TTL, l.Deadline)
+	}
+	stamped, _ := leasesStage(leases)(nil, len(old))
+	old = bytes.Replace(old, stamped, unstamped, 1)
 	old[0] = version.OldestState
 	_, final, err := to.Import(binary.LittleEndian.AppendUint32(old, crc32.Checksum(old, castagnoli)))
 	if err != nil || !final || to.Hash() != from.Hash() {

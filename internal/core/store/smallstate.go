@@ -45,15 +45,10 @@ func (s *Store) importSmallState(data []byte, format uint8) error {
 	s.rev, s.spent, s.explicit, s.historySeq = rev, d.int(), d.int(), d.uint()
 	s.compactedSpent, s.clock, s.quotaLimit, s.grants = d.int(), d.int(), d.int(), d.uint()
 
-	s.leases.reset()
-	for n := d.count(); n > 0 && !d.short; n-- {
-		id, ttl := d.int(), d.int()
-		s.addLease(lease{id: id, ttl: ttl & (1<<ttlBits - 1), owner: newOwnerID(uint32(ttl >> ttlBits)).party(), deadline: d.int()})
-	}
-	ok := s.sessions.restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) &&
+	ok := s.importLeases(d, format) && s.sessions.restore(d) && s.importLineage(d, format) && s.importFloorsAndSkips(d, format) &&
 		s.importDeletions(d, format) && s.importRoster(d)
 	s.alarms.restore(d)
-	if !ok || !s.importAccess(d, format) || d.short || len(d.rest) != 0 || rev < newest || s.Leases() != s.leases.byDeadline.Len() {
+	if !ok || !s.importAccess(d, format) || d.short || len(d.rest) != 0 || rev < newest {
 		return fmt.Errorf("%w: malformed small state", ErrCorrupt)
 	}
 	if got := s.Hash(); got != hash {

@@ -15,12 +15,11 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 )
 
 const (
-	// MaxTickMillis is the most that one tick can advance the clock.
-	MaxTickMillis = 500
 	// MaxRenewalWaitMillis is the most by which late renewals can put off the expiry of a lease.
 	MaxRenewalWaitMillis = 5000
 	// DefaultHistoryBytes and DefaultQuotaBytes hold until a tick carries other limits.
@@ -81,6 +80,9 @@ type Store struct {
 	lateCosts []lateCost
 	defrag    defragmenter
 	awaited   func(*api.Command) bool
+	renewed   func(*wire.Batch, []Renewed)
+
+	expectedClock int64 // see ExpectClock
 
 	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration
@@ -150,11 +152,11 @@ func (s *Store) Reset() {
 			rev: 1, nextSeq: 1, historySeq: 1, compacted: -1, explicit: -1,
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
-		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited,
+		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited, renewed: s.renewed,
 		epoch: s.epoch + 1, observer: s.observer, omissions: s.omissions,
 	}
 	s.resetTable()
-	s.leases.reset()
+	s.leases = lease.NewTable(0)
 	s.sessions.reset()
 	s.withdrawable = newWithdrawableSet()
 }
@@ -187,6 +189,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	firstSeq, addedBefore := s.nextSeq, s.added
 	prefetched := 0
 	for j, b := range e.GetBatches() {
+		s.renewSets(b)
 		s.ration.batch = b.GetCostAllowance()
 		for i, c := range b.GetCommands() {
 			if prefetched == 0 {
@@ -250,7 +253,7 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 }
 
 func (s *Store) tick(t *wire.Tick) {
-	s.clock += min(max(t.ElapsedMs, 0), MaxTickMillis)
+	s.advanceClock(t.ElapsedMs)
 	if t.HistoryBytes > 0 {
 		s.historyLimit = t.HistoryBytes
 	}
@@ -281,7 +284,7 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
 	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash() + s.deletionsHash()
-	return parts + uint64(s.jump) + mix(s.liveHash, s.leases.hash, s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+	return parts + uint64(s.jump) + mix(s.liveHash, s.leases.Hash(), s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

@@ -8,6 +8,9 @@ import (
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 // A record is one version of a key, or a marker of its deletion. It lives in the arena,
@@ -66,7 +69,7 @@ type table struct {
 	byKey    keyIndex             // entries, for ranges; overwrites leave it alone
 	bySeq    seqIndex             // records, in the order written
 	attached map[int64]attachment // by lease
-	leases   leases
+	leases   *lease.Table
 
 	largeLeases map[int64]*leaseKeys // exactly those with more than fewLeaseKeys
 
@@ -254,7 +257,7 @@ func (t *table) attach(e ref, lease int64) {
 	}
 	a.first = e
 	if a.keys++; a.keys == 1 {
-		t.leases.noteKeys(lease, true)
+		t.leases.SetKeyed(lease, true)
 	}
 	t.attached[lease] = a
 	t.indexAttached(e, lease, a)
@@ -278,7 +281,7 @@ func (t *table) detach(e ref, lease int64) {
 		t.attached[lease] = a
 	} else {
 		delete(t.attached, lease)
-		t.leases.noteKeys(lease, false)
+		t.leases.SetKeyed(lease, false)
 	}
 	t.indexDetached(e, lease, a.keys)
 }
@@ -297,13 +300,4 @@ func (t *table) attachedTo(lease int64) []ref {
 	return entries
 }
 
-// mix hashes a few numbers, with the SplitMix64 finalizer.
-func mix(words ...uint64) (h uint64) {
-	for _, w := range words {
-		h += w + 0x9e3779b97f4a7c15
-		h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
-		h = (h ^ h>>27) * 0x94d049bb133111eb
-		h ^= h >> 31
-	}
-	return h
-}
+func mix(words ...uint64) uint64 { return splitmix.Hash(words...) }

@@ -151,7 +151,7 @@ func (s *Store) checkQuota(growth int64) error {
 // memory that has run out, a new key's overhead counts too, or one value could be traded for many keys.
 func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
 	if o.lease != 0 {
-		if _, ok := s.leases.byID[o.lease]; !ok {
+		if !s.leases.Has(o.lease) {
 			return 0, rpctypes.ErrGRPCLeaseNotFound
 		}
 		if s.leaseIsFull(o.lease, s.live(e)) {

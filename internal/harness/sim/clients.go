@@ -280,6 +280,8 @@ func (cs *clients) receive(r *request, logins int, from *Machine, kind store.Kin
 	}
 	switch {
 	case r.claim != nil && cs.users.receive(r, logins, from, a):
+	case r.done && r.command.Op == api.Op_OP_LEASE_RENEW:
+		cs.noteLateRenewal(r.op, a)
 	case r.done:
 		if s != nil && kind == store.Write && a.Body != nil {
 			if c.Reached["second copy got the first's result"]++; !bytes.Equal(a.Body, r.answer.Body) {

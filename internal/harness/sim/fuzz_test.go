@@ -122,7 +122,7 @@ func inventValue(r *rand.Rand, field protoreflect.FieldDescriptor, blank protore
 		return protoreflect.ValueOf(r.Int32N(20))
 	case protoreflect.Uint32Kind:
 		return protoreflect.ValueOf(uint32(n))
-	case protoreflect.Int64Kind:
+	case protoreflect.Int64Kind, protoreflect.Sfixed64Kind:
 		return protoreflect.ValueOf(int64(n))
 	case protoreflect.StringKind:
 		return protoreflect.ValueOf(pick(r, "", "text"))

@@ -183,7 +183,7 @@ func (p *process) meteredTurn() {
 			in.do(now)
 			continue
 		}
-		p.spend(messageWork + c.rack.scaled(len(in.message.Forward.GetCommands()), proposeWork))
+		p.spend(messageWork + c.rack.scaled(in.message.Forward.Calls(), proposeWork))
 		p.hedges.Heard(in.from, c.now)
 		p.replica.Receive(in.from, in.message, now)
 	}
@@ -252,7 +252,7 @@ func (p *process) chargeLogging(record wal.Record) {
 		}
 		*known = entryCost{term: e.GetTerm(), bytes: len(e.Data)}
 		for _, b := range decoded.Batches {
-			known.commands += len(b.Commands)
+			known.commands += b.Calls()
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -19,9 +17,18 @@ func hangLogs(c *Cluster, d time.Duration) {
 	}
 }
 
+func delayEveryLink(c *Cluster, d time.Duration) {
+	for _, m := range c.Machines {
+		for _, link := range c.Links(m) {
+			link.Delay = d
+		}
+	}
+}
+
 func TestSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
 	for name, slow := range map[string]func(*Cluster){
 		"slow disks":      func(c *Cluster) { slowDisks(c, 700*ms) },
+		"slow links":      func(c *Cluster) { delayEveryLink(c, 400*ms) },
 		"repeated stalls": func(c *Cluster) { repeat(c, 2*time.Second, func() { hangLogs(c, 1800*ms) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -31,11 +38,7 @@ func TestSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
 			if c.Run(60 * time.Second); leases(c) == 0 {
 				t.Fatal("the lease expired early")
 			}
-			var late error
-			if !c.RunUntil(6*time.Second, func() bool { return leases(c) == 0 }) {
-				late = errors.New("a lease of 60 s was still there after 66 s")
-			}
-			knownbug.Expect(t, "B154", late)
+			within(t, c, 6*time.Second, "the expiry", func() bool { return leases(c) == 0 })
 		})
 	}
 }
@@ -100,24 +103,18 @@ func TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt(t *testing.T) {
 	within(t, c, 3300*ms, "the expiry", func() bool { return leases(c) == 0 })
 }
 
-// Package etcdapi reads no more of a LeaseKeepAlive stream while 64 of its renewals are unanswered.
+// Package etcdapi reads a LeaseKeepAlive stream however many of its renewals are unanswered.
 func TestLeasesThatShareAStreamOutlastSlowCommits(t *testing.T) {
-	const held, pipelined, ttl = 500, 64, 10
+	const held, ttl = 5000, 10
 	c := founded(t, Config{})
 	door := followers(c)[0]
 	for id := range int64(held) {
 		offer(c, door, service.Call{Command: command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: id + 1, TTL: ttl})})
 	}
 	within(t, c, time.Second, "the grants", func() bool { return leases(c) == held })
-	var sent, read int64
-	var pipeline []*offering
-	repeat(c, ttl*time.Second/3, func() { sent += held })
-	repeat(c, ms, func() {
-		for len(pipeline) > 0 && pipeline[0].done {
-			pipeline = pipeline[1:]
-		}
-		for ; read < sent && len(pipeline) < pipelined; read++ {
-			pipeline = append(pipeline, renew(c, door, read%held+1))
+	repeat(c, ttl*time.Second/3, func() {
+		for id := range int64(held) {
+			renew(c, door, id+1)
 		}
 	})
 	c.Run(time.Second)
@@ -130,6 +127,10 @@ func TestLeasesThatShareAStreamOutlastSlowCommits(t *testing.T) {
 func TestALeaseLastsAsLongAsTimeToLiveSaysDuringAStall(t *testing.T) {
 	c := founded(t, Config{})
 	grant(t, c, 20)
+	checkTimeToLiveDuringAStall(t, c)
+}
+
+func checkTimeToLiveDuringAStall(t *testing.T, c *Cluster) {
 	hangLogs(c, 4500*ms)
 	c.Run(4 * time.Second)
 	asked := c.Now()
@@ -143,4 +144,82 @@ func TestALeaseLastsAsLongAsTimeToLiveSaysDuringAStall(t *testing.T) {
 	if lasted := c.Now() - asked; lasted < said {
 		t.Fatalf("TimeToLive said %v, and the lease lasted %v", said, lasted)
 	}
+}
+
+func TestChangesOfLeaderDuringSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
+	c := founded(t, Config{})
+	grant(t, c, 60)
+	slowDisks(c, 700*ms)
+	elections := c.Elections()
+	repeat(c, 100*ms, func() {
+		if leader := c.Leader(); leader != nil && !leader.process.replica.NewInOffice(leader.process.clock()) { // as a server waits
+			_ = moveLeader(c, followers(c)[0])
+		}
+	})
+	c.Run(20 * time.Second) // The first long wait is an outage, which does not count.
+	left := 60*time.Second - time.Duration(c.ledger.store.Clock())*ms
+	if c.Run(left); leases(c) == 0 || c.Elections() < elections+8 {
+		t.Fatalf("%d leases are left after %d elections", leases(c), c.Elections()-elections)
+	}
+	within(t, c, 12*time.Second, "the expiry", func() bool { return leases(c) == 0 })
+}
+
+// The tick that follows the renewal is mostly for time before it.
+func TestALeaseLastsItsTTLFromARenewalDuringALongTick(t *testing.T) {
+	for offset := time.Duration(0); offset < 8*time.Second; offset += 1500 * ms {
+		c := founded(t, Config{})
+		grant(t, c, 40)
+		repeat(c, 8*time.Second, func() { hangLogs(c, 7900*ms) })
+		c.Run(32*time.Second + offset)
+		sent := c.Now()
+		renewal := renew(c, c.Leader(), 1)
+		within(t, c, time.Minute, "the expiry", func() bool { return leases(c) == 0 })
+		if lasted := c.Now() - sent; renewal.Err == nil && lasted < 40*time.Second {
+			t.Errorf("renewed %v into a stall, the lease lasted %v", offset, lasted)
+		}
+	}
+}
+
+func TestALeaseLastsAsLongAsTimeToLiveSaysDuringAStallThatCounts(t *testing.T) {
+	c := founded(t, Config{})
+	grant(t, c, 20)
+	hangLogs(c, 3*time.Second)
+	c.Run(4 * time.Second)
+	checkTimeToLiveDuringAStall(t, c)
+}
+
+func TestALateCopyOfARenewalDoesNotProlongItsLease(t *testing.T) {
+	c := founded(t, Config{})
+	grant(t, c, 5)
+	send := func(sequence uint64) {
+		renewal := service.RenewalOf(1)
+		renewal.Session, renewal.Sequence = 7, sequence
+		if err := settle(t, c, followers(c)[0], renewal); err != nil {
+			t.Fatal(err)
+		}
+	}
+	send(1)
+	send(2)
+	c.Run(4 * time.Second)
+	send(1)
+	send(2)
+	within(t, c, 2300*ms, "the expiry", func() bool { return leases(c) == 0 })
+}
+
+// With authentication off, a lock may be any one of a crowd that looks just like it. So all must end in time.
+func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
+	const crowd, ttl = 60_000, 5
+	c := founded(t, Config{Replicas: 3})
+	for id := int64(1); id <= crowd; id++ {
+		offer(c, c.Leader(), service.Call{Command: command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: id, TTL: ttl})})
+		put := offer(c, c.Leader(), service.Call{Command: command(api.Op_OP_PUT, &pb.PutRequest{Key: fmt.Appendf(nil, "crowd/%06d", id), Lease: id})})
+		if id%1000 == 0 {
+			within(t, c, time.Second, "the puts", func() bool { return put.done })
+		}
+	}
+	if leases(c) != crowd {
+		t.Fatalf("there are %d leases", leases(c))
+	}
+	slowDisks(c, 200*ms)
+	within(t, c, (ttl+1+5)*time.Second, "the expiry", func() bool { return leases(c) == 0 })
 }

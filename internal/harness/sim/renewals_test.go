@@ -29,24 +29,28 @@ func renew(c *Cluster, door *Machine, id int64) *offering {
 	return offer(c, door, service.Call{Command: command(api.Op_OP_LEASE_RENEW, &pb.LeaseKeepAliveRequest{ID: id})})
 }
 
+// renewMany offers a renewal of twenty leases that do not exist, which takes about 500 bytes of the window.
+func renewMany(c *Cluster, door *Machine) {
+	offer(c, door, service.Call{Command: service.RenewalOf(slices.Repeat([]int64{2}, 20)...)})
+}
+
 func leases(c *Cluster) int { return c.ledger.store.Leases() }
 
 // delayForwarding makes the way to the leader long, which holds the doors to a few renewals a round trip.
-func delayForwarding(c *Cluster) {
-	for _, m := range c.Machines {
-		for _, link := range c.Links(m) {
-			link.Delay = 20 * ms
-		}
-	}
-}
+func delayForwarding(c *Cluster) { delayEveryLink(c, 20*ms) }
 
 func TestExpiryWaitsForRenewalsThatQueue(t *testing.T) {
+	t.Run("at every replica", func(t *testing.T) { queueRenewals(t, func(c *Cluster) []*Machine { return c.Machines }) })
+	t.Run("at one", func(t *testing.T) { queueRenewals(t, func(c *Cluster) []*Machine { return followers(c)[:1] }) })
+}
+
+func queueRenewals(t *testing.T, at func(*Cluster) []*Machine) {
 	c := withShortLease(t)
 	delayForwarding(c)
 	c.Run(1500 * ms)
-	for _, door := range c.Machines {
+	for _, door := range at(c) {
 		for range 1000 {
-			renew(c, door, 2)
+			renewMany(c, door)
 		}
 	}
 	sent := c.Now()
@@ -75,7 +79,7 @@ func TestAFloodOfRenewalsPutsOffExpiryOnlySoLong(t *testing.T) {
 			repeat(c, 100*ms, func() {
 				for _, door := range c.Machines {
 					for range flood.renewals {
-						renew(c, door, 2)
+						renewMany(c, door)
 					}
 				}
 			})

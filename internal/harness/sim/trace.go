@@ -53,7 +53,7 @@ func summary(m *wire.Message) string {
 	case m.Copy != nil:
 		return fmt.Sprintf("copy of batch %d from %x", m.Copy.Number, m.Copy.Boot)
 	case m.Forward != nil:
-		return fmt.Sprintf("batch %d of %d", m.Forward.Number, len(m.Forward.Commands))
+		return fmt.Sprintf("batch %d of %d", m.Forward.Number, m.Forward.Calls())
 	}
 	return m.String()
 }

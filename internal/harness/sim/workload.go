@@ -261,6 +261,19 @@ func (cs *clients) renewLater(id int64, s *session) {
 	})
 }
 
+// noteLateRenewal takes the answer to a further copy of a renewal, which has no kept result to repeat. If it says that the
+// lease lives, then the lease must for a TTL from the first sending. But it is still abandoned as of the first answer.
+func (cs *clients) noteLateRenewal(op checker.Op, a service.Answer) {
+	if a.Body == nil || cs.c.tamper != nil {
+		return
+	}
+	op.Outcome = checker.OK
+	if decode(a.Body, new(pb.LeaseKeepAliveResponse)).TTL == 0 {
+		op.Outcome, op.Done = checker.Refused, cs.c.now
+	}
+	cs.history = append(cs.history, op)
+}
+
 // noteChange records the reads of a perfect client, just before and just after a leased key
 // goes, so that the history has the exact time of every expiry.
 func (cs *clients) noteChange(change store.Change) {

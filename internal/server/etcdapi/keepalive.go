@@ -8,48 +8,49 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
-// maxPipelinedRenewals bounds a stream's unanswered renewals, of at most 11 bytes each.
-// Beyond it the stream is not read, and flow control holds the client back.
-const maxPipelinedRenewals = 64
+// maxLocalRenewalBytes bounds the pipeline of a local caller's stream, which is charged to no share. Beyond it the stream is not read.
+const maxLocalRenewalBytes = 128 << 10
 
-// keepAlive answers renewals in order. Each one takes a round of consensus, so a client with
-// many leases could not keep them if its renewals went one at a time. This handler is for local callers: see renewals.
+// keepAlive serves a LeaseKeepAlive stream for local callers: see renewals.
 func (g *generation) keepAlive(stream grpc.ServerStream) error {
 	ctx, release := g.outlast(stream.Context(), api.ScopeOfRenewals())
 	defer release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	leaderLost := g.streamLeader.lostFor(ctx)
-	pipeline := make(chan (<-chan service.Answer), maxPipelinedRenewals)
-	var readErr error // valid once pipeline is closed
+	leases, answers := make(chan int64), make(chan func())
+	var readErr error // valid once leases is closed
 	go func() {
-		defer close(pipeline)
+		defer close(leases)
 		defer g.contain(func(err error) { readErr = err })
-		readErr = g.readRenewals(ctx, stream, pipeline)
+		readErr = readRenewals(ctx, stream, leases)
 	}()
+	p := pipeline{submit: func(c *api.Command, done func(service.Answer)) {
+		g.start(ctx, c, func(a service.Answer) { go handOver(ctx, answers, func() { done(a) }) })
+	}}
 
-	// Exactly one of next and oldest is not nil.
-	next := pipeline
-	var oldest <-chan service.Answer
-	for {
+	for open := true; open || p.bytes() > 0; {
+		var requests <-chan int64
+		if open && p.bytes() < maxLocalRenewalBytes {
+			requests = leases
+		}
+		var lease int64
 		select {
-		case oldest = <-next:
-			if oldest == nil {
-				return readErr
+		case lease, open = <-requests:
+			if open {
+				p.add(lease)
+				p.flush()
 			}
-			next = nil
-		case a := <-oldest:
-			if err := clientError(a); err != nil {
+		case take := <-answers:
+			take()
+			if err := g.sendRenewed(stream, &p); err != nil {
 				return err
 			}
-			if err := stream.SendMsg(g.withHeader(a.Body, nil)); err != nil {
-				return err
-			}
-			next, oldest = pipeline, nil
 		case <-g.retired:
 			return errTryElsewhere
 		case <-leaderLost:
@@ -58,10 +59,24 @@ func (g *generation) keepAlive(stream grpc.ServerStream) error {
 			return contextError(ctx)
 		}
 	}
+	return readErr
 }
 
-// readRenewals submits renewals until the stream ends. A half-close is not an error.
-func (g *generation) readRenewals(ctx context.Context, stream grpc.ServerStream, pipeline chan<- (<-chan service.Answer)) error {
+// sendRenewed sends the answers that are due.
+func (g *generation) sendRenewed(stream grpc.ServerStream, p *pipeline) error {
+	for due := p.next(); due != nil; due = p.next() {
+		if due.failure != nil {
+			return clientError(*due.failure)
+		}
+		if err := stream.SendMsg(g.withHeader(due.response, nil)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRenewals passes on renewals until the stream ends. A half-close is not an error.
+func readRenewals(ctx context.Context, stream grpc.ServerStream, leases chan<- int64) error {
 	var req pb.LeaseKeepAliveRequest
 	for {
 		if err := stream.RecvMsg(&req); errors.Is(err, io.EOF) {
@@ -69,16 +84,18 @@ func (g *generation) readRenewals(ctx context.Context, stream grpc.ServerStream,
 		} else if err != nil {
 			return err
 		}
-		select {
-		case pipeline <- g.submit(ctx, renewalOf(req.ID)):
-		case <-ctx.Done():
+		if !handOver(ctx, leases, req.ID) {
 			return contextError(ctx)
 		}
 	}
 }
 
-// renewalOf encodes a request afresh, which drops unknown fields. They could be of any size.
-func renewalOf(lease int64) *api.Command {
-	body := protowire.AppendTag(make([]byte, 0, 11), 1, protowire.VarintType)
-	return &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: protowire.AppendVarint(body, uint64(lease))}
+// handOver sends a value, unless the context ends first.
+func handOver[T any](ctx context.Context, to chan<- T, value T) (sent bool) {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

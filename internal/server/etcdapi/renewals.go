@@ -15,6 +15,14 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/h2"
 )
 
+const (
+	// maxRenewalBytes bounds a stream's pipeline. Beyond it, or beyond its caller's share of the room
+	// for messages, the stream is not read, and flow control holds the client back.
+	maxRenewalBytes = 16 << 20
+	// A pipeline is charged for in whole steps. Less than one is part of what the stream itself costs.
+	renewalChargeStep = 4 << 10
+)
+
 // renewals serves a LeaseKeepAlive stream from the network. It has no goroutine while it waits, since
 // some clients open a stream for each lease.
 type renewals struct {
@@ -24,21 +32,19 @@ type renewals struct {
 	began  time.Time
 
 	mu       sync.Mutex
-	pipeline []*renewal // oldest first
-	ushered  bool       // its first renewal has been shown to the usher, or need not be
-	held     bool       // by the usher
-	end      error      // follows the pipeline; io.EOF after a half-close
-}
-
-type renewal struct {
-	command *api.Command
-	answer  *service.Answer // guarded by renewals.mu
+	pipeline pipeline
+	charged  int   // for the pipeline
+	failed   bool  // it is about to end, and does nothing more
+	ushered  bool  // its first renewal has been shown to the usher, or need not be
+	held     bool  // by the usher
+	end      error // follows the pipeline; io.EOF after a half-close
 }
 
 // startRenewals does not block.
 func (g *generation) startRenewals(s *h2.Stream) {
 	defer g.contain(s.Finish)
 	r := &renewals{generation: g, stream: s, ctx: g.pinStream(s.NewContext(), s, true), began: time.Now(), ushered: !s.EtcdClient()}
+	r.pipeline.submit = r.submitRenewals
 	s.MarkRepeatable()
 	if err := g.admitBy(r.ctx, g.streamLeader); err != nil {
 		s.Finish(err)
@@ -68,32 +74,49 @@ func (r *renewals) step() {
 	defer r.contain(r.stream.Finish)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for len(r.pipeline) > 0 && r.pipeline[0].answer != nil {
-		a := r.pipeline[0].answer
-		if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && isUnconfirmed(r.ctx) {
-			if rest, given := secondChance(r.stream); given {
-				r.pipeline[0] = new(renewal) // which is never answered
-				time.AfterFunc(rest, r.bounce)
-				return
-			}
-		}
-		if a.Err != nil {
-			r.stream.Finish(clientError(*a))
+	if r.failed {
+		return
+	}
+	for due := r.pipeline.next(); due != nil; due = r.pipeline.next() {
+		if due.failure != nil {
+			r.fail(*due.failure)
 			return
 		}
-		r.pipeline[0], r.pipeline = nil, r.pipeline[1:]
-		r.stream.Push(r.withHeader(a.Body, nil)...)
+		r.stream.Push(r.withHeader(due.response, nil)...)
 	}
-	for more := true; more && r.end == nil && !r.held && len(r.pipeline) < maxPipelinedRenewals; {
+	for more := true; r.hasRoom() && more && r.end == nil && !r.held; {
 		more, r.end = r.read()
 	}
 	switch {
-	case len(r.pipeline) > 0 || r.end == nil:
+	case r.pipeline.bytes() > 0 || r.end == nil:
 	case errors.Is(r.end, io.EOF):
 		r.stream.Finish(nil)
 	default:
 		r.stream.Finish(r.end)
 	}
+}
+
+// fail ends the stream. It needs r.mu.
+func (r *renewals) fail(a service.Answer) {
+	r.failed = true
+	if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && isUnconfirmed(r.ctx) {
+		if rest, given := secondChance(r.stream); given {
+			time.AfterFunc(rest, r.bounce)
+			return
+		}
+	}
+	r.stream.Finish(clientError(a))
+}
+
+// hasRoom charges the stream for its pipeline, and reports whether that may grow. It needs r.mu.
+func (r *renewals) hasRoom() bool {
+	owed := r.pipeline.bytes() / renewalChargeStep * renewalChargeStep
+	if owed != r.charged && !r.stream.Keep(owed) {
+		r.stream.Keep(min(owed, r.charged))
+		return owed == 0
+	}
+	r.charged = owed
+	return owed < maxRenewalBytes
 }
 
 // read takes the next request, if there is one. It needs r.mu.
@@ -114,19 +137,19 @@ func (r *renewals) read() (found bool, _ error) {
 		r.stream.Finish(errTryElsewhere)
 		return false, errTryElsewhere
 	}
-	next := &renewal{command: renewalOf(req.ID)}
-	if r.pipeline = append(r.pipeline, next); r.ushered {
-		r.submitRenewal(next)
+	r.pipeline.add(req.ID)
+	if r.ushered {
+		r.pipeline.flush()
 	} else {
 		r.ushered, r.held = true, true
-		r.usher.receive(ticket{applicant: r, stream: r.stream, client: r.stream.Caller().Client, body: next.command.Body})
+		r.usher.receive(ticket{applicant: r, stream: r.stream, client: r.stream.Caller().Client, body: service.RenewalOf(req.ID).Body})
 	}
 	return true, nil
 }
 
-func (r *renewals) submitRenewal(next *renewal) {
-	r.start(r.ctx, next.command, func(a service.Answer) {
-		go r.after(func() { next.answer = &a })
+func (r *renewals) submitRenewals(c *api.Command, done func(service.Answer)) {
+	r.start(r.ctx, c, func(a service.Answer) {
+		go r.after(func() { done(a) })
 	})
 }
 
@@ -135,7 +158,7 @@ func (r *renewals) bounce() { r.stream.Finish(errTryElsewhere) }
 func (r *renewals) enter() {
 	go r.after(func() {
 		r.held = false
-		r.submitRenewal(r.pipeline[0])
+		r.pipeline.flush()
 	})
 }
 

@@ -1,0 +1,68 @@
+package lease
+
+import "slices"
+
+const pageRecords = 128
+
+// A record fills one cache line.
+type record struct {
+	Lease
+	bucket int64 // of the wheel, or ordered
+	place  int32 // in that bucket
+	keyed  bool
+}
+
+type page [pageRecords]record
+
+// records is an array without holes, whose pages are copied on the first write after a snapshot.
+type records struct {
+	pages  []*page
+	shared []bool // for each page: a snapshot may have it
+	len    int32
+}
+
+// at returns a record whose Lease must not be changed. No snapshot reads its other fields.
+func (r *records) at(slot int32) *record { return &r.pages[slot/pageRecords][slot%pageRecords] }
+
+// edit returns a record that may be changed. Earlier pointers to its page may no longer be used.
+func (r *records) edit(slot int32) *record {
+	if n := slot / pageRecords; r.shared[n] {
+		r.pages[n], r.shared[n] = new(*r.pages[n]), false
+	}
+	return r.at(slot)
+}
+
+func (r *records) push(rec record) (slot int32) {
+	slot = r.len
+	if int(slot/pageRecords) == len(r.pages) {
+		r.pages, r.shared = append(r.pages, new(page)), append(r.shared, false)
+	}
+	r.len++
+	*r.edit(slot) = rec
+	return slot
+}
+
+// pop drops the last record. It keeps up to one empty page.
+func (r *records) pop() {
+	r.len--
+	if last := len(r.pages) - 1; int(r.len/pageRecords) < last-1 {
+		r.pages[last] = nil
+		r.pages, r.shared = r.pages[:last], r.shared[:last]
+	}
+}
+
+func (r *records) snapshot() Snapshot {
+	for n := range r.shared {
+		r.shared[n] = true
+	}
+	return Snapshot{records{pages: slices.Clone(r.pages), len: r.len}}
+}
+
+// A Snapshot is the leases as they were at one moment, in an order that differs between replicas.
+type Snapshot struct{ records records }
+
+// Len is the number of leases.
+func (s *Snapshot) Len() int { return int(s.records.len) }
+
+// At returns one of them.
+func (s *Snapshot) At(i int) Lease { return s.records.at(int32(i)).Lease }

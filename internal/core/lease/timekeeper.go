@@ -1,0 +1,90 @@
+package lease
+
+import "time"
+
+const (
+	usualTick   = UsualTickMillis * time.Millisecond
+	longestTick = LongestTickMillis * time.Millisecond
+	// A slow commit is remembered for paceMemory times its length. So stalls that recur, but too rarely
+	// to be counted, cost the clock less than one part in paceMemory.
+	paceMemory = 10
+	// A tick may count for so many commits, which is enough for a change of leader.
+	commitsATick = 8
+	// returnWithin is how long holders have to come back after a long tick. No lease that is renewed during or after it ends sooner.
+	returnWithin = 2500 * time.Millisecond
+)
+
+// A Timekeeper says how much of the time since the last tick the next may count. Every replica keeps one, so that a
+// new leader knows the pace of commits. Times are offsets on the replica's monotonic clock. The zero value is ready.
+//
+// Time counts in full while the cluster works, however slowly. But a holder cannot renew during an outage, so that counts
+// for no more than a tick usually may. A wait is an outage if it is far longer than any recent commit, or if this
+// replica did not run, which is also how a jump of its clock looks.
+type Timekeeper struct {
+	ranAt time.Duration
+	since time.Duration // no earlier time counts
+	pace  peak          // of the time that a commit takes
+	// These are of what long ticks have counted beyond the usual.
+	latest, recent peak
+}
+
+// A peak is the highest of some values, each of which lapses.
+type peak struct{ value, until time.Duration }
+
+func (p *peak) at(now time.Duration) time.Duration {
+	if now > p.until {
+		return 0
+	}
+	return p.value
+}
+
+// note keeps a lower value only if it outlasts the one that it has.
+func (p *peak) note(value, until time.Duration) {
+	if value >= p.value || until >= p.until {
+		*p = peak{value, until}
+	}
+}
+
+// Running must be called whenever the replica runs, which it does many times a second.
+func (k *Timekeeper) Running(now time.Duration) {
+	if now-k.ranAt > usualTick {
+		k.since = now - usualTick
+	}
+	k.ranAt = now
+}
+
+// Paced is told how long a leader has waited for a commit.
+func (k *Timekeeper) Paced(took, now time.Duration) {
+	if took <= longestTick {
+		k.pace.note(took, now+paceMemory*took)
+	}
+}
+
+// Witnessed returns the time between two moments, less any from before this replica last stopped running.
+func (k *Timekeeper) Witnessed(from, to time.Duration) time.Duration {
+	return max(to-max(from, k.since), 0)
+}
+
+// Ticked is told that a tick has been applied, and how much it counted.
+func (k *Timekeeper) Ticked(counted, now time.Duration) {
+	if excess := counted - usualTick; excess > 0 {
+		k.latest.note(excess, now+usualTick)
+		k.recent.note(excess, now+returnWithin)
+	}
+}
+
+// Longest is the most that a tick may count, if it is measured from a time.
+func (k *Timekeeper) Longest(from time.Duration) time.Duration {
+	return min(max(usualTick, commitsATick*k.pace.at(from)), longestTick)
+}
+
+// Count returns how much of the time from the last tick until now is to be logged. It is never more than has passed.
+func (k *Timekeeper) Count(from, now time.Duration) time.Duration {
+	return min(k.Witnessed(from, now), k.Longest(from))
+}
+
+// Grace is how far expiry should lag behind the clock after a long tick. A holder may wait for the answer to one renewal
+// before it sends the next, and each may take as long as that tick did. One that gave up needs time to come back.
+func (k *Timekeeper) Grace(now time.Duration) time.Duration {
+	return max(2*k.latest.at(now), k.recent.at(now))
+}

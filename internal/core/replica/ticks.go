@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// The leader logs the passing of time. One tick that counts any is on its way at a time, and no stretch of time counts twice.
+
+const (
+	// The logged clock advances this often while there are leases, and while there are none.
+	tickEvery     = 100 * time.Millisecond
+	idleTickEvery = lease.UsualTickMillis * time.Millisecond
+
+	// A backlog of expiries gets up to promptExpiryTicks further ticks for each commit, and
+	// one more for each expiryTickTakes that a commit waits for links and disks.
+	promptExpiryTicks = 7
+	expiryTickTakes   = 2 * time.Millisecond
+	// expiryTarget is how soon a backlog should be gone. One that would be anyway gets no further ticks.
+	expiryTarget = time.Second
+)
+
+// tickFrom is when this leader proposed its last tick, or else received its predecessor's. So a tick
+// counts no more than has really passed, and next to nothing is lost to a change of leader.
+func (r *Replica) tickFrom() time.Duration {
+	if r.leaderState.tickIndex == 0 {
+		return r.applier.tickCameAt
+	}
+	return r.leaderState.tickedAt
+}
+
+// countedClock is what the logged clock would read if this leader's ticks up to now had all been applied.
+func (r *Replica) countedClock() int64 {
+	return max(r.store.Clock(), r.leaderState.tickedTo) + r.timekeeper.Count(r.tickFrom(), r.now).Milliseconds()
+}
+
+// nextTick returns a tick if one is due.
+func (r *Replica) nextTick() *wire.Tick {
+	o := &r.leaderState
+	if _, term := r.store.Applied(); r.fetcher.importing() || term != r.term || r.applied() < o.tickIndex {
+		return nil
+	}
+	from := r.tickFrom()
+	if o.tickIndex != 0 && !r.due(from+r.tickInterval()) {
+		return nil
+	}
+	commit := r.lastCommitTook()
+	counted := r.timekeeper.Count(from, r.now)
+	r.timekeeper.Ticked(counted, r.now)
+	o.tickedAt = r.now - counted%time.Millisecond
+	o.tickedTo = r.store.Clock() + counted.Milliseconds()
+	tick := &wire.Tick{
+		FromMs: r.store.Clock(), ElapsedMs: counted.Milliseconds(), RenewalWaitMs: r.expiryLag(), CommitMs: commit.Milliseconds(),
+		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
+	}
+	if !r.store.Lineage().Named() {
+		tick.HistoryName = r.boot
+	}
+	return tick
+}
+
+// lastCommitTook is for a tick that is due. See wire.Tick.
+func (r *Replica) lastCommitTook() time.Duration {
+	o := &r.leaderState
+	if o.tickIndex == 0 {
+		return r.timekeeper.Witnessed(o.electedAt, r.now)
+	}
+	return r.timekeeper.Witnessed(o.tickedAt, r.applier.tickAt)
+}
+
+func (r *Replica) tickInterval() time.Duration {
+	lag := r.expiryLag()
+	switch {
+	case lag < tickEvery.Milliseconds() && r.store.LeasesDue(lease.SlackMillis) > 0:
+		return time.Millisecond
+	case r.store.OverdueAfter(lag) || r.historyCrowdsDisks() || r.historyOverflows():
+		return tickEvery / 10
+	case r.store.Leases() > 0:
+		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
+		return min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
+	}
+	return idleTickEvery
+}
+
+// expiryLag is how many milliseconds behind the clock leases should end, since renewals from that time may still be on their way.
+func (r *Replica) expiryLag() int64 {
+	if r.health.MostSaturated() { // They may then wait unread in their sockets, where no replica can time them.
+		return store.MaxRenewalWaitMillis
+	}
+	return min(max(r.renewalWait(), r.timekeeper.Grace(r.now)).Milliseconds(), store.MaxRenewalWaitMillis)
+}
+
+// proposeExpiries follows a tick with more that count no time, if too many leases have run out for one tick to each commit.
+// Each is short, and a replica serves reads and its peers between them.
+func (r *Replica) proposeExpiries(after *wire.Tick) {
+	backlog := time.Duration(r.store.LeasesDue(after.RenewalWaitMs) / lease.ExpiriesPerTick)
+	if backlog == 0 || r.health.MostSaturated() {
+		return
+	}
+	commit := r.health.UsualReply(r.now) - r.health.UsualQueueing(r.now) + r.quorumSyncTime()
+	needed := min(backlog*max(commit, tickEvery/10)/expiryTarget, backlog)
+	for range min(needed, promptExpiryTicks+commit/expiryTickTakes) {
+		r.propose(&wire.Entry{Tick: &wire.Tick{FromMs: after.FromMs + after.ElapsedMs, RenewalWaitMs: after.RenewalWaitMs}})
+	}
+}
+
+// noteTickApplied is given a tick that was logged during this run.
+func (r *Replica) noteTickApplied(index uint64, tick *wire.Tick) {
+	r.timekeeper.Paced(time.Duration(tick.CommitMs)*time.Millisecond, r.now)
+	r.timekeeper.Ticked(time.Duration(tick.ElapsedMs)*time.Millisecond, r.now)
+	r.applier.tickAt, r.applier.tickCameAt = r.now, r.memLog.held(index).cameAt
+}

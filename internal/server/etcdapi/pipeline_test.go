@@ -1,0 +1,61 @@
+package etcdapi
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+)
+
+func TestAStreamOfRenewalsIsReadWhileNoneIsAnswered(t *testing.T) {
+	const sent, lone = 20_000, 1001 // which is never the first of a call
+	f := start(t)
+	stream, _ := pb.NewLeaseClient(f.dial(t)).LeaseKeepAlive(t.Context())
+	go func() {
+		for id := range int64(sent) {
+			stream.Send(&pb.LeaseKeepAliveRequest{ID: id})
+		}
+	}()
+	var calls []*service.Call
+	for read := 0; read < sent-service.MaxRenewed; {
+		select {
+		case c := <-f.calls:
+			calls, read = append(calls, c), read+len(service.AppendRenewed(nil, c.Command.Body))
+		case <-time.After(20 * time.Second):
+			t.Fatalf("only %d renewals were read", read)
+		}
+	}
+	if len(calls) > sent/50 {
+		t.Errorf("they took %d calls", len(calls))
+	}
+	answer := func(c *service.Call) {
+		leases := service.AppendRenewed(nil, c.Command.Body)
+		ttls := slices.Clone(leases)
+		if i := slices.Index(leases, lone); i > 0 {
+			ttls[i] = service.RenewAlone
+		}
+		c.Done(service.Answer{Body: service.RenewalResponse(9, leases[0], ttls)})
+	}
+	go func() {
+		for _, c := range calls {
+			answer(c)
+		}
+		for {
+			select {
+			case c := <-f.calls:
+				answer(c)
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	for id := range int64(sent) {
+		resp, err := stream.Recv()
+		if err != nil || resp.ID != id || resp.TTL != id || resp.Header.Revision != 9 || len(resp.ProtoReflect().GetUnknown()) > 0 {
+			t.Fatalf("response %d is %v, %v", id, resp, err)
+		}
+	}
+}

@@ -1,0 +1,1 @@
+# Renewals as sets, and ticks in true time
