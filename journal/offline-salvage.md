@@ -16,10 +16,11 @@ The majority must hold in each roster from the last known commit on. A damaged f
 That replaces the operator's `:revision`. Where the replay falls behind, it uses up the difference, which replaces `:advance`.
 
 **The list.** Results are not logged, and the first run cannot be repeated, since it kills. So keys are tainted forward from the command.
-`salvage.TestEveryKeyThatDiffersFromTheFirstRunIsListed` compares 2,000 random logs with their first runs. Of 41,460 keys, 1,710 differed and 9,133 were listed, those among them.
+`salvage.TestEveryKeyThatDiffersFromTheFirstRunIsListed` compares 2,000 random logs with their first runs. Of 41,460 keys, 1,647 differed and 9,041 were listed, those among them.
 
-**What it does not do.** A swap that now fails shifts the writes up to the next logged revision, and swaps of those keys then fail too. They are listed, but not saved.
-Guessing which transactions took a revision was not built: one guess too many cannot be taken back, and would shift all the rest.
+**The first version spread the loss.** A swap that now failed took no revision, which shifted the writes up to the next logged one, and the swaps of those keys then failed too.
+In `TestASwapThatNowFailsTakesNoOtherKeysSwapsWithIt` an unrelated key kept 2 of its 48 swaps. They were listed, but lost. Now such a write is supposed to have taken a revision too, and the key keeps all 48.
+In the random logs, which are short, 1,710 keys differed before. A guess that overshoots costs a pass, so after 16 of them no more is guessed, and the loss may spread again, listed.
 
 **Old folders.** Skips that were made stay in the state, since its hash covers them. A folder of format 5 or less is read through once before anything is applied,
 and refused if a leader logged a skip that the checkpoint does not cover. `db2dd87` logged none, so its skips cannot be seen. Nor can that of a replica which logged nothing after the repair:

@@ -16,31 +16,53 @@ import (
 const tidyBudget = 4096
 
 // A replay is one pass over a log. Each entry says what revision its leader had after an earlier one,
-// which is all that is known of the first run. The replay keeps up with those revisions, so that a
-// write which now does nothing does not renumber the rest.
+// which is all that is known of the first run. The replay keeps up with those revisions, since a write
+// that gets another one fails the next swap of its key.
+//
+// So it guesses that each omitted command took a revision, as did each write that depends on a tainted key
+// and now does nothing. A guess that overshoots cannot be taken back, and ends the pass.
 type replay struct {
 	from      *folder
 	store     *store.Store
 	omissions []store.Omission
+	guesses   *guesses
 
-	tracer  tracer
-	rosters []*wire.Roster // under which the end of the log may have been committed
-	// recent is the latest omission to use up a revision since a leader's was last compared.
-	recent *store.Omission
-	// overcounted is an omission that used up a revision too many. It ends the pass.
-	overcounted *store.Omission
+	tracer    tracer
+	rosters   []*wire.Roster // under which the end of the log may have been committed
+	lastGuess store.Place    // since a leader's revision was last compared
+	overshot  bool
+}
+
+// maxPasses is how many passes may overshoot before no more is guessed of later writes.
+const maxPasses = 16
+
+// guesses is what earlier passes have learnt.
+type guesses struct {
+	wrong   []store.Place
+	reached uint64 // the furthest entry among those
+}
+
+func (g *guesses) refute(p store.Place) {
+	g.wrong = append(g.wrong, p)
+	if len(g.wrong) <= maxPasses {
+		g.reached = max(g.reached, p.Index)
+	}
+}
+
+func (g *guesses) allow(p store.Place) bool {
+	return (len(g.wrong) < maxPasses || p.Index < g.reached) && !slices.Contains(g.wrong, p)
 }
 
 func (r *replay) reset() {
 	r.store.Reset()
 	r.store.Omit(r.omissions)
-	*r = replay{from: r.from, store: r.store, omissions: r.omissions}
+	*r = replay{from: r.from, store: r.store, omissions: r.omissions, guesses: r.guesses}
 }
 
 func (r *replay) run(ctx context.Context) error {
 	r.reset()
 	apply := func(e *raftpb.Entry) {
-		if ctx.Err() == nil && r.overcounted == nil {
+		if ctx.Err() == nil && !r.overshot {
 			r.apply(e)
 		}
 	}
@@ -66,15 +88,20 @@ func (r *replay) noteRoster() {
 func (r *replay) apply(raw *raftpb.Entry) {
 	e := replica.DecodeEntry(raw)
 	here := store.Place{Index: raw.GetIndex(), Term: raw.GetTerm()}
-	leases := r.store.Leases()
+	leases, before := r.store.Leases(), r.store.Revision()
 	r.store.Apply(here.Index, here.Term, e, func(b *wire.Batch, i int, result store.Result) {
 		here.Position++
 		leases = r.store.Leases()
 		c := b.Commands[i]
-		r.tracer.add(step{
-			place: here, op: c.GetOp(), footprint: footprintOf(c), omitted: r.noteOmission(here),
-			err: result.Err, revision: r.store.Revision(), rules: e.GetRules(),
-		})
+		s := step{place: here, op: c.GetOp(), footprint: footprintOf(c), omitted: r.noteOmission(here), err: result.Err, rules: e.GetRules()}
+		idle := !s.omitted && r.store.Revision() == before
+		if idle && r.tracer.mayBeUndone(s) && r.guesses.allow(here) {
+			r.store.UseUpRevisions(before + 1)
+			r.lastGuess = here
+		}
+		before = r.store.Revision()
+		s.revision = before
+		r.tracer.add(s)
 	})
 	if r.store.Leases() < leases {
 		r.tracer.add(step{expiry: true})
@@ -87,7 +114,7 @@ func (r *replay) apply(raw *raftpb.Entry) {
 func (r *replay) noteOmission(p store.Place) (omitted bool) {
 	i := slices.IndexFunc(r.omissions, func(o store.Omission) bool { return o.Place == p })
 	if i >= 0 && r.omissions[i].TakesRevision {
-		r.recent = &r.omissions[i]
+		r.lastGuess = p
 	}
 	return i >= 0
 }
@@ -103,10 +130,12 @@ func (r *replay) compareRevision(index uint64) {
 		r.store.UseUpRevisions(then)
 		r.tracer.settle(behind)
 	default:
-		r.overcounted = r.recent
+		r.overshot = r.lastGuess != store.Place{}
 		r.tracer.settle(ahead)
 	}
-	r.recent = nil
+	if !r.overshot {
+		r.lastGuess = store.Place{}
+	}
 }
 
 // checkOmissions returns an error if some place was no command of the replay.

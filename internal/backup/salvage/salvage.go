@@ -84,16 +84,20 @@ func omissionsAt(places []store.Place) []store.Omission {
 	return slices.Compact(omissions)
 }
 
-// replayWithout starts again whenever a leader's revision shows that a command took none.
+// replayWithout starts again whenever a leader's revision refutes a guess.
 func replayWithout(ctx context.Context, from *folder, omissions []store.Omission, st *store.Store) (*replay, error) {
+	var learnt guesses
 	for {
-		r := &replay{from: from, store: st, omissions: omissions}
+		r := &replay{from: from, store: st, omissions: omissions, guesses: &learnt}
 		if err := r.run(ctx); err != nil {
 			return nil, err
 		}
-		if r.overcounted == nil {
+		if !r.overshot {
 			return r, r.checkOmissions()
 		}
-		r.overcounted.TakesRevision = false
+		learnt.refute(r.lastGuess)
+		for i, o := range omissions {
+			omissions[i].TakesRevision = o.TakesRevision && o.Place != r.lastGuess
+		}
 	}
 }

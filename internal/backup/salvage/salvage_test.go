@@ -174,3 +174,21 @@ func TestEveryWriteAfterAnOmittedLeaseIsListed(t *testing.T) {
 		t.Errorf("the salvage lists %v", report.mayDiffer)
 	}
 }
+
+func TestASwapThatNowFailsTakesNoOtherKeysSwapsWithIt(t *testing.T) {
+	first, st := newFirstRun(), store.New()
+	defer first.Close()
+	defer st.Close()
+	swap := func(key string) *api.Command { return either(key, get(t, first.Store, key).GetModRevision(), key, "") }
+	for i := range 3 * maxPasses {
+		first.log(0, swap("bad"), swap("good"))
+		if i == 5 {
+			first.log(0, either("bad", 1, "bad", ""), swap("good")) // This one failed the first time too.
+		}
+	}
+	first.log(0)
+	report := first.salvage(t, st, first.places[0])
+	if got := get(t, st, "good"); !proto.Equal(got, get(t, first.Store, "good")) || len(report.mayDiffer) != 3*maxPasses {
+		t.Errorf("the salvage has %v, and lists %d writes", got, len(report.mayDiffer))
+	}
+}

@@ -50,13 +50,25 @@ type tracer struct {
 	stretch []step // since the last comparison
 	ahead   bool   // at that comparison
 	tainted keySet
+	// touched is what the omitted commands, and those that read what they did, may write. Unlike tainted, it does not wait for a comparison.
+	touched keySet
 	// beyondKeys says that a lease, a user or the like may differ, on which any command may depend.
 	beyondKeys bool
 
 	leftOut, mayDiffer []Write
 }
 
-func (t *tracer) add(s step) { t.stretch = append(t.stretch, s) }
+func (t *tracer) add(s step) {
+	t.stretch = append(t.stretch, s)
+	if s.omitted || t.mayBeUndone(s) {
+		t.touched.add(s.writes)
+	}
+}
+
+// mayBeUndone reports whether a write rests on an omitted command.
+func (t *tracer) mayBeUndone(s step) bool {
+	return len(s.writes) > 0 && slices.ContainsFunc(s.reads, t.touched.overlaps)
+}
 
 // settle judges the stretch that a comparison ends.
 func (t *tracer) settle(end comparison) {
