@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -12,7 +13,12 @@ type Token struct {
 	User    uint32 // the user's number, which is never given to another
 	Expires int64  // in Unix seconds
 	Seal    [16]byte
+	// Name is the user of a JWT, which has neither User nor Seal, and cannot be written again by String.
+	Name string
 }
+
+// IsJWT tells the two kinds of token apart.
+func (t Token) IsJWT() bool { return t.Name != "" }
 
 const (
 	tokenBytes = 4 + 4 + 16
@@ -26,8 +32,11 @@ func (t Token) String() string {
 	return base64.RawURLEncoding.EncodeToString(append(raw, t.Seal[:]...))
 }
 
-// ParseToken decodes a credential that has the form of a token. It does not check the seal.
+// ParseToken decodes a credential that has the form of a token. It checks no seal or signature.
 func ParseToken(credential []byte) (t Token, ok bool) {
+	if len(credential) > tokenBytes/3*4 {
+		return parseJWT(credential)
+	}
 	var raw [tokenBytes]byte
 	if len(credential) != tokenBytes/3*4 {
 		return t, false
@@ -35,7 +44,7 @@ func ParseToken(credential []byte) (t Token, ok bool) {
 	if n, err := base64.RawURLEncoding.Decode(raw[:], credential); err != nil || n != tokenBytes {
 		return t, false
 	}
-	return Token{binary.BigEndian.Uint32(raw[:]), int64(binary.BigEndian.Uint32(raw[4:])), [16]byte(raw[8:])}, true
+	return Token{User: binary.BigEndian.Uint32(raw[:]), Expires: int64(binary.BigEndian.Uint32(raw[4:])), Seal: [16]byte(raw[8:])}, true
 }
 
 // Expiry is when replicas stop taking the token, each by its own clock.
@@ -55,7 +64,10 @@ func Vouched(credential []byte) (name []byte, ok bool) {
 }
 
 // TokenOfReceipt returns the credential that a Receipt is for.
-func TokenOfReceipt(receipt []byte) []byte { return receipt[:min(len(receipt), tokenBytes/3*4)] }
+func TokenOfReceipt(receipt []byte) []byte {
+	token, _, _ := bytes.Cut(receipt, []byte{0}) // A token is text, and the time that follows begins with a zero.
+	return token
+}
 
 // A Scope names what a Receipt serves for, besides watches. The zero Scope names nothing.
 type Scope [16]byte
@@ -101,7 +113,7 @@ func (s Scope) Bytes() []byte {
 
 // ScopeOfReceipt does not check the seal.
 func ScopeOfReceipt(receipt []byte) Scope {
-	const scopeAt = tokenBytes/3*4 + 8 + len(Token{}.Seal)
+	scopeAt := len(TokenOfReceipt(receipt)) + 8 + len(Token{}.Seal)
 	return ParseScope(receipt[min(len(receipt), scopeAt):])
 }
 

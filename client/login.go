@@ -21,8 +21,6 @@ const (
 	minRenewDelay = time.Second
 	// maxLogins is how often one call or watch may have its token refused.
 	maxLogins = 3
-	// maxTokenBytes is far more than any real token has.
-	maxTokenBytes = 4 << 10
 	// noToken is refused whenever authentication is on.
 	noToken = "none"
 )
@@ -67,7 +65,7 @@ func tokenIn(ctx context.Context) string {
 	md, _ := metadata.FromOutgoingContext(ctx)
 	for _, key := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
 		if tokens := md[key]; len(tokens) > 0 {
-			if token := strings.TrimPrefix(tokens[0], "Bearer "); token != "" && len(token) <= maxTokenBytes {
+			if token := strings.TrimPrefix(tokens[0], "Bearer "); token != "" && len(token) <= api.MaxTokenBytes {
 				return token
 			}
 			return noToken // An empty one must not leave the call to the certificate.

@@ -75,11 +75,7 @@ func checkWaysIn(t *testing.T, s *secured, endpoints []string, ways map[string]w
 		for _, c := range cases {
 			for i, a := range attempts("alice/key", int64(lease.ID)) {
 				ctx, cancel := context.WithCancel(ctx)
-				err := way(ctx, endpoints[i%len(endpoints)], c.tls, c.token, a)
-				// A relay that had to send a command twice cannot say that the first copy was refused too.
-				for err != nil && strings.Contains(err.Error(), "possibly due to connection lost") && ctx.Err() == nil {
-					err = way(ctx, endpoints[i%len(endpoints)], c.tls, c.token, a)
-				}
+				err := askUntilSure(ctx, way, endpoints[i%len(endpoints)], c.tls, c.token, a)
 				cancel()
 				// The handshake's alert can lose a race with the connection's reset.
 				if what := fmt.Sprintf("%s, %s, %s", name, c.name, a.name); c.want != "*" {
@@ -463,29 +459,11 @@ func TestExposureIsWarnedOf(t *testing.T) {
 func TestARelayRefusesStrangersToo(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, 3, "--relay-cert-cn", "relay")
-	startRelay := func(name string) string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		l.Close()
-		endpoint, own := l.Addr().String(), issue(t, s.ca, name, "127.0.0.1")
-		cmd := exec.CommandContext(t.Context(), localtest.Binary(t), "relay", "--endpoints", strings.Join(s.Endpoints(), ","),
-			"--cacert", s.ca.File, "--cert", own.CertFile, "--key", own.KeyFile, "--listen-client-urls", "https://"+endpoint,
-			"--cert-file", own.CertFile, "--key-file", own.KeyFile, "--trusted-ca-file", s.ca.File, "--client-cert-auth")
-		must(t, cmd.Start())
-		t.Cleanup(func() { _ = cmd.Wait() })
-		eventually(t, func() error {
-			if status, err := client.Inspect(patient(t), endpoint, s.guest); err != nil || !status.Serving {
-				return fmt.Errorf("the relay is not serving: %w", err)
-			}
-			return nil
-		})
-		return endpoint
-	}
 	// Nobody gets the rights of the relay's own certificate.
 	ctx := patient(t)
 	s.do(s.root.UserAdd(ctx, "relay", "relay"))
 	s.do(s.root.UserGrantRole(ctx, "relay", "root"))
-	relay := startRelay("relay")
+	relay := s.startRelay("relay")
 	checkWaysIn(t, s, []string{relay}, map[string]wayIn{"native": byNative, "gRPC": byGRPC, "gateway": byGateway})
 	says(t, "a second user's write", byGRPC(ctx, relay, s.as("bob"), "", attempts("bob/key", 0)[0]), "")
 	says(t, "administration", byGRPC(ctx, relay, s.as("bob"), "", attempt{method: "Maintenance/Defragment", request: &pb.DefragmentRequest{}}), denied)
@@ -496,7 +474,37 @@ func TestARelayRefusesStrangersToo(t *testing.T) {
 	last := <-watch
 	says(t, "a watch without its role", last.Err(), denied)
 
-	unlisted := startRelay("root")
+	unlisted := s.startRelay("root")
 	says(t, "a relay that may not vouch", byGRPC(ctx, unlisted, s.as("alice"), "", attempts("alice/key", 0)[0]), badToken)
 	says(t, "nobody, through it", byGRPC(ctx, unlisted, s.as(""), "", attempts("alice/key", 0)[0]), "user name is empty")
+}
+
+// startRelay returns the endpoint of a relay whose certificate has that name.
+func (s *secured) startRelay(name string) string {
+	t := s.t
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	l.Close()
+	endpoint, own := l.Addr().String(), issue(t, s.ca, name, "127.0.0.1")
+	cmd := exec.CommandContext(t.Context(), localtest.Binary(t), "relay", "--endpoints", strings.Join(s.Endpoints(), ","),
+		"--cacert", s.ca.File, "--cert", own.CertFile, "--key", own.KeyFile, "--listen-client-urls", "https://"+endpoint,
+		"--cert-file", own.CertFile, "--key-file", own.KeyFile, "--trusted-ca-file", s.ca.File, "--client-cert-auth")
+	must(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	eventually(t, func() error {
+		if status, err := client.Inspect(patient(t), endpoint, s.guest); err != nil || !status.Serving {
+			return fmt.Errorf("the relay is not serving: %w", err)
+		}
+		return nil
+	})
+	return endpoint
+}
+
+// askUntilSure repeats an attempt whose outcome is unknown. A relay that had to send a command twice cannot say that the first copy was refused too.
+func askUntilSure(ctx context.Context, way wayIn, endpoint string, config *tls.Config, token string, a attempt) error {
+	err := way(ctx, endpoint, config, token, a)
+	for err != nil && strings.Contains(err.Error(), "possibly due to connection lost") && ctx.Err() == nil {
+		err = way(ctx, endpoint, config, token, a)
+	}
+	return err
 }

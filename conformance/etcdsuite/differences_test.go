@@ -12,13 +12,6 @@ var differences = []difference{
 		symptom: "auto-tls is refused",
 	},
 	{
-		name:   "JWT",
-		reason: "--auth-token=jwt is not implemented, so the cluster does not start",
-		cases: regexp.MustCompile(
-			`^TestAuth(JWTExpire|JWTOnly|LeaseGrantLeases/JWT|LeaseTimeToLive|RevisionConsistency|TestCacheReload|Txn/JWT)$`),
-		symptom: "--auth-token is refused",
-	},
-	{
 		name: "early change of members",
 		reason: "etcd refuses a change until its members have been connected for five seconds, and the test requires " +
 			"that refusal. Steadyhand refuses only a change that would cost the quorum",

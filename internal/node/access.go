@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -36,7 +37,7 @@ func (n *node) CurrentAuth(ctx context.Context) (*auth.State, error) {
 
 // Party implements service.Backend.
 func (n *node) Party(credential []byte, address share.Party) share.Party {
-	user, err := n.auth.Load().Identify(credential)
+	user, err := n.auth.Load().Identify(n.resolved(credential))
 	switch {
 	case err != nil:
 		return share.Strangers
@@ -48,7 +49,18 @@ func (n *node) Party(credential []byte, address share.Party) share.Party {
 
 // Receipt implements service.ReceiptIssuer.
 func (n *node) Receipt(token []byte, lapses int64, scope api.Scope) []byte {
-	return n.auth.Load().Receipt(token, lapses, scope)
+	credential := n.resolved(token)
+	receipt := n.auth.Load().Receipt(credential, lapses, scope)
+	if receipt == nil {
+		return nil
+	}
+	return slices.Concat(token, receipt[len(credential):]) // Its holder knows a JWT, and not the claim.
+}
+
+// resolved returns a caller's credential in the form that the users and roles can judge.
+func (n *node) resolved(credential []byte) []byte {
+	credential, _ = n.logins.Resolve(credential) // After an error it is a bad token.
+	return credential
 }
 
 // publishAuth runs on the loop.

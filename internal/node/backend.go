@@ -110,6 +110,7 @@ func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte) error 
 	if err := n.checkFolderProof(secret); err != nil {
 		return err
 	}
+	credential = n.resolved(credential)
 	result := make(chan error, 1)
 	accept := func(now time.Duration) {
 		if ctx.Err() == nil { // or else the operator has been told that it failed
@@ -129,13 +130,14 @@ func (n *node) AcceptRisk(ctx context.Context, credential, secret []byte) error 
 
 func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
 	w := &watchStream{node: n, sink: sink, holder: holder}
+	credential, err := n.logins.Resolve(credential)
 	credential = bytes.Clone(credential) // It may be part of something much larger.
 	open := func(time.Duration) {
 		if w.stream = n.replica.OpenWatch(sink); w.stream != nil {
 			w.stream.As(credential).For(holder)
 		}
 	}
-	if !n.status.Load().Serving || !n.backlog.offer(holder, task{do: open}, streamOverhead) {
+	if err != nil || !n.status.Load().Serving || !n.backlog.offer(holder, task{do: open}, streamOverhead) {
 		w.refused = true
 		sink.End(api.ErrNotServing)
 	}

@@ -41,6 +41,7 @@ var (
 )
 
 func (n *node) Snapshot(ctx context.Context, credential []byte, w io.Writer) error {
+	credential = n.resolved(credential)
 	permit, permitted := func() error { return n.replica.RequireRoot(credential) }, make(chan error, 1)
 	if err := n.await(ctx, func(time.Duration) { permitted <- permit() }, permitted); err != nil {
 		return err
@@ -120,6 +121,7 @@ func (n *node) await(ctx context.Context, do func(now time.Duration), result <-c
 }
 
 func (n *node) MoveLeader(ctx context.Context, credential []byte, to uint64) error {
+	credential = n.resolved(credential)
 	if !n.moving.CompareAndSwap(false, true) {
 		return status.Error(codes.FailedPrecondition, "steadyhand: the leader is already being moved")
 	}

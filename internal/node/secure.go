@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/server/login"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
 )
 
@@ -18,6 +19,19 @@ type Security struct {
 	Clients, Peers secure.Settings
 	// AnyPeerName accepts any certificate from the peers' CA, whichever hosts it names.
 	AnyPeerName bool
+	// AuthToken is the value of --auth-token.
+	AuthToken string
+}
+
+// loadTokenKeys completes c.Login.
+func (c *Config) loadTokenKeys() (err error) {
+	if c.Login.JWT, err = login.ParseTokenOptions(c.Security.AuthToken); err != nil {
+		return fmt.Errorf("--auth-token: %w", err)
+	}
+	if jwt := c.Login.JWT; jwt != nil && len(jwt.Ignored) > 0 {
+		c.Log.Warn("ignoring unknown options of --auth-token", "options", jwt.Ignored)
+	}
+	return nil
 }
 
 // ClientLimits bound what clients can hold. Zero leaves one at its built-in value.
@@ -37,6 +51,9 @@ func peerURLsOf(roster *wire.Roster) (urls []string) {
 }
 
 func (c *Config) loadKeys(cluster *cluster) (k keys, err error) {
+	if err := c.loadTokenKeys(); err != nil {
+		return k, err
+	}
 	clients, peers := &c.Security.Clients, &c.Security.Peers
 	peerURLs := append(peerURLsOf(cluster.roster), c.ListenPeerURLs...)
 	clientTLS := slices.ContainsFunc(slices.Concat(c.ListenClientURLs, c.ListenMetricsURLs), ports.IsHTTPS)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -102,7 +104,17 @@ func withRoot(t *testing.T, size int, flags ...string) (*local.Cluster, *clientv
 }
 
 func TestAStreamOfRenewalsOutlivesItsToken(t *testing.T) {
-	c, admin := withRoot(t, 1, "--auth-token-ttl", "5")
+	checkRenewalsOutliveToken(t, "--auth-token-ttl=5")
+}
+
+func TestAStreamOfRenewalsOutlivesItsJWT(t *testing.T) {
+	secret := filepath.Join(t.TempDir(), "secret")
+	must(t, os.WriteFile(secret, []byte("a secret"), 0o600))
+	checkRenewalsOutliveToken(t, "--auth-token=jwt,sign-method=HS256,ttl=5s,priv-key="+secret)
+}
+
+func checkRenewalsOutliveToken(t *testing.T, flag string) {
+	c, admin := withRoot(t, 1, flag)
 	url, _ := startRelay(t, c)
 	ctx := patient(t)
 	lease, err := admin.Grant(ctx, 600)

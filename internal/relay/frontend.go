@@ -163,7 +163,7 @@ func (r *Relay) lend(c *call) {
 // The sessions share one sequence.
 func (d *frontend) sessionFor(credential []byte) uint64 {
 	if token, ok := api.ParseToken(credential); ok {
-		return maphash.Comparable(d.seed, token.User) | 1
+		return maphash.Comparable(d.seed, api.Token{User: token.User, Name: token.Name}) | 1
 	}
 	return maphash.Bytes(d.seed, credential) | 1
 }

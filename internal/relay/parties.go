@@ -54,13 +54,16 @@ func (r *Relay) learn(c *service.Call, a service.Answer) {
 }
 
 func (p *proven) add(credential []byte) {
-	const namedByCertificate = 1 << 31 // above every user's ID
+	const knownByName = 1 << 31 // above every user's ID
 	token, isToken := api.ParseToken(credential)
 	name, _ := api.Vouched(credential)
+	if token.IsJWT() {
+		name = []byte(token.Name)
+	}
 	party := share.User(token.User)
 	switch {
 	case len(name) > 0:
-		party = share.User(crc32.ChecksumIEEE(name) | namedByCertificate)
+		party = share.User(crc32.ChecksumIEEE(name) | knownByName)
 	case !isToken:
 		return
 	}

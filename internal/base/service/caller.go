@@ -24,6 +24,9 @@ const maxNameBytes = 1 << 10
 // with authentication off it does not.
 var badToken = []byte("-")
 
+// BadToken returns the credential that stands for any token which is refused unread. It must not be modified.
+func BadToken() []byte { return badToken }
+
 // IsBadToken reports whether Caller.Credential found a token expired or malformed.
 func IsBadToken(credential []byte) bool { return bytes.Equal(credential, badToken) }
 

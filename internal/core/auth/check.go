@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // Identify returns the user that a credential stands for, which is nil, and may do anything,
@@ -25,11 +26,22 @@ func (s *State) Identify(credential []byte) (*User, error) {
 	case len(credential) == 0, vouched && len(name) == 0:
 		return nil, rpctypes.ErrGRPCUserEmpty
 	case vouched:
-		if u := s.User(string(name)); u != nil {
-			return u, nil
-		}
-		return nil, rpctypes.ErrGRPCPermissionDenied
+		return s.identifyName(name)
 	}
+	if claim, ok := service.ParseClaim(credential); ok {
+		return s.identifyClaim(claim)
+	}
+	return s.identifyToken(credential)
+}
+
+func (s *State) identifyName(name []byte) (*User, error) {
+	if u := s.User(string(name)); u != nil {
+		return u, nil
+	}
+	return nil, rpctypes.ErrGRPCPermissionDenied
+}
+
+func (s *State) identifyToken(credential []byte) (*User, error) {
 	if token, ok := api.ParseToken(credential); ok {
 		if u, _ := s.byID.Get(token.User); u.PasswordHash() != nil {
 			if want := s.Token(u, token.Expires); subtle.ConstantTimeCompare(token.Seal[:], want.Seal[:]) == 1 {
@@ -54,15 +66,18 @@ func (s *State) Token(u *User, expires int64) api.Token {
 // Receipt returns the api.Receipt for a token, or nil unless that is genuine. Its seal is made from the token's,
 // under a key that differs from the user's, so neither can stand for the other.
 func (s *State) Receipt(credential []byte, lapses int64, scope api.Scope) []byte {
-	token, isToken := api.ParseToken(credential)
 	u, _ := s.Identify(credential)
-	if !isToken || u == nil {
+	if u == nil {
+		return nil
+	}
+	secret, seal, ok := s.receiptSecret(u, credential)
+	if !ok {
 		return nil
 	}
 	when := binary.BigEndian.AppendUint64(nil, uint64(lapses))
-	key := sha256.Sum256(slices.Concat([]byte("receipt"), u.key[:], when, scope.Bytes()))
-	sum := hmacSHA256(&key, &token.Seal)
-	return slices.Concat(credential, when, sum[:len(token.Seal)], scope.Bytes())
+	key := sha256.Sum256(slices.Concat([]byte("receipt"), secret[:], when, scope.Bytes()))
+	sum := hmacSHA256(&key, &seal)
+	return slices.Concat(credential, when, sum[:len(seal)], scope.Bytes())
 }
 
 const sealedBytes = 16

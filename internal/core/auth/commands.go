@@ -46,7 +46,7 @@ func (s *State) Query(by *User, op api.Op, body []byte) ([]byte, error) {
 	user, role := s.User(request.Name), s.role(request.Name)
 	switch {
 	case op == api.Op_OP_AUTH_STATUS:
-		return marshal(nil, &pb.AuthStatusResponse{Enabled: s.enabled, AuthRevision: s.changes + 1}), nil
+		return marshal(nil, &pb.AuthStatusResponse{Enabled: s.enabled, AuthRevision: s.Revision()}), nil
 	case op == api.Op_OP_AUTH_USER_GET && (by.Unlimited() || by == user):
 		if user == nil {
 			return nil, rpctypes.ErrGRPCUserNotFound

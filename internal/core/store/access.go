@@ -28,7 +28,7 @@ func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 	for i, e := range entries {
 		history = history.Extend(s.index+1+uint64(i), terms[i]).WithName(e.GetTick().GetHistoryName())
 		sealed := sealing{history, terms[i], e.GetRules()}
-		users = sealed.of(users, users)
+		users = sealed.begin(users, e)
 		for _, b := range e.GetBatches() {
 			for _, c := range b.GetCommands() {
 				if !auth.Handles(c.GetOp()) || auth.IsQuery(c.Op) {

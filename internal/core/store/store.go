@@ -181,7 +181,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.sessions.undivided, s.rules = !e.GetDivideSessions(), e.GetRules()
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
-	s.auth = s.sealing().of(s.auth, s.auth)
+	s.auth = s.sealing().begin(s.auth, e)
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	s.noPuts = e.GetNoPuts()
 	s.ration.beginEntry(e)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 )
@@ -19,6 +20,16 @@ type sealing struct {
 }
 
 func (s *Store) sealing() sealing { return sealing{s.lineage, s.term, s.rules} }
+
+// begin returns the users with which an entry begins. In the first of a history that jumps, their revision jumps too.
+func (s sealing) begin(users *auth.State, e *wire.Entry) *auth.State {
+	next := s.of(users, users)
+	isNewHistory := next != users || users != nil && !s.history.Named()
+	if isNewHistory && e.GetClockMicros() != 0 {
+		return next.Jumped(e.GetClockMicros())
+	}
+	return next
+}
 
 // of returns next, which follows previous, with the tokens of all other histories void. An older entry replays with the
 // tokens of its time, and users from that time keep theirs until a restore or an accepted risk.

@@ -44,7 +44,6 @@ var rules = []rule{
 		why: "there is no discovery of members; list them in --initial-cluster"},
 	{refused: true, flags: "force-new-cluster?", why: "use `steadyhand accept-risk`, or restore a backup"},
 	{refused: true, flags: "auto-tls? peer-auto-tls?", why: "certificates that nobody checks protect little; supply your own"},
-	{refused: true, flags: "auth-token=simple", why: "there is one kind of token"},
 }
 
 // differences says how flags that the program defines differ from etcd's: mostly not at all. A flag
@@ -62,6 +61,7 @@ var differences = map[string]string{
 	"config-file":                       "may also set Steadyhand's own flags",
 	"cors":                              "allows no web page by default, where etcd allows all",
 	"data-dir":                          "defaults to NAME.steadyhand; a folder of etcd's is refused",
+	"auth-token":                        "a [JWT](security.md#jwts) from a login outlives changes to other users and to roles",
 	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it, [through a relay too](security.md#relays)",
 	"bcrypt-cost":                       "a cost out of range is an error",
 	"max-concurrent-streams":            "16,384 by default, and if given also limits a native connection's watches",

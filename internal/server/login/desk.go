@@ -52,12 +52,14 @@ type Replica interface {
 type Config struct {
 	BcryptCost   int
 	TokenSeconds int
+	JWT          *JWTOptions // nil for ordinary tokens
 }
 
 // A Desk takes the calls that need it. Its methods are safe for concurrent use.
 type Desk struct {
 	replica   Replica
 	tokenLife time.Duration
+	jwts      *jwts // nil for ordinary tokens
 	passwords *passwords
 	room      *share.Limit
 
@@ -77,6 +79,9 @@ func (d *Desk) LimitBytes(bytes int) {
 func NewDesk(r Replica, cfg Config) *Desk {
 	d := &Desk{replica: r, tokenLife: time.Duration(cmp.Or(cfg.TokenSeconds, 300)) * time.Second, passwords: newPasswords(cfg.BcryptCost)}
 	d.room = share.NewLimit(deskBytes)
+	if cfg.JWT != nil {
+		d.jwts = &jwts{JWTOptions: cfg.JWT}
+	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }
@@ -91,7 +96,14 @@ func (d *Desk) Close() {
 
 // Submit is service.Backend's. It does not block.
 func (d *Desk) Submit(call *service.Call) {
-	switch c := call.Command; c.Op {
+	c := call.Command
+	credential, err := d.Resolve(c.Credential)
+	if err != nil && c.Op != api.Op_OP_AUTHENTICATE { // which may carry the token that it is to replace
+		fail(call, err, false)
+		return
+	}
+	c.Credential = credential
+	switch c.Op {
 	case api.Op_OP_AUTHENTICATE:
 		d.start(call, d.authenticate)
 	case api.Op_OP_AUTH_USER_ADD, api.Op_OP_AUTH_USER_CHANGE_PASSWORD:
@@ -238,20 +250,21 @@ func (d *Desk) authenticate(ctx context.Context, call *service.Call) {
 	default:
 		err = d.passwords.check(ctx, call.Holder(), user, request.Password)
 	}
+	var token string
+	if err == nil {
+		token, err = d.issue(state, request.Name)
+	}
 	if err != nil {
 		fail(call, err, current)
 		return
 	}
-	// Rounding up gives the clients of one user the same token, so a relay can share their watches.
-	grain := max(d.tokenLife/4, time.Second)
-	expiry := time.Now().Add(d.tokenLife + grain).Truncate(grain)
 	known, _ = d.replica.Status()
 	header := new(pb.ResponseHeader)
 	if known.Serving {
 		header.Revision = known.Revision
 	}
 	body, _ := proto.Marshal(&pb.AuthenticateResponse{ // A token is ASCII.
-		Header: header, Token: state.Token(user, expiry.Unix()).String(),
+		Header: header, Token: token,
 	})
 	call.Done(service.Answer{Body: body, Index: known.Applied, Unconfirmed: !current})
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 // A write's result that is too large for the cluster to keep exists only where it waits to be sent. That may be behind a
@@ -13,6 +14,7 @@ import (
 type resultKey struct {
 	session, sequence uint64
 	user              uint32 // of a token, which may have been renewed in between
+	name              string // likewise, of a JWT
 	credential        string // any other
 }
 
@@ -20,7 +22,10 @@ type resultKey struct {
 // With authentication off it checks nothing, and gives the results that it keeps to any copy too.
 func keyOf(c *api.Command) resultKey {
 	if token, ok := api.ParseToken(c.Credential); ok {
-		return resultKey{session: c.Session, sequence: c.Sequence, user: token.User}
+		return resultKey{session: c.Session, sequence: c.Sequence, user: token.User, name: token.Name}
+	}
+	if claim, ok := service.ParseClaim(c.Credential); ok {
+		return resultKey{session: c.Session, sequence: c.Sequence, name: string(claim.Name)}
 	}
 	return resultKey{session: c.Session, sequence: c.Sequence, credential: string(c.Credential)}
 }
