@@ -396,3 +396,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B313](b313-proxy-deadlock.md): puts of 64 KB stalled behind HAProxy.
 - [B315](b315-raised-limits.md): raised limits on requests stopped the program.
 - [B318](b318-contradictory-evidence.md): a verdict's evidence contradicted it.
+- [JWTs](jwt.md): who checks what, and why the log holds a claim.

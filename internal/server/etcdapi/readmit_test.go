@@ -196,3 +196,16 @@ func TestAPlaceIsForOneKindOfStreamAndLapses(t *testing.T) {
 		t.Error("the place did not lapse")
 	}
 }
+
+type receiptKeeper struct{ service.Backend }
+
+func (receiptKeeper) KeepReceipt([]byte, api.Scope) func() { return func() {} }
+
+func TestAWaitAtARelayEndsWhileItsLastReceiptServes(t *testing.T) {
+	token, relay := api.Token{User: 7, Expires: time.Now().Unix()}, &Server{backend: receiptKeeper{}}
+	ctx, release := relay.outlast(context.WithValue(t.Context(), credentialKey{}, []byte(token.String())), api.ScopeOf([]byte("lock/1")))
+	defer release()
+	if deadline, ends := ctx.Deadline(); !ends || token.LastLapse().Sub(deadline) != api.ReceiptLife {
+		t.Errorf("it ends at %v, and receipts at %v", deadline, token.LastLapse())
+	}
+}
