@@ -26,6 +26,7 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	etcdServer.LimitConversion(n.cfg.Budget.Limits.ResponseBytes, n.cfg.Budget.Limits.LargestResponseBytes)
 	etcdServer.LimitStreams(n.cfg.ClientLimits.Streams)
 	etcdServer.LimitMemory(n.cfg.Budget.EtcdBytes/5*3, n.cfg.Budget.EtcdBytes/5)
+	gateway.AddProbes(etcdServer.Probes(), probed{n, n.readiness})
 	httpServer := ports.NewHTTPServer(gateway.WithGRPC(etcdServer, n.httpHandler(etcdServer)))
 	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})
 	var wg sync.WaitGroup

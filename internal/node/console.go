@@ -51,6 +51,9 @@ func (n *node) serveConsole() (stop func(), err error) {
 	n.addDiagnostics(mux)
 	server := ports.NewHTTPServer(mux)
 	server.IdleTimeout = time.Minute // Its room is small, and browsers and scrapers repeat a GET.
+	server.Protocols, server.HTTP2 = new(http.Protocols), &http.HTTP2Config{MaxConcurrentStreams: 4, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // Any TLS has been taken off by then.
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -42,6 +42,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	nativeServer.LimitRequests(upstream.RequestBytes)
 	etcdServer.LimitRequests(upstream.RequestBytes)
 	gateway.AddProbes(mux, r)
+	gateway.AddProbes(etcdServer.Probes(), r)
 	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
 	if cfg.EnablePprof {
 		addProfiles(mux)

@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ var errTryElsewhere = status.Error(codes.Unavailable, "there is no connection av
 
 // A Server answers etcd clients. Its methods are safe for concurrent use.
 type Server struct {
+	probes http.ServeMux
+
 	backend service.Backend
 	log     *slog.Logger
 	leader  *leaderMonitor
@@ -108,8 +111,11 @@ func (s *Server) LimitStreams(n int) {
 // ServeConn takes over a connection that starts with the HTTP/2 preface, and returns at once.
 // Received is what has been read from it already. Closed, unless nil, is called at its end.
 func (s *Server) ServeConn(conn net.Conn, received []byte, closed func()) {
-	s.serve(h2.Socket{Conn: conn, Received: received, Closed: closed}, true)
+	s.serve(h2.Socket{Conn: conn, Received: received, Closed: closed, Probes: &s.probes}, true)
 }
+
+// Probes returns the routes for health checks that come over HTTP/2, and are not gRPC.
+func (s *Server) Probes() *http.ServeMux { return &s.probes }
 
 func (s *Server) serve(socket h2.Socket, isNew bool) {
 	socket.Note = &visit{fromLobby: !isNew}

@@ -105,6 +105,10 @@ func (c *conn) open(r *request) (started *Stream) {
 	c.fitProxyWindow()
 	c.etcdClient.Store(r.etcdClient)
 	method, known := c.server.methods[r.path]
+	probe, isProbe := c.probeFor(r)
+	if isProbe {
+		method = probe
+	}
 	timeout, valid := ParseTimeout(r.timeout)
 	s := &Stream{conn: c, id: r.stream, method: method, metadata: r.metadata, etcdClient: r.etcdClient, window: c.streamWindow}
 	if s.changed.L = &c.mu; timeout > 0 {
@@ -121,8 +125,10 @@ func (c *conn) open(r *request) (started *Stream) {
 	}
 	c.streams[s.id] = s
 	switch {
+	case isProbe:
 	case r.method != "POST" || !r.grpc:
 		s.notGRPC, s.wantsNoBody = true, r.method == "HEAD"
+		s.plainHeaders = notGRPCHeaders
 	case !known:
 		s.fail(codes.Unimplemented, r.path+" is not implemented")
 	case r.encoding != "" && r.encoding != "identity":

@@ -10,6 +10,7 @@ import (
 	"context"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,8 @@ type Socket struct {
 	Closed func()
 	// Note is for the methods: see Stream.Note.
 	Note any
+	// Probes, unless nil, serves health checks that are not gRPC. It gets no headers or body, and its answers must be short.
+	Probes *http.ServeMux
 }
 
 // Discard closes a socket that nobody will serve.

@@ -58,7 +58,8 @@ type Stream struct {
 	hasLength   bool  // the client gave a content-length,
 	lengthLeft  int64 // of which so much has yet to come
 
-	notGRPC, wantsNoBody bool // see explain
+	notGRPC, wantsNoBody bool   // see explain
+	plainHeaders         []byte // of a response that is not gRPC's
 
 	unsent      [][]byte // shared with their senders
 	unsentBytes int

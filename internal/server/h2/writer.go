@@ -128,8 +128,8 @@ func giveTurns(frames []byte, queue *[]*Stream, may func() bool) []byte {
 // the connection's mutex.
 func (s *Stream) takeTurn(b []byte) []byte {
 	c, headers := s.conn, responseHeaders
-	if s.notGRPC {
-		headers = notGRPCHeaders
+	if s.plainHeaders != nil {
+		headers = s.plainHeaders
 	}
 	if n := min(s.unsentBytes, s.window, c.window, maxFrameBytes); n > 0 {
 		if !s.headersSent {

@@ -199,6 +199,7 @@ func TestProbes(t *testing.T) {
 	f.status.Store(&service.Status{Waiting: "catching up"})
 	f.expect(ok, "ok", "/livez", "")
 	f.expect(failed, "catching up", "/readyz", "")
+	f.expect(ok, "true", "/health?serializable=true", "")
 
 	f.status.Store(&service.Status{Serving: true})
 	f.expect(failed, "no leader", "/health", "")
@@ -206,7 +207,9 @@ func TestProbes(t *testing.T) {
 	f.expect(ok, "ok", "/readyz/serializable_read", "")
 
 	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Slow: "disk", Lasting: true}}})
-	f.expect(failed, "[-]not_slow failed: disk", "/readyz", "")
+	f.expect(failed, "[-]not_slow failed: disk", "/readyz?include=not_slow", "")
+	f.expect(failed, "[-]not_slow failed: disk", "/readyz/not_slow", "")
+	f.expect(ok, "ok", "/readyz", "")
 	f.expect(ok, "ok", "/readyz?exclude=not_slow", "")
 
 	f.status.Store(&service.Status{Serving: true, MemberID: 1, Leader: 2, Members: []service.Member{{ID: 1, Learner: true}}})

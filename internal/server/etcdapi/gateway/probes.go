@@ -25,6 +25,9 @@ import (
 // probeTimeout is how long a probe waits for its read.
 const probeTimeout = 5 * time.Second
 
+// notSlowCheck runs only if it is asked for. /readyz is also a startup probe, whose failure kills the replica.
+const notSlowCheck = "not_slow"
+
 // A check is one named condition of /livez or /readyz.
 type check struct {
 	name string
@@ -35,26 +38,46 @@ type check struct {
 // even while the replica sends its clients away.
 func AddProbes(mux *http.ServeMux, backend service.Backend) {
 	p := prober{backend}
-	mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("OPTIONS /{$}", func(http.ResponseWriter, *http.Request) {}) // HAProxy's check, if it is given no path
+	addProbe(mux, "/version", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, map[string]string{
 			"etcdserver": etcdapi.Version, "etcdcluster": etcdapi.StorageVersion, "storage": etcdapi.StorageVersion,
 		})
 	})
-	mux.HandleFunc("GET /health", p.health)
+	addProbe(mux, "/health", p.health)
 	addChecks(mux, "/livez", check{"serializable_read", p.alive})
 	addChecks(mux, "/readyz",
 		check{"serializable_read", func(ctx context.Context) error { return p.read(ctx, true) }},
 		check{"linearizable_read", func(ctx context.Context) error { return p.read(ctx, false) }},
 		check{"data_corruption", func(context.Context) error { return p.alarm(pb.AlarmType_NOSPACE.String()) }},
 		check{"non_learner", p.notLearner},
-		check{"not_slow", p.notSlow})
+		check{notSlowCheck, p.notSlow})
+}
+
+// addProbe treats the methods as etcd does, except that it takes HEAD too.
+func addProbe(mux *http.ServeMux, path string, probe http.HandlerFunc) {
+	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		switch r.Method {
+		case http.MethodGet, http.MethodHead:
+			probe(w, r)
+		case http.MethodOptions: // passes, whatever the replica's health
+		default:
+			w.Header().Set("Allow", "GET, HEAD, OPTIONS")
+			http.Error(w, http.StatusText(http.StatusMethodNotAllowed), http.StatusMethodNotAllowed)
+		}
+	})
 }
 
 // addChecks serves the checks together at path, and each alone below it.
 func addChecks(mux *http.ServeMux, path string, checks ...check) {
-	mux.HandleFunc("GET "+path, runChecks(checks...))
+	addProbe(mux, path, func(w http.ResponseWriter, r *http.Request) {
+		unasked := func(c check) bool {
+			return c.name == notSlowCheck && !slices.Contains(r.URL.Query()["include"], c.name)
+		}
+		runChecks(slices.DeleteFunc(slices.Clone(checks), unasked)...)(w, r)
+	})
 	for _, c := range checks {
-		mux.HandleFunc("GET "+path+"/"+c.name, runChecks(c))
+		addProbe(mux, path+"/"+c.name, runChecks(c))
 	}
 }
 
@@ -87,14 +110,19 @@ func runChecks(checks ...check) http.HandlerFunc {
 func writeJSON(w http.ResponseWriter, code int, body map[string]string) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(body)
+	text, _ := json.Marshal(body) // Strings cannot fail. No newline follows, since checks compare the whole body.
+	_, _ = w.Write(text)
 }
 
 type prober struct{ service.Backend }
 
 func (p prober) health(w http.ResponseWriter, r *http.Request) {
 	code, reason := http.StatusOK, ""
-	if err := cmp.Or(p.alarm(r.URL.Query()["exclude"]...), p.read(r.Context(), r.URL.Query().Get("serializable") == "true")); err != nil {
+	respond := func(ctx context.Context) error { return p.read(ctx, false) }
+	if r.URL.Query().Get("serializable") == "true" { // the liveness probe from before /livez
+		respond = p.alive
+	}
+	if err := cmp.Or(p.alarm(r.URL.Query()["exclude"]...), respond(r.Context())); err != nil {
 		code, reason = http.StatusServiceUnavailable, err.Error()
 	}
 	writeJSON(w, code, map[string]string{"health": strconv.FormatBool(code == http.StatusOK), "reason": reason})
