@@ -397,3 +397,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B315](b315-raised-limits.md): raised limits on requests stopped the program.
 - [B318](b318-contradictory-evidence.md): a verdict's evidence contradicted it.
 - [JWTs](jwt.md): who checks what, and why the log holds a claim.
+- [B312, B316, B317](b312-probes.md): probes that pass on etcd failed, the boot waited for peers, and failed dials were not logged.
+- [B314](b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
+- [B319](b319-lock-on-nfs.md): the data folder's lock did not cross hosts.

@@ -50,6 +50,7 @@ func TestSizesTakeUnits(t *testing.T) {
 func TestValuesThatEtcdStartsWithAreTaken(t *testing.T) {
 	for _, arg := range []string{
 		"--log-level=fatal", "--log-level=panic", "--log-level=dpanic", "--quota-backend-bytes=-1", "--auth-token-ttl=0",
+		"--log-level=", "--log-format=",
 		"--listen-client-urls=http://localhost:1, http://localhost:2",
 	} {
 		cmd := serveCommand(func(_ context.Context, cfg node.Config) error {

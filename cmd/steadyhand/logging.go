@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,10 +27,10 @@ func (l *logFlags) open(cfg *node.Config) error {
 	var level slog.Level
 	if slices.Contains([]string{"dpanic", "panic", "fatal"}, l.level) {
 		level = slog.LevelError + 1 // What ends the program is printed, and not logged.
-	} else if err := level.UnmarshalText([]byte(l.level)); err != nil {
+	} else if err := level.UnmarshalText([]byte(cmp.Or(l.level, "info"))); err != nil {
 		return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", l.level)
 	}
-	if l.format != "console" && l.format != "json" {
+	if l.format != "" && l.format != "console" && l.format != "json" {
 		return fmt.Errorf("--log-format must be console or json, not %q", l.format)
 	}
 	cfg.LogOutput = logqueue.New(os.Stderr)

@@ -28,3 +28,11 @@ func TestAForgottenListenFlagIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestStrayCommasMakeNoOtherCluster(t *testing.T) {
+	tidy := withFlags(t, "a=http://a:1,b=http://b:1", DefaultToken)
+	untidy := withFlags(t, ",a=http://a:1,, \nb=http://b:1,\n", DefaultToken)
+	if tidy.flags.id != untidy.flags.id {
+		t.Errorf("got %v, want %v", untidy.flags.roster, tidy.flags.roster)
+	}
+}

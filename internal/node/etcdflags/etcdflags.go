@@ -53,8 +53,14 @@ func names() []string {
 	return slices.Compact(all)
 }
 
+// presentName returns the name of a flag that was experimental in an earlier etcd.
+func presentName(name string) string { return strings.TrimPrefix(name, "experimental-") }
+
 // Complete adds --config-file, and, hidden, those of etcd's flags that are not defined by now.
 func Complete(flags *pflag.FlagSet) {
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		return pflag.NormalizedName(presentName(name))
+	})
 	flags.String("config-file", "", "a YAML file in etcd's format; with it, etcd's flags and variables are ignored")
 	each(func(name string, bare bool, s *standIn) {
 		if flags.Lookup(name) == nil {
@@ -86,7 +92,7 @@ func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error
 		if f := flags.Lookup(name); f == nil {
 			notes = append(notes, variable+" is not a known variable")
 		} else if !f.Changed {
-			if err := flags.Set(name, variables[variable]); err != nil {
+			if err := replace(f, variables[variable]); err != nil {
 				return nil, fmt.Errorf("%s: %w", variable, err)
 			}
 		}
@@ -100,7 +106,7 @@ func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
 		if list, ok := f.Value.(pflag.SliceValue); ok && f.Changed {
-			_ = list.Replace(trimmed(list.GetSlice())) // lists of strings take anything
+			_ = list.Replace(tidied(list.GetSlice())) // lists of strings take anything
 		}
 		switch s, ok := f.Value.(*standIn); {
 		case !ok || !f.Changed:
@@ -113,9 +119,12 @@ func Load(flags *pflag.FlagSet, environment []string) (notes []string, err error
 	return notes, err
 }
 
-func trimmed(items []string) (result []string) {
+// tidied returns a list without the spaces, empty items and repeats that templates leave.
+func tidied(items []string) (result []string) {
 	for _, item := range items {
-		result = append(result, strings.TrimSpace(item))
+		if item = strings.TrimSpace(item); item != "" && !slices.Contains(result, item) {
+			result = append(result, item)
+		}
 	}
 	return result
 }
@@ -125,19 +134,20 @@ func trimmed(items []string) (result []string) {
 func Arguments(commandLine []string, serve string, alike ...string) []string {
 	args := slices.Clone(commandLine[1:])
 	if filepath.Base(commandLine[0]) == "etcd" {
-		if slices.Equal(args, []string{"--version"}) {
-			return args
+		if len(args) == 1 && strings.TrimLeft(args[0], "-") == "version" {
+			return []string{"--version"}
 		}
 		args = slices.Insert(args, 0, serve)
 	}
 	if len(args) == 0 || args[0] != serve && !slices.Contains(alike, args[0]) {
 		return args
 	}
-	known := names()
+	known := append(names(), "help")
 	for i, arg := range args {
-		if name, _, _ := strings.Cut(arg, "="); strings.HasPrefix(name, "-") && slices.Contains(known, name[1:]) {
+		if name, _, _ := strings.Cut(arg, "="); strings.HasPrefix(name, "-") && slices.Contains(known, presentName(name[1:])) {
 			args[i] = "-" + arg
 		}
+		args[i] = strings.ReplaceAll(args[i], "\n", " ") // pflag would drop all but the first line of a list
 	}
 	return args
 }

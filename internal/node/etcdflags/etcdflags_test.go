@@ -32,10 +32,22 @@ func TestLoad(t *testing.T) {
 			want: "listen-client-urls=[c,d] name=default history-bytes=7 watch-progress-notify-interval=5s peer-cert-file=p",
 			note: "--name is taken only from",
 		},
-		{name: "a file restores a list", args: "--listen-client-urls a", file: "proxy: 'off'", want: "listen-client-urls=[x,y]", note: "proxy in"},
+		{name: "a file restores a list", args: "--listen-client-urls a", file: "colour: 'off'", want: "listen-client-urls=[x,y]", note: "colour in"},
 		{name: "a refused setting", file: "peer-transport-security: {auto-tls: true}", refusal: "--peer-auto-tls is refused"},
 		{name: "an unknown restriction", file: "client-transport-security: {allowed-cn: [a]}", refusal: "not supported"},
 		{name: "a bad setting", file: "name: {a: b}", refusal: "name:"},
+		{name: "a repeated setting", file: "name: a\nname: b", want: "name=b", note: "line 2"},
+		{name: "one in a section", file: "peer-transport-security: {cert-file: a, cert-file: b}", want: "peer-cert-file=b", note: "replaces"},
+		{name: "capitals", file: "Peer-Transport-Security: {Cert-File: A}", want: "peer-cert-file=A"},
+		{name: "Helm's numbers", file: "history-bytes: 8.589934592e+09\nname: 01", want: "history-bytes=8589934592 name=01"},
+		{name: "anchors", file: "x: &x {cert-file: a}\ny: [{a: b}]\npeer-transport-security: {<<: *x}", want: "peer-cert-file=a", note: "y in"},
+		{name: "only comments", file: "# name: a", want: "name=default"},
+		{name: "variables in a file", file: "ETCD_NAME=a", refusal: "must be YAML"},
+		{name: "an untidy list", args: "--listen-client-urls a,b,a, --listen-client-urls b", want: "listen-client-urls=[a,b]"},
+		{
+			name: "an earlier etcd's flags", args: "-experimental-initial-corrupt-check=true --enable-v2 --proxy off",
+			env: "ETCD_EXPERIMENTAL_WATCH_PROGRESS_NOTIFY_INTERVAL=5s", want: "watch-progress-notify-interval=5s", note: "--enable-v2 has no effect",
+		},
 		{name: "a bad file", file: "[", refusal: "--config-file"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

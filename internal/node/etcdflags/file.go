@@ -22,9 +22,14 @@ func loadFile(flags *pflag.FlagSet, path string) (notes []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var file map[string]yaml.Node
-	if err := yaml.Unmarshal(text, &file); err != nil {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
 		return nil, err
+	}
+	notes = keepLast(&document)
+	var file map[string]yaml.Node
+	if err := document.Decode(&file); err != nil {
+		return nil, fmt.Errorf("it must be YAML, with lines such as `name: a`, and not variables such as ETCD_NAME=a: %w", err)
 	}
 	settings := map[string]yaml.Node{}
 	for key, node := range file {
@@ -72,10 +77,37 @@ func loadFile(flags *pflag.FlagSet, path string) (notes []string, err error) {
 	return notes, nil
 }
 
+// keepLast reads keys as etcd does: case does not matter, and of two that are the same the last counts.
+func keepLast(node *yaml.Node) (notes []string) {
+	if node.Kind == yaml.MappingNode {
+		var kept []*yaml.Node
+		valueAt := map[string]int{}
+		for pair := range slices.Chunk(node.Content, 2) {
+			key, value := pair[0], pair[1]
+			key.Value = strings.ToLower(key.Value)
+			if i, repeated := valueAt[key.Value]; repeated {
+				kept[i] = value
+				notes = append(notes, fmt.Sprintf("%s on line %d of --config-file replaces an earlier one", key.Value, key.Line))
+				continue
+			}
+			kept = append(kept, key, value)
+			valueAt[key.Value] = len(kept) - 1
+		}
+		node.Content = kept
+	}
+	for _, child := range node.Content {
+		notes = append(notes, keepLast(child)...)
+	}
+	return notes
+}
+
 // flagText returns a setting as it would be on the command line. The flag is nil if unknown.
 func flagText(node *yaml.Node, f *pflag.Flag) (text string, err error) {
-	if f == nil && node.Kind == yaml.MappingNode {
-		return "a section", nil
+	if node.Kind == yaml.AliasNode {
+		node = node.Alias
+	}
+	if f == nil && (node.Kind == yaml.MappingNode || len(node.Content) > 0) {
+		return "a section or a list", nil
 	}
 	if node.Kind == yaml.SequenceNode {
 		var items []string
@@ -86,8 +118,12 @@ func flagText(node *yaml.Node, f *pflag.Flag) (text string, err error) {
 		return strconv.FormatBool(on), nil // YAML also has yes, no, on and off
 	}
 	err = node.Decode(&text)
-	if f != nil && f.Value.Type() == "duration" && node.Tag == "!!int" {
-		text += "ns"
+	takesNumber := f != nil && f.Value.Type() != "string"
+	if whole := int64(0); takesNumber && text != "" && node.Decode(&whole) == nil {
+		text = strconv.FormatInt(whole, 10) // YAML also has 0x10, 1_000 and 8e+09
+		if f.Value.Type() == "duration" {
+			text += "ns"
+		}
 	}
 	return text, err
 }
@@ -96,7 +132,7 @@ func flagText(node *yaml.Node, f *pflag.Flag) (text string, err error) {
 func replace(f *pflag.Flag, value string) error {
 	f.Changed = true
 	if list, ok := f.Value.(pflag.SliceValue); ok {
-		return list.Replace(strings.FieldsFunc(value, func(r rune) bool { return r == ',' }))
+		return list.Replace(tidied(strings.Split(value, ",")))
 	}
 	return f.Value.Set(value)
 }

@@ -9,19 +9,21 @@ type rule struct {
 	why     string
 }
 
-// rules and differences together name every flag of etcd 3.7's server.
+// rules and differences together name every flag of etcd 3.7's server, and those of 3.4 to 3.6 that are still in use.
 var rules = []rule{
 	{flags: "heartbeat-interval election-timeout initial-election-tick-advance? pre-vote? raft-read-timeout raft-write-timeout",
 		why: "replicas time each other, and replace a slow leader sooner than a timeout would"},
 	{flags: "snapshot-count snapshot-catchup-entries max-snapshots max-wals",
 		why: "checkpoints and the log are managed by their size"},
 	{flags: "wal-dir", why: "the log is kept in --data-dir, so put that on the faster disk"},
-	{flags: "backend-batch-interval backend-batch-limit backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes",
+	{flags: "backend-batch-interval backend-batch-limit backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes " +
+		"stop-grpc-service-on-defrag? txn-mode-write-with-shared-buffer?",
 		why: "there is no database file to tune or defragment"},
 	{flags: "auto-compaction-mode auto-compaction-retention compaction-batch-limit compaction-sleep-interval",
 		why: "history is always trimmed, to --history-bytes"},
 	{flags: "memory-mlock?", why: "memory is not locked, so run without swap"},
-	{flags: "corrupt-check-time compact-hash-check-time", why: "the log and checkpoints are checked whenever they are read"},
+	{flags: "corrupt-check-time compact-hash-check-time initial-corrupt-check? compact-hash-check-enabled?",
+		why: "the log and checkpoints are checked whenever they are read"},
 	{flags: "grpc-keepalive-min-time grpc-keepalive-interval grpc-keepalive-timeout",
 		why: "clients may ping once a second, and TCP keep-alives find dead ones"},
 	{flags: "socket-reuse-address? socket-reuse-port?", why: "a port can be listened on again at once, and is never shared"},
@@ -29,8 +31,11 @@ var rules = []rule{
 	{flags: "unsafe-no-fsync?", why: "the log is always synced"},
 	{flags: "feature-gates downgrade-check-time v2-deprecation", why: "these concern etcd's own releases"},
 	{flags: "warning-apply-duration warning-unary-request-duration", why: "slowness is reported by `steadyhand status`"},
-	{flags: "logger log-outputs enable-log-rotation? log-rotation-config-json",
+	{flags: "logger log-outputs enable-log-rotation? log-rotation-config-json log-output log-package-levels debug?",
 		why: "the program logs to standard error, for its supervisor to keep"},
+	{flags: "enable-v2?", why: "only version 3 of the API is served"},
+	{flags: "enable-lease-checkpoint? enable-lease-checkpoint-persist?", why: "a lease keeps its remaining time when the leader changes"},
+	{flags: "proxy-failure-wait proxy-refresh-interval proxy-dial-timeout proxy-write-timeout proxy-read-timeout", why: "a replica is never a proxy"},
 	{flags: "metrics", why: "there is one set of metrics"},
 	{flags: "enable-distributed-tracing? distributed-tracing-address distributed-tracing-instance-id " +
 		"distributed-tracing-sampling-rate distributed-tracing-service-name", why: "there is no tracing"},
@@ -40,6 +45,7 @@ var rules = []rule{
 		"discovery-dial-timeout discovery-request-timeout discovery-keepalive-time discovery-keepalive-timeout " +
 		"discovery-insecure-transport? discovery-insecure-skip-tls-verify? discovery-srv-name", why: "there is no discovery of members"},
 
+	{refused: true, flags: "proxy=off", why: "use `steadyhand relay`"},
 	{refused: true, flags: "discovery discovery-endpoints discovery-token discovery-srv",
 		why: "there is no discovery of members; list them in --initial-cluster"},
 	{refused: true, flags: "force-new-cluster?", why: "use `steadyhand accept-risk`, or restore a backup"},
