@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -31,14 +32,18 @@ func OS(dir string) (FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	folder := &osFS{dir: dir, handle: handle, root: isRoot()}
+	if err = flock(handle); err == nil {
+		folder.lock, err = lockFile(folder.path(lockName))
+	}
+	if err != nil {
 		handle.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("data folder %s is %w: is this replica already running?", dir, ErrLocked)
+		if errors.Is(err, ErrLocked) {
+			return nil, fmt.Errorf("data folder %s is %w: is this replica already running?", dir, err)
 		}
 		return nil, fmt.Errorf("lock data folder %s: %w", dir, err)
 	}
-	return &osFS{dir: dir, handle: handle, root: isRoot()}, nil
+	return folder, nil
 }
 
 // makeDir is os.MkdirAll that also syncs the parent of each folder it makes.
@@ -71,7 +76,8 @@ func classify(err error) error {
 type osFS struct {
 	dir    string
 	root   bool     // it may use the blocks that are reserved for root
-	handle *os.File // holds the lock
+	handle *os.File // holds the folder's own lock
+	lock   fileLock
 }
 
 func (o *osFS) path(name string) string { return filepath.Join(o.dir, name) }
@@ -89,7 +95,11 @@ func (o *osFS) Open(name string) (File, error)   { return o.open(name, 0) }
 func (o *osFS) Rename(from, to string) error     { return classify(os.Rename(o.path(from), o.path(to))) }
 func (o *osFS) Remove(name string) error         { return classify(os.Remove(o.path(name))) }
 func (o *osFS) SyncDir() error                   { return o.handle.Sync() }
-func (o *osFS) Close() error                     { return o.handle.Close() }
+
+func (o *osFS) Close() error {
+	o.lock.release()
+	return o.handle.Close()
+}
 
 func (o *osFS) List() ([]string, error) {
 	entries, err := os.ReadDir(o.dir)
@@ -97,7 +107,7 @@ func (o *osFS) List() ([]string, error) {
 	for i, entry := range entries {
 		names[i] = entry.Name()
 	}
-	return names, err
+	return slices.DeleteFunc(names, func(name string) bool { return name == lockName }), err
 }
 
 func (o *osFS) Free() int64 {
