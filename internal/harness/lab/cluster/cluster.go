@@ -82,6 +82,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err == nil && c.Secure {
 		err = c.makeKeys()
 	}
+	if err == nil && c.Scenario.Replicas == 1 {
+		err = c.replicas[0].initFolder()
+	}
 	for i := 0; i < c.Scenario.Replicas && err == nil; i++ {
 		r := c.replicas[i]
 		if r.direct, err = c.dialDirect(r.clientURL); err == nil {

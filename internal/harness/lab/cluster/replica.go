@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -72,6 +73,20 @@ func (r *replica) argv() []string {
 // memoryDir stands for the memory of the replica's machine, which outlasts its process but not a power cut.
 func (r *replica) memoryDir() string {
 	return fmt.Sprintf("/dev/shm/steadyhand-lab-%.8x", sha256.Sum256([]byte(r.volume.Data)))
+}
+
+// initFolder lets a sole member found its cluster. A server that has no command serve is not Steadyhand, and needs nothing.
+func (r *replica) initFolder() error {
+	argv := r.argv()
+	command := slices.Index(r.cluster.Server, "serve")
+	if command < 0 {
+		return nil
+	}
+	argv[command] = "init"
+	if out, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("init: %w: %s", err, out)
+	}
+	return nil
 }
 
 func (r *replica) start() error {
