@@ -174,6 +174,7 @@ func (n *node) standBy(why string, servePeer func(context.Context, net.Conn)) (s
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
+	serving.Go(func() { n.notifySystemd(ctx) })
 	serving.Go(func() { n.serveClients(ctx, n.clientListeners) })
 	serving.Go(func() {
 		ports.Accept(ctx, n.peerListeners, ports.PeerRoom(), func(l net.Listener, socket net.Conn) {

@@ -7,20 +7,28 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 )
 
-// notifySystemd tells a unit of Type=notify when the replica is first ready. Until then it keeps
-// asking for more time: a replica killed for waiting on the others would keep them waiting too.
+// bootPatience is how long a replica holds up its machine's boot while it hears of no leader.
+const bootPatience = 5 * time.Second
+
+// notifySystemd keeps a unit of Type=notify up to date. The start ends when the replica is ready, or when it
+// can only wait for absent peers. While it loads its folder or catches up, it keeps asking for more time.
 func (n *node) notifySystemd(ctx context.Context) {
+	reached, started, busyAt := n.readiness.reached, false, time.Now()
 	for {
 		status, changed := n.Status()
-		message := "EXTEND_TIMEOUT_USEC=30000000\nSTATUS=" + status.Waiting
-		sent, _ := daemon.SdNotify(false, message)
-		if !sent {
+		if n.loading.Load() || status.Leader != 0 {
+			busyAt = time.Now()
+		}
+		message := "EXTEND_TIMEOUT_USEC=30000000"
+		if started = started || time.Since(busyAt) >= bootPatience; started {
+			message = daemon.SdNotifyReady
+		}
+		if sent, _ := daemon.SdNotify(false, message+"\nSTATUS="+status.Waiting); !sent || reached == nil {
 			return
 		}
 		select {
-		case <-n.readiness.reached:
-			_, _ = daemon.SdNotify(false, "READY=1\nSTATUS=") // Nobody else could be told of a failure.
-			return
+		case <-reached:
+			reached, started = nil, true
 		case <-changed:
 		case <-time.After(time.Second):
 		case <-ctx.Done():

@@ -86,9 +86,13 @@ func (t *Transport) sendBack(ctx context.Context, to *route, lane wire.Lane) {
 // keepCalling returns a connection on which the peer has answered the greeting, or nil once ctx has ended.
 func (t *Transport) keepCalling(ctx context.Context, to *route, lane wire.Lane) *link {
 	patience := helloTimeout
+	var failures *outage
+	if lane == wire.Control { // One lane speaks for all.
+		failures = newOutage(t.cfg.Log)
+	}
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		first := attempt % len(to.addresses)
-		socket, address, err := t.dialAny(ctx, slices.Concat(to.addresses[first:], to.addresses[:first]))
+		socket, address, err := t.dialAny(ctx, slices.Concat(to.addresses[first:], to.addresses[:first]), failures)
 		if err == nil {
 			var l *link
 			if l, err = t.greet(ctx, socket, address, to, lane, patience); err == nil {
@@ -96,6 +100,7 @@ func (t *Transport) keepCalling(ctx context.Context, to *route, lane wire.Lane) 
 			}
 			_ = socket.Close()
 			t.complain(address, err)
+			failures.note(address, err)
 		}
 		if patience = min(2*patience, maxHelloTimeout); !errors.Is(err, os.ErrDeadlineExceeded) {
 			patience = helloTimeout
@@ -107,7 +112,7 @@ func (t *Transport) keepCalling(ctx context.Context, to *route, lane wire.Lane) 
 
 // dialAny dials the addresses in turn, each beside those that have yet to answer. It returns the first
 // connection, or an error once no dial is left running.
-func (t *Transport) dialAny(ctx context.Context, addresses []string) (_ net.Conn, address string, _ error) {
+func (t *Transport) dialAny(ctx context.Context, addresses []string, failures *outage) (_ net.Conn, address string, _ error) {
 	type result struct {
 		socket  net.Conn
 		address string
@@ -131,6 +136,7 @@ func (t *Transport) dialAny(ctx context.Context, addresses []string) (_ net.Conn
 			}(addresses[begun%len(addresses)])
 			begun, running, next = begun+1, running+1, time.After(dialAlone)
 		case r := <-results:
+			failures.note(r.address, r.err)
 			if running--; r.err == nil || running == 0 {
 				return r.socket, r.address, r.err
 			}

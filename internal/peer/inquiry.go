@@ -8,7 +8,7 @@ import (
 
 // Inquire asks whoever is at one of the addresses which cluster it is of. The transport need not be running.
 func (t *Transport) Inquire(ctx context.Context, addresses []string) (*wire.Hello, error) {
-	socket, address, err := t.dialAny(ctx, addresses)
+	socket, address, err := t.dialAny(ctx, addresses, nil)
 	if err != nil {
 		return nil, err
 	}
