@@ -401,5 +401,5 @@ func TestALargeWriteThatIsCrossingToTheFollowersIsSentOnce(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second) // for the other copies to end
 	})
-	knownbug.Expect(t, "B213", err)
+	knownbug.Expect(t, "B213", "it was sent", err)
 }

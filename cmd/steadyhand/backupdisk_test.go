@@ -67,5 +67,5 @@ func TestAReplicaThatStartsWithoutItsBackupDiskSavesNothingBeneath(t *testing.T)
 			outcome = errors.New("a backup was saved to the disk beneath")
 		}
 	}
-	knownbug.Expect(t, "B263", outcome)
+	knownbug.Expect(t, "B263", "the disk beneath", outcome)
 }

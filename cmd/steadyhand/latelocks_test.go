@@ -178,7 +178,7 @@ func TestALockCallWithoutALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
 }
 
 func TestALockCallWithALeaseWhoseWriteTimesOutLeavesNoKey(t *testing.T) {
-	knownbug.Expect(t, "B140", keyLeftBy(t, lockRequest))
+	knownbug.Expect(t, "B140", "holds the lock", keyLeftBy(t, lockRequest))
 }
 
 // The outage outlasts both a replica's limit on a call and the service's on a write. It catches some of the calls between their reads and their writes.
@@ -368,5 +368,5 @@ func TestADelayedLockRequestDoesNotEvictItsRetry(t *testing.T) {
 		must(t, err)
 		err = <-retried
 	}
-	knownbug.Expect(t, "B215", err)
+	knownbug.Expect(t, "B215", "session is expired", err)
 }

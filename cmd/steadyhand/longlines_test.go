@@ -94,7 +94,7 @@ func TestHundredsOfLockCallsCanWaitOnOneConnection(t *testing.T) {
 	ctx, cli, conn := startSmall(t)
 	_, err := v3lockpb.NewLockClient(conn).Lock(ctx, lockRequest(t, cli))
 	must(t, err)
-	knownbug.Expect(t, "B264", crowdLine(t, cli, conn))
+	knownbug.Expect(t, "B264", "REFUSED_STREAM", crowdLine(t, cli, conn))
 }
 
 func TestAMutexCanJoinAVeryLongLine(t *testing.T) {
@@ -111,5 +111,5 @@ func TestAMutexCanJoinAVeryLongLine(t *testing.T) {
 	if errors.Is(err, concurrency.ErrLocked) {
 		err = nil
 	}
-	knownbug.Expect(t, "B264", err)
+	knownbug.Expect(t, "B264", "--max-command-cost", err)
 }

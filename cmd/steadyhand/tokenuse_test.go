@@ -44,5 +44,5 @@ func TestRenewalsGoOnAfterAResetWithTheTokenThatTheyHaveUsed(t *testing.T) {
 	if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		must(t, err)
 	}
-	knownbug.Expect(t, "B286", err)
+	knownbug.Expect(t, "B286", "invalid auth token", err)
 }

@@ -256,7 +256,7 @@ func TestALargeAnswerCrossesARelaysLinkOnce(t *testing.T) {
 	if p.call.route.Copies() > 1 {
 		err = errors.New("after half a second, two copies of one answer are still arriving")
 	}
-	knownbug.Expect(t, "B97", err)
+	knownbug.Expect(t, "B97", "two copies", err)
 }
 
 func TestAHedgeOfAReadBringsNoLargeAnswerOverANarrowLink(t *testing.T) {

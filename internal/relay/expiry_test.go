@@ -194,12 +194,12 @@ func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken(t *testing.T) {
 
 func TestALeaseWithAnExpiredFixedTokenOutlivesItsConnectionToARelay(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "B257", renewOnAnotherConnection(t, client.New))
+	knownbug.Expect(t, "B257", "invalid auth token", renewOnAnotherConnection(t, client.New))
 }
 
 func TestALeaseOfEtcdsClientWithAnExpiredFixedTokenOutlivesItsServer(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "B259", renewOnAnotherConnection(t, clientv3.New))
+	knownbug.Expect(t, "B259", "invalid auth token", renewOnAnotherConnection(t, clientv3.New))
 }
 
 // renewOnAnotherConnection keeps a lease alive through a relay until its fixed token has expired, and then renews it through another.

@@ -107,5 +107,5 @@ func TestARangeReadDoesNotWaitForASideLinkThatHasFailedBefore(t *testing.T) {
 	if !l.closed && r.sideOf(l) != l {
 		err = errors.New("it waits for a connection that may never be made")
 	}
-	knownbug.Expect(t, "B298", err)
+	knownbug.Expect(t, "B298", "waits for a connection", err)
 }

@@ -1,15 +1,21 @@
 // Package knownbug marks the test of an open bug as expected to fail.
 package knownbug
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
-// Expect takes the outcome of a check that the named bug breaks. The test passes while the check
-// fails, and fails once it passes, so that the README's known issues stay true.
-func Expect(t testing.TB, bug string, outcome error) {
+// Expect takes the outcome of a check that the named bug breaks. The test passes only while the check
+// fails with an error that contains symptom, so that the README's known issues stay true.
+func Expect(t testing.TB, bug, symptom string, outcome error) {
 	t.Helper()
-	if outcome == nil {
+	switch {
+	case outcome == nil:
 		t.Errorf("%s no longer shows: make this an ordinary test, and take it out of the README's known issues", bug)
-		return
+	case !strings.Contains(outcome.Error(), symptom):
+		t.Errorf("%s should show as %q, but the check failed in another way: %v", bug, symptom, outcome)
+	default:
+		t.Logf("%s shows, as expected: %v", bug, outcome)
 	}
-	t.Logf("%s shows, as expected: %v", bug, outcome)
 }

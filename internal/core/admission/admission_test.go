@@ -407,5 +407,5 @@ func TestAProbeIsServedBesideACrowdThatStaysAway(t *testing.T) {
 	if !c.Admit(Ordinary, share.Holder{Client: 500}, callBytes, time.Second) {
 		err = errors.New("a client's one small call was refused")
 	}
-	knownbug.Expect(t, "B211", err)
+	knownbug.Expect(t, "B211", "was refused", err)
 }

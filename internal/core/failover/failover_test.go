@@ -195,7 +195,7 @@ func TestAWriteThatNeedsFourSecondsToCrossChangesNoLeader(t *testing.T) {
 	if lasted := r.convicted(Evidence{Slow: true, Proven: true, LongWrite: true}); lasted < 4*time.Second {
 		outcome = fmt.Errorf("the leader was replaced after %v", lasted)
 	}
-	knownbug.Expect(t, "B89", outcome)
+	knownbug.Expect(t, "B89", "the leader was replaced", outcome)
 }
 
 func TestAnEarlierChangeDoesNotKeepTheSecondSickLeaderUnderLargeWrites(t *testing.T) {

@@ -343,5 +343,5 @@ func TestAReaderDoesNotWaitForItsPartysUnreadConnections(t *testing.T) {
 	r := newRig(t, 1000)
 	r.Limit(Limits{EventBytes: 8 << 20, WatcherBytes: 1 << 20})
 	r.unreadApart()
-	knownbug.Expect(t, "B199", r.lateness())
+	knownbug.Expect(t, "B199", "it has 1 of 2 events", r.lateness())
 }

@@ -17,7 +17,7 @@ func TestAFullStreamOutlastsAPause(t *testing.T) {
 	c.watch(on("k", 0))
 	r.Pause(api.ErrNotServing)
 	r.Unpause()
-	knownbug.Expect(t, "B270", c.ended)
+	knownbug.Expect(t, "B270", "is not serving", c.ended)
 }
 
 func TestAPausedWatchOutlivesACompactionThatTookNothingOfIts(t *testing.T) {

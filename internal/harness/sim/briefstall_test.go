@@ -17,7 +17,7 @@ func TestAFollowerServesThroughABriefStallOfItsDisk(t *testing.T) {
 	if c.RunUntil(3*time.Second, func() bool { return !short.Status().Serving }) {
 		refused = errors.New("it stopped serving within 3 s")
 	}
-	knownbug.Expect(t, "B295", refused)
+	knownbug.Expect(t, "B295", "stopped serving", refused)
 }
 
 func TestAChangeOfLeaderDoesNotPutAShortDiskBackInService(t *testing.T) {
@@ -31,5 +31,5 @@ func TestAChangeOfLeaderDoesNotPutAShortDiskBackInService(t *testing.T) {
 	if c.RunUntil(3*time.Second, func() bool { return short.Status().Serving && short.store.Revision() == revision }) {
 		stale = errors.New("it serves again, with its old state")
 	}
-	knownbug.Expect(t, "B295", stale)
+	knownbug.Expect(t, "B295", "with its old state", stale)
 }

@@ -857,7 +857,7 @@ func TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete(t *testing.T) {
 	putUntilBehind(t, c, short, 100) // beyond the leader's tail
 	roomy.PowerOff()
 	roomy.Start()
-	knownbug.Expect(t, "B241", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
+	knownbug.Expect(t, "B241", "no answer", answerWithin(c, 20*time.Second, command(api.Op_OP_DELETE_RANGE, &pb.DeleteRangeRequest{Key: []byte("none")})))
 }
 
 // answerWithin offers a command to the leader until it has a final answer, and returns that.

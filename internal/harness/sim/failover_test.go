@@ -311,7 +311,7 @@ func TestTheFirstPauseOfAllReplacesNoLeader(t *testing.T) {
 			replaced = errors.New("one pause of 15 ms replaced a new cluster's leader")
 		}
 	}
-	knownbug.Expect(t, "B85", replaced)
+	knownbug.Expect(t, "B85", "replaced", replaced)
 }
 
 // A fault that follows the leader looks like load, for which TestLeaderChangesAreBounded allows no change every 5 s.
@@ -326,5 +326,5 @@ func TestAFaultThatHasFollowedTheLeaderIsLeftBehindOnceItSettles(t *testing.T) {
 		}
 		delayLinks(c, leader, 0)
 	}
-	knownbug.Expect(t, "B84", kept)
+	knownbug.Expect(t, "B84", "a slow leader stayed", kept)
 }

@@ -78,7 +78,7 @@ func TestAFarFollowerCatchesUpThoughAWindowIsWrittenInARoundTrip(t *testing.T) {
 	if !writeUntil(c, leader, time.Minute, func() bool { return m.Status().Serving }) {
 		err = fmt.Errorf("after a minute it has applied %d of %d", m.Status().Applied, leader.Status().Applied)
 	}
-	knownbug.Expect(t, "B155", err)
+	knownbug.Expect(t, "B155", "it has applied", err)
 }
 
 func TestAFarLearnerIsPromotedUnderLoad(t *testing.T) {

@@ -18,7 +18,7 @@ func TestAFollowerOnANarrowLinkCatchesUpAmidLargeAndSmallEntries(t *testing.T) {
 
 func TestAFollowerOnANarrowLinkCatchesUpAmidSmallerEntries(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "B294", catchUpOnANarrowLink(t, 1<<10, 2<<10))
+	knownbug.Expect(t, "B294", "it has applied", catchUpOnANarrowLink(t, 1<<10, 2<<10))
 }
 
 func catchUpOnANarrowLink(t *testing.T, valueBytes int, bytesASecond int) error {

@@ -130,5 +130,5 @@ func TestNoRemovalLeavesAQuorumOnALinkWithVeryShortOutages(t *testing.T) {
 	} else if !errors.Is(err, rpctypes.ErrGRPCUnhealthy) {
 		t.Fatalf("the removal gave %v%s", err, c.describe())
 	}
-	knownbug.Expect(t, "B224", accepted)
+	knownbug.Expect(t, "B224", "was accepted", accepted)
 }

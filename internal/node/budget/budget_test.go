@@ -74,7 +74,7 @@ func TestWhatLiesBeyondTheQueuesFitsTheBudget(t *testing.T) {
 	if limit := p.RuntimeLimit(l.Memory.ArenaBytes + l.Memory.SlackBytes); int64(liveBytes(p)+beyond) >= limit {
 		err = fmt.Errorf("the heap may have %d live and %d more, under a limit of %d", liveBytes(p), beyond, limit)
 	}
-	knownbug.Expect(t, "B129", err)
+	knownbug.Expect(t, "B129", "the heap may have", err)
 }
 
 // liveBytes is the heap with every queue full.

@@ -184,7 +184,7 @@ func TestRenewalsGetPastACutOffMemberThoughLoginsAreSlowWhileUsersAreOff(t *test
 			}
 		}
 	}()
-	knownbug.Expect(t, "B201", renewalsGetPast(t, cutOff, healthy.address, cutOff.address))
+	knownbug.Expect(t, "B201", "went to the member that is cut off", renewalsGetPast(t, cutOff, healthy.address, cutOff.address))
 }
 
 // A login that is refused for want of a leader costs the client half a second, and its streams then seem to be going round.
@@ -246,7 +246,7 @@ func TestAClientWithNowhereElseIsNeverSentAwayInAnOutage(t *testing.T) {
 			waits = errors.New("the client's only connection waits in the lobby")
 		}
 	}
-	knownbug.Expect(t, "B229", waits)
+	knownbug.Expect(t, "B229", "waits in the lobby", waits)
 }
 
 func TestAWatchEndsWhenAnUnconfirmedTokenThatItsClientCannotReplaceIsRevoked(t *testing.T) {

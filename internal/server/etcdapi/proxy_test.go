@@ -68,7 +68,7 @@ func TestRenewalsWithAPasswordGetPastACutOffMemberBehindAProxy(t *testing.T) {
 	healthy, cutOff := start(t), start(t)
 	healthy.answerAll(t, tokenAnswer("confirmed"))
 	cutOff.answerAll(t, tokenAnswer("old"))
-	knownbug.Expect(t, "B233", renewalsGetPast(t, cutOff, balance(t, healthy), balance(t, cutOff)))
+	knownbug.Expect(t, "B233", "went to the member that is cut off", renewalsGetPast(t, cutOff, balance(t, healthy), balance(t, cutOff)))
 }
 
 // renewalsGetPast gives etcd's client a password and two endpoints, and cuts off the member behind the second as a stream of renewals

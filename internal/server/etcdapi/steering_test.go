@@ -101,7 +101,7 @@ func TestAHealthyReplicaFailsNoCallOfACrowd(t *testing.T) {
 	if err != nil && status.Code(err) != codes.Unavailable {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "B126", err)
+	knownbug.Expect(t, "B126", "no connection available", err)
 }
 
 func configuredClient(t *testing.T, cfg clientv3.Config, f *fixture) *clientv3.Client {
@@ -189,7 +189,7 @@ func TestAStarvedReplicaReadsThoseWhoStayDuringItsGoodbyes(t *testing.T) {
 			said = true
 		}, errTryElsewhere)
 	}
-	knownbug.Expect(t, "B230", unread)
+	knownbug.Expect(t, "B230", "DeadlineExceeded", unread)
 }
 
 // stranded puts a key, and reports if its client is left in the lobby meanwhile.
@@ -210,7 +210,7 @@ func TestAClientThatIsSlowToRepeatACallIsNotSentAway(t *testing.T) {
 	f := start(t)
 	f.answerAll(t, service.Answer{})
 	f.keepAdopting(t, Slow)
-	knownbug.Expect(t, "B124", f.stranded(t, configuredClient(t, clientv3.Config{BackoffWaitBetween: 30 * time.Second}, f)))
+	knownbug.Expect(t, "B124", "waits in the lobby", f.stranded(t, configuredClient(t, clientv3.Config{BackoffWaitBetween: 30 * time.Second}, f)))
 }
 
 func TestANewcomerDoesNotTakeThePlaceOfOneWhoWasSentAway(t *testing.T) {
@@ -218,7 +218,7 @@ func TestANewcomerDoesNotTakeThePlaceOfOneWhoWasSentAway(t *testing.T) {
 	f.answerAll(t, service.Answer{})
 	f.server.Adopt(Slow)
 	f.server.expectBack(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address)), true)
-	knownbug.Expect(t, "B66", f.stranded(t, stockClient(t, f)))
+	knownbug.Expect(t, "B66", "waits in the lobby", f.stranded(t, stockClient(t, f)))
 }
 
 func TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed(t *testing.T) {
@@ -238,7 +238,7 @@ func TestAQuietWatchOutlastsACompactionThatItsCutOffReplicaMissed(t *testing.T) 
 	if from := (<-(<-f.watches).requests).GetCreateRequest().StartRevision; from < compactedAt {
 		err = fmt.Errorf("the watch resumes from %d, which the others have compacted", from)
 	}
-	knownbug.Expect(t, "B67", err)
+	knownbug.Expect(t, "B67", "have compacted", err)
 }
 
 func TestBeingCutOffFailsNoCallOfAClientThatWouldNotRepeatIt(t *testing.T) {

@@ -320,7 +320,7 @@ func TestNoneOfACrowdWithLargeRequestsIsAbandoned(t *testing.T) {
 	if spared := start(t, testLimits, true).abandonLargeSenders(t, 100); len(spared) < 100 {
 		err = fmt.Errorf("the calls of %d are dropped", 100-len(spared))
 	}
-	knownbug.Expect(t, "B275", err)
+	knownbug.Expect(t, "B275", "are dropped", err)
 }
 
 func TestAbandonedConnectionsAreClosedAFewAtATime(t *testing.T) {

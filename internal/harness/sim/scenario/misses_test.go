@@ -9,7 +9,7 @@ import (
 )
 
 // expectMiss plays a scenario with one seed after another, until check finds the bug.
-func expectMiss(t *testing.T, bug string, s Scenario, check func(*Result) error) {
+func expectMiss(t *testing.T, bug, symptom string, s Scenario, check func(*Result) error) {
 	t.Helper()
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates many seconds of load, on one goroutine")
@@ -22,7 +22,7 @@ func expectMiss(t *testing.T, bug string, s Scenario, check func(*Result) error)
 		}
 		miss = check(r)
 	}
-	knownbug.Expect(t, bug, miss)
+	knownbug.Expect(t, bug, symptom, miss)
 }
 
 // twoOutInABurst freezes the leader and a follower a second into a burst of writes.
@@ -82,7 +82,7 @@ func TestAPauseOnNoisyVMsCostsNoMoreThanItsLength(t *testing.T) {
 	t.Parallel()
 	pause := Fault{At: 3 * second, For: 60 * ms, Kind: Freeze}
 	s := Scenario{Name: "vms-pause", Lasts: 4 * second, Machines: NoisyVMs(), Load: Mixed(60_000), Faults: []Fault{pause}}
-	expectMiss(t, "B86", s, func(r *Result) error {
+	expectMiss(t, "B86", "cards dropped", s, func(r *Result) error {
 		p99, dropped := r.Sheet.P99(pause.At, r.Lasts), r.Seconds[3].Dropped
 		if dropped > 0 && p99 > pause.For+r.Healthy(0.99) {
 			return fmt.Errorf("cards dropped %d segments, and p99 was %v, against %v", dropped, p99, r.Healthy(0.99))

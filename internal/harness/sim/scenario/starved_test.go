@@ -56,6 +56,6 @@ func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
 		if r.LeasesLost > 0 {
 			err = fmt.Errorf("%d leases were lost", r.LeasesLost)
 		}
-		knownbug.Expect(t, "B57", err)
+		knownbug.Expect(t, "B57", "leases were lost", err)
 	})
 }
