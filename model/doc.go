@@ -1,5 +1,6 @@
 // Package model holds rejoin.pml, a Promela model of elections, rejoining and the return from
-// a power cut, and the tests that check it with spin. They need spin and a C compiler.
+// a power cut; forks.pml, one of disks that go back across changes of membership; and the tests
+// that check them with spin. They need spin and a C compiler.
 //
 //	go test ./model                          the searches that fit in a minute or two
 //	go test ./model -v -deep -timeout 1h     wider bounds too, in about 4 GB

@@ -98,8 +98,9 @@ func TestRecoveryIsReachable(t *testing.T) {
 	}
 }
 
-// A search is one run of spin's verifier on rejoin.pml.
+// A search is one run of spin's verifier.
 type search struct {
+	file     string // rejoin.pml, unless it is given
 	defines  string // for the preprocessor, separated by spaces
 	optimize bool   // worth it only if the search is longer than the compilation
 	large    bool
@@ -133,7 +134,7 @@ func (s search) mustFind(t *testing.T, property string) {
 func (s search) run(t *testing.T) (report, trace string) {
 	compiler := cmp.Or(os.Getenv("CC"), "cc")
 	requireTools(t, "spin", compiler)
-	dir := t.TempDir()
+	dir, file := t.TempDir(), cmp.Or(s.file, "rejoin.pml")
 	command := func(name string, args ...string) string {
 		cmd := exec.CommandContext(t.Context(), name, args...)
 		cmd.Dir = dir
@@ -150,7 +151,7 @@ func (s search) run(t *testing.T) (report, trace string) {
 	for i := range defines {
 		defines[i] = "-D" + defines[i]
 	}
-	command("spin", slices.Concat(defines, []string{"-a", "rejoin.pml"})...)
+	command("spin", slices.Concat(defines, []string{"-a", file})...)
 
 	megabytes, hashBits := "400", "-w21"
 	if s.large {
@@ -163,7 +164,7 @@ func (s search) run(t *testing.T) (report, trace string) {
 	command(compiler, build...)
 	report = command(filepath.Join(dir, "pan"), "-n", "-m10000", hashBits)
 	if violated.MatchString(report) {
-		trace, _, _ = strings.Cut(command("spin", slices.Concat(defines, []string{"-t", "rejoin.pml"})...), "spin: ")
+		trace, _, _ = strings.Cut(command("spin", slices.Concat(defines, []string{"-t", file})...), "spin: ")
 	}
 	return report, trace
 }

@@ -79,6 +79,7 @@ type Cluster struct {
 	tamper   func(*wire.Message)                      // if not nil, it alters each message that arrives, and clients believe no answer
 	overhear func(from, to *Machine, m *wire.Message) // the same, but every check still holds
 
+	forked  bool // former voters have been given their old disks
 	up      bool // a majority runs
 	outages []checker.Outage
 

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
@@ -69,6 +70,12 @@ func (p *process) greet(from uint64, m *wire.Message) {
 // Add asks for a spare to be made a member, and tells done of the answer. It does not start it.
 func (c *Cluster) Add(m *Machine, learner bool, done func(error)) {
 	c.ask(api.Op_OP_MEMBER_ADD, &pb.MemberAddRequest{PeerURLs: []string{m.peerURL()}, IsLearner: learner}, done)
+}
+
+// addThrough is like Add, but asks one replica, once, and ignores the answer.
+func (c *Cluster) addThrough(host, m *Machine) {
+	p, add := host.process, command(api.Op_OP_MEMBER_ADD, &pb.MemberAddRequest{PeerURLs: []string{m.peerURL()}})
+	p.post(input{do: func(now time.Duration) { p.submit(add, store.Write, false, now, func(service.Answer) {}) }})
 }
 
 // Promote asks for a learner to be given its vote.

@@ -41,7 +41,14 @@ func SeedWithUsers(seed uint64, trace io.Writer, verbose bool) Result {
 	return run(cfg, trace, verbose)
 }
 
-func run(cfg Config, trace io.Writer, verbose bool) (result Result) {
+func run(cfg Config, trace io.Writer, verbose bool) Result {
+	return play(cfg, trace, verbose, func(c *Cluster) {
+		newChaos(c).run()
+		c.Finish()
+	})
+}
+
+func play(cfg Config, trace io.Writer, verbose bool, story func(*Cluster)) (result Result) {
 	cfg.Trace, cfg.Verbose, cfg.Fail = trace, verbose, func(v Violation) { panic(v) }
 	c := New(cfg)
 	defer c.Close()
@@ -58,8 +65,7 @@ func run(cfg Config, trace io.Writer, verbose bool) (result Result) {
 	c.trace("--", "%d replicas, trusting disks %v, latency %v, fsync %v, drift %v\n%+v\n%+v\n%+v",
 		cfg.Replicas, cfg.TrustDisk, cfg.Latency, cfg.Fsync, cfg.Drift, cfg.Limits, cfg.Noise, cfg.Load)
 	c.Reached[fmt.Sprintf("cluster of %d", cfg.Replicas)]++
-	newChaos(c).run()
-	c.Finish()
+	story(c)
 	return result
 }
 

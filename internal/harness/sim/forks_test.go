@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+var rareForks = []string{
+	"one disk went back", "two disks went back", "three disks went back", "OP_MEMBER_REMOVE done",
+	"fork cut short", "fork grew", "fork stopped", "old disk caught up", "majority restarted",
+}
+
+func TestSeedsWithForks(t *testing.T) { testSeeds(t, SeedWithForks, seedsToRun(20), rareForks) }
+
+func TestAForkThatHasStoppedStaysStoppedWhenItIsCutOffAgain(t *testing.T) {
+	s := &forkStory{Cluster: founded(t, Config{Replicas: 1, Spares: 2})}
+	s.copyDisks()
+	s.grow()
+	s.grow()
+	s.goBack()
+	founder := s.old[0]
+	founder.Start()
+	s.awaitService("the fork", s.old)
+	s.cut(false, founder)
+	s.Run(time.Second)
+	s.cut(true, founder)
+	powerCycle(s.old)
+	s.Run(2 * time.Second)
+	requireWaiting(t, founder, "waiting for an operator", "found to be old")
+
+	if err := founder.AcceptRisk(); err != nil {
+		t.Fatal(err)
+	}
+	within(t, s.Cluster, time.Second, "going on with the fork", serve(founder))
+}
+
+// The disk is from when there were three, and a removed member tells it of the time when it was alone.
+func TestAnOldDiskThatHearsItWasOnceAloneElectsNobody(t *testing.T) {
+	s := &forkStory{Cluster: founded(t, Config{Replicas: 3, Spares: 2})}
+	old := cloneDisks(s.Cluster)
+	s.shrink()
+	s.shrink()
+	last := s.Members()[0]
+	s.grow()
+	s.grow()
+	s.intact = s.Members()[1:]
+	s.written = s.write(last, trueKey, 1)
+	s.cut(true, last)
+	last.Replace(old[last.index])
+	last.Start()
+	s.Run(2 * time.Second)
+	requireWaiting(t, last, "older than")
+	s.cut(false, last)
+	s.requireTrueHistory(s.Members())
+}
+
+func TestRestartsOfASoleMemberAreOneHistory(t *testing.T) {
+	s := &forkStory{Cluster: founded(t, Config{Replicas: 1, Spares: 1})}
+	id := s.Leader().Status().HistoryID
+	for range manyRestarts {
+		powerCycle(s.Members())
+		s.awaitService("a restart", s.Members())
+	}
+	s.grow()
+	for _, m := range s.Members() {
+		if got := m.Status().HistoryID; got != id {
+			t.Errorf("%s has the history %x, want %x", m.name, got, id)
+		}
+	}
+}
