@@ -61,7 +61,10 @@ type Entry struct {
 	// Older leaders gave only the last entry in which they had skipped one.
 	LeaderSkipped uint64 `protobuf:"varint,130,opt,name=leader_skipped,json=leaderSkipped,proto3" json:"leader_skipped,omitempty"`
 	// The disks have no room for a checkpoint: commands that put anything are refused, as under a NOSPACE alarm.
-	NoPuts        bool `protobuf:"varint,82,opt,name=no_puts,json=noPuts,proto3" json:"no_puts,omitempty"`
+	NoPuts bool `protobuf:"varint,82,opt,name=no_puts,json=noPuts,proto3" json:"no_puts,omitempty"`
+	// A random name, at a place where two logs could part. Package lineage explains it.
+	// It comes with a change, or else alone.
+	Mark          uint64 `protobuf:"fixed64,200,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +218,13 @@ func (x *Entry) GetNoPuts() bool {
 	return false
 }
 
+func (x *Entry) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
 // A Place is one command in the log. Its position in its entry counts from 1.
 type Place struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -356,15 +366,20 @@ func (x *Roster) GetToken() uint64 {
 
 // A Lineage identifies a history up to one entry. Package lineage explains it.
 type Lineage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	Name          uint64                 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`
-	Forks         []*Fork                `protobuf:"bytes,3,rep,name=forks,proto3" json:"forks,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Ancestors     []uint64               `protobuf:"fixed64,70,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Origin         uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Name           uint64                 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`
+	Forks          []*Fork                `protobuf:"bytes,3,rep,name=forks,proto3" json:"forks,omitempty"`
+	Index          uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Term           uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Ancestors      []uint64               `protobuf:"fixed64,70,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	CommittedIndex uint64                 `protobuf:"varint,200,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	CommittedTerm  uint64                 `protobuf:"varint,201,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	Voters         uint64                 `protobuf:"fixed64,202,opt,name=voters,proto3" json:"voters,omitempty"`
+	MarkIndexes    []uint64               `protobuf:"varint,203,rep,packed,name=mark_indexes,json=markIndexes,proto3" json:"mark_indexes,omitempty"`
+	MarkNames      []uint64               `protobuf:"fixed64,204,rep,packed,name=mark_names,json=markNames,proto3" json:"mark_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -435,6 +450,41 @@ func (x *Lineage) GetTerm() uint64 {
 func (x *Lineage) GetAncestors() []uint64 {
 	if x != nil {
 		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Lineage) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *Lineage) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *Lineage) GetVoters() uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return 0
+}
+
+func (x *Lineage) GetMarkIndexes() []uint64 {
+	if x != nil {
+		return x.MarkIndexes
+	}
+	return nil
+}
+
+func (x *Lineage) GetMarkNames() []uint64 {
+	if x != nil {
+		return x.MarkNames
 	}
 	return nil
 }
@@ -1194,7 +1244,7 @@ var File_internal_base_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\x99\x05\n" +
+	"\x1cinternal/base/wire/log.proto\x12\x0fsteadyhand.wire\x1a\x11api/command.proto\"\xae\x05\n" +
 	"\x05Entry\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.steadyhand.wire.BatchR\abatches\x12)\n" +
 	"\x04tick\x18\x02 \x01(\v2\x15.steadyhand.wire.TickR\x04tick\x12\x18\n" +
@@ -1212,7 +1262,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x0fleader_revision\x18Q \x01(\x03R\x0eleaderRevision\x12:\n" +
 	"\fleader_skips\x18\x8c\x01 \x03(\v2\x16.steadyhand.wire.PlaceR\vleaderSkips\x12&\n" +
 	"\x0eleader_skipped\x18\x82\x01 \x01(\x04R\rleaderSkipped\x12\x17\n" +
-	"\ano_puts\x18R \x01(\bR\x06noPuts\"M\n" +
+	"\ano_puts\x18R \x01(\bR\x06noPuts\x12\x13\n" +
+	"\x04mark\x18\xc8\x01 \x01(\x06R\x04mark\"M\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1222,14 +1273,20 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
-	"\x05token\x18F \x01(\x06R\x05token\"\xaa\x01\n" +
+	"\x05token\x18F \x01(\x06R\x05token\"\xd9\x02\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
 	"\x05forks\x18\x03 \x03(\v2\x15.steadyhand.wire.ForkR\x05forks\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tancestors\x18F \x03(\x06R\tancestors\"V\n" +
+	"\tancestors\x18F \x03(\x06R\tancestors\x12(\n" +
+	"\x0fcommitted_index\x18\xc8\x01 \x01(\x04R\x0ecommittedIndex\x12&\n" +
+	"\x0ecommitted_term\x18\xc9\x01 \x01(\x04R\rcommittedTerm\x12\x17\n" +
+	"\x06voters\x18\xca\x01 \x01(\x06R\x06voters\x12\"\n" +
+	"\fmark_indexes\x18\xcb\x01 \x03(\x04R\vmarkIndexes\x12\x1e\n" +
+	"\n" +
+	"mark_names\x18\xcc\x01 \x03(\x06R\tmarkNames\"V\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +

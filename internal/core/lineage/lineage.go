@@ -1,8 +1,9 @@
 // Package lineage identifies a history, so that two different ones are never merged or served as one.
 //
-// Raft takes an index and a term to name one entry, and everything before it. Three things break that:
-// restoring members from different states, founding a cluster a second time, and electing a leader at an
-// operator's risk, which may drop committed entries. A Lineage records each of them. It is part of the
+// Raft takes an index and a term to name one entry, and everything before it. Four things break that:
+// restoring members from different states, founding a cluster a second time, electing a leader at an
+// operator's risk, which may drop committed entries, and an election among former voters whose disks
+// have all gone back. A Lineage records each of them. It is part of the
 // replicated state, goes with every message between replicas, and is compared before the message is used.
 //
 // The package is pure, and a Lineage is a value that never changes.
@@ -62,6 +63,7 @@ type Lineage struct {
 	ancestors   []uint64     // the Ancestry of the history that was restored
 	forks       []*wire.Fork // where each era after the first began, oldest first
 	index, term uint64       // of the last entry
+	trail       trail
 }
 
 // Restored returns the lineage of a cluster that begins, at an index and a term, with the state that has a digest.
@@ -131,6 +133,10 @@ const (
 	Foundings
 	// Forks means that an operator let one go on without entries that the other holds.
 	Forks
+	// Parted means that they have committed different entries, because some members went on from old disks.
+	Parted
+	// Untraced means that they may have parted: the voters differ, and one ends before all that the other remembers.
+	Untraced
 )
 
 // String gives the cause in an operator's words.
@@ -142,6 +148,10 @@ func (c Conflict) String() string {
 		return "they are from separate clusters with the same flags"
 	case Forks:
 		return "they parted at an accept-risk"
+	case Parted:
+		return "they parted when members went on from old disks"
+	case Untraced:
+		return "they have different voters, and are too far apart to show that one continues the other"
 	}
 	return "they do not conflict"
 }
@@ -166,7 +176,7 @@ func Compare(a, b Lineage) Conflict {
 	if shared < len(b.forks) && a.passes(b.forks[shared]) {
 		return Forks
 	}
-	return None
+	return compareTrails(a.trail, b.trail)
 }
 
 // Refounds reports whether l began empty, and separately from other. No operator need have meant that to
@@ -193,10 +203,13 @@ func SameEra(a, b Lineage) bool { return Compare(a, b) == None && len(a.forks) =
 
 // Encode returns the form for messages and checkpoints, which must not be modified.
 func (l Lineage) Encode() *wire.Lineage {
-	return &wire.Lineage{Origin: l.origin, Name: l.name, Ancestors: l.ancestors, Forks: l.forks, Index: l.index, Term: l.term}
+	return l.trail.encode(&wire.Lineage{Origin: l.origin, Name: l.name, Ancestors: l.ancestors, Forks: l.forks, Index: l.index, Term: l.term})
 }
 
 // Decode is the inverse of Encode. Nil stands for the empty history.
 func Decode(w *wire.Lineage) Lineage {
-	return Lineage{origin: w.GetOrigin(), name: w.GetName(), ancestors: w.GetAncestors(), forks: w.GetForks(), index: w.GetIndex(), term: w.GetTerm()}
+	return Lineage{
+		origin: w.GetOrigin(), name: w.GetName(), ancestors: w.GetAncestors(), forks: w.GetForks(),
+		index: w.GetIndex(), term: w.GetTerm(), trail: decodeTrail(w),
+	}
 }

@@ -60,6 +60,17 @@ func GrewFrom(r, earlier *wire.Roster) bool {
 	return len(earlier.Members) > 0 && !hasStranger(earlier, r) && hasStranger(r, earlier)
 }
 
+// WentOnWithout is for the rosters of two histories that have parted, and reports whether the member id is on the wrong
+// side. It is if theirs counts on its vote, beside a voter that own knows nothing of or has yet to promote. A sole voter is
+// also on the wrong side of those who have removed it. Members that came after the parting have no vote in the other roster.
+func WentOnWithout(theirs, own *wire.Roster, id uint64) bool {
+	voters, ours := Voters(theirs), Voters(own)
+	isNew := func(voter uint64) bool { return !slices.Contains(ours, voter) && !slices.Contains(own.Removed, voter) }
+	replaced := len(ours) == 1 && slices.Contains(theirs.Removed, id)
+	mayBeAncient := len(own.Removed) >= maxRemoved && theirs.Version < own.Version
+	return (slices.Contains(voters, id) || replaced) && slices.ContainsFunc(voters, isNew) && !mayBeAncient
+}
+
 // Next returns a copy of r to make a change in.
 func Next(r *wire.Roster) *wire.Roster {
 	next := proto.CloneOf(r)

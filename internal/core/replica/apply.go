@@ -85,6 +85,7 @@ func (r *Replica) stepApply() {
 		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began, r.now)
 		r.replacement.policy.Applied(commands, r.now)
 		r.tally.applied += commands
+		r.dropUntracedEntries()
 		r.markProgress()
 		r.memLog.trim(r.applied(), r.tailBytes())
 	}

@@ -137,10 +137,9 @@ func (r *Replica) decide(c *api.Command, frontend uint64) {
 func (r *Replica) proposeChange(c *wire.Change) {
 	if c.From = r.roster.Version; c.Roster != nil {
 		c.Roster.Version = max(c.Roster.Version, r.era())
-		c.Roster.Lineage = r.lineage().Encode()
 		c.Roster.Token = cmp.Or(c.Roster.Token, r.cfg.Roster.GetToken()) // earlier versions recorded none
 	}
-	r.propose(&wire.Entry{Change: c})
+	r.propose(r.changeEntry(c))
 	r.drainRaft()
 	r.leaderState.changes.index = r.memLog.last().Index
 }

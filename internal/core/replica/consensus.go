@@ -57,6 +57,7 @@ func (r *Replica) startConsensus(from datadir.Recovered) (err error) {
 		voters:  raftpb.EnsureConfState(nil),
 	}
 	r.memLog.append(from.Entries)
+	r.dropUntracedEntries()
 	r.memLog.recovered = r.memLog.last().Index
 	if r.store.HasSkips() { // A peer that was sent such a command would run it, so it must copy the state.
 		r.memLog.trim(from.Checkpoint.Index, 0)
@@ -174,6 +175,9 @@ func (r *Replica) drainRaft() {
 		}
 		if s := ready.HardState; !raft.IsEmptyHardState(s) {
 			r.term, r.commit = s.GetTerm(), s.GetCommit()
+		}
+		if role != r.role && r.role == raft.StateLeader {
+			r.markElection(ready.Entries)
 		}
 		if role != r.role && r.electors() != nil {
 			r.broadcast(wire.Log) // electors drop the first append unless they have heard that they count

@@ -70,7 +70,7 @@ func (r *Replica) stepElection() {
 		}
 		return
 	}
-	if !r.votes() || r.quorum == 1 && !r.due(r.startedAt+r.cfg.ListenFirst) {
+	if !r.votes() || r.outgrown() || r.quorum == 1 && !r.due(r.startedAt+r.cfg.ListenFirst) {
 		return
 	}
 	r.retimeDisk()
@@ -227,7 +227,9 @@ func (r *Replica) unanimousVoters() (voters []*peer, obstacle string) {
 		obstacle = fmt.Sprintf("waiting for %s: only %d of %d replicas are confirmed, and a restarted one cannot tell whether its disk is old%s",
 			strings.Join(missing, ", "), confirmed, len(r.voters), riskAdvice)
 	case !founding && len(emptied) > len(r.voters)-r.quorum:
-		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
+		obstacle = fmt.Sprintf("waiting for an operator: the disks of %s are empty or damaged or were found to be old, which is more than a minority%s", strings.Join(emptied, ", "), riskAdvice)
+	case r.allPredateRoster(voters):
+		obstacle = "waiting to be called by a member that has the data: the voters' disks are older than the membership that they have heard of" + riskAdvice
 	case len(census.started) > 0 && len(emptied)+len(census.restored) > len(r.voters)-r.quorum:
 		obstacle = fmt.Sprintf("waiting for an operator: %s have just been restored, but the longer history "+
 			"of %s would replace theirs; to prevent that, move the latter's data folders aside%s",

@@ -253,7 +253,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	}
 	r.health.Heard(p.ID, testimony, lag, r.now)
 
-	if report.Leading {
+	if report.Leading && report.RosterVersion >= r.roster.Version { // or else its electors may not have been all the voters
 		r.noteElectors(report.Term, report.Electors)
 	}
 	if report.YouAreBehind {

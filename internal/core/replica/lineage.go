@@ -11,7 +11,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
-	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -24,7 +23,7 @@ import (
 type histories struct {
 	own    lineage.Lineage // as last worked out
 	copied lineage.Lineage // that of the state that a copy is adding to
-	elder  *wire.Roster    // of the cluster that this one was founded in place of, once that has been heard of
+	elder  *wire.Roster    // of the cluster that this one was founded in place of or has parted from, once that has been heard of
 }
 
 // A peerHistory is what a peer's messages have said of its lineage.
@@ -67,6 +66,9 @@ func (r *Replica) lineage() lineage.Lineage {
 
 // screen reports whether a message may be used. The sender is nil if it is not in the roster.
 func (r *Replica) screen(p *peer, m *wire.Message) bool {
+	if r.outgrown() {
+		return false
+	}
 	theirs := lineage.Decode(m.Lineage)
 	if m.Lineage == nil { // it is from a greeting, which has only a roster
 		theirs = lineage.Decode(m.Roster.GetLineage())
@@ -74,6 +76,11 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 	conflict := lineage.Compare(r.lineage(), theirs)
 	if p == nil {
 		return conflict == lineage.None
+	}
+	switch {
+	case conflict != lineage.None:
+	case m.Report == nil && p.history.conflict == lineage.Parted, m.Report != nil && r.partedUncommitted(theirs, m.Report):
+		conflict = lineage.Parted
 	}
 	if conflict != lineage.None || m.Report != nil {
 		r.noteConflict(p, conflict)
@@ -89,20 +96,6 @@ func (r *Replica) screen(p *peer, m *wire.Message) bool {
 		p.history.lineage = theirs
 	}
 	return true
-}
-
-// noteElder looks at a roster from anyone, peer or not. Founders that all start on empty disks found the cluster
-// again, and know nothing of members that were added to it. A roster of another founding, which accounts for
-// all of this one's members and has more, shows that this has happened. That holds for the rest of the run,
-// since the elder cluster's silence would not make this one's answers right.
-func (r *Replica) noteElder(theirs *wire.Roster) {
-	if r.histories.elder != nil || !members.WellFormed(theirs) || !members.GrewFrom(theirs, r.roster) ||
-		!r.lineage().Refounds(lineage.Decode(theirs.Lineage)) {
-		return
-	}
-	r.histories.elder, r.statusChanged, r.gossip.urgent = theirs, true, true
-	r.log.Error(r.describeConflict())
-	r.updateServing()
 }
 
 // opposesLeader reports whether a peer's history conflicts with the leader's. A replica that is empty, or
@@ -169,9 +162,13 @@ func (r *Replica) describeConflict() string {
 		for _, m := range elder.Members {
 			names = append(names, cmp.Or(m.Name, strings.Join(m.PeerUrls, ",")))
 		}
-		return fmt.Sprintf("this replica has founded a second cluster, while the first goes on with the members %s: stop it, move "+
+		deed, resume := "has gone on from an old disk as a second cluster", ", restart this replica and run `steadyhand accept-risk`"
+		if r.refounded() {
+			deed, resume = "has founded a second cluster", " and restart this replica"
+		}
+		return fmt.Sprintf("this replica %s, while the first goes on with the members %s: stop it, move "+
 			"its data folder aside, and start it on an empty one with --initial-cluster-state existing. If the first "+
-			"is the one that is not wanted, stop its members and restart this replica", strings.Join(names, ", "))
+			"is the one that is not wanted, stop its members%s", deed, strings.Join(names, ", "), resume)
 	}
 	var cause lineage.Conflict
 	for _, p := range r.peers {

@@ -87,6 +87,9 @@ func (r *Replica) receiveRoster(next *wire.Roster) {
 		}
 		r.adoptTerm(r.term + 1)
 	}
+	if next.Version > r.roster.Version && members.WellFormed(next) {
+		r.doubtElection(next)
+	}
 	r.adoptRoster(next)
 }
 

@@ -362,6 +362,9 @@ func (s *script) await(a arguments) {
 		"answers": func() bool { return !s.awaitsAnswer(words[1:]) },
 		"serving": func() bool { return all(func(n *node) bool { return n.status.Serving }) },
 		"leader":  func() bool { return all((*node).leads) },
+		"level": func() bool { // they serve, and have applied the same entries
+			return all(func(n *node) bool { return n.status.Serving && n.status.Applied == s.node(words[1]).status.Applied })
+		},
 		"voter": func() bool {
 			return all(func(n *node) bool { return slices.Contains(members.Voters(n.roster), n.id) })
 		},

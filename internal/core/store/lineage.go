@@ -11,6 +11,14 @@ const lineageFormat = 5
 // Lineage identifies the history up to the last entry applied. Like the roster, it is no part of Hash.
 func (s *Store) Lineage() lineage.Lineage { return s.lineage }
 
+// splitMark returns an entry's mark, and the rest of it. A leader's first entry has nothing else, and is applied as an empty one.
+func splitMark(e *wire.Entry) (mark uint64, rest *wire.Entry) {
+	if e.GetMark() != 0 && e.Change == nil {
+		return e.Mark, nil
+	}
+	return e.GetMark(), e
+}
+
 // digest summarises the state with its old versions, which Hash leaves out. It visits every record.
 func (s *Store) digest() uint64 {
 	s.writeAllMarkers()

@@ -47,7 +47,11 @@ func (s *Store) changeMembers() Result {
 
 func (s *Store) decodeRoster(own []byte) (ok bool) {
 	s.roster = new(wire.Roster)
-	return s.roster.UnmarshalVTUnsafe(own) == nil && members.WellFormed(s.roster)
+	if s.roster.UnmarshalVTUnsafe(own) != nil || !members.WellFormed(s.roster) {
+		return false
+	}
+	s.lineage = s.lineage.WithVoters(members.Voters(s.roster))
+	return true
 }
 
 func (s *Store) exportRoster(b []byte) []byte {

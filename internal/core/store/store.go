@@ -173,6 +173,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if s.partial {
 		panic("store: Apply during an import")
 	}
+	mark, e := splitMark(e)
 	s.jumpIfDue(term, e)
 	if invariant.Enabled && s.omissions == nil { // Their revisions have no records.
 		defer s.assertApplied(s.counters)
@@ -180,7 +181,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	s.index, s.term, s.position = index, term, 0
 	s.sessions.undivided, s.rules = !e.GetDivideSessions(), e.GetRules()
 	s.observe(0, nil)
-	s.lineage = s.lineage.Extend(index, term).WithName(e.GetTick().GetHistoryName())
+	s.lineage = s.lineage.Extend(index, term).Commit(index, term, mark).WithName(e.GetTick().GetHistoryName())
 	s.auth = s.sealing().begin(s.auth, e)
 	s.noSpace, s.maxKeys = e.GetNoSpace(), e.GetMaxWriteKeys()
 	s.noPuts = e.GetNoPuts()
