@@ -768,7 +768,11 @@ type Status struct {
 	Waiting         string    `protobuf:"bytes,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Members         []*Member `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
 	// Commands that this run of the replica has been sent, copies and refused ones included.
-	Received      uint64 `protobuf:"varint,43,opt,name=received,proto3" json:"received,omitempty"`
+	Received uint64 `protobuf:"varint,43,opt,name=received,proto3" json:"received,omitempty"`
+	// Identifies its history, so that `steadyhand status` can compare replicas. The encoding is internal.
+	Lineage []byte `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// It has heard from a member whose history conflicts with its own.
+	OtherHistory  bool `protobuf:"varint,201,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +910,20 @@ func (x *Status) GetReceived() uint64 {
 		return x.Received
 	}
 	return 0
+}
+
+func (x *Status) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Status) GetOtherHistory() bool {
+	if x != nil {
+		return x.OtherHistory
+	}
+	return false
 }
 
 // WatchControl drives the equivalent of one etcd Watch stream. A connection carries many. The
@@ -1194,7 +1212,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\xc9\x03\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\x8a\x04\n" +
 	"\x06Status\x12)\n" +
 	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
@@ -1214,7 +1232,9 @@ const file_api_frames_proto_rawDesc = "" +
 	" \x01(\bR\aserving\x12\x18\n" +
 	"\awaiting\x18\v \x01(\tR\awaiting\x120\n" +
 	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1a\n" +
-	"\breceived\x18+ \x01(\x04R\breceived\"\x83\x02\n" +
+	"\breceived\x18+ \x01(\x04R\breceived\x12\x19\n" +
+	"\alineage\x18\xc8\x01 \x01(\fR\alineage\x12$\n" +
+	"\rother_history\x18\xc9\x01 \x01(\bR\fotherHistory\"\x83\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +

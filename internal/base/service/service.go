@@ -202,6 +202,8 @@ type Status struct {
 	ClusterID, MemberID uint64
 	HistoryID           uint64 // as in api.Notice
 	Ancestry            api.Ancestry
+	Lineage             []byte // as in api.Status
+	OtherHistory        bool
 	Leader, Term        uint64 // Leader is 0 when none is known
 	Commit, Applied     uint64
 	Revision            int64

@@ -162,7 +162,9 @@ func (r *Replica) Status() *service.Status {
 	s.Lesser = r.health.Lesser(r.cfg.ID)
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
+		s.Lineage, _ = r.store.Lineage().Encode().MarshalVT() // it cannot fail
 	}
+	s.OtherHistory = r.outgrown() || r.conflictingVoters() > 0
 	s.Members = make([]service.Member, 0, len(r.roster.Members))
 	if r.cutOff {
 		s.Leader = raft.None // whatever raft still believes, clients would do better elsewhere

@@ -96,9 +96,15 @@ func servesAt(m *api.Member, endpoint string) bool {
 	return slices.ContainsFunc(m.ClientUrls, func(u string) bool { return bare(u) == bare(endpoint) })
 }
 
-// Mixed reports whether the answers come from more than one cluster. Two that were founded with the same
-// flags differ only in their names.
+// Mixed reports whether the answers come from more than one cluster, or from two histories of one.
 func Mixed(answers []Answer) bool {
+	_, _, parted := rivals(answers)
+	return parted || separate(answers)
+}
+
+// separate reports whether the answers come from more than one cluster. Two that were founded with the same
+// flags differ only in their names.
+func separate(answers []Answer) bool {
 	ids, names := map[uint64]bool{0: true}, map[uint64]bool{0: true} // zero is not known
 	for _, a := range answers {
 		if a.Err == nil {
@@ -114,6 +120,8 @@ type Report struct {
 	Leader   string   `json:"leader"` // empty if there is none
 	Members  []Member `json:"members"`
 	Findings []string `json:"findings"`
+	// TwoHistories says that members have acknowledged different writes, or may have. It is the first finding.
+	TwoHistories bool `json:"two_histories,omitempty"`
 
 	// Witness is the replica whose word is taken for the verdicts, and for what follows.
 	Witness    string `json:"witness"`
@@ -156,14 +164,17 @@ type Member struct {
 // Summarize makes a report. Where replicas disagree, it believes the best informed.
 func Summarize(answers []Answer) *Report {
 	r := &Report{Members: []Member{}, Findings: []string{}}
-	if Mixed(answers) {
+	if separate(answers) {
 		r.Findings = append(r.Findings, "The endpoints belong to different clusters.")
 		return r
+	}
+	if finding := explainHistories(answers); finding != "" {
+		r.TwoHistories, r.Findings = true, append(r.Findings, finding)
 	}
 	unexplained := slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Err == nil })
 	witness := bestWitness(answers)
 	if witness != nil && !isMember(witness) {
-		r.Findings = explainOutsiders(answers)
+		r.Findings = append(r.Findings, explainOutsiders(answers)...)
 		return r
 	}
 	for _, seen := range witness.GetMembers() {
@@ -191,6 +202,7 @@ func Summarize(answers []Answer) *Report {
 		r.Findings = append(r.Findings, "There is no leader, so writes and linearizable reads must wait.")
 	}
 	r.explainMembers()
+	r.Findings = append(r.Findings, explainStrays(witness, answers)...)
 	r.Findings = append(r.Findings, brokenLinks(witness.GetMembers())...)
 	for _, a := range unexplained {
 		r.Findings = append(r.Findings, unanswered(a))

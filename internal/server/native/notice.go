@@ -141,6 +141,7 @@ func Describe(s *service.Status) *api.Status {
 		Commit: s.Commit, Applied: s.Applied, Revision: s.Revision,
 		StateBytes: size, QuotaBytes: quota, Serving: s.Serving, Waiting: s.Waiting,
 		Received: s.Received, Ancestry: s.Ancestry,
+		Lineage: s.Lineage, OtherHistory: s.OtherHistory,
 	}
 	for _, m := range s.Members {
 		member := wireMember(m)

@@ -23,6 +23,7 @@ function summarize(r) {
   const slow = r.members.filter(m => m.slow && !m.probation), probation = r.members.filter(m => m.probation);
   const waiting = r.members.filter(m => m.waiting);
   if (r.healthy) showSummary("good", "All is well", [`${r.leader} leads, and no replica is slow.`]);
+  else if (r.two_histories) showSummary("bad", "Two histories", r.findings);
   else if (r.members.length === 0) showSummary("bad", "No news of the cluster", r.findings);
   else if (!r.leader) showSummary("bad", "No leader", r.findings);
   else if (slow.length) showSummary("bad", slow.map(m => `${m.name}: ${verdictName(m.slow)}`).join(", "), r.findings);
