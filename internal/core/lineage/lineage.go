@@ -139,6 +139,9 @@ const (
 	Untraced
 )
 
+// FromOldDisks reports whether old copies of a disk are enough to cause the conflict.
+func (c Conflict) FromOldDisks() bool { return c == Parted || c == Untraced }
+
 // String gives the cause in an operator's words.
 func (c Conflict) String() string {
 	switch c {

@@ -80,12 +80,12 @@ func (r *Replica) stepApply() {
 		}
 	}
 	if r.applied() > before {
+		r.dropUntracedEntries()
 		r.background.Wrote(max(logBytes, int(r.store.Written()-written)))
 		r.noteClockMoved(clock)
 		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began, r.now)
 		r.replacement.policy.Applied(commands, r.now)
 		r.tally.applied += commands
-		r.dropUntracedEntries()
 		r.markProgress()
 		r.memLog.trim(r.applied(), r.tailBytes())
 	}

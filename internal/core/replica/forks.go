@@ -97,8 +97,7 @@ func (r *Replica) isElder(theirs *wire.Roster) bool {
 	if mine.Refounds(other) {
 		return members.GrewFrom(theirs, r.roster)
 	}
-	conflict := lineage.Compare(mine, other)
-	return (conflict == lineage.Parted || conflict == lineage.Untraced) && members.WentOnWithout(theirs, r.roster, r.cfg.ID)
+	return lineage.Compare(mine, other).FromOldDisks() && members.WentOnWithout(theirs, r.roster, r.cfg.ID)
 }
 
 // doubtElection is given a newer roster from a peer. It ends the trust in this run, if that rests on an election which

@@ -41,7 +41,11 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 
 	found := new(wire.RunRecord)
 	readable := len(encoded) > 0 && found.UnmarshalVTUnsafe(encoded) == nil
-	if !readable || !looksWhole(from) || lineage.Compare(history, lineage.Decode(found.Lineage)) != lineage.None {
+	if !readable || !looksWhole(from) {
+		return record
+	}
+	if conflict := lineage.Compare(history, lineage.Decode(found.Lineage)); conflict != lineage.None {
+		record.wentBack = conflict.FromOldDisks()
 		return record
 	}
 	// Such a disk was used elsewhere, where it may have learnt of floors that this record lacks, and no quorum need show.

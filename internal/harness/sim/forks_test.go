@@ -68,3 +68,22 @@ func TestRestartsOfASoleMemberAreOneHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAFounderWhoseMachineStayedUpKnowsThatItsFolderWentBack(t *testing.T) {
+	for _, restarts := range []int{0, manyRestarts} {
+		s := &forkStory{Cluster: founded(t, Config{Replicas: 1, Spares: 2, Records: true})}
+		s.write(s.Machines[0], trueKey, 2)
+		founder, old := s.Machines[0], cloneDisks(s.Cluster)[0]
+		s.grow()
+		s.grow()
+		for range restarts {
+			powerCycle(s.Members())
+			s.awaitService("a restart", s.Members())
+		}
+		isolate(s.Cluster, true, founder)
+		founder.CopyBack(old)
+		founder.Start()
+		s.Run(2 * time.Second)
+		requireWaiting(t, founder, "older copy")
+	}
+}
