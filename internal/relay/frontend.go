@@ -36,10 +36,11 @@ const (
 // A frontend holds the unanswered calls. A voter answers each that has been sent within its timeout, or
 // else its link fails.
 type frontend struct {
-	calls   map[uint64]*call // that have been sent, by ID
-	lookAt  time.Duration    // when the first of them may need another copy, on the policy's clock
-	waiting [laneCount]share.Turns[*call]
-	passes  int // see passesAResult
+	calls    map[uint64]*call // that have been sent, by ID
+	lookAt   time.Duration    // when the first of them may need another copy, on the policy's clock
+	waiting  [laneCount]share.Turns[*call]
+	renewals waitingRenewals
+	passes   int // see passesAResult
 
 	request api.Request // scratch space
 
@@ -50,7 +51,9 @@ type frontend struct {
 	lentSequence uint64
 }
 
-func newDoor() frontend { return frontend{calls: map[uint64]*call{}, seed: maphash.MakeSeed()} }
+func newDoor() frontend {
+	return frontend{calls: map[uint64]*call{}, renewals: waitingRenewals{}, seed: maphash.MakeSeed()}
+}
 
 type call struct {
 	*service.Call          // nil once answered
@@ -64,6 +67,8 @@ type call struct {
 	mayRun          bool // an earlier copy got no answer
 	requeued        bool // it has begun, and waits its turn for another copy
 	inquired        bool // see furtherCopy
+	isSet           bool // it carries other calls' renewals, and has no room of its own
+	alone           bool // it is a renewal that a set could not serve
 	rebirths        int
 	upload          upload
 	largeBy         time.Duration // unless zero, a hedge has shown that its answer is large, and that should have begun by then
@@ -444,6 +449,8 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)
-	r.roomFor(request).Release(request.Holder(), callBytes(request))
+	if !c.isSet {
+		r.roomFor(request).Release(request.Holder(), callBytes(request))
+	}
 	request.Done(a)
 }

@@ -138,6 +138,7 @@ func (d *frontend) spendPasses() {
 func (r *Relay) tendLanes() {
 	r.passes = r.passes * 7 / 8
 	r.expireWaiting()
+	r.renewals.dropAnswered()
 }
 
 func (r *Relay) takeTurn(c *call) {
@@ -147,6 +148,9 @@ func (r *Relay) takeTurn(c *call) {
 		c.requeued = false
 		r.forward(c)
 	case c.Command.Session == 0 && c.isWrite:
+		if c.mayJoinSet() {
+			c = r.gather(c)
+		}
 		r.lend(c)
 		r.begin(c)
 	default:

@@ -43,7 +43,11 @@ func TestOneClientCannotFillALink(t *testing.T) {
 	for kind, op := range map[laneKind]api.Op{passwordLane: api.Op_OP_AUTHENTICATE, ordinaryLane: api.Op_OP_TXN, renewalLane: api.Op_OP_LEASE_RENEW} {
 		r, l := linked(t)
 		for range 8000 {
-			submit(r, 10, &api.Command{Op: op})
+			command := &api.Command{Op: op}
+			if kind == renewalLane {
+				command.Session = 1 // or else those that wait would go as a few sets
+			}
+			submit(r, 10, command)
 		}
 		greedy := len(r.calls)
 		if window := int(slotsAVoter[kind]); greedy > window || greedy < window/2 {

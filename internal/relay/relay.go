@@ -190,7 +190,7 @@ func (r *Relay) handle(events []event) []event {
 		switch {
 		case e.call != nil:
 			e.call.takenAt = r.now
-			r.waiting[e.call.lane].Push(e.call.Holder(), e.call)
+			r.queue(e.call)
 		case e.link != nil:
 			r.receive(e.link, e.kind, e.message)
 		default:

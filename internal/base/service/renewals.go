@@ -53,17 +53,18 @@ func RenewalResponse(revision, lease int64, ttls []int64) []byte {
 	return appendFurther(singleResponse(header, lease, ttls[0]), ttls[1:])
 }
 
-// SplitRenewalResponse returns etcd's response for each of the leases that were renewed together, or nil for one that
-// must be renewed alone.
-func SplitRenewalResponse(body []byte, leases []int64) [][]byte {
-	fields, responses := scanRenewal(body), make([][]byte, len(leases))
-	responses[0] = singleResponse(fields.header, fields.numbers[2], fields.numbers[3])
-	for i, rest := 1, fields.further; i < len(leases) && len(rest) >= 8; i, rest = i+1, rest[8:] {
-		if ttl := int64(binary.LittleEndian.Uint64(rest)); ttl != RenewAlone {
-			responses[i] = singleResponse(fields.header, leases[i], ttl)
-		}
+// PartOfRenewalResponse returns the response that leases[from:to] would have had, given that for all the leases.
+// It returns nil if the first of those must be renewed alone.
+func PartOfRenewalResponse(body []byte, leases []int64, from, to int) []byte {
+	fields := scanRenewal(body)
+	ttls := make([]int64, to-from)
+	for i := range ttls {
+		ttls[i] = fields.ttl(from + i)
 	}
-	return responses
+	if ttls[0] == RenewAlone {
+		return nil
+	}
+	return appendFurther(singleResponse(fields.header, leases[from], ttls[0]), ttls[1:])
 }
 
 func singleResponse(header []byte, lease, ttl int64) []byte {
@@ -94,6 +95,17 @@ func appendFurther(b []byte, numbers []int64) []byte {
 type renewalFields struct {
 	numbers         [4]int64 // by field
 	header, further []byte
+}
+
+// ttl returns what a response says of the lease at a place in its request.
+func (f *renewalFields) ttl(place int) int64 {
+	switch {
+	case place == 0:
+		return f.numbers[3]
+	case 8*place > len(f.further):
+		return RenewAlone
+	}
+	return int64(binary.LittleEndian.Uint64(f.further[8*(place-1):]))
 }
 
 // scanRenewal reads as much of a message as is well formed.

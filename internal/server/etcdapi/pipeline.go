@@ -64,9 +64,10 @@ func (p *pipeline) send(renewals ...*renewal) {
 			renewals[0].failure = new(a) // which ends the stream
 			return
 		}
-		for i, response := range service.SplitRenewalResponse(a.Body, leases) {
-			if renewals[i].response = response; response == nil {
-				p.send(renewals[i])
+		for i, r := range renewals {
+			r.response = service.PartOfRenewalResponse(a.Body, leases, i, i+1)
+			if r.response == nil {
+				p.send(r)
 			}
 		}
 		p.sendUnsent()

@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+)
+
+func TestTheRenewalsOfAFleetTakeOneRoundTrip(t *testing.T) {
+	const workers, lone = 10_000, 77
+	r, l := linked(t)
+	answered := 0
+	for id := int64(1); id <= workers; id++ {
+		r.Submit(&service.Call{Command: service.RenewalOf(id), Party: share.Party(10 + id), Done: func(a service.Answer) {
+			var got pb.LeaseKeepAliveResponse
+			want := &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: 9}, ID: id, TTL: id}
+			if answered++; proto.Unmarshal(a.Body, &got) != nil || !proto.Equal(&got, want) {
+				t.Fatalf("lease %d got %v, %v", id, &got, a.Err)
+			}
+		}})
+	}
+	roundTrip := func() {
+		first := r.lastID + 1
+		r.handle(nil)
+		r.dispatch()
+		for id := first; id <= r.lastID; id++ {
+			leases := service.AppendRenewed(nil, r.calls[id].Command.Body)
+			ttls := slices.Clone(leases)
+			if i := slices.Index(leases, lone); i > 0 {
+				ttls[i] = service.RenewAlone
+			}
+			r.answered(l, &api.Answer{Id: id, Body: service.RenewalResponse(9, leases[0], ttls)})
+		}
+	}
+	if roundTrip(); answered != workers-1 {
+		t.Fatalf("%d of %d were answered after one round trip", answered, workers)
+	}
+	if roundTrip(); answered != workers || len(r.renewals) > 0 {
+		t.Errorf("%d were answered after the one that had to go alone, and %d lists are left", answered, len(r.renewals))
+	}
+}
