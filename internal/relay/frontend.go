@@ -93,7 +93,7 @@ func (r *Relay) roomFor(c *service.Call) *share.Limit {
 // Submit implements service.Backend. All parsing is done here, so that it does not hold up the loop.
 func (r *Relay) Submit(request *service.Call) {
 	command := request.Command
-	if len(command.Body) > cmp.Or(r.cfg.RequestBytes, service.DefaultRequestBytes) {
+	if len(command.Body) > cmp.Or(r.cfg.RequestBytes, service.DefaultRequestBytes) && !service.IsRenewal(command) {
 		request.Done(service.Answer{Err: rpctypes.ErrGRPCRequestTooLarge})
 		return
 	}

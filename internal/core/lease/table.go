@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// PrefetchWindow is how many leases one Prefetch covers.
+const PrefetchWindow = 32
+
 const (
 	bucketMillis = 128
 	// leadMillis is how long before its time a bucket may be sifted. Even the shortest lease, renewed
@@ -34,6 +37,7 @@ type Table struct {
 
 	keyed, owned    int
 	hash, grantHash uint64
+	prefetched      int64 // means nothing, but keeps the compiler from dropping those reads
 }
 
 // NewTable returns an empty table at a time.
@@ -134,6 +138,19 @@ func (t *Table) SetKeyed(id int64, keyed bool) {
 	}
 	r.keyed = keyed
 	t.count(r, 1)
+}
+
+// Prefetch reads the records of up to PrefetchWindow leases together, so that their cache misses overlap.
+func (t *Table) Prefetch(ids []int64) {
+	slots := make([]int32, 0, PrefetchWindow)
+	for _, id := range ids[:min(len(ids), PrefetchWindow)] {
+		if slot, found := t.slots[id]; found {
+			slots = append(slots, slot)
+		}
+	}
+	for _, slot := range slots {
+		t.prefetched += t.records.at(slot).Deadline
+	}
 }
 
 // Renew gives a lease its whole TTL again, unless a renewal that covers this one has. It returns the TTL, or 0 if there is no such lease.
@@ -249,3 +266,6 @@ func (t *Table) dueQueue() *queue {
 
 // Due counts the leases that had run out by a time, which is no later than the clock.
 func (t *Table) Due(by int64) int { return t.dueQueue().due(by) }
+
+// AnyDue reports whether there are any, at less cost.
+func (t *Table) AnyDue(by int64) bool { return t.dueQueue().anyDue(by) }

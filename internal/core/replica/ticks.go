@@ -74,7 +74,7 @@ func (r *Replica) lastCommitTook() time.Duration {
 func (r *Replica) tickInterval() time.Duration {
 	lag := r.expiryLag()
 	switch {
-	case lag < tickEvery.Milliseconds() && r.store.LeasesDue(lease.SlackMillis) > 0:
+	case lag < tickEvery.Milliseconds() && r.store.Behind():
 		return time.Millisecond
 	case r.store.OverdueAfter(lag) || r.historyCrowdsDisks() || r.historyOverflows():
 		return tickEvery / 10

@@ -49,8 +49,11 @@ func (s *Store) Overdue() bool { return s.OverdueAfter(0) }
 
 // OverdueAfter is Overdue for a tick that spares leases for so many milliseconds.
 func (s *Store) OverdueAfter(spared int64) bool {
-	return s.LeasesDue(spared) > 0 || len(s.deletions) > 0
+	return s.leases.AnyDue(s.clock-spared) || len(s.deletions) > 0
 }
+
+// Behind reports whether a lease ran out so long ago that ticks should follow each other without a pause.
+func (s *Store) Behind() bool { return s.leases.AnyDue(s.clock - lease.SlackMillis) }
 
 // SiftLeases does a slice of the work that a coming tick would otherwise do at once, and reports whether there is more.
 func (s *Store) SiftLeases(budget int) (more bool) { return s.leases.Sift(budget) }
@@ -121,6 +124,9 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 	}
 	ttls := make([]int64, len(set.Leases))
 	for i, id := range set.Leases {
+		if i%lease.PrefetchWindow == 0 {
+			s.leases.Prefetch(set.Leases[i:])
+		}
 		if !s.mayRenewInSet(user, id) {
 			ttls[i] = service.RenewAlone
 			continue

@@ -137,3 +137,11 @@ func TestTheAllowanceForAFastClockGrowsWithTheTTL(t *testing.T) {
 		}
 	}
 }
+
+func TestALowLimitOnRequestsRefusesNoRenewals(t *testing.T) {
+	limits, c := DefaultRequestLimits, service.RenewalOf(make([]int64, service.MaxRenewed)...)
+	limits.Bytes = 1024
+	if _, err := limits.Check(c.Op, c.Body); err != nil {
+		t.Error(err)
+	}
+}

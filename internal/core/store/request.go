@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 )
@@ -111,7 +112,8 @@ func (r *request) clear() {
 // bound what they read.
 func (r *request) parse(op api.Op, body []byte, limits RequestLimits) (Kind, error) {
 	kind, err := r.parseAnySize(op, body, limits)
-	if err == nil && kind == Write && len(body) > limits.Bytes {
+	// Many renewals are packed into one command by the server, and not by their client.
+	if err == nil && kind == Write && len(body) > limits.Bytes && !service.IsRenewal(&api.Command{Op: op, Body: body}) {
 		return Write, rpctypes.ErrGRPCRequestTooLarge
 	}
 	return kind, err

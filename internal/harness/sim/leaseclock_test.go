@@ -166,18 +166,17 @@ func TestChangesOfLeaderDuringSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
 
 // The tick that follows the renewal is mostly for time before it.
 func TestALeaseLastsItsTTLFromARenewalDuringALongTick(t *testing.T) {
-	for offset := time.Duration(0); offset < 8*time.Second; offset += 1500 * ms {
-		c := founded(t, Config{})
-		grant(t, c, 40)
-		repeat(c, 8*time.Second, func() { hangLogs(c, 7900*ms) })
-		c.Run(32*time.Second + offset)
-		sent := c.Now()
-		renewal := renew(c, c.Leader(), 1)
-		within(t, c, time.Minute, "the expiry", func() bool { return leases(c) == 0 })
-		if lasted := c.Now() - sent; renewal.Err == nil && lasted < 40*time.Second {
-			t.Errorf("renewed %v into a stall, the lease lasted %v", offset, lasted)
-		}
+	c := founded(t, Config{})
+	grant(t, c, 20)
+	hangLogs(c, 3*time.Second) // so that the next stall counts
+	c.Run(4 * time.Second)
+	hangLogs(c, 4*time.Second)
+	c.Run(3500 * ms)
+	renewal := renew(c, c.Leader(), 1)
+	if c.Run(20 * time.Second); renewal.Err != nil || leases(c) == 0 {
+		t.Fatalf("the renewal gave %v, and %d leases are left a TTL later", renewal.Err, leases(c))
 	}
+	within(t, c, 2*time.Second, "the expiry", func() bool { return leases(c) == 0 })
 }
 
 func TestALeaseLastsAsLongAsTimeToLiveSaysDuringAStallThatCounts(t *testing.T) {
