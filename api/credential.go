@@ -65,8 +65,11 @@ func Vouched(credential []byte) (name []byte, ok bool) {
 
 // TokenOfReceipt returns the credential that a Receipt is for.
 func TokenOfReceipt(receipt []byte) []byte {
-	token, _, _ := bytes.Cut(receipt, []byte{0}) // A token is text, and the time that follows begins with a zero.
-	return token
+	text, _, _ := bytes.Cut(receipt, []byte{0}) // The time that follows a token begins with a zero.
+	if isJWT := bytes.ContainsRune(text, '.'); isJWT {
+		return text
+	}
+	return receipt[:min(len(receipt), tokenBytes/3*4)]
 }
 
 // A Scope names what a Receipt serves for, besides watches. The zero Scope names nothing.
