@@ -32,7 +32,9 @@ Only the last was built. The others were dropped by reasoning, or by the model w
    those claims were out of date, and take the first to become so. The quorum that let that later run in excludes its member, so it includes
    another of these, whose record was then still current, and has the floor.
 7. A witness must have applied the change that chose the present voters, and be at most one change behind its own log.
-8. It resumes only if too few others are confirmed, so an ordinary restart still catches up from a follower first. It answers clients only after a new entry.
+8. It resumes only if too few others are confirmed, or its log stands still for 2 s, as behind a peer's hung disk.
+   So an ordinary restart still catches up from a follower first. It answers clients only after a new entry.
+   The first version counted the confirmed at the first peer's report, and so resumed when there was no need. It now gives them all 200 ms to speak.
 
 The record is one `pwrite` to tmpfs for each sync, on the loop: 1.3 µs (`BenchmarkKeep`). On the log's goroutine it would have needed its own ordering
 against votes and floors. If a write fails the file is emptied, since a record that stays behind a run which resumed by it has no floor against it.

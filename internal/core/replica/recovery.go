@@ -95,7 +95,7 @@ func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
 }
 
 func (r *Replica) stepResumption() {
-	if r.mayResume() {
+	if !r.recovery.admitted() && r.voteIsNeeded() && r.mayResume() {
 		r.recovery.resumed = true
 		r.confirm()
 		r.log.Info("voting again: the disk has not gone back, and a majority knows of no later run")

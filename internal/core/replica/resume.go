@@ -96,25 +96,36 @@ func (r *Replica) sawVotersChosen() bool {
 	return noneCameAndWent && slices.Equal(members.Voters(applied), r.voters)
 }
 
-// mayResume reports whether a quorum agrees that this run's record is current, and needs its vote.
-// While enough others are confirmed it waits for their entry, and so catches up without burdening the leader.
+// mayResume reports whether a quorum agrees that this run's record is current.
 func (r *Replica) mayResume() bool {
 	if r.claim() == nil || !r.votes() || r.quorum == 1 {
 		return false
 	}
-	confirmed, witnesses := 0, 1
+	witnesses := 1
+	for _, p := range r.peers {
+		testifies := p.attends(r.now) && p.report.Testimony != nil && p.report.RosterVersion == r.roster.Version
+		remembers := p.report.Standing == wire.Standing_STANDING_CONFIRMED || r.record.floors.allow(p.ID, p.report.Claim)
+		if testifies && remembers {
+			witnesses++
+		}
+	}
+	return witnesses >= r.quorum && r.rosterIsRecent()
+}
+
+// voteIsNeeded reports whether the others cannot commit an entry that names this run. While they
+// can it waits for that, and so catches up without burdening the leader.
+func (r *Replica) voteIsNeeded() bool {
+	present, current := 1, 0
 	for _, p := range r.peers {
 		if !p.attends(r.now) {
 			continue
 		}
-		isConfirmed := p.report.Standing == wire.Standing_STANDING_CONFIRMED
-		if isConfirmed && !p.report.Resumed {
-			confirmed++
-		}
-		testifies := p.report.Testimony != nil && p.report.RosterVersion == r.roster.Version
-		if testifies && (isConfirmed || r.record.floors.allow(p.ID, p.report.Claim)) {
-			witnesses++
+		present++
+		if p.report.Standing == wire.Standing_STANDING_CONFIRMED && !p.report.Resumed {
+			current++
 		}
 	}
-	return confirmed < r.quorum && witnesses >= r.quorum && r.rosterIsRecent()
+	allHaveSpoken := present >= len(r.voters) || r.now-r.startedAt > 4*heartbeatEvery
+	logStandsStill := r.now-r.applier.tickAt > 2*leaderTimeout && !r.fetcher.importing()
+	return allHaveSpoken && current < r.quorum || logStandsStill
 }

@@ -190,3 +190,28 @@ func TestASoleMemberRefusesAFolderThatWentBack(t *testing.T) {
 	}
 	within(t, c, 2*time.Second, "going on", serve(m))
 }
+
+func TestARestartedProcessGoesOnBesideAHungDisk(t *testing.T) {
+	for restarted := range 2 {
+		c := founded(t, Config{Replicas: 3, Records: true})
+		s := seats(c)
+		mustPut(t, c, s[0], 1)
+		s[2].HangDisk(time.Hour)
+		s[restarted].Kill()
+		s[restarted].Start()
+		within(t, c, 5*time.Second, "going on", serve(s[0], s[1]))
+		mustPut(t, c, s[restarted], 1)
+	}
+}
+
+func TestARestartAmongHealthyPeersCatchesUpBeforeItVotes(t *testing.T) {
+	c := founded(t, Config{Replicas: 3, Records: true})
+	for _, m := range followers(c) {
+		m.Kill()
+		m.Start()
+		within(t, c, time.Second, "the restart", c.Whole)
+	}
+	if c.Reached["report of a resumed run"] != 0 {
+		t.Error("a run resumed that nobody needed")
+	}
+}
