@@ -11,6 +11,9 @@ To delete readmission would have been simpler, but brings B259 back.
 Receipts were the other way to keep an expired token alive without end. None now lapses later than 24 hours after the token. That figure is a choice, not a measurement:
 a shorter one would fail more Lock calls that wait through a relay. A relay ends such a call a minute early, while it can still withdraw the key.
 
+**B259 stays fixed.** In one run each, 24 of etcd's clients with an expired token used one replica, three, one relay or two, while two replicas of three paused for 6 s.
+All kept their watches and leases. With readmission switched off, 0, 17, 0 and 0 kept their leases.
+
 **Left as it was.** An open stream, readmitted or not, can add watches.
 
 **Tests.** `etcdapi.TestOnlyTheStreamsThatTheServerEndedAreTakenBack` and `native.TestReceiptsCannotBeRenewedForEver`.
