@@ -37,8 +37,8 @@ type Lease struct {
 // the stamp keeps a copy that was held up from prolonging a lease that has been abandoned since.
 type Stamp struct{ Sender, Sequence uint64 }
 
-// covers reports whether a renewal with this stamp was made no sooner than one with the other.
-func (s Stamp) covers(other Stamp) bool {
+// Covers reports whether a renewal with this stamp was made no sooner than one with the other.
+func (s Stamp) Covers(other Stamp) bool {
 	return other != Stamp{} && s.Sender == other.Sender && s.Sequence >= other.Sequence
 }
 

@@ -160,7 +160,7 @@ func (t *Table) Renew(id int64, stamp Stamp, scaled bool) (ttl int64) {
 		return 0
 	}
 	l := t.records.at(slot).Lease
-	if l.Renewal.covers(stamp) {
+	if l.Renewal.Covers(stamp) {
 		return l.TTL
 	}
 	if l.renewedAt() != t.clock {

@@ -150,7 +150,11 @@ func (r *Replica) answerRepeat(c *service.Call) (answered bool) {
 	if !r.serving {
 		return false
 	}
-	result, ran := r.store.ResultOf(c.Command)
+	resultOf := r.store.ResultOf
+	if service.IsRenewal(c.Command) {
+		resultOf = r.store.ResultOfRenewal
+	}
+	result, ran := resultOf(c.Command)
 	if ran {
 		r.tally.twins++
 		c.Done(service.Answer{Body: result.Body, Err: result.Err, Index: r.applied()})

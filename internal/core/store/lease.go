@@ -3,6 +3,7 @@ package store
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -135,10 +136,32 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 		if i < min(len(set.Sessions), len(set.Sequences)) {
 			session, sequence = set.Sessions[i], set.Sequences[i]
 		}
-		// The user is part of the sender, so that nobody can make another's renewals pass for old copies.
-		ttls[i] = s.leases.Renew(id, lease.Stamp{Sender: mix(session, uint64(user.ID())), Sequence: sequence}, true)
+		ttls[i] = s.leases.Renew(id, stampOf(user, session, sequence), true)
 	}
 	return Renewed{Revision: s.rev, TTLs: ttls}
+}
+
+// stampOf makes the user part of the sender, so that nobody can make another's renewals pass for old copies.
+func stampOf(user *auth.User, session, sequence uint64) lease.Stamp {
+	return lease.Stamp{Sender: mix(session, uint64(user.ID())), Sequence: sequence}
+}
+
+// ResultOfRenewal is ResultOf for a renewal, which has run if the stamps of all its leases cover it.
+func (s *Store) ResultOfRenewal(c *api.Command) (_ Result, ran bool) {
+	user, refusal := s.auth.Identify(c.Credential)
+	if refusal != nil || c.Session == 0 || s.partial {
+		return Result{}, false
+	}
+	ids := service.AppendRenewed(nil, c.Body)
+	ttls := make([]int64, len(ids))
+	for i, id := range ids {
+		l, _ := s.leases.Get(id)
+		if !l.Renewal.Covers(stampOf(user, c.Session, c.Sequence)) {
+			return Result{}, false
+		}
+		ttls[i] = l.TTL
+	}
+	return Result{Body: service.RenewalResponse(s.rev, ids[0], ttls)}, true
 }
 
 func (s *Store) mayRenewInSet(user *auth.User, id int64) bool {

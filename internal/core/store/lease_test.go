@@ -115,6 +115,13 @@ func TestASetOfRenewalsIsCheckedLeaseByLease(t *testing.T) {
 		t.Errorf("the outcomes are %+v, and there are %d sessions", got, s.sessions.table.len)
 	}
 	s = transferred(t, s)
+	for sequence, want := range map[uint64]bool{1: true, 4: false} {
+		hedge := service.RenewalOf(1)
+		hedge.Credential, hedge.Session, hedge.Sequence = api.Vouch("worker"), 7, sequence
+		if _, ran := s.ResultOfRenewal(hedge); ran != want {
+			t.Errorf("renewal %d has run: %v", sequence, ran)
+		}
+	}
 	if elapse(s, 6000); !s.leases.Has(1) || s.leases.Has(2) {
 		t.Errorf("the permitted lease lives: %v; the other: %v", s.leases.Has(1), s.leases.Has(2))
 	}
