@@ -39,6 +39,10 @@ Only the last was built. The others were dropped by reasoning, or by the model w
 The record is one `pwrite` to tmpfs for each sync, on the loop: 1.3 µs (`BenchmarkKeep`). On the log's goroutine it would have needed its own ordering
 against votes and floors. If a write fails the file is emptied, since a record that stays behind a run which resumed by it has no floor against it.
 
+A sole voter has no witnesses, but its record can still speak against it. If the folder has gone back it waits for an operator. If the folder is empty
+and the record shows other members, it listens for 10 s before it founds a cluster. That narrows B5 on loopback, and does not end it: to refuse
+would stop everyone who empties a test cluster and starts it again.
+
 ## The model
 
 `model/resume.pml` adds restarts that keep the record, folders copied back beside it, and moves away and back with either disk. A disk counts as lost

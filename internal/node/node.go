@@ -262,11 +262,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		}
 		stopServing()
 	})()
-	err = n.loop(serving)
-	if errors.Is(err, strandedError{confirmed: true}) {
-		keeper.discard() // The next run is trusted even if it cannot open the record, which would then fall behind.
-	}
-	return err
+	return keeper.afterLoop(n.loop(serving))
 }
 
 // recoverState loads the data folder into st, waiting for room if the disk is full.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -39,6 +40,15 @@ func (k *recordKeeper) keep(record []byte) {
 		k.log.Warn(noRecord, "error", err)
 		k.discard()
 	}
+}
+
+// afterLoop passes on why the loop ended. The run after a stranded one is trusted even if it cannot
+// open the record, which would then fall behind, so none is left for it.
+func (k *recordKeeper) afterLoop(err error) error {
+	if errors.Is(err, strandedError{confirmed: true}) {
+		k.discard()
+	}
+	return err
 }
 
 // discard panics if it fails, since the replica must promise nothing more while a record says less.

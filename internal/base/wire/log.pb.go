@@ -1143,6 +1143,7 @@ type RunRecord struct {
 	QueuedTerm     uint64 `protobuf:"varint,7,opt,name=queued_term,json=queuedTerm,proto3" json:"queued_term,omitempty"`
 	QueuedLastTerm uint64 `protobuf:"varint,8,opt,name=queued_last_term,json=queuedLastTerm,proto3" json:"queued_last_term,omitempty"`
 	RosterVersion  uint64 `protobuf:"varint,9,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // the newest that it knew of
+	HadPeers       bool   `protobuf:"varint,10,opt,name=had_peers,json=hadPeers,proto3" json:"had_peers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1238,6 +1239,13 @@ func (x *RunRecord) GetRosterVersion() uint64 {
 		return x.RosterVersion
 	}
 	return 0
+}
+
+func (x *RunRecord) GetHadPeers() bool {
+	if x != nil {
+		return x.HadPeers
+	}
+	return false
 }
 
 var File_internal_base_wire_log_proto protoreflect.FileDescriptor
@@ -1339,7 +1347,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12%\n" +
 	"\x02at\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x02at\"4\n" +
 	"\x06Floors\x12*\n" +
-	"\x04list\x18\x01 \x03(\v2\x16.steadyhand.wire.FloorR\x04list\"\xe6\x02\n" +
+	"\x04list\x18\x01 \x03(\v2\x16.steadyhand.wire.FloorR\x04list\"\x83\x03\n" +
 	"\tRunRecord\x122\n" +
 	"\alineage\x18\x01 \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12/\n" +
 	"\areached\x18\x02 \x01(\v2\x15.steadyhand.wire.MarkR\areached\x12/\n" +
@@ -1350,7 +1358,9 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\vqueued_term\x18\a \x01(\x04R\n" +
 	"queuedTerm\x12(\n" +
 	"\x10queued_last_term\x18\b \x01(\x04R\x0equeuedLastTerm\x12%\n" +
-	"\x0eroster_version\x18\t \x01(\x04R\rrosterVersionB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
+	"\x0eroster_version\x18\t \x01(\x04R\rrosterVersion\x12\x1b\n" +
+	"\thad_peers\x18\n" +
+	" \x01(\bR\bhadPeersB6Z4github.com/quarrystone/steadyhand/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_log_proto_rawDescOnce sync.Once

@@ -1098,6 +1098,16 @@ func (m *RunRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HadPeers {
+		i--
+		if m.HadPeers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RosterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RosterVersion))
 		i--
@@ -1607,6 +1617,9 @@ func (m *RunRecord) SizeVT() (n int) {
 	}
 	if m.RosterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RosterVersion))
+	}
+	if m.HadPeers {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4491,6 +4504,26 @@ func (m *RunRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HadPeers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HadPeers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,7 +70,7 @@ func (r *Replica) stepElection() {
 		}
 		return
 	}
-	if !r.votes() || r.outgrown() || r.quorum == 1 && !r.due(r.startedAt+r.cfg.ListenFirst) {
+	if !r.votes() || r.outgrown() || r.quorum == 1 && !r.due(r.startedAt+r.listenTime()) {
 		return
 	}
 	r.retimeDisk()

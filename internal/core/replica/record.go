@@ -17,6 +17,7 @@ import (
 type runRecord struct {
 	kept     bool // the disk agreed with the record that was found, or the run has been confirmed since
 	wentBack bool // the disk is an older copy than that record describes
+	outgrown bool // the disk is empty, and that record is of a cluster with other members
 
 	// reached is the best log that the member has had on disk while confirmed. It is what a restarted run claims.
 	reached *wire.Mark
@@ -40,12 +41,15 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	record := runRecord{floors: floors{new(wire.Floors)}, synced: disk, queued: disk}
 
 	found := new(wire.RunRecord)
-	readable := len(encoded) > 0 && found.UnmarshalVTUnsafe(encoded) == nil
-	if !readable || !looksWhole(from) {
+	if len(encoded) == 0 || found.UnmarshalVTUnsafe(encoded) != nil {
 		return record
 	}
-	if conflict := lineage.Compare(history, lineage.Decode(found.Lineage)); conflict != lineage.None {
-		record.wentBack = conflict.FromOldDisks()
+	record.outgrown = history.Empty() && found.HadPeers
+	if !looksWhole(from) {
+		return record
+	}
+	if recorded := lineage.Decode(found.Lineage); lineage.Compare(history, recorded) != lineage.None {
+		record.wentBack = history.Named() && history.ID() == recorded.ID() && disk.term < found.Term // too far to trace
 		return record
 	}
 	// Such a disk was used elsewhere, where it may have learnt of floors that this record lacks, and no quorum need show.
@@ -91,9 +95,10 @@ func (k *runRecord) confirm() {
 	}
 }
 
-func (k *runRecord) encode(history lineage.Lineage, roster uint64) []byte {
+func (k *runRecord) encode(history lineage.Lineage, roster *wire.Roster) []byte {
 	encoded, err := (&wire.RunRecord{
-		Lineage: history.Encode(), RosterVersion: roster, Reached: k.reached, Floors: k.floors.known,
+		Lineage: history.Encode(), RosterVersion: roster.Version, HadPeers: len(roster.Members) > 1,
+		Reached: k.reached, Floors: k.floors.known,
 		Term: k.synced.term, Vote: k.synced.vote, Last: markOf(k.synced.last),
 		QueuedTerm: k.queued.term, QueuedLastTerm: max(k.queued.last.Term, k.synced.last.Term),
 	}).MarshalVT()

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,7 +23,7 @@ func (r *Replica) keepRecord() {
 		r.record.confirm()
 	}
 	if r.record.kept && r.cfg.KeepRecord != nil {
-		r.cfg.KeepRecord(r.record.encode(r.histories.own, r.roster.Version))
+		r.cfg.KeepRecord(r.record.encode(r.histories.own, r.roster))
 	}
 }
 
@@ -128,4 +129,13 @@ func (r *Replica) voteIsNeeded() bool {
 	allHaveSpoken := present >= len(r.voters) || r.now-r.startedAt > 4*heartbeatEvery
 	logStandsStill := r.now-r.applier.tickAt > 2*leaderTimeout && !r.fetcher.importing()
 	return allHaveSpoken && current < r.quorum || logStandsStill
+}
+
+// listenTime is how long a sole voter waits to be called before it elects itself. One whose record shows
+// other members waits longer, but not for ever, since its operator may have emptied them all to start afresh.
+func (r *Replica) listenTime() time.Duration {
+	if r.record.outgrown {
+		return 10 * leaderTimeout
+	}
+	return r.cfg.ListenFirst
 }

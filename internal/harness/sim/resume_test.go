@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 func killAll(machines ...*Machine) {
@@ -169,6 +171,11 @@ func TestASoleMemberRefusesAFolderThatWentBack(t *testing.T) {
 	c := founded(t, Config{Replicas: 1, Records: true})
 	m, old := c.Machines[0], cloneDisks(c)[0]
 	value := mustPut(t, c, m, 1)
+	for range 40 { // more elections than a lineage remembers
+		m.Kill()
+		m.Start()
+		within(t, c, time.Second, "a restart", c.Whole)
+	}
 	newer := m.Disk
 	m.CopyBack(old)
 	for range 2 {
@@ -213,5 +220,29 @@ func TestARestartAmongHealthyPeersCatchesUpBeforeItVotes(t *testing.T) {
 	}
 	if c.Reached["report of a resumed run"] != 0 {
 		t.Error("a run resumed that nobody needed")
+	}
+}
+
+func TestAnEmptiedSoleFounderWhoseRecordShowsPeersListensForThem(t *testing.T) {
+	for _, peersCall := range []bool{true, false} {
+		c := founded(t, Config{Replicas: 1, Spares: 2, Records: true})
+		m := c.Machines[0]
+		add(t, c, c.Machines[1], false)
+		add(t, c, c.Machines[2], false)
+		c.Run(3 * time.Second) // they catch up, and are promoted
+		value := mustPut(t, c, m, 1)
+		isolate(c, true, m)
+		m.CopyBack(vfs.NewMem())
+		m.Start()
+		if c.RunUntil(9*time.Second, serve(m)) {
+			t.Fatal("it founded a second cluster")
+		}
+		if isolate(c, !peersCall, m); !peersCall {
+			c.stopChecking() // the operator meant to start afresh
+		}
+		within(t, c, 3*time.Second, "the start", serve(m))
+		if peersCall {
+			requireValue(t, c, 1, value)
+		}
 	}
 }
