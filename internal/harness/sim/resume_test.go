@@ -229,6 +229,7 @@ func TestAnEmptiedSoleFounderWhoseRecordShowsPeersListensForThem(t *testing.T) {
 		m := c.Machines[0]
 		add(t, c, c.Machines[1], false)
 		add(t, c, c.Machines[2], false)
+		startAll(c.Machines...)
 		c.Run(3 * time.Second) // they catch up, and are promoted
 		value := mustPut(t, c, m, 1)
 		isolate(c, true, m)
