@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 
@@ -155,4 +156,27 @@ func TestAnAbandonedLockCallCannotReleaseAMutexWithItsLease(t *testing.T) {
 	if must(t, err); !owns.Succeeded {
 		t.Error("the holder's key was deleted")
 	}
+}
+
+func TestACampaignThatGivesUpLeavesTheLineAfterARefusedProclaim(t *testing.T) {
+	c := localtest.Start(t, 1)
+	ctx, cli := patient(t), connect(t, c.Endpoints()...)
+	service := v3electionpb.NewElectionClient(connectGRPC(t, c.Endpoints()[0]))
+	req := &v3electionpb.CampaignRequest{Name: []byte("l"), Lease: lockRequest(t, cli).Lease}
+	former, err := service.Campaign(ctx, req)
+	must(t, err)
+	_, err = service.Resign(ctx, &v3electionpb.ResignRequest{Leader: former.Leader})
+	must(t, err)
+	_, err = service.Campaign(ctx, &v3electionpb.CampaignRequest{Name: req.Name, Lease: lockRequest(t, cli).Lease})
+	must(t, err)
+
+	again, giveUp := context.WithCancel(ctx)
+	go func() { _, _ = service.Campaign(again, req) }()
+	awaitContenders(t, cli, 2)
+	_, err = service.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: former.Leader})
+	if err == nil || !strings.Contains(err.Error(), "not leader") {
+		t.Errorf("a former leader's Proclaim: %v", err)
+	}
+	giveUp()
+	awaitContenders(t, cli, 1)
 }

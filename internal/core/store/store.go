@@ -285,7 +285,8 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
 	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash() + s.deletionsHash()
-	return parts + uint64(s.jump) + mix(s.liveHash, s.leases.Hash(), s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+	parts += uint64(s.jump) + s.withdrawable.hash
+	return parts + mix(s.liveHash, s.leases.Hash(), s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

@@ -78,3 +78,15 @@ func TestAdoptingAKeyTakesNoRevisionAndReachesACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestStatesThatDifferInAWithdrawableKeyDifferInHash(t *testing.T) {
+	hashAfter := func(join *pb.TxnRequest) uint64 {
+		s := newStore(t)
+		must[proto.Message](t, s, &pb.LeaseGrantRequest{ID: 1, TTL: 60})
+		must[proto.Message](t, s, join)
+		return s.Hash()
+	}
+	if hashAfter(contendFor(keyName(1))) == hashAfter(putIfAbsent(keyName(1))) {
+		t.Error("the hashes are the same")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -79,7 +80,7 @@ func (s *Service) whileLeading(ctx context.Context, leader *v3electionpb.LeaderK
 		return nil, errNoLeaderKey
 	}
 	return s.txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{createdAt(leader.Key, leader.Rev)},
+		Compare: []*pb.Compare{createdAt(leader.Key, leader.Rev), hasProperty(leader.Key, api.Contending)},
 		Success: []*pb.RequestOp{op},
 	})
 }
