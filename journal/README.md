@@ -80,6 +80,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [lab-clocks](lab-clocks.md): the offsets between machines' clocks are measured from the record, which replaces a fixed allowance.
 - [baseline](baseline.md): the runs against which later versions are measured.
 - [histories-after-the-fixes](histories-after-the-fixes.md): each promise, its check and the result, after most of the bugs below were fixed.
+- [check-of-new-histories](check-of-new-histories.md): an attempt to break the revision's jump, `init`, the initial settings and the locks.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
@@ -338,6 +339,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B253](b253-leftover-skip.md): a `--skip-command` that was left on skipped a new command.
 - [B254](b254-second-restore.md): a second restore of one file, with the same bump, repeats revisions.
 - [B303](b303-stranger-accepts-risk.md): a stranger accepts the risk where the users are lost.
+- [B360](b360-proclaim-strands-key.md): a refused Proclaim kept a Campaign from withdrawing.
+- [B361](b361-withdrawable-unhashed.md): the state's hash left out the withdrawable keys.
+- [B362](b362-bump-by-the-clock.md): a bump that was worked out from the clock ended 28 years ahead of it.
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.

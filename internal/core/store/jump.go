@@ -28,6 +28,8 @@ const (
 	blindJump = 1 << 40
 	// Such a jump still grows by one for every blindPace microseconds, so that two from one state end far apart.
 	blindPace = 16
+
+	microsASecond = 1_000_000
 )
 
 // A jump is the least that a new history has yet to add to its revision, or zero if none is due.
@@ -39,7 +41,11 @@ func (j jump) from(revision, clockMicros int64) int64 {
 	if !ClockIsAhead(clockMicros, revision) {
 		return least + blindJump + min(max(clockMicros, 0), latestClock)/blindPace
 	}
-	// A bump may reach beyond the clock. The end then moves at half the clock's pace, until that has caught up.
+	// A bump that ends on a whole second was worked out from the clock, and so grows from one restore to the next by itself.
+	if namesATime := least >= earliestClock && least%microsASecond == 0; namesATime {
+		return max(clockMicros, least)
+	}
+	// Any other may reach beyond the clock. The end then moves at half the clock's pace, until that has caught up.
 	return max(clockMicros, least+(clockMicros-revision)/2)
 }
 

@@ -75,3 +75,13 @@ func TestARiskThatAnOlderProgramAcceptedReplaysWithoutAJump(t *testing.T) {
 		t.Errorf("the revision is %d; a jump is due: %v", s.Revision(), s.JumpDue())
 	}
 }
+
+func TestABumpToATimeOfDayDoesNotOvertakeLaterRestores(t *testing.T) {
+	for _, revision := range []int64{100, someClock - 600_000_000} {
+		for _, clock := range []int64{someClock - 2_000_000, someClock, someClock + 5_000_000} {
+			if end, want := jump(someClock-revision).from(revision, clock), max(clock, someClock); end != want {
+				t.Errorf("from %d it ends at %d, want %d", revision, end, want)
+			}
+		}
+	}
+}
