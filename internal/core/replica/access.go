@@ -15,7 +15,7 @@ import (
 )
 
 // Auth returns the users and roles as of the last entry applied here.
-func (r *Replica) Auth() *auth.State { return r.store.Auth() }
+func (r *Replica) Auth() *auth.State { return r.summary.Auth }
 
 // loggedAuth remembers the users at the end of the log.
 type loggedAuth struct {
@@ -38,7 +38,7 @@ func (r *Replica) LatestAuth() *auth.State {
 			entries = append(entries, decodeEntry(r.memLog.at(i)))
 			terms = append(terms, r.memLog.at(i).GetTerm())
 		}
-		*l = loggedAuth{r.store.AuthAfter(entries, terms), r.Auth(), last}
+		*l = loggedAuth{r.state.AuthAfter(entries, terms), r.Auth(), last}
 	}
 	return r.loggedAuth.users
 }

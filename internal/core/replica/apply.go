@@ -10,16 +10,11 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 )
 
 const (
-	// Records that one step may scan for lagging watchers, and free from trimmed history.
-	watchBudget = 1024
-	tidyBudget  = 512
-	// siftBudget is the same for leases that are filed again.
-	siftBudget = 1024
-
 	// Progress is remembered at this grain, and for so many marks: longer than a far replica may lag.
 	markEvery = time.Millisecond
 	maxMarks  = 4096
@@ -45,7 +40,7 @@ func (r *Replica) applied() uint64 {
 	if r.fetcher.importing() {
 		return r.fetcher.leftAt
 	}
-	index, _ := r.store.Applied()
+	index, _ := r.summary.Index, r.summary.Term
 	return index
 }
 
@@ -64,24 +59,26 @@ func (r *Replica) stepApply() {
 		return
 	}
 	before, commands := r.applied(), 0
-	logBytes, written, added, clock := 0, r.store.Written(), r.store.Added(), r.store.Clock()
+	logBytes, clock := 0, r.summary.Clock
+	written, added := r.state.Growth()
 	r.applier.excess = 0
 	began := r.cfg.Stopwatch()
 	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
 		e := r.memLog.at(r.applied() + 1)
-		leases := r.store.Leases()
+		leases := r.summary.Leases
 		commands += r.apply(e)
 		budget -= entryBytes(e)
 		logBytes += entryBytes(e)
 		r.noteFanOut(len(e.Data))
-		endedMany := leases-r.store.Leases() > lease.ExpiriesPerTick/16
-		if endedMany || r.store.Deleting() && r.store.Clock() != clock {
+		endedMany := leases-r.summary.Leases > lease.ExpiriesPerTick/16
+		if endedMany || r.state.Deleting() && r.summary.Clock != clock {
 			break // each tick may write a slice, and a backlog can hold hundreds
 		}
 	}
 	if r.applied() > before {
 		r.dropUntracedEntries()
-		r.background.Wrote(max(logBytes, int(r.store.Written()-written)))
+		writtenNow, _ := r.state.Growth()
+		r.background.Wrote(max(logBytes, int(writtenNow-written)))
 		r.noteClockMoved(clock)
 		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began, r.now)
 		r.replacement.policy.Applied(commands, r.now)
@@ -89,12 +86,7 @@ func (r *Replica) stepApply() {
 		r.markProgress()
 		r.memLog.trim(r.applied(), r.tailBytes())
 	}
-	if r.store.SiftLeases(siftBudget + commands) {
-		r.again()
-	}
-	// Watchers see each change before its record can be freed.
-	watchesLag := r.watches.Pump(r.now, watchBudget)
-	if untidy := r.store.TidyAfter(r.store.Added()-added, tidyBudget+2*commands); untidy || watchesLag || r.applied() < r.commit {
+	if r.state.Upkeep(commands, added, r.now) || r.applied() < r.commit {
 		r.again()
 	}
 }
@@ -114,10 +106,18 @@ func (r *Replica) tailBytes() int {
 func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 	decoded := decodeEntry(e)
 	if r.gossip.diverged {
-		r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
+		r.state.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
+		r.summary = r.state.Summary()
 		return 0
 	}
-	r.store.Apply(e.GetIndex(), e.GetTerm(), decoded, r.answerWrite)
+	r.summary.Index = e.GetIndex() // which its answers name
+	r.state.Apply(e.GetIndex(), e.GetTerm(), decoded, func(b *wire.Batch, i int, result store.Result) {
+		if result.Err == api.ErrForgotten { // It is judged by the users of that moment.
+			r.summary.Auth = r.state.Summary().Auth
+		}
+		r.answerWrite(b, i, result)
+	})
+	r.summary = r.state.Summary()
 	for _, b := range decoded.GetBatches() {
 		r.noteBatchApplied(b)
 		r.gossip.busyAt, commands = r.now, commands+b.Calls()
@@ -140,7 +140,7 @@ func (r *Replica) apply(e *raftpb.Entry) (commands int) {
 // this door's own writes.
 func (r *Replica) noteStateReplaced() {
 	r.applier.tickAt, r.applier.tickCameAt = r.now, r.now
-	r.adoptRoster(r.store.Roster())
+	r.adoptRoster(r.summary.Roster)
 	r.frontend.doubtCalls()
 	r.resendCalls()
 }
@@ -172,5 +172,5 @@ func (r *Replica) OpenWatch(sink service.WatchSink) *watch.Stream {
 		sink.End(api.ErrNotServing)
 		return nil
 	}
-	return r.watches.Open(sink)
+	return r.state.Watches().Open(sink)
 }

@@ -86,7 +86,7 @@ type leaver struct {
 }
 
 func (r *Replica) mayChange() bool {
-	index, term := r.store.Applied()
+	index, term := r.summary.Index, r.summary.Term
 	return r.role == raft.StateLeader && !r.fetcher.importing() && !r.diskOverwhelmed() && term == r.term && index >= r.leaderState.changes.index
 }
 
@@ -235,7 +235,7 @@ func (r *Replica) tendRoster() {
 		return
 	}
 	c.tendAt = r.now + tendEvery
-	due := r.store.Roster().GetVersion() < max(r.roster.Version, r.era())
+	due := r.summary.Roster.GetVersion() < max(r.roster.Version, r.era())
 	if !due && !slices.ContainsFunc(r.roster.Members, func(m *wire.Member) bool { return m.WantsVote || r.introductionOf(m) != nil }) {
 		return
 	}

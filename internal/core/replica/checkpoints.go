@@ -72,7 +72,7 @@ func (r *Replica) checkpointOverdue() bool {
 }
 
 // wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
-func (r *Replica) wholeFileBytes() int64 { return r.store.ExportBytes() + r.store.HistoryBytes() }
+func (r *Replica) wholeFileBytes() int64 { return r.summary.ExportBytes + r.summary.HistoryBytes }
 
 // roomBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to
 // the log. Only a base shortens the chain, so a replica that lets this fall far below zero is full for good.
@@ -100,7 +100,7 @@ func (r *Replica) checkpointUrgent() bool {
 // checkpointDue staggers the replicas, so that a quorum is seldom busy with them at once.
 func (r *Replica) checkpointDue() bool {
 	c := &r.checkpoints
-	limit := min(max(r.store.Bytes()/2, r.limits.MinLogBytes), r.limits.MaxLogBytes)
+	limit := min(max(r.summary.Bytes/2, r.limits.MinLogBytes), r.limits.MaxLogBytes)
 	limit -= limit * int64(r.rank(r.cfg.ID)) / int64(2*max(len(r.roster.Members), 1))
 	if r.roomShort() {
 		limit = min(limit, r.minLogBytes())
@@ -113,8 +113,8 @@ func (r *Replica) checkpointDue() bool {
 // large as its log, would take the base's room. Where a base surely cannot fit, an increment may.
 func (r *Replica) baseDue() bool {
 	c := &r.checkpoints
-	return c.chainBytes > 2*(r.store.Bytes()+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)) ||
-		r.roomBesideBase() < c.logBytes && r.cfg.Effects.DiskRoom() > r.store.Bytes()
+	return c.chainBytes > 2*(r.summary.Bytes+min(r.limits.HistoryBytes, r.limits.MaxLogBytes)) ||
+		r.roomBesideBase() < c.logBytes && r.cfg.Effects.DiskRoom() > r.summary.Bytes
 }
 
 func (r *Replica) stepCheckpoints() {
@@ -145,7 +145,7 @@ func (r *Replica) stepCheckpoints() {
 	} else {
 		buffer = make([]byte, 0, r.limits.BatchBytes)
 	}
-	chunk, err := r.store.Export(c.cursor, buffer)
+	chunk, err := r.state.Export(c.cursor, buffer)
 	if err != nil {
 		r.log.Error("the state cannot be exported", "error", err)
 		r.diverge()
@@ -206,7 +206,7 @@ func (r *Replica) writeChunk(chunk store.Chunk) {
 	}
 	c.file.begun, c.file.bytes = true, c.file.bytes+int64(len(chunk.Data))
 	if chunk.Current {
-		c.file.index, c.file.term = r.store.Applied()
+		c.file.index, c.file.term = r.summary.Index, r.summary.Term
 		c.file.covers = c.logBytes
 	}
 	if chunk.Final {

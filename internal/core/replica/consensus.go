@@ -59,7 +59,7 @@ func (r *Replica) startConsensus(from datadir.Recovered) (err error) {
 	r.memLog.append(from.Entries)
 	r.dropUntracedEntries()
 	r.memLog.recovered = r.memLog.last().Index
-	if r.store.HasSkips() { // A peer that was sent such a command would run it, so it must copy the state.
+	if r.summary.HasSkips { // A peer that was sent such a command would run it, so it must copy the state.
 		r.memLog.trim(from.Checkpoint.Index, 0)
 	}
 	r.raft, err = raft.NewRawNode(&raft.Config{

@@ -89,7 +89,7 @@ func (r *Replica) giveEntries(g *gift, piece *wire.Piece) {
 }
 
 func (r *Replica) giveState(g *gift, piece *wire.Piece) {
-	chunk, err := r.store.Export(g.cursor, make([]byte, 0, r.limits.BatchBytes))
+	chunk, err := r.state.Export(g.cursor, make([]byte, 0, r.limits.BatchBytes))
 	switch {
 	case err != nil:
 		piece.End = wire.Piece_END_UNABLE

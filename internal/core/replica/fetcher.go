@@ -30,8 +30,6 @@ const (
 	hopelessFactor = 4
 	// fetchTakes, and a few round trips, is how long one window should take to arrive.
 	fetchTakes = 40 * time.Millisecond
-	// sweepBudget is how many records one step may look at, and remove, when a copy ends.
-	sweepBudget = 4096
 )
 
 type pullPhase uint8
@@ -123,7 +121,7 @@ func (p *fetcher) importing() bool { return p.phase != pullingEntries }
 func (r *Replica) keepAfter() uint64 {
 	switch p := &r.fetcher; {
 	case p.phase > awaitingDisk:
-		return r.store.Imported()
+		return r.summary.Imported
 	case p.phase == pullingEntries && p.copied:
 		return r.commit
 	}
@@ -140,7 +138,7 @@ func (r *Replica) stepFetcher() {
 		r.log.Info("the leader is in another era; copying everything")
 		r.restartImport(true)
 	}
-	if p.phase == copyingState && r.checkpoints.file.bytes > hopelessFactor*(r.store.Footprint()+r.store.HistoryLimit())+r.limits.MaxLogBytes {
+	if p.phase == copyingState && r.checkpoints.file.bytes > hopelessFactor*(r.summary.Footprint+r.summary.HistoryLimit)+r.limits.MaxLogBytes {
 		r.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", r.checkpoints.file.bytes)
 		r.restartFile()
 	}
@@ -177,10 +175,10 @@ func (r *Replica) stepFetcher() {
 			}
 			p.cursor = r.beginFile(p.afresh || p.rebase)
 			if r.checkpoints.file.base {
-				p.cursor = r.store.Rewind()
+				p.cursor = r.state.Rewind()
 			}
 			p.phase, p.trial, p.course = copyingState, trial{}, copyCourse{began: r.now, steppedAt: r.now}
-			p.course.sweptBefore = r.store.Swept()
+			p.course.sweptBefore = r.summary.Swept
 			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", r.checkpoints.file.base)
 			r.again()
 		}
@@ -205,13 +203,13 @@ func (r *Replica) stepFetcher() {
 func (r *Replica) reviewCopyAsLeader() {
 	p := &r.fetcher
 	leads := r.role == raft.StateLeader && p.importing()
-	if index, _ := r.store.Applied(); leads && p.phase <= copyingState && r.store.Whole() && index == p.leftAt {
+	if leads && p.phase <= copyingState && r.summary.Whole && r.summary.Index == p.leftAt {
 		r.log.Info("elected before any state had come; the copy is given up")
 		p.phase, p.fetching, r.gossip.urgent, leads = pullingEntries, false, true, false
 		r.again()
 	}
 	couldGive := func(donor *peer) bool {
-		return donor.present(r.now) && !donor.report.Importing && donor.report.Applied >= max(p.leftAt, r.store.Imported())
+		return donor.present(r.now) && !donor.report.Importing && donor.report.Applied >= max(p.leftAt, r.summary.Imported)
 	}
 	if !leads || p.phase == sweepingState || len(r.checkpoints.queued) > 0 || slices.ContainsFunc(r.peers, couldGive) {
 		p.hopefulAt = r.now
@@ -382,8 +380,7 @@ func (r *Replica) resizeWindow() {
 // orphaned reports whether the copy has long been ahead of a donor that is level with the leader.
 func (r *Replica) orphaned(donor *peer) bool {
 	leader := r.reportedLeader()
-	index, _ := r.store.Applied()
-	copied := !r.store.Whole() || r.fetcher.importing() && index > r.fetcher.leftAt
+	copied := !r.summary.Whole || r.fetcher.importing() && r.summary.Index > r.fetcher.leftAt
 	return copied && leader != nil && !donor.report.Importing && donor.report.Applied >= leader.report.Applied &&
 		r.now-r.fetcher.importedAt > orphanedAfter
 }
@@ -448,8 +445,9 @@ func (r *Replica) correctLeader(p *peer) {
 
 func (r *Replica) importChunk(data []byte) {
 	p := &r.fetcher
-	r.gossip.urgent = r.gossip.urgent || r.store.Whole() // the first chunk tells which entries must be kept
-	next, final, err := r.store.Receive(data)
+	r.gossip.urgent = r.gossip.urgent || r.summary.Whole // the first chunk tells which entries must be kept
+	next, final, err := r.state.Receive(data)
+	r.summary = r.state.Summary()
 	if err != nil {
 		r.rejectImport(err)
 		return
@@ -467,12 +465,13 @@ func (r *Replica) importChunk(data []byte) {
 // finishImport does a slice of the work that follows the final chunk.
 func (r *Replica) finishImport() {
 	p := &r.fetcher
-	done, err := r.store.FinishImport(sweepBudget)
+	done, err := r.state.FinishImport()
+	r.summary = r.state.Summary()
 	switch {
 	case err != nil:
 		r.rejectImport(err)
 	case done:
-		if swept := r.store.Swept() - p.course.sweptBefore; swept > 0 {
+		if swept := r.summary.Swept - p.course.sweptBefore; swept > 0 {
 			r.log.Info("removed keys whose deletions the donor had forgotten", "keys", swept)
 		}
 		r.writeChunk(p.final)
@@ -489,7 +488,7 @@ func (r *Replica) rejectImport(err error) {
 
 // installState moves raft's log up to the state that is now in the store and on the disk.
 func (r *Replica) installState() {
-	index, term := r.store.Applied()
+	index, term := r.summary.Index, r.summary.Term
 	if index > r.commit {
 		// Only a leader elected since the state's last entry was committed is sure to have it.
 		// The donor's term bounds that, but may be from a campaign that it has since forgotten in

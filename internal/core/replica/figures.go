@@ -29,10 +29,10 @@ func (r *Replica) countAnswer(c *call, outcome service.Outcome) {
 func (r *Replica) Figures() *service.Figures {
 	f := &service.Figures{
 		Traffic: r.traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
-		Pending: len(r.frontend.calls) + r.frontend.unansweredRenewals(), Compacted: r.store.Compacted(), Leases: r.store.Leases(),
-		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.store.Queues()),
+		Pending: len(r.frontend.calls) + r.frontend.unansweredRenewals(), Compacted: r.summary.Compacted, Leases: r.summary.Leases,
+		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.state.Queues()),
 	}
-	f.WatchStreams, f.LaggingWatchers = r.watches.Counts()
+	f.WatchStreams, f.LaggingWatchers = r.state.Watches().Counts()
 	if r.fetcher.phase == copyingState || r.fetcher.phase == savingState {
 		f.CopiedBytes = r.checkpoints.file.bytes
 	}

@@ -52,7 +52,7 @@ func (r *Replica) changeEntry(c *wire.Change) *wire.Entry {
 }
 
 // dropUntracedEntries keeps a peer from replaying entries whose marks are forgotten here. It copies the state instead.
-func (r *Replica) dropUntracedEntries() { r.memLog.trim(r.store.Lineage().Horizon(), 0) }
+func (r *Replica) dropUntracedEntries() { r.memLog.trim(r.summary.Lineage.Horizon(), 0) }
 
 // partedUncommitted reports whether this replica or a peer was elected by former voters, and ended before it committed
 // anything. No mark shows that. But its log would win an election, though it is too short to hold what is committed.

@@ -150,11 +150,7 @@ func (r *Replica) answerRepeat(c *service.Call) (answered bool) {
 	if !r.serving {
 		return false
 	}
-	resultOf := r.store.ResultOf
-	if service.IsRenewal(c.Command) {
-		resultOf = r.store.ResultOfRenewal
-	}
-	result, ran := resultOf(c.Command)
+	result, ran := r.state.ResultOf(c.Command)
 	if ran {
 		r.tally.twins++
 		c.Done(service.Answer{Body: result.Body, Err: result.Err, Index: r.applied()})
@@ -329,7 +325,7 @@ func (r *Replica) noteBatchApplied(b *wire.Batch) {
 
 // noteClockMoved is told that a tick has moved the logged clock on from a time, in milliseconds.
 func (r *Replica) noteClockMoved(from int64) {
-	if every := remeasureEvery.Milliseconds(); r.store.Clock()/every != from/every {
+	if every := remeasureEvery.Milliseconds(); r.summary.Clock/every != from/every {
 		r.frontend.admission.Remeasure(r.now)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
 	"github.com/quarrystone/steadyhand/internal/core/health"
-	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 // An outbox keeps what a replica sends.
@@ -26,8 +25,7 @@ func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
 	want, _ := whole.MarshalVT()
 	for _, batches := range [][]*wire.Batch{{whole, onlyRenewals(whole)}, {onlyRenewals(whole), whole}} {
 		out := new(outbox)
-		r := &Replica{cfg: Config{Effects: out}, store: store.New(), routes: detour.NewTable(1, health.Freshness)}
-		defer r.store.Close()
+		r := &Replica{cfg: Config{Effects: out}, routes: detour.NewTable(1, health.Freshness)}
 		data, _ := (&wire.Entry{Batches: batches}).MarshalVT()
 		r.memLog.append([]*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1)), Data: data}})
 

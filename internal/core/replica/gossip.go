@@ -306,7 +306,7 @@ func (r *Replica) assessHealth() {
 
 func (r *Replica) noteHash(index uint64) {
 	g := &r.gossip
-	if g.hashes = append(g.hashes, stateHash{index, r.store.Hash()}); len(g.hashes) > maxHashes {
+	if g.hashes = append(g.hashes, stateHash{index, r.state.Hash()}); len(g.hashes) > maxHashes {
 		g.hashes = g.hashes[1:]
 	}
 }

@@ -20,7 +20,7 @@ func (r *Replica) assertStepped() {
 		r.commit == status.GetCommit() && r.role == status.RaftState && r.leader == status.Lead)
 	invariant.Holds("the term and vote are logged", j.state.Term == r.term && j.state.Vote == status.GetVote())
 
-	if index, term := r.store.Applied(); !r.fetcher.importing() {
+	if index, term := r.summary.Index, r.summary.Term; !r.fetcher.importing() {
 		logged, _ := r.memLog.Term(index)
 		invariant.Holds("the store's last entry is in the log", logged == term)
 	}
@@ -29,7 +29,7 @@ func (r *Replica) assertStepped() {
 		invariant.Holds("a leader's log ends in its own term", last.Term == r.term)
 	}
 	invariant.Holds("only a confirmed replica with a whole store serves",
-		!r.serving || r.recovery.current() && r.store.Whole())
+		!r.serving || r.recovery.current() && r.summary.Whole)
 	invariant.Holds("a confirmed replica's disk is marked whole", !r.recovery.confirmed() || j.state.Whole)
 	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.heldBytes())
 

@@ -10,8 +10,7 @@ const jumpReason = "beginning a new history: waiting for its first entry to be c
 // awaitsJump reports whether this replica is in a new history whose jump in the revision it has not applied.
 // It serves nothing meanwhile, which also ends the watches of the old history.
 func (r *Replica) awaitsJump() bool {
-	_, appliedTerm := r.store.Applied()
-	return r.store.JumpDue() || lineage.Era(r.term) > lineage.Era(appliedTerm)
+	return r.summary.JumpDue || lineage.Era(r.term) > lineage.Era(r.summary.Term)
 }
 
 // clockForJump returns the time of day for an entry that may be the first of a new history, and otherwise zero.
@@ -20,9 +19,9 @@ func (r *Replica) clockForJump() (micros int64) {
 		return 0
 	}
 	now := r.cfg.TimeOfDay()
-	if r.store.JumpDue() && !store.ClockIsAhead(now, r.store.Revision()) {
+	if r.summary.JumpDue && !store.ClockIsAhead(now, r.summary.Revision) {
 		r.log.Warn("the clock is wrong, or behind the revision: the new history begins far above this state's revision, "+
-			"but perhaps below that of a history which began since", "clock_micros", now, "revision", r.store.Revision())
+			"but perhaps below that of a history which began since", "clock_micros", now, "revision", r.summary.Revision)
 	}
 	return max(now, 1)
 }

@@ -188,11 +188,11 @@ func (r *Replica) proposeBatches() {
 
 func (r *Replica) propose(e *wire.Entry) {
 	o := &r.leaderState
-	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.store.Footprint() >= r.limits.StateBytes
+	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
 	e.NoSpace, e.NoPuts = e.NoSpace || o.diskLimit.noGrowth, o.diskLimit.noPuts
 	e.DivideSessions, e.Rules = true, version.Rules
 	if !r.fetcher.importing() {
-		e.LeaderApplied, e.LeaderRevision = r.applied(), r.store.Revision()
+		e.LeaderApplied, e.LeaderRevision = r.applied(), r.summary.Revision
 	}
 	e.MaxCost = r.limits.MaxCost
 	e.DeleteSliceKeys = r.limits.DeleteSliceKeys
@@ -268,6 +268,6 @@ func (r *Replica) finishReadRound(s raft.ReadState) {
 }
 
 func (r *Replica) takeReadReply(reply *wire.ReadRound) {
-	r.store.ExpectClock(reply.ClockMs)
+	r.state.ExpectClock(reply.ClockMs)
 	r.confirmReads(reply.Number, reply.Index)
 }

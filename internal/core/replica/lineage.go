@@ -45,8 +45,8 @@ func (r *Replica) lineage() lineage.Lineage {
 	if r.fetcher.importing() {
 		return r.histories.own
 	}
-	l := r.store.Lineage()
-	applied, term := r.store.Applied()
+	l := r.summary.Lineage
+	applied, term := r.summary.Index, r.summary.Term
 	last := r.memLog.last()
 	for i := applied + 1; i <= last.Index && lineage.Era(term) != lineage.Era(last.Term); i++ {
 		term = r.memLog.at(i).GetTerm()
@@ -194,7 +194,8 @@ func (r *Replica) isForeign(roster *wire.Roster) bool {
 
 // emptyStore forgets the state, so that a copy may come from any era.
 func (r *Replica) emptyStore() {
-	r.store.Reset()
+	r.state.Reset()
+	r.summary = r.state.Summary()
 	r.histories.copied = lineage.Lineage{}
 }
 

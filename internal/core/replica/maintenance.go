@@ -52,13 +52,13 @@ func (r *Replica) stepExports() {
 	m.exports[0], m.exports = Export{}, m.exports[1:]
 	r.again()
 	if r.whyNotServing() != "" {
-		e.Done(store.Chunk{}, r.store, api.ErrNotServing)
+		r.state.Inspect(func(st *store.Store) { e.Done(store.Chunk{}, st, api.ErrNotServing) })
 		return
 	}
-	chunk, err := r.store.Export(e.Cursor, e.Buffer)
+	chunk, err := r.state.Export(e.Cursor, e.Buffer)
 	// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
 	r.background.Spend(background.Backup, max(len(chunk.Data), r.limits.BatchBytes/4)/(len(m.exports)+1))
-	e.Done(chunk, r.store, err)
+	r.state.Inspect(func(st *store.Store) { e.Done(chunk, st, err) })
 }
 
 // NewInOffice reports whether this replica leads, and has yet to run the lease clock for a while. A client's request to move

@@ -42,7 +42,7 @@ type membership struct {
 
 func (r *Replica) startMembership() {
 	r.membership = membership{roster: new(wire.Roster), quorum: 1, leavingUntil: longAgo}
-	if stored := r.store.Roster(); stored.GetVersion() > r.cfg.Roster.GetVersion() {
+	if stored := r.summary.Roster; stored.GetVersion() > r.cfg.Roster.GetVersion() {
 		r.adoptRoster(stored)
 	} else {
 		r.adoptRoster(r.cfg.Roster)
@@ -70,7 +70,7 @@ func (r *Replica) name(id uint64) string {
 // the next election would wait for a member that may be gone for good.
 func (r *Replica) noteChangeApplied() {
 	voters := r.voters
-	if r.adoptRoster(r.store.Roster()); !slices.Equal(voters, r.voters) {
+	if r.adoptRoster(r.summary.Roster); !slices.Equal(voters, r.voters) {
 		r.queueRecord(wal.Record{}, r.walQueue.state)
 	}
 }

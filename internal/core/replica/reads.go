@@ -183,7 +183,7 @@ func (r *Replica) hugeReadsRest() bool {
 }
 
 func (r *Replica) beginRead(c *call) *store.Reading {
-	return r.store.Read(c.Command.Op, c.Command.Body).As(c.Command.Credential).Within(r.readAllowance(c))
+	return r.state.Read(c.Command, r.readAllowance(c))
 }
 
 // hasPlaceFor reports whether c may become one of the long reads under way. A party may take a place

@@ -46,7 +46,7 @@ func looksWhole(from datadir.Recovered) bool {
 }
 
 func (r *Replica) startRecovery(from datadir.Recovered) {
-	r.record = openRecord(r.cfg.Record, from, r.lineage(), r.store.Roster().GetVersion())
+	r.record = openRecord(r.cfg.Record, from, r.lineage(), r.summary.Roster.GetVersion())
 	if r.record.outgrown && len(r.voters) == 1 {
 		r.log.Warn("the data folder is empty, but this replica last ran here with other members; listening for them", "for", r.listenTime())
 	}

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,9 +25,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/pace"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
-	"github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
@@ -47,8 +46,8 @@ type Replica struct {
 	now       time.Duration
 	wakeAt    time.Duration // when Step next has work to do
 
-	store   *store.Store
-	watches *watch.Hub
+	state   *state.Loop
+	summary state.Summary // of the store
 	health  *health.Detector
 	routes  *detour.Table
 	// background meters checkpoints, backups, catch-ups and huge reads.
@@ -103,22 +102,18 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 		cfg.Stopwatch = func() time.Duration { return 0 }
 	}
 	r := &Replica{
-		cfg: cfg, limits: cfg.Limits, log: cfg.Log, store: st, startedAt: now, now: now, wakeAt: now,
+		cfg: cfg, limits: cfg.Limits, log: cfg.Log, startedAt: now, now: now, wakeAt: now,
 		boot: cfg.Rand.Uint64() | 1, statusChanged: true,
 	}
-	st.LimitMemory(r.limits.Memory)
-	st.LimitResponses(cmp.Or(r.limits.ResponseBytes, math.MaxInt32))
-	st.AllowOversized(r.limits.LargestResponseBytes)
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
-	r.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term })
-	r.watches.Limit(cmp.Or(r.limits.Watches, watch.DefaultLimits()))
-	r.watches.CatchUp = r.catchUp
-	if cfg.WatchProgressEvery > 0 {
-		r.watches.ProgressEvery = cfg.WatchProgressEvery
-	}
-	st.AnswerOnly(r.awaits)
-	st.ReportRenewals(r.answerRenewals)
+	r.state = state.New(state.Config{
+		Memory: r.limits.Memory, ResponseBytes: r.limits.ResponseBytes, LargestResponseBytes: r.limits.LargestResponseBytes,
+		Watches: r.limits.Watches, WatchProgressEvery: cfg.WatchProgressEvery,
+		Header:  func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term },
+		CatchUp: r.catchUp, Awaits: r.awaits, Renewed: r.answerRenewals,
+	}, st)
+	r.summary = r.state.Summary()
 	r.frontend.costly = pace.New[*call](r.costUnit())
 	// A donor earns by whole entries, of up to batchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
@@ -294,6 +289,6 @@ func (m machine) Import(chunk []byte) error {
 
 func (m machine) ApplyEntry(e *raftpb.Entry) {
 	m.Apply(e.GetIndex(), e.GetTerm(), decodeEntry(e), nil)
-	for m.Tidy(tidyBudget) {
+	for m.Tidy(state.TidyBudget) {
 	}
 }

@@ -86,7 +86,7 @@ func (r *Replica) testimony(p *peer) *wire.Floors {
 // sawVotersChosen reports whether this replica has applied the log as far as the present voters. The quorums
 // of earlier ones need not meet theirs, so it must have learnt the floors of that time itself.
 func (r *Replica) sawVotersChosen() bool {
-	applied := r.store.Roster()
+	applied := r.summary.Roster
 	if applied.GetVersion() == 0 && r.cfg.Roster.GetVersion() == members.Founders {
 		applied = r.cfg.Roster
 	}

@@ -55,7 +55,7 @@ func (r *Replica) diskHolds() int64 {
 	capacity := r.checkpoints.disk.capacity
 	// A window of entries may be taken after the log has become too long, and the state may grow by as much.
 	holds := (capacity - r.minLogBytes() - min(2*int64(r.limits.WindowBytes), capacity/8)) / 2
-	if holds/4 > r.store.ExportBytes()+r.limits.HistoryBytes+int64(r.limits.WindowBytes) {
+	if holds/4 > r.summary.ExportBytes+r.limits.HistoryBytes+int64(r.limits.WindowBytes) {
 		return 0
 	}
 	return max(holds, 1)
@@ -72,7 +72,7 @@ func (r *Replica) startMeasuringDisk() {
 
 func (r *Replica) measureDisk() {
 	c, d := &r.checkpoints, &r.checkpoints.disk
-	needed := r.store.Bytes()
+	needed := r.summary.Bytes
 	if c.exporting || len(c.queued) > 0 {
 		needed -= c.file.bytes
 	}
@@ -124,7 +124,7 @@ func (r *Replica) surveyDisks(everyone bool) (most int64, withRoom int, short bo
 
 // baseBytes is what the state counts for against the disks, with a margin.
 func (r *Replica) baseBytes() int64 {
-	state := r.store.ExportBytes()
+	state := r.summary.ExportBytes
 	return state + state/24
 }
 
@@ -135,7 +135,7 @@ func (r *Replica) limitByDisks(everyone bool) diskLimit {
 	if most == 0 {
 		return diskLimit{historyBytes: r.limits.HistoryBytes}
 	}
-	state := r.store.ExportBytes()
+	state := r.summary.ExportBytes
 	history := min(max(state/64, int64(r.limits.BatchBytes)), r.limits.HistoryBytes) // the least
 	if short && withRoom < r.quorum {
 		return diskLimit{noGrowth: true, noPuts: true, historyBytes: history}
@@ -199,7 +199,7 @@ func (r *Replica) stepDiskLimit() {
 	if limit.noGrowth && !o.diskLimit.noGrowth && r.now >= o.warnOfDisksAt {
 		o.warnOfDisksAt = r.now + warnOfDisksEvery
 		r.log.Warn("a quorum's disks are too small for more data, so growth is refused: delete some, or give them room",
-			"state_bytes", r.store.ExportBytes())
+			"state_bytes", r.summary.ExportBytes)
 	}
 	r.gossip.urgent = r.gossip.urgent || limit.noPuts != o.diskLimit.noPuts
 	o.diskLimit = limit
@@ -208,13 +208,13 @@ func (r *Replica) stepDiskLimit() {
 // historyCrowdsDisks reports whether a tick is needed soon, to lower the history's limit.
 func (r *Replica) historyCrowdsDisks() bool {
 	limit := r.leaderState.diskLimit.historyBytes
-	return limit < r.limits.HistoryBytes && min(r.store.HistoryBytes(), r.store.HistoryLimit()) > limit+limit/8
+	return limit < r.limits.HistoryBytes && min(r.summary.HistoryBytes, r.summary.HistoryLimit) > limit+limit/8
 }
 
 // historyOverflows reports whether ticks are needed soon, since each trims a little of a history that is far over its limit.
 func (r *Replica) historyOverflows() bool {
-	limit := r.store.HistoryLimit()
-	return r.store.HistoryBytes()-limit > limit/8
+	limit := r.summary.HistoryLimit
+	return r.summary.HistoryBytes-limit > limit/8
 }
 
 // putsRefused reports whether the leader is logging nothing that adds to the state.
@@ -243,7 +243,7 @@ func (r *Replica) stuckForRoom() bool {
 
 // chainTakesTheRoom is false for a disk with next to no room. Something else has filled that, which may pass.
 func (r *Replica) chainTakesTheRoom() bool {
-	room, needed := r.cfg.Effects.DiskRoom(), r.store.Bytes()
+	room, needed := r.cfg.Effects.DiskRoom(), r.summary.Bytes
 	return r.checkpoints.chainBytes > 0 && room > needed/4 && room > needed-r.checkpoints.chainBytes
 }
 

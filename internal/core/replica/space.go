@@ -8,13 +8,13 @@ import (
 
 // space measures the state against each limit that refuses its growth. They are the leader's limits, which apply to all.
 func (r *Replica) space() []service.Queue {
-	space := []service.Queue{service.Bytes(service.QuotaSpace, r.store.Bytes(), r.store.Quota())}
+	space := []service.Queue{service.Bytes(service.QuotaSpace, r.summary.Bytes, r.summary.Quota)}
 	memory := r.limits.StateBytes
 	if leader := r.reportedLeader(); leader != nil {
 		memory = leader.report.MemoryHolds
 	}
 	if memory > 0 {
-		space = append(space, service.Bytes(service.MemorySpace, r.store.Footprint(), memory))
+		space = append(space, service.Bytes(service.MemorySpace, r.summary.Footprint, memory))
 	}
 	disk, _, _ := r.surveyDisks(false)
 	if r.putsRefused() {

@@ -46,7 +46,7 @@ func (r *Replica) whyNotServing() string {
 		return r.describeConflict()
 	case r.fetcher.importing():
 		return copyingReason
-	case !r.recovery.current() || !r.store.Lineage().Named():
+	case !r.recovery.current() || !r.summary.Lineage.Named():
 		return "restarted: waiting to catch up and be confirmed by the others"
 	case r.awaitsJump():
 		return jumpReason
@@ -94,14 +94,14 @@ func (r *Replica) updateServing() {
 	serving, catchingUp := why == "", why == copyingReason || why == behindReason || why == diskReason
 	changed := serving != r.serving
 	r.serving, r.statusChanged = serving, r.statusChanged || changed
-	if r.watches.Paused() {
+	if r.state.Watches().Paused() {
 		// No watch may go on in another history, where what it has seen may have been undone.
 		switch {
-		case serving && r.store.Lineage().ID() == r.pausedIn:
-			r.watches.Unpause()
+		case serving && r.summary.Lineage.ID() == r.pausedIn:
+			r.state.Watches().Unpause()
 			r.again()
 		case !catchingUp || r.now-r.pausedAt > longestPause:
-			r.watches.EndAll(api.ErrNotServing)
+			r.state.Watches().EndAll(api.ErrNotServing)
 			r.statusChanged = true
 		}
 	}
@@ -110,10 +110,10 @@ func (r *Replica) updateServing() {
 	}
 	// Writes stay: only their results can tell a client what became of them.
 	if r.refuseReads(); catchingUp {
-		r.pausedIn, r.pausedAt = r.store.Lineage().ID(), r.now
-		r.watches.Pause(api.ErrNotServing)
+		r.pausedIn, r.pausedAt = r.summary.Lineage.ID(), r.now
+		r.state.Watches().Pause(api.ErrNotServing)
 	} else {
-		r.watches.EndAll(api.ErrNotServing)
+		r.state.Watches().EndAll(api.ErrNotServing)
 	}
 }
 
@@ -133,7 +133,7 @@ func (r *Replica) troubles() (troubles []string) {
 	if r.checkpoints.failures >= troublingFailures && r.checkpointDue() {
 		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
 	}
-	for _, a := range r.store.Alarms() {
+	for _, a := range r.summary.Alarms {
 		if said := "the alarm " + a.Type.String() + " is raised, and writes are refused"; r.serving && !slices.Contains(troubles, said) {
 			troubles = append(troubles, said)
 		}
@@ -154,15 +154,15 @@ func (r *Replica) Status() *service.Status {
 	r.statusChanged = false
 	s := &service.Status{
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
-		Commit: r.commit, Applied: r.applied(), Revision: r.store.Revision(),
-		StateBytes: r.store.Bytes(), QuotaBytes: r.store.Quota(), Space: r.space(), Alarms: r.store.Alarms(),
-		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.watches.Paused(),
+		Commit: r.commit, Applied: r.applied(), Revision: r.summary.Revision,
+		StateBytes: r.summary.Bytes, QuotaBytes: r.summary.Quota, Space: r.space(), Alarms: r.summary.Alarms,
+		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.state.Watches().Paused(),
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	s.Lesser = r.health.Lesser(r.cfg.ID)
 	if r.serving {
-		s.HistoryID, s.Ancestry = r.store.Lineage().ID(), r.store.Lineage().Ancestry()
-		s.Lineage, _ = r.store.Lineage().Encode().MarshalVT() // it cannot fail
+		s.HistoryID, s.Ancestry = r.summary.Lineage.ID(), r.summary.Lineage.Ancestry()
+		s.Lineage, _ = r.summary.Lineage.Encode().MarshalVT() // it cannot fail
 	}
 	s.OtherHistory = r.outgrown() || r.conflictingVoters() > 0
 	s.Members = make([]service.Member, 0, len(r.roster.Members))

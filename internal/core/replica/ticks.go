@@ -34,13 +34,13 @@ func (r *Replica) tickFrom() time.Duration {
 
 // countedClock is what the logged clock would read if this leader's ticks up to now had all been applied.
 func (r *Replica) countedClock() int64 {
-	return max(r.store.Clock(), r.leaderState.tickedTo) + r.timekeeper.Count(r.tickFrom(), r.now).Milliseconds()
+	return max(r.summary.Clock, r.leaderState.tickedTo) + r.timekeeper.Count(r.tickFrom(), r.now).Milliseconds()
 }
 
 // nextTick returns a tick if one is due.
 func (r *Replica) nextTick() *wire.Tick {
 	o := &r.leaderState
-	if _, term := r.store.Applied(); r.fetcher.importing() || term != r.term || r.applied() < o.tickIndex {
+	if r.fetcher.importing() || r.summary.Term != r.term || r.applied() < o.tickIndex {
 		return nil
 	}
 	from := r.tickFrom()
@@ -51,12 +51,12 @@ func (r *Replica) nextTick() *wire.Tick {
 	counted := r.timekeeper.Count(from, r.now)
 	r.timekeeper.Ticked(counted, r.now)
 	o.tickedAt = r.now - counted%time.Millisecond
-	o.tickedTo = r.store.Clock() + counted.Milliseconds()
+	o.tickedTo = r.summary.Clock + counted.Milliseconds()
 	tick := &wire.Tick{
-		FromMs: r.store.Clock(), ElapsedMs: counted.Milliseconds(), RenewalWaitMs: r.expiryLag(), CommitMs: commit.Milliseconds(),
+		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), RenewalWaitMs: r.expiryLag(), CommitMs: commit.Milliseconds(),
 		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
 	}
-	if !r.store.Lineage().Named() {
+	if !r.summary.Lineage.Named() {
 		tick.HistoryName = r.boot
 	}
 	return tick
@@ -74,11 +74,11 @@ func (r *Replica) lastCommitTook() time.Duration {
 func (r *Replica) tickInterval() time.Duration {
 	lag := r.expiryLag()
 	switch {
-	case lag < tickEvery.Milliseconds() && r.store.Behind():
+	case lag < tickEvery.Milliseconds() && r.state.Behind():
 		return time.Millisecond
-	case r.store.OverdueAfter(lag) || r.historyCrowdsDisks() || r.historyOverflows():
+	case r.state.OverdueAfter(lag) || r.historyCrowdsDisks() || r.historyOverflows():
 		return tickEvery / 10
-	case r.store.Leases() > 0:
+	case r.summary.Leases > 0:
 		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
 		return min(max((r.now-r.startedAt)/16, tickEvery/10), tickEvery)
 	}
@@ -96,7 +96,7 @@ func (r *Replica) expiryLag() int64 {
 // proposeExpiries follows a tick with more that count no time, if too many leases have run out for one tick to each commit.
 // Each is short, and a replica serves reads and its peers between them.
 func (r *Replica) proposeExpiries(after *wire.Tick) {
-	backlog := time.Duration(r.store.LeasesDue(after.RenewalWaitMs) / lease.ExpiriesPerTick)
+	backlog := time.Duration(r.state.LeasesDue(after.RenewalWaitMs) / lease.ExpiriesPerTick)
 	if backlog == 0 || r.health.MostSaturated() {
 		return
 	}
