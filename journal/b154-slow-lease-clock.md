@@ -1,6 +1,6 @@
 # B154: while commits are slow, abandoned leases last a multiple of their TTL
 
-This bug is open. A fix was made, and undone.
+It is fixed: see [lease-sets.md](lease-sets.md). This entry records the attempts that failed before that.
 
 **Found by** an independent test of the core.
 
@@ -29,5 +29,5 @@ For a TTL of 10 s that is fewer once *c* is over 0.73 s. So any bound on latenes
 
 **Cost.** While commits take over 500 ms, a dead holder's keys and locks are freed late.
 
-**Test.** `sim.TestSlowCommitsDoNotSlowTheLeaseClock` is expected to fail. `sim.TestALeaseThatIsRenewedOutlastsAnOutage`, `sim.TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt`
+**Test.** `sim.TestSlowCommitsDoNotSlowTheLeaseClock` failed until the fix. `sim.TestALeaseThatIsRenewedOutlastsAnOutage`, `sim.TestAStallDoesNotProlongALeaseThatIsGrantedAfterIt`
 and the tests of B217 and B218 pass, and hold what a fix must keep.

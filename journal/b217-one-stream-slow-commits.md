@@ -10,6 +10,6 @@ The clock used to advance by at most 500 ms to a commit, so the two slowed toget
 **Fix.** The fix for B154 is undone. The limit of 64 stays, which by arithmetic is enough for about 1,400 leases of 10 s on one stream, however slow the commits.
 etcd's Go client gives up a lease after a TTL without an answer, and lost most of the 500 with that fix and without it.
 
-**Cost.** B154 is open again.
+**Cost.** B154 was open again, until [renewals became sets](lease-sets.md).
 
 **Test.** `sim.TestLeasesThatShareAStreamOutlastSlowCommits`, which imitates the stream's limit. With the fix for B154 it loses all 500 leases.

@@ -8,6 +8,6 @@
 
 **Fix.** The fix for B154 is undone, so one tick is on its way at a time.
 
-**Cost.** B154 is open again.
+**Cost.** B154 was open again, until [renewals became sets](lease-sets.md).
 
 **Test.** `sim.TestALeaseLastsAsLongAsTimeToLiveSaysDuringAStall`. With the fix for B154 it is told 20 s, and the lease lasts 17 s.
