@@ -772,7 +772,9 @@ type Status struct {
 	// Identifies its history, so that `steadyhand status` can compare replicas. The encoding is internal.
 	Lineage []byte `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// It has heard from a member whose history conflicts with its own.
-	OtherHistory  bool `protobuf:"varint,201,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
+	OtherHistory bool `protobuf:"varint,201,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
+	// The absolute path of its data folder. It is withheld with the members.
+	DataDir       string `protobuf:"bytes,202,opt,name=data_dir,json=dataDir,proto3" json:"data_dir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +926,13 @@ func (x *Status) GetOtherHistory() bool {
 		return x.OtherHistory
 	}
 	return false
+}
+
+func (x *Status) GetDataDir() string {
+	if x != nil {
+		return x.DataDir
+	}
+	return ""
 }
 
 // WatchControl drives the equivalent of one etcd Watch stream. A connection carries many. The
@@ -1212,7 +1221,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\x8a\x04\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\xa6\x04\n" +
 	"\x06Status\x12)\n" +
 	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
@@ -1234,7 +1243,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\amembers\x18\f \x03(\v2\x16.steadyhand.api.MemberR\amembers\x12\x1a\n" +
 	"\breceived\x18+ \x01(\x04R\breceived\x12\x19\n" +
 	"\alineage\x18\xc8\x01 \x01(\fR\alineage\x12$\n" +
-	"\rother_history\x18\xc9\x01 \x01(\bR\fotherHistory\"\x83\x02\n" +
+	"\rother_history\x18\xc9\x01 \x01(\bR\fotherHistory\x12\x1a\n" +
+	"\bdata_dir\x18\xca\x01 \x01(\tR\adataDir\"\x83\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +

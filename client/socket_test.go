@@ -78,7 +78,7 @@ func TestInspectAndAcceptRisk(t *testing.T) {
 	if err != nil || got.Waiting != "catching up" || got.Members[0].Evidence != "40 ms" {
 		t.Errorf("Inspect = %v, %v", got, err)
 	}
-	if err := AcceptRisk(t.Context(), endpoint, t.TempDir(), cfg.TLS); err == nil || !strings.Contains(err.Error(), "nothing to accept") {
+	if err := AcceptRisk(t.Context(), endpoint, cfg.TLS); err == nil || !strings.Contains(err.Error(), "nothing to accept") {
 		t.Errorf("AcceptRisk = %v", err)
 	}
 	if _, err := Inspect(t.Context(), endpoint, nil); err == nil || !strings.Contains(err.Error(), "certificate") {

@@ -16,4 +16,6 @@ with authentication off, and took a lock that was held.
 with which one could replace the data anyway. The replica keeps nothing, and a file that a killed command leaves behind is of no use to anyone.
 Root's credential is still needed where users are known. The command also asks first, and looks at the cluster again after the answer.
 
+At first the caller had to name the folder, which changed the signature of `client.AcceptRisk`, and programs stopped compiling for no gain. The replica now says where its folder is.
+
 **Test.** `steadyhand.TestAcceptRiskTakesAMembersFolderAndConsent`.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ type riskFlags struct {
 func acceptRiskCommand() *cobra.Command {
 	var target riskFlags
 	cmd := &cobra.Command{
-		Use:   "accept-risk --data-dir FOLDER",
+		Use:   "accept-risk",
 		Short: "Go on without the members that a restarted cluster is waiting for, at the risk of losing writes",
 		Long: `After most replicas have restarted, the cluster waits for every member, because a restarted
 replica cannot tell whether its disk is old. Bringing the missing members back loses nothing.
@@ -62,9 +63,6 @@ folder, and have that member among the endpoints. It asks before it acts.
 			if err := target.check(); err != nil {
 				return err
 			}
-			if target.dataDir == "" {
-				return errors.New("--data-dir is needed: run this on the machine of a member that is present, and name its data folder")
-			}
 			if !target.yes {
 				if err := confirmRisk(cmd, target.clusterFlags); err != nil {
 					return err
@@ -74,7 +72,7 @@ folder, and have that member among the endpoints. It asks before it acts.
 		},
 	}
 	target.register(cmd, 2*time.Second)
-	cmd.Flags().StringVar(&target.dataDir, "data-dir", "", "the data folder of a running member, as proof that you are its operator")
+	cmd.Flags().StringVar(&target.dataDir, "data-dir", "", "a running member's data folder, if its path here is not the member's own")
 	cmd.Flags().BoolVar(&target.yes, "yes", false, "do not ask for confirmation")
 	return cmd
 }
@@ -135,7 +133,7 @@ func acceptRisk(ctx context.Context, out io.Writer, target riskFlags) error {
 		}
 		// One replica is enough, since it tells the others.
 		asking, cancel := context.WithTimeout(ctx, target.timeout)
-		err := client.AcceptRiskAs(asking, a.Endpoint, target.dataDir, target.tls, target.user, target.password)
+		err := client.AcceptRiskIn(asking, a.Endpoint, cmp.Or(target.dataDir, a.Status.DataDir), target.tls, target.user, target.password)
 		cancel()
 		if err == nil {
 			waiting, _, _ := strings.Cut(a.Status.Waiting, ";")

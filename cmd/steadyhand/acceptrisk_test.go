@@ -47,13 +47,12 @@ func TestAcceptRiskTakesAMembersFolderAndConsent(t *testing.T) {
 	must(t, errors.Join(c.Wipe(0), c.Wipe(1), c.Restart(0), c.Restart(1)))
 	awaitStatus(t, c, 1, "r1, r2 say: waiting for r3")
 
-	mustRefuse(t, "--data-dir is needed", "accept-risk", "--yes", endpointsFlag(c))
 	mustRefuse(t, "no such file", "accept-risk", "--yes", endpointsFlag(c), "--data-dir", filepath.Join(t.TempDir(), "missing"))
 	for _, other := range []string{t.TempDir(), c.DataDir(2)} {
 		mustRefuse(t, "has not proved its access", "accept-risk", "--yes", endpointsFlag(c), "--data-dir", other)
 	}
 	answer := func(typed string) (said string, err error) {
-		cmd := exec.CommandContext(patient(t), localtest.Binary(t), "accept-risk", endpointsFlag(c), "--data-dir", c.DataDir(1))
+		cmd := exec.CommandContext(patient(t), localtest.Binary(t), "accept-risk", endpointsFlag(c))
 		cmd.Stdin = strings.NewReader(typed)
 		out, err := cmd.CombinedOutput()
 		return string(out), err
@@ -68,7 +67,7 @@ func TestAcceptRiskTakesAMembersFolderAndConsent(t *testing.T) {
 		t.Fatalf("%v:\n%s", err, said)
 	}
 	must(t, c.WaitServing(patient(t), 0, 1))
-	if left, _ := filepath.Glob(filepath.Join(c.DataDir(1), "proof-*")); len(left) > 0 {
+	if left, _ := filepath.Glob(filepath.Join(c.DataDir(0), "proof-*")); len(left) > 0 {
 		t.Errorf("it left %q", left)
 	}
 }

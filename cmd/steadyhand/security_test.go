@@ -187,7 +187,7 @@ func TestOnlyRootAcceptsRisk(t *testing.T) {
 		})
 	}
 	flags = append(flags, "--yes", "--data-dir", s.DataDir(1))
-	says(t, "the emptied replica", client.AcceptRisk(patient(t), s.Endpoints()[2], s.DataDir(2), s.guest), "not serving")
+	says(t, "the emptied replica", client.AcceptRisk(patient(t), s.Endpoints()[2], s.guest), "not serving")
 	mustRefuse(t, denied, append([]string{"accept-risk"}, flags...)...)
 	mustRefuse(t, denied, append([]string{"accept-risk", "--user", "alice:alice"}, flags...)...)
 	mustRefuse(t, "authentication failed", append([]string{"accept-risk", "--user", "root:wrong"}, flags...)...)

@@ -37,6 +37,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 	n.monitor.annotate(s, n.now())
 	s.AuthEnabled = n.auth.Load().Enabled()
 	s.Received = n.received.Load()
+	s.DataDir = n.cfg.DataDir
 	previous := n.status.Load()
 	if previous != nil && !changed {
 		n.status.Store(&publishedStatus{s, previous.changed})

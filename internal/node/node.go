@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -107,6 +108,11 @@ func Run(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("--listen-peer-urls: %w", err)
 		}
 	}
+	dataDir, err := filepath.Abs(cfg.DataDir)
+	if err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	cfg.DataDir = dataDir
 	s, err := newSetup(cfg)
 	if err != nil {
 		return err

@@ -204,6 +204,7 @@ type Status struct {
 	Ancestry            api.Ancestry
 	Lineage             []byte // as in api.Status
 	OtherHistory        bool
+	DataDir             string // absolute
 	Leader, Term        uint64 // Leader is 0 when none is known
 	Commit, Applied     uint64
 	Revision            int64

@@ -499,6 +499,9 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		if party == share.Strangers && len(described.Members) > 0 {
 			described.Members, described.MembersWithheld = nil, true
 		}
+		if !described.MembersWithheld {
+			described.DataDir = current.DataDir
+		}
 		answer.body, answer.err = described.MarshalVT()
 	} else {
 		wait := acceptRiskWait
