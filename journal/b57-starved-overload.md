@@ -78,3 +78,7 @@ if the replies to its pings were marked as such. That was not built. The simulat
 | etcd's | 0.05 | 21,000 and 14,000 | 224 and 138 of 300 |
 
 In the last row, each lease that was lost is matched by a `KeepAlive` that had given up, which no lag prevents. In the simulator the losses begin at about 80,000 writes a second, with 20 and 50.
+
+**60,000 writes a second is already at the edge.** Of 18 seeds of `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease`, three lost 20 to 50 leases before [renewals became sets](lease-sets.md), and two lost 20 and 130 some commits after.
+The test's own seed is one of those two. In both, the sampled ticks were under 500 ms and expiry lagged by the whole 5 s, while no renewal had waited in a replica for over half a second. So the lost ones had not been read.
+Holding ticks to 500 ms while most replicas are saturated changed no outcome, and was not kept.
