@@ -1,6 +1,6 @@
 # B299: one old disk overwrote an intact majority
 
-Also B302, B320 and B321.
+Also B302, B320, B321 and B322.
 
 **How it showed.** A cluster grew from one member, and the founder came back with a disk from before that, while cut off. It elected itself.
 When the cut healed, the others copied its state, spliced its log into theirs, or hung. Meanwhile `status` exited with 0 (B302).
@@ -35,6 +35,7 @@ Peers that conflict were already kept apart. What is new is that the side which 
 
 **Forgotten marks.** If the shorter log ends before the longer one's oldest mark, the voters decide. With the same voters the two agree, since a fork would have taken all of them.
 Otherwise they are kept apart. That can refuse an honest disk, but to accept it would let a founder overwrite the majority by restarting 32 times. The model shows that, as `BUG_FORGOTTEN_AGREES`.
+At first this also refused a learner that had lagged through so many restarts (**B322**, found by a seed). A log whose holder has no vote in it is now exempt.
 
 **What cannot be closed.** Take two pasts. In one, a single member was switched off and on. In the other it grew, and its machine was then put back as it was before, and cut off.
 The disk, the flags, the memory and all that arrives are the same, so the member does the same in both. In the first it must serve.

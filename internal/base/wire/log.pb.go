@@ -378,6 +378,7 @@ type Lineage struct {
 	Voters         uint64                 `protobuf:"fixed64,202,opt,name=voters,proto3" json:"voters,omitempty"`
 	MarkIndexes    []uint64               `protobuf:"varint,203,rep,packed,name=mark_indexes,json=markIndexes,proto3" json:"mark_indexes,omitempty"`
 	MarkNames      []uint64               `protobuf:"fixed64,204,rep,packed,name=mark_names,json=markNames,proto3" json:"mark_names,omitempty"`
+	Voteless       bool                   `protobuf:"varint,205,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -487,6 +488,13 @@ func (x *Lineage) GetMarkNames() []uint64 {
 		return x.MarkNames
 	}
 	return nil
+}
+
+func (x *Lineage) GetVoteless() bool {
+	if x != nil {
+		return x.Voteless
+	}
+	return false
 }
 
 // A Fork is the start of an era: the term of its first entry, and the entry before that.
@@ -1281,7 +1289,7 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x17.steadyhand.wire.MemberR\amembers\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x06R\aremoved\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x12\x14\n" +
-	"\x05token\x18F \x01(\x06R\x05token\"\xd9\x02\n" +
+	"\x05token\x18F \x01(\x06R\x05token\"\xf6\x02\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12+\n" +
@@ -1294,7 +1302,8 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"\x06voters\x18\xca\x01 \x01(\x06R\x06voters\x12\"\n" +
 	"\fmark_indexes\x18\xcb\x01 \x03(\x04R\vmarkIndexes\x12\x1e\n" +
 	"\n" +
-	"mark_names\x18\xcc\x01 \x03(\x06R\tmarkNames\"V\n" +
+	"mark_names\x18\xcc\x01 \x03(\x06R\tmarkNames\x12\x1b\n" +
+	"\bvoteless\x18\xcd\x01 \x01(\bR\bvoteless\"V\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +

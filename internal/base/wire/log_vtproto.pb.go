@@ -379,6 +379,18 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Voteless {
+		i--
+		if m.Voteless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.MarkNames) > 0 {
 		for iNdEx := len(m.MarkNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1343,6 +1355,9 @@ func (m *Lineage) SizeVT() (n int) {
 	}
 	if len(m.MarkNames) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MarkNames)*8)) + len(m.MarkNames)*8
+	}
+	if m.Voteless {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2785,6 +2800,26 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MarkNames", wireType)
 			}
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voteless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Voteless = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

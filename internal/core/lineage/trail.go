@@ -18,6 +18,7 @@ const maxMarks = 32
 type trail struct {
 	index, term uint64   // of the last committed entry; zero if that is not known
 	voters      uint64   // a digest of the voters after it
+	voteless    bool     // its holder is not one of them
 	starts      []uint64 // the indexes of the latest marks, oldest first
 	names       []uint64 // and their names
 }
@@ -42,6 +43,12 @@ func (l Lineage) WithVoters(ids []uint64) Lineage {
 	for _, id := range ids {
 		l.trail.voters = (l.trail.voters + id) * spread
 	}
+	return l
+}
+
+// Voteless returns the lineage as held by a member that its committed entries give no vote.
+func (l Lineage) Voteless() Lineage {
+	l.trail.voteless = true
 	return l
 }
 
@@ -83,6 +90,8 @@ func compareTrails(short, long trail) Conflict {
 		return Parted
 	case forgotten && (short.voters == long.voters || short.voters == 0):
 		return None // they could have parted only if all those voters had gone back, which is no minority
+	case forgotten && short.voteless:
+		return None // it has elected nobody, and holds the only copy of nothing
 	case forgotten:
 		return Untraced
 	case short.nameAt(short.index) != long.nameAt(short.index):
@@ -93,14 +102,14 @@ func compareTrails(short, long trail) Conflict {
 
 func (t trail) encode(w *wire.Lineage) *wire.Lineage {
 	w.CommittedIndex, w.CommittedTerm, w.Voters = t.index, t.term, t.voters
-	w.MarkIndexes, w.MarkNames = t.starts, t.names
+	w.MarkIndexes, w.MarkNames, w.Voteless = t.starts, t.names, t.voteless
 	return w
 }
 
 func decodeTrail(w *wire.Lineage) trail {
 	marks := min(len(w.GetMarkIndexes()), len(w.GetMarkNames()))
 	return trail{
-		index: w.GetCommittedIndex(), term: w.GetCommittedTerm(), voters: w.GetVoters(),
+		index: w.GetCommittedIndex(), term: w.GetCommittedTerm(), voters: w.GetVoters(), voteless: w.GetVoteless(),
 		starts: w.GetMarkIndexes()[:marks], names: w.GetMarkNames()[:marks],
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -59,6 +60,9 @@ func (r *Replica) lineage() lineage.Lineage {
 			l = l.Extend(i, e.GetTerm())
 			break
 		}
+	}
+	if self := members.Find(r.summary.Roster, r.cfg.ID); self == nil || self.Learner {
+		l = l.Voteless()
 	}
 	r.histories.own = l
 	return l

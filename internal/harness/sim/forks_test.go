@@ -87,3 +87,23 @@ func TestAFounderWhoseMachineStayedUpKnowsThatItsFolderWentBack(t *testing.T) {
 		requireWaiting(t, founder, "older copy")
 	}
 }
+
+func TestALearnerThatMissedManyRestartsAndAPromotionCatchesUp(t *testing.T) {
+	s := &forkStory{Cluster: founded(t, Config{Replicas: 1, Spares: 2})}
+	founder, learner, voter := s.Machines[:1], s.Machines[1], s.Machines[2]
+	add(t, s.Cluster, learner, true)
+	learner.Start()
+	s.awaitService("the learner", s.Members())
+	s.write(founder[0], trueKey, 3)
+	learner.PowerOff()
+	for range manyRestarts {
+		powerCycle(founder)
+		s.awaitService("a restart", founder)
+	}
+	add(t, s.Cluster, voter, false)
+	voter.Start()
+	s.await("the promotion", func() bool { return !voter.Member().Learner })
+	s.written = s.write(founder[0], trueKey, 1)
+	learner.Start()
+	s.requireTrueHistory(s.Members())
+}
