@@ -235,7 +235,8 @@ func (r *Replica) tendRoster() {
 		return
 	}
 	c.tendAt = r.now + tendEvery
-	due := r.summary.Roster.GetVersion() < max(r.roster.Version, r.era())
+	untraced := r.roster.Lineage.GetCommittedIndex() == 0 // an earlier version made it, and it would stop no fork
+	due := untraced || r.summary.Roster.GetVersion() < max(r.roster.Version, r.era())
 	if !due && !slices.ContainsFunc(r.roster.Members, func(m *wire.Member) bool { return m.WantsVote || r.introductionOf(m) != nil }) {
 		return
 	}
