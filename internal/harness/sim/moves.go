@@ -17,7 +17,7 @@ type Host struct {
 // It returns the one that was left.
 func (m *Machine) MoveTo(to Host) Host {
 	m.Kill()
-	left := Host{m.record, m.Disk.Clone()}
+	left := Host{m.record, m.copyDisk(m.Disk)}
 	m.record = to.record
 	return left
 }
@@ -48,7 +48,7 @@ func (x *chaos) killMost(_ *Machine, d time.Duration) {
 func (x *chaos) copyBack(m *Machine, d time.Duration) {
 	if backups := x.backups[m.index]; len(backups) > 0 && x.mayCopyBack(m) {
 		x.Reached["folder copied back"]++
-		m.CopyBack(pick(x.rand, backups...).Clone())
+		m.CopyBack(m.copyDisk(pick(x.rand, backups...)))
 		m.StartAfter(d / 4)
 		x.killMost(m, d)
 	}
