@@ -342,6 +342,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B360](b360-proclaim-strands-key.md): a refused Proclaim kept a Campaign from withdrawing.
 - [B361](b361-withdrawable-unhashed.md): the state's hash left out the withdrawable keys.
 - [B362](b362-bump-by-the-clock.md): a bump that was worked out from the clock ended 28 years ahead of it.
+- [B370](b370-upgraded-roster.md): a cluster that grew before the upgrade did not stop a fork.
+- [B371, B372](b371-donor-refutes-claims.md): catching up from a restarted peer kept restarted processes from resuming (B372 is open).
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.

@@ -66,7 +66,7 @@ func (r *Replica) stepDonor() {
 	if piece.End == wire.Piece_END_NONE {
 		d.gifts = append(d.gifts, g)
 	}
-	r.send(g.to, wire.Bulk, &wire.Message{ToBoot: g.boot, Floors: r.floorsForCatchUp(), Piece: piece})
+	r.send(g.to, wire.Bulk, &wire.Message{ToBoot: g.boot, Floors: r.floorsForCatchUp(g.state), Piece: piece})
 	r.again()
 }
 

@@ -48,10 +48,11 @@ func (r *Replica) learnLoggedFloors(entries []*raftpb.Entry) {
 	}
 }
 
-// floorsForCatchUp returns floors as high as any that the entries in this replica's state have set.
-func (r *Replica) floorsForCatchUp() *wire.Floors {
+// floorsForCatchUp returns the floors that go with a piece. Entries carry their own. State does
+// not, so with that they are as high as any that the entries behind it have set.
+func (r *Replica) floorsForCatchUp(ofState bool) *wire.Floors {
 	given := r.record.floors
-	if !r.recovery.confirmed() { // it may know nothing of those that earlier runs saw
+	if ofState && !r.recovery.confirmed() { // it may know nothing of those that earlier runs saw
 		given.raise(everyone, markOf(r.memLog.last()))
 	}
 	return given.known
