@@ -81,6 +81,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [baseline](baseline.md): the runs against which later versions are measured.
 - [histories-after-the-fixes](histories-after-the-fixes.md): each promise, its check and the result, after most of the bugs below were fixed.
 - [check-of-new-histories](check-of-new-histories.md): an attempt to break the revision's jump, `init`, the initial settings and the locks.
+- [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
