@@ -16,6 +16,7 @@ every third round. Each answer was checked against what had been acknowledged be
 | `status` reports two histories | The same, before and after they meet | Held |
 | A fork stops, and stays stopped | The same, and with the growth made by `e153f93` | Not after an upgrade: [B370](b370-upgraded-roster.md) |
 | Ordinary operation is not taken for a fork | 36 restarts of a sole, a shrunken and a grown cluster, and then two more members; three restores of one file under one token beside the old records | Held |
+| `accept-risk` needs the folder and consent, and leaves one history | Two old folders beside their records, with no `--data-dir`; as another user, without consent, and with the wrong folder; then restarts, and the third member's return with its record | Only the owner got through. The two resumed, and the third neither served nor made a majority |
 | A salvage keeps every acknowledged write, or refuses | A lagging folder and one killed under load; a folder alone, twice, with its own copy, empty, in use, or from a fork | 947 writes kept their revisions, and the rest were refused |
 | Folders of `e153f93` open whole | About 3,600 leases, 201 users and 201 roles after `kill -9`, with and without a checkpoint; then an emptied member, and a salvage | The same contents. Sampled TTLs fell by 3 to 5 s, and an old token worked |
 
@@ -29,11 +30,11 @@ acknowledged the change, or that knows of the move which outdated another's reco
 | Change | Judgement |
 |---|---|
 | `80ab2b0`: the simulator excuses discarded checkpoints only until the copy ends | Stricter. Meanwhile it excuses any report with the word "checkpoint". The later faults in `moves.go` copied disks without the excuse, which could have failed a good seed; they now keep it. |
-| The ledger lets a run with a record vote before it has caught up | That is the new promise. It goes by what the member really acknowledged, and not by the record's contents. |
+| The ledger lets a run with a record vote before it has caught up | That is the new promise. It goes by what the member really acknowledged, and not by the record's contents. Serving is checked as before. |
 | Tests of salvage and restores give `--runtime-dir=` | As strict as before. All six pass with the default too. |
 | `elected-amid-copy` waits until the replicas are level | The answer that it expects is the same. |
 
 ## Not tried
 
-`accept-risk`, `--trust-disk`, a salvage that leaves a command out, real reboots and containers, a full `/dev/shm`, two runs of one member at once,
+`accept-risk` with users, `--trust-disk`, a salvage that leaves a command out, real reboots and containers, a full `/dev/shm`, two runs of one member at once,
 two old disks of five, and cuts during the random rounds. The models were not run, and only `resume.pml` was read.
