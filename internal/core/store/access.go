@@ -356,10 +356,8 @@ func (ss *sessions) vacate(s *session, users *auth.State) bool {
 	if s.spilled != nil {
 		newest, _, _ = s.spilled.Max()
 	}
-	for i := range inlineResults {
-		if s.holds(i) {
-			newest = max(newest, s.sequences[i])
-		}
+	if n := s.small.len(); n > 0 {
+		newest = max(newest, s.small.at(n-1).sequence)
 	}
 	if newest == math.MaxUint64 { // giveUp could not refuse it by its number
 		return false

@@ -1,16 +1,19 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
@@ -27,6 +30,9 @@ type load struct {
 	s     *Store
 	entry *wire.Entry
 	sent  uint64
+
+	firstSession, sessions uint64
+	outstanding            uint64 // results that each session has not acknowledged
 }
 
 func newLoad(s *Store) *load {
@@ -34,14 +40,18 @@ func newLoad(s *Store) *load {
 	for i := range commands {
 		commands[i] = new(api.Command)
 	}
-	return &load{s: s, entry: entryOf(commands...)}
+	entry := entryOf(commands...)
+	entry.DivideSessions = true
+	entry.Rules = version.Rules
+	return &load{s: s, entry: entry, firstSession: 1, sessions: benchSessions, outstanding: 1}
 }
 
 func (l *load) send(op api.Op, body []byte) {
 	c := l.entry.Batches[0].Commands[l.sent%benchBatch]
 	c.Op, c.Body = op, append(c.Body[:0], body...)
-	c.Session, c.Sequence = 1+l.sent%benchSessions, 1+l.sent/benchSessions
-	c.LowestUnanswered = c.Sequence
+	c.Session = l.firstSession + l.sent%l.sessions
+	c.LowestUnanswered = 1 + l.sent/l.sessions
+	c.Sequence = c.LowestUnanswered + l.outstanding - 1
 	if l.sent++; l.sent%benchBatch == 0 {
 		l.s.Apply(l.s.index+1, 1, l.entry, nil)
 		l.s.Tidy(4 * benchBatch)
@@ -86,6 +96,43 @@ func BenchmarkPut(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkOutstanding puts uneven keys from sessions that have many results outstanding, as
+// clients have in overload, and a frontend or a relay always has.
+func BenchmarkOutstanding(b *testing.B) {
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, benchKeys-1)
+	keys := make([]int, 1<<21)
+	for i := range keys {
+		keys[i] = int(mix(zipf.Uint64()) % benchKeys)
+	}
+	for _, c := range []struct{ sessions, outstanding uint64 }{{3000, 1}, {300, 50}, {300, 500}, {5, 5000}} {
+		b.Run(fmt.Sprintf("%dx%d", c.sessions, c.outstanding), func(b *testing.B) {
+			l := newLoad(bigLoad().s)
+			l.firstSession = rand.Uint64() >> 1
+			l.sessions = c.sessions
+			l.outstanding = c.outstanding
+			body := command(putOf(keyName(0), 1024)).Body
+			b.ReportAllocs()
+			defer reportCPU(b)()
+			for i := 0; b.Loop(); i++ {
+				l.send(api.Op_OP_PUT, setKey(body, keys[i%len(keys)]))
+			}
+		})
+	}
+}
+
+// reportCPU measures the process's processor time, which a busy machine disturbs less than the clock's.
+func reportCPU(b *testing.B) (stop func()) {
+	used := func() int64 {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			b.Fatal(err)
+		}
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	before := used()
+	return func() { b.ReportMetric(float64(used()-before)/float64(b.N), "cpu-ns/op") }
 }
 
 // BenchmarkColdEntry is what a busy leader sees: entries of five batches of four puts, from

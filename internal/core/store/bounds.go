@@ -45,7 +45,7 @@ func (s *Store) ExportBytes() int64 {
 func (s *Store) smallStateBytes() int64 {
 	const leaseBytes, sessionBytes, stubBytes = 40, 96, 24
 	ss := &s.sessions
-	return int64(s.Leases()*leaseBytes + ss.table.len*sessionBytes + ss.keptBytes + ss.stubs.len*stubBytes)
+	return int64(s.Leases()*leaseBytes + ss.table.len*sessionBytes + ss.keptBytes + (ss.stubs.len+ss.rings.extra)*stubBytes)
 }
 
 // HistoryLimit is how much history is kept.

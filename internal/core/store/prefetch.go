@@ -48,13 +48,18 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 			keys = append(keys, s.prefetchBucket(key))
 		}
 	}
-	for _, hash := range sessionHashes[:n] {
+	var found [prefetchWindow]*session
+	for i, hash := range sessionHashes[:n] {
 		if slot := sessions.slot(sessions.probe(hash, hash)); slot.hash != 0 {
-			prefetch(sessions.at(slot.place))
+			found[i] = sessions.at(slot.place)
+			prefetch(found[i])
 		}
 	}
 	s.prefetchKeys(keys)
-	for _, c := range window[:n] {
+	for i, c := range window[:n] {
+		if found[i] != nil {
+			found[i].small.prefetch()
+		}
 		prefetchSlice(c.GetBody(), prefetchBodyBytes)
 	}
 	return n

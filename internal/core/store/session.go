@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"math/bits"
 
 	"github.com/tidwall/btree"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -17,13 +16,8 @@ const (
 	maxSessions       = 100_000
 	maxIdlePerTick    = 1000
 
-	// A session has room in itself for a few results as small as a put's, a renewal's or a
-	// successful swap's. Those are bounded by maxSessions; the others are said to spill.
-	inlineResults = 4
-	inlineBytes   = 24
-
-	// Past maxKeptBytes the oldest spilled results of whoever has the most become stubs, which
-	// say only that the command ran.
+	// A result that is not in its session's ring is said to spill. Past maxKeptBytes the oldest
+	// spilled results of whoever has the most become stubs, which say only that the command ran.
 	maxKeptBytes   = 64 << 20
 	maxResultBytes = 2 << 20
 	resultOverhead = 128
@@ -42,6 +36,7 @@ const (
 // The protocol is described in api/command.proto.
 type sessions struct {
 	table     sessionTable
+	rings     ringSpace
 	kept      queue[outcome] // oldest first
 	keptBytes int
 	stubs     queue[outcome] // oldest first
@@ -65,7 +60,7 @@ type sessions struct {
 	exports   []*smallExport // unfinished, the least recently used first
 }
 
-// A session fills three cache lines, and an ordinary command touches nothing beyond them.
+// An ordinary command touches only its session, and the two ends of that session's ring.
 type session struct {
 	id       uint64
 	use      uint64 // orders the sessions by their last commands
@@ -75,29 +70,20 @@ type session struct {
 	lastUsed int64
 	spilled  *btree.Map[uint64, *node[outcome]] // nil when it would be empty
 
-	owner     ownerID // only this user's commands may use the session
-	held      uint8   // a bit for each inline result in use
-	sizes     [inlineResults]uint8
-	sequences [inlineResults]uint64
-	bodies    [inlineResults][inlineBytes]byte
+	small ring
+	owner ownerID // only this user's commands may use the session
 }
 
 func (s *session) hash() uint64 {
 	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.party())*s.id
 }
 
-func (s *session) holds(i int) bool { return s.held>>i&1 != 0 }
-
-func (s *session) body(i int) []byte { return s.bodies[i][:s.sizes[i]] }
-
-func (s *session) inlineHash(i int) uint64 { return mix(s.id, s.sequences[i], uint64(s.sizes[i]), 0) }
+func (s *session) hashOf(r *smallResult) uint64 { return mix(s.id, r.sequence, uint64(r.size), 0) }
 
 // result returns what a copy of a command gets, if the command has run.
 func (s *session) result(sequence uint64) (_ Result, ran bool) {
-	for i := range inlineResults {
-		if s.holds(i) && s.sequences[i] == sequence {
-			return Result{Body: bytes.Clone(s.body(i))}, true
-		}
+	if i, found := s.small.search(sequence); found {
+		return Result{Body: bytes.Clone(s.small.at(i).body())}, true
 	}
 	if s.spilled == nil {
 		return Result{}, false
@@ -191,7 +177,7 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 	case !ran:
 		return s, Result{}
 	}
-	ss.releaseInline(s)
+	ss.releaseSmall(s)
 	ss.releaseSpilled(s)
 	return nil, result
 }
@@ -202,21 +188,19 @@ func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Resul
 	if ss.undivided {
 		payer = 0
 	}
-	ss.releaseInline(s)
+	ss.releaseSmall(s)
 	switch {
-	case result.Err == nil && ss.addInline(s, sequence, result.Body):
+	case result.Err == nil && ss.addSmall(s, sequence, result.Body):
 	case len(result.Body) > maxResultBytes || result.unbuilt:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, stub: true})
 	default:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, result: result})
 	}
 	ss.releaseSpilled(s)
-	if s.spilled != nil && s.spilled.Len()+bits.OnesCount8(s.held) > maxResultsPerSession {
+	if s.spilled != nil && s.spilled.Len()+s.small.len() > maxResultsPerSession {
 		first, _, _ := s.spilled.Min()
-		for i := range inlineResults {
-			if s.holds(i) {
-				first = min(first, s.sequences[i])
-			}
+		if s.small.len() > 0 {
+			first = min(first, s.small.at(0).sequence)
 		}
 		ss.giveUp(s, first)
 	}
@@ -234,7 +218,7 @@ func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Resul
 
 // skip ends the turn of an admitted command that did not run, and may yet.
 func (ss *sessions) skip(s *session) {
-	ss.releaseInline(s)
+	ss.releaseSmall(s)
 	ss.releaseSpilled(s)
 }
 
@@ -248,7 +232,7 @@ func (ss *sessions) giveUp(s *session, sequence uint64) {
 	ss.hash -= s.hash()
 	s.lowest = sequence + 1
 	ss.hash += s.hash()
-	ss.releaseInline(s)
+	ss.releaseSmall(s)
 	ss.releaseSpilled(s)
 }
 
@@ -266,24 +250,27 @@ func (ss *sessions) close(s *session) {
 	ss.hash += s.hash()
 }
 
-func (ss *sessions) addInline(s *session, sequence uint64, body []byte) (fits bool) {
-	i := bits.TrailingZeros8(^s.held)
-	if i >= inlineResults || len(body) > inlineBytes {
+func (ss *sessions) addSmall(s *session, sequence uint64, body []byte) (fits bool) {
+	i, _ := s.small.search(sequence)
+	if !ss.rings.allows(&s.small, i, body) {
 		return false
 	}
-	s.held |= 1 << i
-	s.sequences[i], s.sizes[i] = sequence, uint8(copy(s.bodies[i][:], body))
-	ss.hash += s.inlineHash(i)
+	ss.insertSmall(s, i, sequence, body)
 	return true
 }
 
-func (ss *sessions) releaseInline(s *session) {
-	for i := range inlineResults {
-		if s.holds(i) && s.sequences[i] < s.lowest {
-			s.held &^= 1 << i
-			ss.hash -= s.inlineHash(i)
-		}
+func (ss *sessions) insertSmall(s *session, i int, sequence uint64, body []byte) {
+	result := ss.rings.insert(&s.small, i, sequence, body)
+	ss.hash += s.hashOf(result)
+}
+
+func (ss *sessions) releaseSmall(s *session) {
+	n := 0
+	for n < s.small.len() && s.small.at(n).sequence < s.lowest {
+		ss.hash -= s.hashOf(s.small.at(n))
+		n++
 	}
+	ss.rings.release(&s.small, n)
 }
 
 func (ss *sessions) spill(o outcome) {
@@ -368,18 +355,17 @@ func (ss *sessions) drop(s *session) {
 }
 
 func (ss *sessions) dropResults(s *session) {
-	for i := range inlineResults {
-		if s.holds(i) {
-			ss.hash -= s.inlineHash(i)
-		}
+	for i := range s.small.len() {
+		ss.hash -= s.hashOf(s.small.at(i))
 	}
+	ss.rings.discard(&s.small)
 	if s.spilled != nil {
 		s.spilled.Scan(func(_ uint64, n *node[outcome]) bool {
 			ss.unlist(n)
 			return true
 		})
 	}
-	s.held, s.spilled = 0, nil
+	s.spilled = nil
 }
 
 func (ss *sessions) expire(clock int64) {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"hash/crc32"
-	"math/bits"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -133,11 +132,14 @@ func (e *smallExport) lacks(s *session) bool { return s.use <= e.uses && !e.setA
 
 func (e *smallExport) appendSession(b []byte, s *session) []byte {
 	b = appendNumbers(b, int64(s.id), int64(s.use), int64(s.lowest), int64(s.minBorn), int64(s.maxBorn), s.lastUsed,
-		withParty(uint8(bits.OnesCount8(s.held)), s.owner.party()))
-	for i := range inlineResults {
-		if s.holds(i) {
-			b = appendBlob(appendNumbers(b, int64(s.sequences[i])), s.body(i))
-		}
+		withParty(uint8(min(s.small.len(), manyResults)), s.owner.party()))
+	if s.small.len() >= manyResults {
+		b = appendNumbers(b, int64(s.small.len()))
+	}
+	for i := range s.small.len() {
+		result := s.small.at(i)
+		b = appendNumbers(b, int64(result.sequence))
+		b = appendBlob(b, result.body())
 	}
 	return b
 }

@@ -69,11 +69,8 @@ func (ss *sessions) restore(d *decoder) (ok bool) {
 		}
 		results, owner := d.withParty()
 		s.owner = newOwnerID(owner)
-		opened := ss.open(s)
-		for range results {
-			if !ss.addInline(opened, d.uint(), d.blob()) {
-				return false
-			}
+		if !ss.restoreRing(d, ss.open(s), int(results)) {
+			return false
 		}
 	}
 	for _, stub := range []bool{false, true} {
@@ -94,6 +91,25 @@ func (ss *sessions) restore(d *decoder) (ok bool) {
 			}
 			ss.spill(o)
 		}
+	}
+	return true
+}
+
+// manyResults stands for a ring's length if that needs more than a byte. The length then follows.
+const manyResults = 255
+
+func (ss *sessions) restoreRing(d *decoder, s *session, results int) (ok bool) {
+	if results == manyResults {
+		results = d.count()
+	}
+	for range results {
+		sequence := d.uint()
+		body := d.blob()
+		i, repeated := s.small.search(sequence) // Older formats have them in any order.
+		if repeated || len(body) > smallResultBytes || s.small.len()-i > maxRingShift {
+			return false
+		}
+		ss.insertSmall(s, i, sequence, body)
 	}
 	return true
 }
