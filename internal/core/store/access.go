@@ -1,14 +1,14 @@
 package store
 
 import (
-	"math"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // Credentials are checked here, against the state that the command itself runs on, so no
@@ -36,7 +36,7 @@ func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 				}
 				user, refusal := users.Identify(c.Credential)
 				id := [2]uint64{c.Session, c.Sequence}
-				if refusal != nil || !user.Unlimited() || c.Session != 0 && (seen[id] || s.sessions.isOver(c)) {
+				if refusal != nil || !user.Unlimited() || c.Session != 0 && (seen[id] || s.sessions.IsOver(c)) {
 					continue
 				}
 				seen[id] = true
@@ -48,58 +48,52 @@ func (s *Store) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
 	return users
 }
 
-// isOver reports whether a command's session shows that it has run, or never will.
-func (ss *sessions) isOver(c *api.Command) bool {
-	s := ss.table.find(c.Session)
-	if s == nil {
-		return false
-	}
-	_, ran := s.result(c.Sequence)
-	return ran || c.Sequence < s.lowest || c.Born < s.minBorn
-}
-
 // writeOnce runs a write, unless a copy of it has run. Lent says that its identity is a replica's own.
 // User and refusal are from Identify, and the request has been parsed unless there is a refusal.
 func (s *Store) writeOnce(c *api.Command, lent bool, user *auth.User, refusal error) Result {
 	owner := user.ID()
 	switch {
-	case lent && (s.auth.Enabled() || !s.sessions.undivided):
+	case lent && (s.auth.Enabled() || s.sessions.Divided()):
 		// Even a refusal is kept: the client could not tell a later copy's result from the first's.
-		owner = doorOwner
+		owner = session.DoorOwner
 	case refusal == rpctypes.ErrGRPCPermissionDenied && c.Session != 0:
-		return s.refuseStranger(c)
+		return resultFrom(s.sessions.RefuseStranger(c, s.auth, s.index, s.clock))
 	case refusal != nil:
 		return Result{Err: refusal} // The client may log in again, and retry under the same identity.
 	}
-	if s.rules >= 1 && !s.sessions.reserveLent(c.Session, lent) {
+	if s.rules >= 1 && !s.sessions.ReserveLent(c.Session, lent) {
 		return Result{Err: rpctypes.ErrGRPCPermissionDenied}
 	}
-	var session *session
-	var result Result
+	var admitted *session.Session
 	if c.Session != 0 {
-		if session, result = s.sessions.admit(c, owner, s.auth, s.index, s.clock); session == nil {
-			return result
+		var earlier session.Result
+		admitted, earlier = s.sessions.Admit(c, owner, s.auth, s.index, s.clock)
+		if admitted == nil {
+			return resultFrom(earlier)
 		}
 	}
+	var result Result
 	if refusal != nil {
 		result = Result{Err: refusal}
 	} else {
 		result = s.runAs(user, c)
 	}
 	switch {
-	case session == nil:
+	case admitted == nil:
 	case result.Err == ErrDeferred:
-		s.sessions.skip(session)
+		s.sessions.Skip(admitted)
 	default:
-		s.sessions.keep(session, c.Sequence, s.payer(user), result)
+		s.sessions.Keep(admitted, c.Sequence, s.payer(user), session.Result{Body: result.Body, Err: result.Err, Unbuilt: result.unbuilt})
 	}
 	return result
 }
 
+func resultFrom(kept session.Result) Result { return Result{Body: kept.Body, Err: kept.Err} }
+
 // payer says who is charged for the result of a user's command, even in a session that a door has lent.
 func (s *Store) payer(user *auth.User) uint32 {
 	if user == nil && s.auth.Enabled() {
-		return strangerOwner
+		return session.StrangerOwner
 	}
 	return user.ID()
 }
@@ -125,34 +119,9 @@ func (s *Store) runAs(user *auth.User, c *api.Command) (result Result) {
 	s.auth, result.Err = s.sealing().of(s.auth, changed), err
 	if result.Err == nil {
 		result.Body = appendHeader(nil, s.rev)
-		s.sessions.inheritFloors(s.auth)
+		s.sessions.InheritFloors(s.auth)
 	}
 	return result
-}
-
-// refuseStranger answers a write from a certificate that names no user, perhaps only for now.
-// Clients take "permission denied" to mean that no copy ran or will, so it is kept like any result,
-// and is not said of a write that ran, or may have, when there was such a user or no authentication.
-func (s *Store) refuseStranger(c *api.Command) Result {
-	denied := Result{Err: rpctypes.ErrGRPCPermissionDenied}
-	switch known := s.sessions.table.find(c.Session); {
-	case known == nil && s.sessions.table.len >= maxSessions/2:
-		// Strangers must not crowd users out, and a denial that is not kept would promise too much.
-		return Result{Err: api.ErrForgotten}
-	case known != nil && known.owner.number() == doorOwner:
-		return denied
-	case known != nil && s.auth.HasID(known.owner.number()):
-		return Result{Err: api.ErrNotOwner}
-	}
-	switch session, result := s.sessions.admit(c, 0, s.auth, s.index, s.clock); {
-	case session != nil:
-		s.sessions.keep(session, c.Sequence, strangerOwner, denied)
-	case result.Err == nil:
-		return Result{Err: api.ErrResultDropped}
-	case result.Err == api.ErrResultDropped, result.Err == api.ErrForgotten:
-		return result
-	}
-	return denied
 }
 
 // As says who reads. It must come before the first Step; without it, nobody does.
@@ -311,82 +280,15 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 	return true
 }
 
-// An ownerID is a user's ID, in the three bytes that a session has to spare. Until the session is
-// used with authentication on, it is zero or one of the values in sessionshare.go.
-type ownerID [3]byte
-
-func newOwnerID(id uint32) ownerID { return ownerID{byte(id), byte(id >> 8), byte(id >> 16)} }
-
-// party says whose share the session counts against.
-func (o ownerID) party() uint32 { return uint32(o[0]) | uint32(o[1])<<8 | uint32(o[2])<<16 }
-
-// number says who may use the session. It is 0 if anyone may take it.
-func (o ownerID) number() uint32 {
-	if p := o.party(); p != regularOwner && p != strangerOwner {
-		return p
-	}
-	return 0
-}
-
-// reserveLent keeps clients out of the sessions that doors lend, and reports whether a command may use
-// its session. A client may have opened one before its door did, and then loses it with all its results.
-func (ss *sessions) reserveLent(id uint64, lent bool) bool {
-	s := ss.table.find(id)
-	if s == nil || lent == (s.owner.party() == doorOwner) {
-		return true
-	}
-	if lent {
-		ss.willChange(s)
-		ss.dropResults(s)
-		ss.hash -= s.hash()
-		ss.setOwner(s, doorOwner)
-		s.lowest, s.minBorn = 0, ss.minBorn // which covers whatever the door lent before this session opened
-		ss.hash += s.hash()
-	}
-	return lent
-}
-
-// vacate forgets the results in a session whose owner has been deleted, and reports whether another
-// may now have it. Otherwise the clients of a user who is made anew could not go on.
-func (ss *sessions) vacate(s *session, users *auth.State) bool {
-	if owner := s.owner.number(); owner == doorOwner || users.HasID(owner) {
-		return false
-	}
-	var newest uint64
-	if s.spilled != nil {
-		newest, _, _ = s.spilled.Max()
-	}
-	if n := s.small.len(); n > 0 {
-		newest = max(newest, s.small.at(n-1).sequence)
-	}
-	if newest == math.MaxUint64 { // giveUp could not refuse it by its number
-		return false
-	}
-	if newest >= s.lowest {
-		ss.giveUp(s, newest)
-	}
-	return true
-}
-
 // importAccess reads the end of the small state, which is empty if there has never been a user or a role.
-func (s *Store) importAccess(d *decoder, format uint8) (ok bool) {
-	if s.auth = nil; len(d.rest) == 0 {
+func (s *Store) importAccess(d *codec.Decoder, format uint8) (ok bool) {
+	if s.auth = nil; len(d.Rest()) == 0 {
 		return true
 	}
-	state, err := auth.Decode(d.blob())
+	state, err := auth.Decode(d.Blob())
 	if format >= sealedHistoryFormat {
-		state = state.InHistory(d.uint())
+		state = state.InHistory(d.Uint())
 	}
 	s.auth = state
-	// Only formats before sharesFormat list the sessions' owners here.
-	for id := d.uint(); id != 0; id = d.uint() {
-		session := s.sessions.table.find(id)
-		if session == nil {
-			return false
-		}
-		s.sessions.hash -= session.hash()
-		s.sessions.setOwner(session, newOwnerID(uint32(d.uint())).party())
-		s.sessions.hash += session.hash()
-	}
-	return err == nil
+	return s.sessions.RestoreOwners(d) && err == nil
 }

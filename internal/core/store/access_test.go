@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 func twoRoots() *auth.State {
@@ -61,7 +62,7 @@ func TestASessionKeepsItsOwner(t *testing.T) {
 			}
 		}
 	}
-	if size := unsafe.Sizeof(session{}); size > 3*64 {
+	if size := unsafe.Sizeof(session.Session{}); size > 3*64 {
 		t.Errorf("a session takes %d bytes", size)
 	}
 }
@@ -138,7 +139,7 @@ func TestStrangersCannotCrowdOutUsersSessions(t *testing.T) {
 	s := newStore(t)
 	s.SetAuth(twoRoots())
 	first := putAs(s, "root", 1, 0)
-	for id := range uint64(maxSessions) {
+	for id := range uint64(session.MaxSessions) {
 		c := command(&pb.PutRequest{Key: []byte("k")})
 		c.Session, c.Sequence, c.Credential = 8+id, 1, api.Vouch("stranger")
 		apply(s, entryOf(c))
@@ -152,7 +153,7 @@ func TestADenialThatCannotBeKeptIsNotGiven(t *testing.T) {
 	s := newStore(t)
 	s.SetAuth(twoRoots())
 	changeUser(s, false)
-	for id := range uint64(maxSessions / 2) {
+	for id := range uint64(session.MaxSessions / 2) {
 		c := command(&pb.PutRequest{Key: []byte("k")})
 		c.Session, c.Sequence, c.Credential = 8+id, 1, api.Vouch("stranger")
 		apply(s, entryOf(c))

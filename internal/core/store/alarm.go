@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 const maxAlarms = 64
@@ -137,20 +138,20 @@ func (t *txn) mayPut() bool {
 }
 
 func (a *alarms) export(b []byte) []byte {
-	b = appendNumbers(b, a.wanted, int64(len(a.raised)))
+	b = codec.AppendNumbers(b, a.wanted, int64(len(a.raised)))
 	for _, alarm := range a.raised {
-		b = appendNumbers(b, int64(alarm.Member), int64(alarm.Type))
+		b = codec.AppendNumbers(b, int64(alarm.Member), int64(alarm.Type))
 	}
 	return b
 }
 
 // restore allows for a state that was written before there were alarms.
-func (a *alarms) restore(d *decoder) {
-	if *a = (alarms{}); len(d.rest) == 0 {
+func (a *alarms) restore(d *codec.Decoder) {
+	if *a = (alarms{}); len(d.Rest()) == 0 {
 		return
 	}
-	a.wanted = d.int()
-	for n := d.count(); n > 0; n-- {
-		a.raised = append(a.raised, service.Alarm{Member: d.uint(), Type: pb.AlarmType(d.int())})
+	a.wanted = d.Int()
+	for n := d.Count(); n > 0; n-- {
+		a.raised = append(a.raised, service.Alarm{Member: d.Uint(), Type: pb.AlarmType(d.Int())})
 	}
 }

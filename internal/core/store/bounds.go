@@ -43,9 +43,8 @@ func (s *Store) ExportBytes() int64 {
 
 // smallStateBytes is the same for the leases, sessions and kept results, which end an export.
 func (s *Store) smallStateBytes() int64 {
-	const leaseBytes, sessionBytes, stubBytes = 40, 96, 24
-	ss := &s.sessions
-	return int64(s.Leases()*leaseBytes + ss.table.len*sessionBytes + ss.keptBytes + (ss.stubs.len+ss.rings.extra)*stubBytes)
+	const leaseBytes = 40
+	return int64(s.Leases()*leaseBytes + s.sessions.ExportBytes())
 }
 
 // HistoryLimit is how much history is kept.
@@ -108,12 +107,12 @@ func (s *Store) ResultOf(c *api.Command) (_ Result, ran bool) {
 	if s.partial || c.Session == 0 {
 		return Result{}, false
 	}
-	session := s.sessions.table.find(c.Session)
-	if session == nil || c.Born < session.minBorn || c.Sequence < max(session.lowest, c.LowestUnanswered) {
+	kept, owner, ran := s.sessions.ResultOf(c)
+	if !ran {
 		return Result{}, false
 	}
-	if user, refusal := s.auth.Identify(c.Credential); refusal != nil || user.ID() != session.owner.number() {
+	if user, refusal := s.auth.Identify(c.Credential); refusal != nil || user.ID() != owner {
 		return Result{}, false // the log will say what this sender gets
 	}
-	return session.result(c.Sequence)
+	return resultFrom(kept), true
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 func ops(requests ...proto.Message) (list []*pb.RequestOp) {
@@ -237,13 +238,13 @@ func TestForgottenSessionsStayRefused(t *testing.T) {
 	put, renew := command(putOf([]byte("k"), 1)), command(&pb.LeaseKeepAliveRequest{ID: 1})
 	for name, forget := range map[string]func(s *Store, keepAlive func()){
 		"idle": func(s *Store, keepAlive func()) {
-			elapse(s, sessionIdleMillis-1)
+			elapse(s, session.IdleMillis-1)
 			keepAlive()
 			elapse(s, 1)
 		},
 		"crowded out": func(s *Store, keepAlive func()) {
 			keepAlive()
-			for id := range uint64(maxSessions - 1) {
+			for id := range uint64(session.MaxSessions - 1) {
 				send(s, renew, 100+id, 1, 1, 1)
 			}
 		},
@@ -286,10 +287,10 @@ func TestKeptResultsAreBounded(t *testing.T) {
 	}
 
 	renew := command(&pb.LeaseKeepAliveRequest{ID: 1})
-	for sequence := range uint64(maxResultsPerSession) {
+	for sequence := range uint64(session.MaxResultsPerSession) {
 		send(s, renew, 7, 100+sequence, 1, 0)
 	}
-	if got, ran := send(s, large, 7, 71, 1, 0); ran || got.Err != api.ErrForgotten || s.sessions.kept.len+s.sessions.stubs.len > maxResultsPerSession {
+	if got, ran := send(s, large, 7, 71, 1, 0); ran || got.Err != api.ErrForgotten || s.sessions.Results() > session.MaxResultsPerSession {
 		t.Errorf("a session that never acknowledges gave %v", got.Err)
 	}
 }

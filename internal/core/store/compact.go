@@ -5,6 +5,8 @@ import (
 	"sort"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 const (
@@ -58,7 +60,7 @@ func (s *Store) trim(written int) {
 	if s.spent-s.compactedSpent <= s.historyLimit {
 		return
 	}
-	ahead := min(written, prefetchWindow)
+	ahead := min(written, prefetch.Window)
 	s.bySeq.ascend(s.historySeq, func(_ uint64, at ref) bool {
 		s.prefetchRecord(at)
 		ahead--

@@ -3,6 +3,9 @@ package store
 import (
 	"bytes"
 	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 // A range of any size is deleted at once, and its markers are written afterwards.
@@ -198,7 +201,7 @@ func (t *table) writeMarkers(budget int) {
 	}
 	d := t.writing[0]
 	budget = int(min(int64(budget), d.slice))
-	var window [prefetchWindow]keyPlace
+	var window [prefetch.Window]keyPlace
 	for budget > 0 && d.unwritten() > 0 {
 		places := t.byKey.appendHidden(window[:0:min(budget, len(window))], d.resume)
 		if len(places) == 0 {
@@ -357,21 +360,21 @@ func (s *Store) Deleting() bool { return len(s.writing) > 0 }
 
 // exportDeletions is for a store in which no marker is missing.
 func (s *Store) exportDeletions(b []byte) []byte {
-	b = appendNumbers(b, int64(len(s.deletions)))
+	b = codec.AppendNumbers(b, int64(len(s.deletions)))
 	for _, d := range s.deletions {
-		b = appendNumbers(b, d.rev, int64(d.first), d.keys, d.slice, d.due, d.bytes, int64(d.hash))
+		b = codec.AppendNumbers(b, d.rev, int64(d.first), d.keys, d.slice, d.due, d.bytes, int64(d.hash))
 	}
 	return b
 }
 
-func (s *Store) importDeletions(from *decoder, format uint8) (ok bool) {
+func (s *Store) importDeletions(from *codec.Decoder, format uint8) (ok bool) {
 	if format < deletionsFormat {
 		return true
 	}
-	for n := from.count(); n > 0 && !from.short; n-- {
+	for n := from.Count(); n > 0 && !from.Short(); n-- {
 		d := &deletion{
-			rev: from.int(), first: from.uint(), keys: from.int(), slice: from.int(), due: from.int(),
-			bytes: from.int(), hash: from.uint(),
+			rev: from.Int(), first: from.Uint(), keys: from.Int(), slice: from.Int(), due: from.Int(),
+			bytes: from.Int(), hash: from.Uint(),
 		}
 		if d.slice <= 0 || d.due <= 0 || len(s.deletions) == maxDeletions {
 			return false

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 // Export writes the next chunk after a cursor into buf[:0]: about cap(buf) bytes (1 MiB if
@@ -59,21 +60,23 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	// The lists go round several times as fast as records are sent, by count and by size, so that
 	// the dead keys that the importer holds stay a fraction of its state.
 	list, listed := s.shortList(detail.listed, at.Seq, listRoom-listRoom/8, 4*count+len(b)/256)
-	b = appendBlob(appendNumbers(b, int64(listed)), list)
+	b = codec.AppendBlob(codec.AppendNumbers(b, int64(listed)), list)
 	return sealChunk(b, h, cursorDetail{listed: listed}), nil
 }
 
 // endWithSmallState adds the next part of small to a chunk.
 func (s *Store) endWithSmallState(b []byte, h chunkHeader, small *smallExport, room int) Chunk {
 	if h.Next.Horizon == overtaken {
-		b = appendBlob(appendNumbers(b, 0), nil)
+		b = codec.AppendBlob(codec.AppendNumbers(b, 0), nil)
 	}
 	current := small.sent.Bytes == 0
 	b, _ = binary.Append(b, binary.LittleEndian, small.sent) // cannot fail: the sizes are fixed
 	// The last item goes past the limit, and should still fit the buffer.
 	b, h.Final = small.appendPart(b, room-room/16)
 	var detail cursorDetail
-	if !h.Final {
+	if h.Final {
+		s.sessions.EndExport(small.sessions)
+	} else {
 		s.keepSmallExport(small)
 		detail.small = small.sent
 	}
@@ -114,8 +117,8 @@ func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next u
 		}
 		if !skip {
 			before := len(b)
-			b = appendNumbers(b, int64(seq), r.rev, r.create, r.version, r.lease, r.spent, r.prevRev)
-			b = appendBlob(appendBlob(b, s.keyOf(r)), r.value())
+			b = codec.AppendNumbers(b, int64(seq), r.rev, r.create, r.version, r.lease, r.spent, r.prevRev)
+			b = codec.AppendBlob(codec.AppendBlob(b, s.keyOf(r)), r.value())
 			size = len(b) - before
 			count++
 		}

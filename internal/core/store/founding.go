@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 // This file prepares the state from which a new cluster starts. None of it may be used on the
@@ -37,7 +38,7 @@ func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 	}
 	if kv.ModRevision > s.rev && s.HistoryBytes() > s.historyLimit {
 		s.trim(int(s.nextSeq - s.historySeq))
-		for s.Tidy(prefetchWindow) {
+		for s.Tidy(prefetch.Window) {
 		}
 	}
 	e := s.find(kv.Key)
@@ -72,7 +73,7 @@ func (s *Store) CompactAt(rev int64) error {
 	}
 	s.rev = max(s.rev, rev)
 	err := s.compact(rev)
-	for s.Tidy(prefetchWindow) {
+	for s.Tidy(prefetch.Window) {
 	}
 	return err
 }

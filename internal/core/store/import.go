@@ -8,6 +8,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 // Import takes the next chunk of an export, and keeps none of its bytes. The store must hold
@@ -64,7 +66,8 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 		return nil, false, ErrNotEmpty
 	}
 	s.dropDeletions()
-	s.partial, s.readings, s.sessions.exports, s.ending = true, nil, nil, nil
+	s.endSmallExports(func(*smallExport) bool { return true })
+	s.partial, s.readings, s.ending = true, nil, nil
 	s.Release() // A sweep passes over what Tidy has not reached, so nothing may hold Tidy back.
 	s.epoch++
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
@@ -126,7 +129,7 @@ func (s *Store) FinishImport(budget int) (done bool, err error) {
 		if !s.sweepSome(e.sweep, max(budget, 1)) {
 			return false, nil
 		}
-		e.smallState = e.sweep.list.rest
+		e.smallState = e.sweep.list.Rest()
 	}
 	s.ending = nil
 	if err := s.importSmallState(e.smallState, e.format); err != nil {
@@ -179,12 +182,12 @@ func (p *Parsed) Parse(data []byte) error {
 	}
 	p.header, p.smallState = h, body[h.RecordBytes:]
 	if h.Next.Horizon == overtaken {
-		d := decoder{rest: p.smallState}
-		p.listed, p.list = d.uint(), d.blob()
-		if d.short {
+		d := codec.NewDecoder(p.smallState)
+		p.listed, p.list = d.Uint(), d.Blob()
+		if d.Short() {
 			return fmt.Errorf("%w: short chunk", ErrCorrupt)
 		}
-		p.smallState = d.rest
+		p.smallState = d.Rest()
 	}
 	if h.Format > version.OldestState && len(p.smallState) > 0 {
 		n, err := binary.Decode(p.smallState, binary.LittleEndian, &p.before)
@@ -193,7 +196,7 @@ func (p *Parsed) Parse(data []byte) error {
 		}
 		p.smallState = p.smallState[n:]
 	}
-	for d := (decoder{rest: body[:h.RecordBytes]}); len(d.rest) > 0; {
+	for d := codec.NewDecoder(body[:h.RecordBytes]); len(d.Rest()) > 0; {
 		var r importedRecord
 		if !r.decode(&d) || r.seq >= h.Next.Seq {
 			return fmt.Errorf("%w: malformed record", ErrCorrupt)
@@ -212,10 +215,10 @@ func (p *Parsed) forget() {
 }
 
 func (s *Store) importRecords(records []importedRecord) (added int, err error) {
-	var hashes [prefetchWindow]uint32
+	var hashes [prefetch.Window]uint32
 	s.batch = s.batch[:0] // the new keys
 	defer func() { s.byKey.addAll(s.batch) }()
-	for window := range slices.Chunk(records, prefetchWindow) {
+	for window := range slices.Chunk(records, prefetch.Window) {
 		for i := range window {
 			hashes[i] = s.prefetchBucket(window[i].key)
 		}
@@ -223,7 +226,7 @@ func (s *Store) importRecords(records []importedRecord) (added int, err error) {
 		for i := range window {
 			r := &window[i]
 			if i+1 < len(window) {
-				prefetchSlice(window[i+1].value, prefetchBodyBytes)
+				prefetch.Slice(window[i+1].value, prefetchBodyBytes)
 			}
 			if r.seq < s.nextSeq {
 				continue
@@ -243,12 +246,12 @@ func (s *Store) importRecords(records []importedRecord) (added int, err error) {
 	return added, nil
 }
 
-func (r *importedRecord) decode(d *decoder) (ok bool) {
+func (r *importedRecord) decode(d *codec.Decoder) (ok bool) {
 	r.record = record{
-		seq: d.uint(), rev: d.int(), create: d.int(), version: d.int(),
-		lease: d.int(), spent: d.int(), prevRev: d.int(),
+		seq: d.Uint(), rev: d.Int(), create: d.Int(), version: d.Int(),
+		lease: d.Int(), spent: d.Int(), prevRev: d.Int(),
 	}
-	r.key, r.value = d.blob(), d.blob()
-	return !d.short && len(r.key) != 0 && max(len(r.key), len(r.value)) <= service.MaxRequestBytes &&
+	r.key, r.value = d.Blob(), d.Blob()
+	return !d.Short() && len(r.key) != 0 && max(len(r.key), len(r.value)) <= service.MaxRequestBytes &&
 		(!r.deleted() || r.lease == 0)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 // A history that begins with a restore or an accepted risk lacks revisions that clients may have seen.
@@ -81,12 +82,12 @@ func (s *Store) jumpIfDue(term uint64, e *wire.Entry) {
 	s.jump = 0
 }
 
-func (s *Store) exportJump(b []byte) []byte { return appendNumbers(b, int64(s.jump)) }
+func (s *Store) exportJump(b []byte) []byte { return codec.AppendNumbers(b, int64(s.jump)) }
 
-func (s *Store) importJump(d *decoder, format uint8) (ok bool) {
+func (s *Store) importJump(d *codec.Decoder, format uint8) (ok bool) {
 	s.jump = 0
 	if format >= jumpFormat {
-		s.jump = jump(d.int())
+		s.jump = jump(d.Int())
 	}
 	return s.jump >= 0 && s.jump <= maxFoundingRevision
 }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 const (
@@ -268,7 +270,7 @@ func (x *keyIndex) addAll(entries []ref) {
 	for i, e := range entries[1:] {
 		next := x.leaves.find(x.key(e))
 		if next != p {
-			prefetch(x.leaf(next))
+			prefetch.Value(x.leaf(next))
 		}
 		split := x.insert(p, entries[i])
 		if split {

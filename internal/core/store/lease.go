@@ -8,6 +8,8 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // This file joins the table of leases to the keys, the users and the log.
@@ -240,25 +242,25 @@ func leasesStage(leases lease.Snapshot) func([]byte, int) ([]byte, bool) {
 		for ; next < leases.Len() && len(b) < limit; next++ {
 			l := leases.At(next)
 			packed := boolInt(l.Scaled)<<scaledBit | int64(l.Owner)<<ttlBits | l.TTL
-			b = appendNumbers(b, l.ID, packed, l.Deadline, int64(l.Renewal.Sender), int64(l.Renewal.Sequence))
+			b = codec.AppendNumbers(b, l.ID, packed, l.Deadline, int64(l.Renewal.Sender), int64(l.Renewal.Sequence))
 		}
 		return b, next == leases.Len()
 	}
 }
 
 // importLeases replaces the leases, once the clock has been imported.
-func (s *Store) importLeases(d *decoder, format uint8) (ok bool) {
+func (s *Store) importLeases(d *codec.Decoder, format uint8) (ok bool) {
 	s.leases = lease.NewTable(s.clock)
-	for n := d.count(); n > 0; n-- {
-		id, packed, deadline := d.int(), d.int(), d.int()
+	for n := d.Count(); n > 0; n-- {
+		id, packed, deadline := d.Int(), d.Int(), d.Int()
 		l := lease.Lease{
 			ID: id, TTL: packed & (1<<ttlBits - 1), Deadline: deadline,
-			Owner: newOwnerID(uint32(packed >> ttlBits)).party(), Scaled: packed>>scaledBit&1 != 0,
+			Owner: uint32(packed>>ttlBits) & session.OwnerMask, Scaled: packed>>scaledBit&1 != 0,
 		}
 		if format >= stampsFormat {
-			l.Renewal = lease.Stamp{Sender: d.uint(), Sequence: d.uint()}
+			l.Renewal = lease.Stamp{Sender: d.Uint(), Sequence: d.Uint()}
 		}
-		if d.short || s.leases.Has(id) {
+		if d.Short() || s.leases.Has(id) {
 			return false
 		}
 		s.leases.Add(l, s.attached[id].keys > 0)

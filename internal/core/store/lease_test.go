@@ -111,8 +111,8 @@ func TestASetOfRenewalsIsCheckedLeaseByLease(t *testing.T) {
 		{Credential: api.Vouch("worker"), Leases: []int64{1, 2, 3}, Sessions: []uint64{7, 7, 7}, Sequences: []uint64{1, 2, 3}},
 		{Leases: []int64{2}},
 	}}}})
-	if !slices.Equal(got[0].TTLs, []int64{10, service.RenewAlone, 0}) || got[1].Err == nil || s.sessions.table.len != 0 {
-		t.Errorf("the outcomes are %+v, and there are %d sessions", got, s.sessions.table.len)
+	if !slices.Equal(got[0].TTLs, []int64{10, service.RenewAlone, 0}) || got[1].Err == nil || s.sessions.Len() != 0 {
+		t.Errorf("the outcomes are %+v, and there are %d sessions", got, s.sessions.Len())
 	}
 	s = transferred(t, s)
 	for sequence, want := range map[uint64]bool{1: true, 4: false} {

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 // lineageFormat is the first format of the state that has a lineage.
@@ -33,12 +34,12 @@ func (s *Store) digest() uint64 {
 
 func (s *Store) exportLineage(b []byte) []byte {
 	encoded, _ := s.lineage.Encode().MarshalVT() // it cannot fail
-	return s.exportJump(appendBlob(b, encoded))
+	return s.exportJump(codec.AppendBlob(b, encoded))
 }
 
-func (s *Store) importLineage(d *decoder, format uint8) (ok bool) {
+func (s *Store) importLineage(d *codec.Decoder, format uint8) (ok bool) {
 	encoded := new(wire.Lineage)
-	if format >= lineageFormat && encoded.UnmarshalVTUnsafe(d.blob()) != nil {
+	if format >= lineageFormat && encoded.UnmarshalVTUnsafe(d.Blob()) != nil {
 		return false
 	}
 	s.lineage = lineage.Decode(encoded)

@@ -1,10 +1,10 @@
 package store
 
 import (
-	"unsafe"
-
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // In a large store, most of a write's time goes on waiting for memory, one dependent load
@@ -12,55 +12,36 @@ import (
 // processor wait for them together. None of this changes any state.
 
 const (
-	prefetchWindow = 32
 	// prefetchBodyBytes is as much of a request or a value as is asked for. The processor notices a
 	// longer copy by itself.
 	prefetchBodyBytes = 1280
 )
 
-func prefetch[T any](p *T) { prefetchBytes(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
-
-func prefetchSlice(b []byte, limit int) {
-	if len(b) > 0 {
-		prefetchBytes(unsafe.Pointer(&b[0]), uintptr(min(len(b), limit)))
-	}
-}
-
 // prefetchCommands brings into the cache the sessions and first keys of some commands, starting
 // after skip commands of the first batch. It returns how many.
 func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
-	var window [prefetchWindow]*api.Command
+	var window [prefetch.Window]*api.Command
 	n := 0
 	for i := 0; i < len(batches) && n < len(window); i++ {
 		n += copy(window[n:], batches[i].GetCommands()[skip:])
 		skip = 0
 	}
-	sessions := &s.sessions.table
-	var sessionHashes, keyHashes [prefetchWindow]uint32
-	for i, c := range window[:n] {
-		sessionHashes[i] = sessions.hash(c.GetSession())
-		prefetch(sessions.slot(sessionHashes[i]))
-		prefetchSlice(c.GetBody(), 64)
+	var sessions session.Prefetcher
+	sessions.Slots(&s.sessions, window[:n])
+	for _, c := range window[:n] {
+		prefetch.Slice(c.GetBody(), 64)
 	}
-	keys := keyHashes[:0]
+	keys := make([]uint32, 0, prefetch.Window)
 	for _, c := range window[:n] {
 		if key := likelyKey(c); key != nil {
 			keys = append(keys, s.prefetchBucket(key))
 		}
 	}
-	var found [prefetchWindow]*session
-	for i, hash := range sessionHashes[:n] {
-		if slot := sessions.slot(sessions.probe(hash, hash)); slot.hash != 0 {
-			found[i] = sessions.at(slot.place)
-			prefetch(found[i])
-		}
-	}
+	sessions.Sessions()
 	s.prefetchKeys(keys)
-	for i, c := range window[:n] {
-		if found[i] != nil {
-			found[i].small.prefetch()
-		}
-		prefetchSlice(c.GetBody(), prefetchBodyBytes)
+	sessions.Rings()
+	for _, c := range window[:n] {
+		prefetch.Slice(c.GetBody(), prefetchBodyBytes)
 	}
 	return n
 }
@@ -69,7 +50,7 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 func (t *table) prefetchBucket(key []byte) uint32 {
 	hash := t.byHash.hash(key)
 	if t.byHash.entries > 0 {
-		prefetch(t.byHash.bucket(hash))
+		prefetch.Value(t.byHash.bucket(hash))
 	}
 	return hash
 }
@@ -79,7 +60,7 @@ func (t *table) prefetchKeys(hashes []uint32) {
 	if t.byHash.entries == 0 {
 		return
 	}
-	var entries [prefetchWindow]ref
+	var entries [prefetch.Window]ref
 	for i, hash := range hashes {
 		entries[i] = *t.byHash.bucket(hash)
 		t.arena.prefetchEntry(entries[i])
@@ -104,7 +85,7 @@ func (t *table) prefetchKeys(hashes []uint32) {
 // prefetchFrom brings into the cache some records from seq on, and their keys. It returns
 // the position after them.
 func (t *table) prefetchFrom(seq uint64) (next uint64) {
-	var records [prefetchWindow]ref
+	var records [prefetch.Window]ref
 	n := 0
 	t.bySeq.ascend(seq, func(seq uint64, at ref) bool {
 		records[n], next = at, seq+1
@@ -121,14 +102,14 @@ func (t *table) prefetchFrom(seq uint64) (next uint64) {
 // prefetchRecord asks for a record's header.
 func (t *table) prefetchRecord(at ref) {
 	if at != 0 {
-		prefetch(t.record(at))
+		prefetch.Value(t.record(at))
 	}
 }
 
 // prefetchEntry asks for an entry and as much as most keys take.
 func (a *arena) prefetchEntry(at ref) {
 	if at != 0 {
-		prefetchSlice(a.at(at), int(entryBytes)+32)
+		prefetch.Slice(a.at(at), int(entryBytes)+32)
 	}
 }
 
@@ -139,14 +120,14 @@ func (a *arena) prefetchNext(after ref) {
 	if p.freed != 0 {
 		offset = p.freed - 1
 	}
-	prefetchSlice(a.memory[after>>32][offset:], min(int(p.slotBytes), prefetchBodyBytes))
+	prefetch.Slice(a.memory[after>>32][offset:], min(int(p.slotBytes), prefetchBodyBytes))
 }
 
 // prefetchRemoval asks for what removing a record changes, given that its header is at hand.
 func (t *table) prefetchRemoval(at ref) {
 	if at != 0 {
-		prefetch(&t.arena.pages[at>>32])
-		prefetch(&t.bySeq.blocks[t.record(at).cell/blockCells])
+		prefetch.Value(&t.arena.pages[at>>32])
+		prefetch.Value(&t.bySeq.blocks[t.record(at).cell/blockCells])
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 var errUndecided = status.Error(codes.Internal, "steadyhand: a change of membership was logged without the leader's decision")
@@ -56,13 +57,13 @@ func (s *Store) decodeRoster(own []byte) (ok bool) {
 
 func (s *Store) exportRoster(b []byte) []byte {
 	encoded, _ := s.roster.MarshalVT()
-	return appendBlob(b, encoded)
+	return codec.AppendBlob(b, encoded)
 }
 
-func (s *Store) importRoster(d *decoder) (ok bool) {
-	if s.roster = nil; len(d.rest) == 0 {
+func (s *Store) importRoster(d *codec.Decoder) (ok bool) {
+	if s.roster = nil; len(d.Rest()) == 0 {
 		return true
 	}
-	encoded := d.ownBlob()
+	encoded := d.OwnBlob()
 	return len(encoded) == 0 || s.decodeRoster(encoded)
 }

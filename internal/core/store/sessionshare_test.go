@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // A sender is one user's way into a store. A session with the number of its door is lent.
@@ -35,7 +36,7 @@ const firstFlooded = 1000
 // floodSessions opens more sessions than there is room for, each as young as it can be.
 func floodSessions(s *Store) {
 	renew := command(&pb.LeaseKeepAliveRequest{ID: 1})
-	for id := range uint64(maxSessions + 10) {
+	for id := range uint64(session.MaxSessions + 10) {
 		flooder.send(s, renew, firstFlooded+id, 1, s.index)
 	}
 }
@@ -68,8 +69,8 @@ func TestAFloodOfSessionsCostsOnlyItsUser(t *testing.T) {
 			t.Errorf("the flooder's own retry got %v", result.Err)
 		}
 	}
-	if s.Hash() != twin.Hash() || s.sessions.table.len != maxSessions {
-		t.Errorf("an importer diverged, or %d sessions are too many", s.sessions.table.len)
+	if s.Hash() != twin.Hash() || s.sessions.Len() != session.MaxSessions {
+		t.Errorf("an importer diverged, or %d sessions are too many", s.sessions.Len())
 	}
 }
 
@@ -109,7 +110,7 @@ func TestWithoutUsersAFloodOfSessionsSparesClientsAtWork(t *testing.T) {
 	mustBeKept(t, "a client", result, ran)
 	result, ran = door.send(s, smallPut, 9, 1, 0)
 	mustBeKept(t, "a door", result, ran)
-	if result, ran := victim.send(s, smallPut, 6, 1, s.index-maxSessions/2); !ran {
+	if result, ran := victim.send(s, smallPut, 6, 1, s.index-session.MaxSessions/2); !ran {
 		t.Errorf("a new client got %v", result.Err)
 	}
 }
@@ -153,12 +154,12 @@ func TestAFloodOfStubsCostsOnlyItsUser(t *testing.T) {
 	victim.send(s, huge, 7, 1, 0)
 	// The highest number cannot be given up like the others, and must not raise everyone's floor.
 	flooder.send(s, failingPut, 8, math.MaxUint64, s.index)
-	for n := range uint64(maxKeptBytes/resultOverhead + maxStubs + 10) {
+	for n := range uint64(session.MaxKeptBytes/session.ResultOverhead + session.MaxStubs + 10) {
 		flooder.send(s, failingPut, firstFlooded+n%8, 1+n, 0)
 	}
 	result, _ := victim.send(s, huge, 7, 1, 0)
-	if result.Err != api.ErrResultDropped || s.sessions.stubs.len > maxStubs {
-		t.Errorf("the retry got %v, with %d stubs", result.Err, s.sessions.stubs.len)
+	if result.Err != api.ErrResultDropped || s.sessions.Stubs() > session.MaxStubs {
+		t.Errorf("the retry got %v, with %d stubs", result.Err, s.sessions.Stubs())
 	}
 	if result, ran := victim.send(s, smallPut, 6, 1, 0); !ran {
 		t.Errorf("a new client got %v", result.Err)

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/quarrystone/steadyhand/api"
+import (
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+)
 
 // A skip is a command that an operator had passed over. A running cluster makes none, but may inherit some
 // with its state. They are part of its Hash, and later copies of such a command are passed over too.
@@ -77,17 +80,17 @@ func (ks skips) hash() (h uint64) {
 }
 
 func (ks skips) export(b []byte) []byte {
-	b = appendNumbers(b, int64(len(ks)))
+	b = codec.AppendNumbers(b, int64(len(ks)))
 	for _, k := range ks {
 		p := k.place
-		b = appendNumbers(b, int64(p.Index), int64(p.Term), int64(p.Position), int64(k.session), int64(k.sequence))
+		b = codec.AppendNumbers(b, int64(p.Index), int64(p.Term), int64(p.Position), int64(k.session), int64(k.sequence))
 	}
 	return b
 }
 
-func restoreSkips(d *decoder) (ks skips) {
-	for n := d.count(); n > 0; n-- {
-		ks = append(ks, skip{Place{d.uint(), d.uint(), d.uint()}, d.uint(), d.uint()})
+func restoreSkips(d *codec.Decoder) (ks skips) {
+	for n := d.Count(); n > 0; n-- {
+		ks = append(ks, skip{Place{d.Uint(), d.Uint(), d.Uint()}, d.Uint(), d.Uint()})
 	}
 	return ks
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // fleetStore has a lease, a session and a kept result for each worker.
@@ -22,65 +24,40 @@ func fleetStore(t testing.TB, workers, resultBytes int) *Store {
 	s := newStore(t)
 	for i := range workers {
 		s.startLease(lease.Lease{ID: int64(i + 1), TTL: 10})
-		session, _ := s.sessions.admit(&api.Command{Session: uint64(i + 1), Sequence: 1}, 0, nil, 0, 0)
-		s.sessions.keep(session, 1, 0, Result{Body: make([]byte, resultBytes)})
+		admitted, _ := s.sessions.Admit(&api.Command{Session: uint64(i + 1), Sequence: 1}, 0, nil, 0, 0)
+		s.sessions.Keep(admitted, 1, 0, session.Result{Body: make([]byte, resultBytes)})
 	}
 	return s
 }
 
-// churn changes the small state in every way that applying can.
+// churn changes leases, sessions and results. Package session tests the rarer changes.
 func churn(s *Store, rng *rand.Rand, steps int) {
 	ss := &s.sessions
 	for range steps {
 		id := uint64(1 + rng.IntN(300))
-		switch known := ss.table.find(id); rng.IntN(12) {
-		case 0:
-			if known != nil {
-				ss.forget(known)
-				ss.minBorn = 0 // or no session would open again
-			}
-		case 1:
-			if known != nil {
-				ss.giveUp(known, known.lowest+1)
-			}
-		case 2:
-			if n := ss.kept.first; n != nil {
-				oldest := n.item
-				ss.unlist(n)
-				ss.spill(outcome{session: oldest.session, sequence: oldest.sequence, stub: true})
-			}
+		switch rng.IntN(9) {
 		case 3, 4:
 			if s.leases.Has(int64(id)) {
 				s.leases.Remove(int64(id))
 			}
 			s.startLease(lease.Lease{ID: int64(id), TTL: int64(2 + rng.IntN(100))})
 		default:
-			c := &api.Command{Session: id, Sequence: ss.uses + 1, LowestUnanswered: uint64(rng.IntN(2)) * ss.uses}
-			if session, _ := ss.admit(c, uint32(id%3), s.auth, 0, s.clock); session != nil {
-				results := []Result{{Body: []byte("short")}, {Body: fmt.Appendf(nil, "%99d", c.Sequence)}, {Err: rpctypes.ErrGRPCKeyNotFound}}
-				ss.keep(session, c.Sequence, uint32(id%3), results[rng.IntN(3)])
+			uses := ss.Digest().Uses
+			c := &api.Command{Session: id, Sequence: uses + 1, LowestUnanswered: uint64(rng.IntN(2)) * uses}
+			if admitted, _ := ss.Admit(c, uint32(id%3), s.auth, 0, s.clock); admitted != nil {
+				results := []session.Result{{Body: []byte("short")}, {Body: fmt.Appendf(nil, "%99d", c.Sequence)}, {Err: rpctypes.ErrGRPCKeyNotFound}}
+				ss.Keep(admitted, c.Sequence, uint32(id%3), results[rng.IntN(3)])
 			}
 		}
 	}
 }
 
-// describeResults has what the hash leaves out: the results' bytes and their order.
-func describeResults(s *Store) (lines []string) {
-	for _, q := range []*queue[outcome]{&s.sessions.kept, &s.sessions.stubs} {
-		for n := q.first; n != nil; n = n.next {
-			lines = append(lines, fmt.Sprint(n.item.exported(), n.item.stub))
-		}
-	}
-	return lines
-}
-
 func TestTheSmallStateIsSentAsItWasWhileItChanges(t *testing.T) {
 	type copying struct {
-		to      *Store
-		at      Cursor
-		hash    uint64
-		results []string
-		parts   int
+		to    *Store
+		at    Cursor
+		hash  uint64
+		parts int
 	}
 	for seed := range uint64(40) {
 		rng, from := rand.New(rand.NewPCG(seed, 0)), newStore(t)
@@ -95,7 +72,7 @@ func TestTheSmallStateIsSentAsItWasWhileItChanges(t *testing.T) {
 			if c.parts++; err != nil || chunk.Current != (c.parts == 1) || len(chunk.Data) > 600 {
 				t.Fatalf("seed %d: part %d has %d bytes; current %v, %v", seed, c.parts, len(chunk.Data), chunk.Current, err)
 			} else if chunk.Current {
-				c.hash, c.results = from.Hash(), describeResults(from)
+				c.hash = from.Hash()
 			}
 			if c.at, _, err = c.to.Import(chunk.Data); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
@@ -103,12 +80,12 @@ func TestTheSmallStateIsSentAsItWasWhileItChanges(t *testing.T) {
 			if !chunk.Final {
 				continue
 			}
-			if c.parts < 10 || c.to.Hash() != c.hash || !slices.Equal(describeResults(c.to), c.results) {
+			if c.parts < 10 || c.to.Hash() != c.hash {
 				t.Fatalf("seed %d: after %d parts the copy is not the state at the first", seed, c.parts)
 			}
 			copies = slices.Delete(copies, i, i+1)
 		}
-		if n := len(from.sessions.exports); n != 0 {
+		if n := len(from.smallExports) + from.sessions.Exports(); n != 0 {
 			t.Fatalf("seed %d: %d finished exports are still kept", seed, n)
 		}
 	}
@@ -126,7 +103,7 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 		"another donor": func(*Store, Cursor) *Store { return fleetStore(t, 100, 50) },
 		"a lost part":   func(from *Store, at Cursor) *Store { part(from, at); return from },
 		"idleness": func(from *Store, _ Cursor) *Store {
-			from.sessions.expireExports(from.clock + smallExportIdleMillis + 1)
+			from.expireSmallExports(from.clock + smallExportIdleMillis + 1)
 			return from
 		},
 		"newer exports": func(from *Store, _ Cursor) *Store {
@@ -150,6 +127,9 @@ func TestASmallStateThatCannotGoOnStartsAgain(t *testing.T) {
 		if transfer(t, from, to, again.Next, 400); to.Hash() != from.Hash() {
 			t.Errorf("%s: the states differ", name)
 		}
+		if from.sessions.Exports() != len(from.smallExports) {
+			t.Errorf("%s: the sessions still follow an export that was dropped", name)
+		}
 	}
 }
 
@@ -165,7 +145,7 @@ func TestASmallStateOfTheOldestFormatIsRead(t *testing.T) {
 	leases := from.leases.Snapshot()
 	for i := range leases.Len() {
 		l := leases.At(i)
-		unstamped = appendNumbers(unstamped, l.ID, l.TTL, l.Deadline)
+		unstamped = codec.AppendNumbers(unstamped, l.ID, l.TTL, l.Deadline)
 	}
 	stamped, _ := leasesStage(leases)(nil, len(old))
 	old = bytes.Replace(old, stamped, unstamped, 1)
@@ -184,7 +164,7 @@ func TestASmallStateOfAnySizeCanBeReadBack(t *testing.T) {
 	var at Cursor
 	for part, final := 0, false; !final; part++ {
 		if part == 1 {
-			small := from.sessions.exports[0]
+			small := from.smallExports[0]
 			small.sent.Bytes += passed
 			at, to.arrived = small.header.cursorAfter(cursorDetail{small: small.sent}), small.sent
 			to.arriving = append(make([]byte, passed, passed+1<<20), to.arriving...)

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// DefaultHistoryBytes and DefaultQuotaBytes hold until a tick carries other limits.
 	DefaultHistoryBytes = 256 << 20
 	DefaultQuotaBytes   = 8 << 30
+	// MaxSessionBytes is about the most that sessions and kept results add to an export.
+	MaxSessionBytes = 2 * session.MaxKeptBytes
 )
 
 // A Result is the outcome of a command.
@@ -46,7 +49,7 @@ type Result struct {
 type Store struct {
 	table
 	counters
-	sessions sessions
+	sessions session.Cache
 	roster   *wire.Roster
 	auth     *auth.State
 	alarms   alarms
@@ -73,6 +76,8 @@ type Store struct {
 	arrived     progress
 	sweeping    *sweep  // of a short list
 	ending      *ending // of an import whose final chunk has come
+
+	smallExports []*smallExport // unfinished, the least recently used first
 
 	responses responses
 	limits    MemoryLimits
@@ -157,7 +162,7 @@ func (s *Store) Reset() {
 	}
 	s.resetTable()
 	s.leases = lease.NewTable(0)
-	s.sessions.reset()
+	s.sessions.Reset()
 	s.withdrawable = newWithdrawableSet()
 }
 
@@ -179,8 +184,8 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 		defer s.assertApplied(s.counters)
 	}
 	s.index, s.term, s.position = index, term, 0
-	s.sessions.undivided, s.rules = !e.GetDivideSessions(), e.GetRules()
-	s.sessions.rings.mayGrow = s.rules >= ringRules
+	s.rules = e.GetRules()
+	s.sessions.BeginEntry(e)
 	s.observe(0, nil)
 	s.lineage = s.lineage.Extend(index, term).Commit(index, term, mark).WithName(e.GetTick().GetHistoryName())
 	s.auth = s.sealing().begin(s.auth, e)
@@ -265,8 +270,8 @@ func (s *Store) tick(t *wire.Tick) {
 	s.advanceDeletions()
 	s.expireLeases(s.clock - min(max(t.RenewalWaitMs, 0), MaxRenewalWaitMillis))
 	s.noteRoom()
-	s.sessions.expire(s.clock)
-	s.sessions.expireExports(s.clock)
+	s.sessions.Expire(s.clock)
+	s.expireSmallExports(s.clock)
 }
 
 // Applied identifies the last entry applied.
@@ -285,9 +290,10 @@ func (s *Store) Bytes() int64 { return s.liveBytes }
 // Hash summarises the replicated state in constant time. Replicas that have applied the
 // same entries have the same hash.
 func (s *Store) Hash() uint64 {
-	parts := s.auth.Hash() + s.alarms.hash() + s.sessions.floors.hash() + s.skipped.hash() + s.deletionsHash()
+	sessions := s.sessions.Digest()
+	parts := s.auth.Hash() + s.alarms.hash() + sessions.Floors + s.skipped.hash() + s.deletionsHash()
 	parts += uint64(s.jump) + s.withdrawable.hash
-	return parts + mix(s.liveHash, s.leases.Hash(), s.sessions.hash, s.sessions.minBorn, s.sessions.uses,
+	return parts + mix(s.liveHash, s.leases.Hash(), sessions.Sessions, sessions.MinBorn, sessions.Uses,
 		uint64(s.rev), s.nextSeq, uint64(s.spent),
 		uint64(s.compacted), uint64(s.explicit), s.historySeq, uint64(s.compactedSpent),
 		uint64(s.clock), uint64(s.historyLimit), uint64(s.quotaLimit), s.grants)

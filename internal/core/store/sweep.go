@@ -5,6 +5,9 @@ import (
 	"math"
 
 	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 // An export sends a deletion as a marker, but markers are forgotten in time. If one is forgotten
@@ -54,7 +57,7 @@ func (w *listWriter) appendItem(b []byte, seq uint64, needed bool) []byte {
 
 // appendItems lists up to most records, and stops sooner if b reaches limit bytes or the list is done.
 func (w *listWriter) appendItems(t *table, b []byte, limit, most int) (_ []byte, done bool) {
-	var window [prefetchWindow]cell
+	var window [prefetch.Window]cell
 	for most > 0 && len(b) < limit {
 		held := window[:0]
 		t.bySeq.ascend(w.last+1, func(seq uint64, at ref) bool {
@@ -116,7 +119,7 @@ func (s *Store) shortList(after, end uint64, limit, most int) (list []byte, next
 
 // freeRecord removes a record, having told the exports that have yet to list it.
 func (s *Store) freeRecord(at ref) {
-	for _, e := range s.sessions.exports {
+	for _, e := range s.smallExports {
 		e.list.willFree(s.record(at))
 	}
 	s.removeRecord(at)
@@ -127,7 +130,7 @@ func (s *Store) Swept() int64 { return s.swept }
 
 // A sweep acts on a list, a slice at a time.
 type sweep struct {
-	list   decoder
+	list   codec.Decoder
 	next   uint64 // the first record that has not been looked at
 	item   uint64 // the latest that has been read from the list
 	needed bool
@@ -136,14 +139,14 @@ type sweep struct {
 
 // newSweep reads the list at the start of data, and keeps data until it is done.
 func newSweep(data []byte) *sweep {
-	w := &sweep{list: decoder{rest: data}}
-	w.item = w.list.uint()
+	w := &sweep{list: codec.NewDecoder(data)}
+	w.item = w.list.Uint()
 	w.next = w.item + 1
 	return w
 }
 
 func (w *sweep) readItem() {
-	n := w.list.uint()
+	n := w.list.Uint()
 	w.done = n/2 == 0 || n/2 > math.MaxUint64-1-w.item
 	w.item, w.needed = w.item+n/2, n%2 == 1
 }

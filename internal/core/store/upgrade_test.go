@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 // After an upgrade each replica replays the old log from its own checkpoint, which the old program made.
@@ -41,12 +42,12 @@ func TestEntriesFromBeforeSessionsWereDividedReplayAsTheyRan(t *testing.T) {
 		send("other", 11, math.MaxUint64)
 	})
 	step(func() {
-		for n := range uint64(maxKeptBytes/resultOverhead + maxStubs + 10) {
+		for n := range uint64(session.MaxKeptBytes/session.ResultOverhead + session.MaxStubs + 10) {
 			send("other", 20+n%8, 1+n)
 		}
 	})
 	step(func() {
-		for n := range uint64(maxSessions) {
+		for n := range uint64(session.MaxSessions) {
 			send("other", 100+n, 1)
 		}
 	})

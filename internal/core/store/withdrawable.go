@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 const (
@@ -91,24 +92,24 @@ func (w *withdrawableSet) stage() func([]byte, int) ([]byte, bool) {
 			next = c
 			done = len(b) < limit
 			if done {
-				b = appendBlob(appendNumbers(b, c.create), c.prefix)
+				b = codec.AppendBlob(codec.AppendNumbers(b, c.create), c.prefix)
 			}
 			return done
 		})
 		if done {
-			b = appendNumbers(b, 0)
+			b = codec.AppendNumbers(b, 0)
 		}
 		return b, done
 	}
 }
 
-func restoreWithdrawableSet(d *decoder, format uint8) withdrawableSet {
+func restoreWithdrawableSet(d *codec.Decoder, format uint8) withdrawableSet {
 	w := newWithdrawableSet()
 	if format < withdrawableFormat {
 		return w
 	}
-	for create := d.int(); create != 0 && !d.short; create = d.int() {
-		w.add(newContender(d.blob(), create))
+	for create := d.Int(); create != 0 && !d.Short(); create = d.Int() {
+		w.add(newContender(d.Blob(), create))
 	}
 	return w
 }

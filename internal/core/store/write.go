@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
 const (
@@ -81,7 +82,7 @@ func (s *Store) write(user uint32, op api.Op, r *request) Result {
 // replica that has a client waiting for it.
 func (w *writer) fits(n int) bool {
 	size := len(w.out) + n
-	if size > maxWriteResponseBytes || size > maxResultBytes && !w.mustAnswer() {
+	if size > maxWriteResponseBytes || size > session.MaxResultBytes && !w.mustAnswer() {
 		w.overflow = true
 	}
 	if !w.overflow && size > cap(w.out) {

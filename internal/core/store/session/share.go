@@ -1,11 +1,13 @@
-package store
+package session
 
 import (
 	"container/heap"
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 )
 
 // This file divides the limits on sessions and kept results. Anyone may use what is free. Once a
@@ -18,10 +20,10 @@ const (
 	// regularOwner has the sessions that were used again, with authentication off, at a later logged
 	// time. So a flood of new sessions displaces itself, and not the clients that were already at work.
 	regularOwner = auth.MaxUserID + 1
-	// strangerOwner has the denials given to those who name no user while authentication is on.
-	strangerOwner = auth.MaxUserID + 2
-	// doorOwner has the sessions from which replicas lend identities to any user's commands.
-	doorOwner = auth.MaxUserID + 3
+	// StrangerOwner has the denials given to those who name no user while authentication is on.
+	StrangerOwner = auth.MaxUserID + 2
+	// DoorOwner has the sessions from which replicas lend identities to any user's commands.
+	DoorOwner = auth.MaxUserID + 3
 )
 
 // A party is who pays for something. Results that were made with authentication off are paid for by
@@ -129,30 +131,30 @@ type heldResults = queue[*node[outcome]]
 
 // heldSessions are one party's sessions, by their IDs.
 type heldSessions struct {
-	byID  btree.Map[uint64, *session]
+	byID  btree.Map[uint64, *Session]
 	stale staleList
 }
 
-func (h *heldSessions) oldest() *session {
+func (h *heldSessions) oldest() *Session {
 	return h.stale.oldest(func() {
-		draw := func(random uint64) *session {
+		draw := func(random uint64) *Session {
 			_, s, _ := h.byID.GetAt(int(random % uint64(h.byID.Len())))
 			return s
 		}
-		h.stale.sweep(h.byID.Len(), draw, func(yield func(*session) bool) {
-			h.byID.Scan(func(_ uint64, s *session) bool { return yield(s) })
+		h.stale.sweep(h.byID.Len(), draw, func(yield func(*Session) bool) {
+			h.byID.Scan(func(_ uint64, s *Session) bool { return yield(s) })
 		})
 	})
 }
 
 // crowdable reports whether a session may be forgotten to make room. That of a door or a stranger
-// may not, since it would raise everyone's floor. Doors are few, and refuseStranger bounds the others.
-func (s *session) crowdable() bool {
-	return s.owner.party() != doorOwner && s.owner.party() != strangerOwner
+// may not, since it would raise everyone's floor. Doors are few, and RefuseStranger bounds the others.
+func (s *Session) crowdable() bool {
+	return s.owner.party() != DoorOwner && s.owner.party() != StrangerOwner
 }
 
 // enrol charges a session to its owner, until withdraw.
-func (ss *sessions) enrol(s *session) {
+func (ss *Cache) enrol(s *Session) {
 	if s.crowdable() {
 		a := ss.owners.open(party{user: s.owner.party()})
 		a.held.byID.Set(s.id, s)
@@ -160,7 +162,7 @@ func (ss *sessions) enrol(s *session) {
 	}
 }
 
-func (ss *sessions) withdraw(s *session) {
+func (ss *Cache) withdraw(s *Session) {
 	if s.crowdable() {
 		a := ss.owners.open(party{user: s.owner.party()})
 		a.held.byID.Delete(s.id)
@@ -169,7 +171,7 @@ func (ss *sessions) withdraw(s *session) {
 }
 
 // setOwner leaves the hash to its caller.
-func (ss *sessions) setOwner(s *session, owner uint32) {
+func (ss *Cache) setOwner(s *Session, owner uint32) {
 	if owner != s.owner.party() {
 		ss.withdraw(s)
 		s.owner = newOwnerID(owner)
@@ -178,14 +180,14 @@ func (ss *sessions) setOwner(s *session, owner uint32) {
 }
 
 // nextOwner says whose a session is once a sender has used it at a logged time.
-func (ss *sessions) nextOwner(s *session, sender uint32, users *auth.State, clock int64) uint32 {
+func (ss *Cache) nextOwner(s *Session, sender uint32, users *auth.State, clock int64) uint32 {
 	switch {
 	case sender != 0:
 		return sender
 	case s.owner.number() != 0, ss.undivided:
 		return s.owner.party()
 	case users.Enabled():
-		return strangerOwner
+		return StrangerOwner
 	case clock > s.lastUsed:
 		return regularOwner
 	}
@@ -193,7 +195,7 @@ func (ss *sessions) nextOwner(s *session, sender uint32, users *auth.State, cloc
 }
 
 // firstToGo returns the oldest kept result, or stub, of whoever has the most. There must be one.
-func (ss *sessions) firstToGo(all *queue[outcome], payers *ledger[heldResults]) *node[outcome] {
+func (ss *Cache) firstToGo(all *queue[outcome], payers *ledger[heldResults]) *node[outcome] {
 	if ss.undivided {
 		return all.first
 	}
@@ -201,7 +203,7 @@ func (ss *sessions) firstToGo(all *queue[outcome], payers *ledger[heldResults]) 
 }
 
 // crowdOut forgets the least recently used session of whoever has the most.
-func (ss *sessions) crowdOut(users *auth.State) {
+func (ss *Cache) crowdOut(users *auth.State) {
 	a := ss.owners.heaviest()
 	if a == nil || ss.undivided {
 		ss.forget(ss.table.oldest())
@@ -217,7 +219,7 @@ func (ss *sessions) crowdOut(users *auth.State) {
 	ss.drop(s)
 }
 
-// userFloors are what sessions.minBorn is, for the sessions that were crowded out of each user's share.
+// userFloors are what Cache.minBorn is, for the sessions that were crowded out of each user's share.
 // There is at most one for each user that exists.
 type userFloors struct {
 	byUser  btree.Map[uint32, uint64]
@@ -238,7 +240,7 @@ func (f *userFloors) raise(user uint32, floor uint64) {
 	if floor > f.of(user) {
 		f.remove(user)
 		f.byUser.Set(user, floor)
-		f.sum += mix(uint64(user), floor)
+		f.sum += splitmix.Hash(uint64(user), floor)
 		f.highest = max(f.highest, floor)
 	}
 }
@@ -246,33 +248,33 @@ func (f *userFloors) raise(user uint32, floor uint64) {
 func (f *userFloors) remove(user uint32) (floor uint64) {
 	floor, found := f.byUser.Delete(user)
 	if found {
-		f.sum -= mix(uint64(user), floor)
+		f.sum -= splitmix.Hash(uint64(user), floor)
 	}
 	return floor
 }
 
 // hash is 0 while there has been no floor, as in a state of an older format.
-func (f *userFloors) hash() uint64 { return f.sum + f.highest*mix(1) }
+func (f *userFloors) hash() uint64 { return f.sum + f.highest*splitmix.Hash(1) }
 
 func (f *userFloors) export(b []byte) []byte {
-	b = appendNumbers(b, int64(f.highest), int64(f.byUser.Len()))
+	b = codec.AppendNumbers(b, int64(f.highest), int64(f.byUser.Len()))
 	f.byUser.Scan(func(user uint32, floor uint64) bool {
-		b = appendNumbers(b, int64(user), int64(floor))
+		b = codec.AppendNumbers(b, int64(user), int64(floor))
 		return true
 	})
 	return b
 }
 
-func (f *userFloors) restore(d *decoder) {
-	f.highest = d.uint()
-	for n := d.count(); n > 0; n-- {
-		f.raise(uint32(d.uint()), d.uint())
+func (f *userFloors) restore(d *codec.Decoder) {
+	f.highest = d.Uint()
+	for n := d.Count(); n > 0; n-- {
+		f.raise(uint32(d.Uint()), d.Uint())
 	}
 }
 
-// inheritFloors makes the floors of deleted users everyone's, because their clients may come back
+// InheritFloors makes the floors of deleted users everyone's, because their clients may come back
 // as a new user of the same name, which has another ID.
-func (ss *sessions) inheritFloors(users *auth.State) {
+func (ss *Cache) InheritFloors(users *auth.State) {
 	for _, user := range ss.floors.byUser.Keys() {
 		if !users.HasID(user) {
 			ss.minBorn = max(ss.minBorn, ss.floors.remove(user))

@@ -1,4 +1,4 @@
-package store
+package session
 
 import (
 	"bytes"
@@ -8,18 +8,18 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 )
 
-func growingSessions() *sessions {
-	ss := new(sessions)
-	ss.reset()
+func growingSessions() *Cache {
+	ss := new(Cache)
+	ss.Reset()
 	ss.rings.mayGrow = true
 	return ss
 }
 
 // runOnce gives a command a result, unless it has one, which it then returns.
-func runOnce(ss *sessions, id, sequence, lowest uint64, body []byte) (_ Result, ran bool) {
-	s, result := ss.admit(&api.Command{Session: id, Sequence: sequence, LowestUnanswered: lowest}, 0, nil, 0, 0)
+func runOnce(ss *Cache, id, sequence, lowest uint64, body []byte) (_ Result, ran bool) {
+	s, result := ss.Admit(&api.Command{Session: id, Sequence: sequence, LowestUnanswered: lowest}, 0, nil, 0, 0)
 	if s != nil {
-		ss.keep(s, sequence, 0, Result{Body: body})
+		ss.Keep(s, sequence, 0, Result{Body: body})
 	}
 	return result, s != nil
 }
@@ -68,7 +68,7 @@ func TestFullRingsLoseNoResultAndGiveTheirMemoryBack(t *testing.T) {
 			t.Fatalf("%d cells are left for %d results", cells, ss.table.len)
 		}
 	}
-	ss.expire(sessionIdleMillis)
+	ss.Expire(IdleMillis)
 	if ss.rings.extra != 0 || ss.rings.idle != 0 || ss.hash != 0 {
 		t.Errorf("without sessions, the rings have %+v and the hash is %#x", ss.rings, ss.hash)
 	}

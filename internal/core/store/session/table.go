@@ -1,10 +1,12 @@
-package store
+package session
 
 import (
 	"cmp"
 	"hash/maphash"
 	"iter"
 	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 type sessionTable struct {
 	seed   maphash.Seed
 	slots  []sessionSlot // open addressing with linear probing; at most half are in use
-	blocks []*[blockSessions]session
+	blocks []*[blockSessions]Session
 	vacant []uint32
 	len    int
 	stale  staleList
@@ -32,7 +34,7 @@ type sessionSlot struct {
 }
 
 type use struct {
-	session *session
+	session *Session
 	number  uint64
 }
 
@@ -44,7 +46,7 @@ func (t *sessionTable) hash(id uint64) uint32 { return uint32(maphash.Comparable
 
 func (t *sessionTable) slot(i uint32) *sessionSlot { return &t.slots[i&uint32(len(t.slots)-1)] }
 
-func (t *sessionTable) at(place uint32) *session {
+func (t *sessionTable) at(place uint32) *Session {
 	return &t.blocks[place/blockSessions][place%blockSessions]
 }
 
@@ -57,7 +59,7 @@ func (t *sessionTable) probe(i, hash uint32) uint32 {
 }
 
 // locate returns a session and its slot, or nil and the slot that it would take.
-func (t *sessionTable) locate(id uint64) (*session, uint32) {
+func (t *sessionTable) locate(id uint64) (*Session, uint32) {
 	hash := t.hash(id)
 	for i := hash; ; i++ {
 		if i = t.probe(i, hash); t.slot(i).hash == 0 {
@@ -69,18 +71,18 @@ func (t *sessionTable) locate(id uint64) (*session, uint32) {
 	}
 }
 
-func (t *sessionTable) find(id uint64) *session {
+func (t *sessionTable) find(id uint64) *Session {
 	s, _ := t.locate(id)
 	return s
 }
 
-func (t *sessionTable) placeOf(s *session) uint32 {
+func (t *sessionTable) placeOf(s *Session) uint32 {
 	_, i := t.locate(s.id)
 	return t.slot(i).place
 }
 
 // add stores a session with a new ID. It stays at the address returned until it is removed.
-func (t *sessionTable) add(s session) *session {
+func (t *sessionTable) add(s Session) *Session {
 	if t.len++; 2*t.len > len(t.slots) {
 		old := t.slots
 		t.slots = make([]sessionSlot, 2*len(old))
@@ -94,7 +96,7 @@ func (t *sessionTable) add(s session) *session {
 		for i := range blockSessions {
 			t.vacant = append(t.vacant, uint32(len(t.blocks)*blockSessions+i))
 		}
-		t.blocks = append(t.blocks, new([blockSessions]session))
+		t.blocks = append(t.blocks, new([blockSessions]Session))
 	}
 	place := t.vacant[len(t.vacant)-1]
 	t.vacant = t.vacant[:len(t.vacant)-1]
@@ -105,11 +107,11 @@ func (t *sessionTable) add(s session) *session {
 
 func (t *sessionTable) link(slot sessionSlot) { *t.slot(t.probe(slot.hash, 0)) = slot }
 
-func (t *sessionTable) remove(s *session) {
+func (t *sessionTable) remove(s *Session) {
 	_, i := t.locate(s.id)
 	t.vacant = append(t.vacant, t.slot(i).place)
 	t.len--
-	*s, *t.slot(i) = session{}, sessionSlot{}
+	*s, *t.slot(i) = Session{}, sessionSlot{}
 	// The slots that follow may have been pushed past this one.
 	for i++; t.slot(i).hash != 0; i++ {
 		moved := *t.slot(i)
@@ -118,8 +120,8 @@ func (t *sessionTable) remove(s *session) {
 	}
 }
 
-func (t *sessionTable) all() iter.Seq[*session] {
-	return func(yield func(*session) bool) {
+func (t *sessionTable) all() iter.Seq[*Session] {
+	return func(yield func(*Session) bool) {
 		for _, block := range t.blocks {
 			for i := range block {
 				if block[i].id != 0 && !yield(&block[i]) {
@@ -131,9 +133,9 @@ func (t *sessionTable) all() iter.Seq[*session] {
 }
 
 // oldest returns the session with the lowest use number. The table must not be empty.
-func (t *sessionTable) oldest() *session {
+func (t *sessionTable) oldest() *Session {
 	return t.stale.oldest(func() {
-		draw := func(random uint64) *session { return t.at(uint32(random % uint64(len(t.blocks)*blockSessions))) }
+		draw := func(random uint64) *Session { return t.at(uint32(random % uint64(len(t.blocks)*blockSessions))) }
 		t.stale.sweep(t.len, draw, t.all())
 	})
 }
@@ -145,7 +147,7 @@ type staleList []use
 //
 // Use numbers only grow, so the first listed session that has not been used since the sweep
 // is the oldest of all, whenever that sweep was and however many it listed.
-func (l *staleList) oldest(sweep func()) *session {
+func (l *staleList) oldest(sweep func()) *Session {
 	for {
 		if len(*l) == 0 {
 			sweep()
@@ -159,12 +161,12 @@ func (l *staleList) oldest(sweep func()) *session {
 
 // sweep lists those of n sessions that were last used before some moment, which it picks from a
 // sample so that it has few to sort. Draw may return a vacant place.
-func (l *staleList) sweep(n int, draw func(random uint64) *session, all iter.Seq[*session]) {
+func (l *staleList) sweep(n int, draw func(random uint64) *Session, all iter.Seq[*Session]) {
 	limit := ^uint64(0)
 	if n > staleBatch {
 		sample := make([]uint64, 0, staleSamples)
 		for i := uint64(0); len(sample) < staleSamples; i++ {
-			if s := draw(mix(i)); s.id != 0 {
+			if s := draw(splitmix.Hash(i)); s.id != 0 {
 				sample = append(sample, s.use)
 			}
 		}

@@ -1,4 +1,4 @@
-package store
+package session
 
 // A queue is a linked list whose nodes belong to the caller, so that moving or reusing one
 // allocates nothing. The zero value is empty.

@@ -1,6 +1,10 @@
-package store
+package session
 
-import "sort"
+import (
+	"sort"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
+)
 
 // smallResultBytes holds the response to a put, a grant or a successful swap, at any revision.
 const smallResultBytes = 31
@@ -40,9 +44,9 @@ func (r *ring) search(sequence uint64) (i int, found bool) {
 
 func (r *ring) prefetch() {
 	if r.count > 0 {
-		prefetch(r.at(0))
-		prefetch(r.at(r.len() - 1))
-		prefetch(r.at(r.len()))
+		prefetch.Value(r.at(0))
+		prefetch.Value(r.at(r.len() - 1))
+		prefetch.Value(r.at(r.len()))
 	}
 }
 
@@ -54,7 +58,7 @@ const (
 	ringRules        = 3
 	earlyResultBytes = 24
 
-	freeResults     = 4       // for each session, and so bounded by maxSessions
+	freeResults     = 4       // for each session, and so bounded by MaxSessions
 	maxExtraResults = 1 << 18 // beyond those, in all
 	maxRingResults  = 1 << 15 // a session is exported in one piece
 	maxRingShift    = 512     // later results that a latecomer may move

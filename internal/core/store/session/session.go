@@ -1,4 +1,12 @@
-package store
+// Package session keeps the results of commands, so that each runs at most once however often it is sent.
+//
+// Invariants:
+//   - A command that has run has a result or a stub, or else is refused by its session's lowest
+//     number or by a floor on its born. Nothing is dropped without raising one of those.
+//   - A result is in its session's ring, or has spilled, and never both.
+//   - Every answer, and the Digest, follows from the log alone, whether or not part of it was
+//     replaced by an Export.
+package session
 
 import (
 	"bytes"
@@ -7,34 +15,40 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
 
 // These limits are part of the state machine: replicas that disagree on them diverge.
 const (
-	sessionIdleMillis = 5 * 60 * 1000
-	maxSessions       = 100_000
-	maxIdlePerTick    = 1000
+	IdleMillis     = 5 * 60 * 1000
+	MaxSessions    = 100_000
+	maxIdlePerTick = 1000
 
-	// A result that is not in its session's ring is said to spill. Past maxKeptBytes the oldest
+	// A result that is not in its session's ring is said to spill. Past MaxKeptBytes the oldest
 	// spilled results of whoever has the most become stubs, which say only that the command ran.
-	maxKeptBytes   = 64 << 20
-	maxResultBytes = 2 << 20
-	resultOverhead = 128
+	MaxKeptBytes   = 64 << 20
+	MaxResultBytes = 2 << 20
+	ResultOverhead = 128
 	// Past these, a session's lowest unanswered number is raised for it, so copies of the
 	// commands concerned get api.ErrForgotten.
-	maxStubs             = 1 << 18
-	maxResultsPerSession = 1 << 18
+	MaxStubs             = 1 << 18
+	MaxResultsPerSession = 1 << 18
 
 	maxSpareResults = 4096
-
-	// MaxSessionBytes is about the most that sessions and kept results add to an export.
-	MaxSessionBytes = 2 * maxKeptBytes
 )
 
-// sessions remembers results, so that each command identity runs at most once.
+// A Result is what a command gave.
+type Result struct {
+	Body    []byte // never modified
+	Err     error  // a gRPC status error
+	Unbuilt bool   // the response would have been too large to keep
+}
+
+// A Cache remembers results, so that each command identity runs at most once.
 // The protocol is described in api/command.proto.
-type sessions struct {
+type Cache struct {
 	table     sessionTable
 	rings     ringSpace
 	kept      queue[outcome] // oldest first
@@ -55,13 +69,13 @@ type sessions struct {
 	undivided bool
 
 	// The rest may differ between replicas.
-	usedSince int64          // no session has been idle for longer
-	spills    uint64         // the highest serial number given out
-	exports   []*smallExport // unfinished, the least recently used first
+	usedSince int64     // no session has been idle for longer
+	spills    uint64    // the highest serial number given out
+	exports   []*Export // those begun and not ended
 }
 
-// An ordinary command touches only its session, and the two ends of that session's ring.
-type session struct {
+// A Session is one sender's commands. An ordinary one touches only this, and the two ends of its ring.
+type Session struct {
 	id       uint64
 	use      uint64 // orders the sessions by their last commands
 	lowest   uint64 // sequence numbers below this are refused
@@ -74,14 +88,16 @@ type session struct {
 	owner ownerID // only this user's commands may use the session
 }
 
-func (s *session) hash() uint64 {
-	return mix(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.party())*s.id
+func (s *Session) hash() uint64 {
+	return splitmix.Hash(s.id, s.use, s.lowest, s.minBorn, s.maxBorn, uint64(s.lastUsed)) + uint64(s.owner.party())*s.id
 }
 
-func (s *session) hashOf(r *smallResult) uint64 { return mix(s.id, r.sequence, uint64(r.size), 0) }
+func (s *Session) hashOf(r *smallResult) uint64 {
+	return splitmix.Hash(s.id, r.sequence, uint64(r.size), 0)
+}
 
 // result returns what a copy of a command gets, if the command has run.
-func (s *session) result(sequence uint64) (_ Result, ran bool) {
+func (s *Session) result(sequence uint64) (_ Result, ran bool) {
 	if i, found := s.small.search(sequence); found {
 		return Result{Body: bytes.Clone(s.small.at(i).body())}, true
 	}
@@ -100,7 +116,7 @@ func (s *session) result(sequence uint64) (_ Result, ran bool) {
 
 // An outcome is a spilled result.
 type outcome struct {
-	session  *session
+	session  *Session
 	sequence uint64
 	serial   uint64 // rises along each queue
 	stub     bool
@@ -119,22 +135,36 @@ func (o *outcome) party() party {
 }
 
 // weigh returns the ledger that an outcome is in, and how much it counts there.
-func (ss *sessions) weigh(o *outcome) (*ledger[heldResults], int) {
+func (ss *Cache) weigh(o *outcome) (*ledger[heldResults], int) {
 	if o.stub {
 		return &ss.stubPayers, 1
 	}
-	return &ss.keptPayers, resultOverhead + len(o.result.Body)
+	return &ss.keptPayers, ResultOverhead + len(o.result.Body)
 }
 
 func (o *outcome) hash() uint64 {
-	return mix(o.session.id, o.sequence, uint64(len(o.result.Body)<<1)|uint64(boolInt(o.stub))|uint64(o.payer)<<40)
+	var stub uint64
+	if o.stub {
+		stub = 1
+	}
+	return splitmix.Hash(o.session.id, o.sequence, uint64(len(o.result.Body)<<1)|stub|uint64(o.payer)<<40)
 }
 
-func (ss *sessions) reset() { *ss = sessions{table: newSessionTable()} }
+// BeginEntry adopts the rules of the entry whose commands follow.
+func (ss *Cache) BeginEntry(e *wire.Entry) {
+	ss.undivided = !e.GetDivideSessions()
+	ss.rings.mayGrow = e.GetRules() >= ringRules
+}
 
-// admit returns the command's session if the command should run, or else its result. Owner is 0
+// Divided reports whether the latest entry divides the limits among parties.
+func (ss *Cache) Divided() bool { return !ss.undivided }
+
+// Reset forgets everything, and makes the zero value ready for use.
+func (ss *Cache) Reset() { *ss = Cache{table: newSessionTable()} }
+
+// Admit returns the command's session if the command should run, or else its result. Owner is 0
 // while authentication is off.
-func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index uint64, clock int64) (*session, Result) {
+func (ss *Cache) Admit(c *api.Command, owner uint32, users *auth.State, index uint64, clock int64) (*Session, Result) {
 	s := ss.table.find(c.Session)
 	var minBorn uint64
 	if s == nil {
@@ -142,7 +172,7 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 	} else {
 		ss.willChange(s)
 		if owner != 0 && s.owner.number() != owner && s.owner.number() != 0 && !ss.vacate(s, users) {
-			if owner == doorOwner || s.owner.number() == doorOwner {
+			if owner == DoorOwner || s.owner.number() == DoorOwner {
 				return nil, Result{Err: rpctypes.ErrGRPCPermissionDenied}
 			}
 			return nil, Result{Err: api.ErrNotOwner}
@@ -158,10 +188,10 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 		return nil, Result{Err: api.ErrForgotten}
 	}
 	if s == nil {
-		if ss.table.len >= maxSessions {
+		if ss.table.len >= MaxSessions {
 			ss.crowdOut(users)
 		}
-		s = ss.open(session{id: c.Session, owner: newOwnerID(owner), lastUsed: clock})
+		s = ss.open(Session{id: c.Session, owner: newOwnerID(owner), lastUsed: clock})
 	}
 	ss.uses++
 	ss.hash -= s.hash()
@@ -182,48 +212,48 @@ func (ss *sessions) admit(c *api.Command, owner uint32, users *auth.State, index
 	return nil, result
 }
 
-// keep records the result of an admitted command. It releases spilled results only
+// Keep records the result of an admitted command. It releases spilled results only
 // afterwards, because a tree that is emptied has to be allocated again.
-func (ss *sessions) keep(s *session, sequence uint64, payer uint32, result Result) {
+func (ss *Cache) Keep(s *Session, sequence uint64, payer uint32, result Result) {
 	if ss.undivided {
 		payer = 0
 	}
 	ss.releaseSmall(s)
 	switch {
 	case result.Err == nil && ss.addSmall(s, sequence, result.Body):
-	case len(result.Body) > maxResultBytes || result.unbuilt:
+	case len(result.Body) > MaxResultBytes || result.Unbuilt:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, stub: true})
 	default:
 		ss.spill(outcome{session: s, sequence: sequence, payer: payer, result: result})
 	}
 	ss.releaseSpilled(s)
-	if s.spilled != nil && s.spilled.Len()+s.small.len() > maxResultsPerSession {
+	if s.spilled != nil && s.spilled.Len()+s.small.len() > MaxResultsPerSession {
 		first, _, _ := s.spilled.Min()
 		if s.small.len() > 0 {
 			first = min(first, s.small.at(0).sequence)
 		}
 		ss.giveUp(s, first)
 	}
-	for ss.keptBytes > maxKeptBytes {
+	for ss.keptBytes > MaxKeptBytes {
 		n := ss.firstToGo(&ss.kept, &ss.keptPayers)
 		stub := outcome{session: n.item.session, sequence: n.item.sequence, payer: n.item.payer, stub: true}
 		ss.unlist(n)
 		ss.spill(stub)
 	}
-	for ss.stubs.len > maxStubs {
+	for ss.stubs.len > MaxStubs {
 		oldest := &ss.firstToGo(&ss.stubs, &ss.stubPayers).item
 		ss.giveUp(oldest.session, oldest.sequence)
 	}
 }
 
-// skip ends the turn of an admitted command that did not run, and may yet.
-func (ss *sessions) skip(s *session) {
+// Skip ends the turn of an admitted command that did not run, and may yet.
+func (ss *Cache) Skip(s *Session) {
 	ss.releaseSmall(s)
 	ss.releaseSpilled(s)
 }
 
 // giveUp acts as if the client had acknowledged everything up to a sequence number.
-func (ss *sessions) giveUp(s *session, sequence uint64) {
+func (ss *Cache) giveUp(s *Session, sequence uint64) {
 	if sequence+1 == 0 { // no number is higher, so only the born can refuse it
 		ss.close(s)
 		return
@@ -238,7 +268,7 @@ func (ss *sessions) giveUp(s *session, sequence uint64) {
 
 // close drops all of a session's results, and refuses every command that is as old as any of its own.
 // It raises no floor but the session's.
-func (ss *sessions) close(s *session) {
+func (ss *Cache) close(s *Session) {
 	if ss.undivided {
 		ss.forget(s)
 		return
@@ -250,7 +280,7 @@ func (ss *sessions) close(s *session) {
 	ss.hash += s.hash()
 }
 
-func (ss *sessions) addSmall(s *session, sequence uint64, body []byte) (fits bool) {
+func (ss *Cache) addSmall(s *Session, sequence uint64, body []byte) (fits bool) {
 	i, _ := s.small.search(sequence)
 	if !ss.rings.allows(&s.small, i, body) {
 		return false
@@ -259,12 +289,12 @@ func (ss *sessions) addSmall(s *session, sequence uint64, body []byte) (fits boo
 	return true
 }
 
-func (ss *sessions) insertSmall(s *session, i int, sequence uint64, body []byte) {
+func (ss *Cache) insertSmall(s *Session, i int, sequence uint64, body []byte) {
 	result := ss.rings.insert(&s.small, i, sequence, body)
 	ss.hash += s.hashOf(result)
 }
 
-func (ss *sessions) releaseSmall(s *session) {
+func (ss *Cache) releaseSmall(s *Session) {
 	n := 0
 	for n < s.small.len() && s.small.at(n).sequence < s.lowest {
 		ss.hash -= s.hashOf(s.small.at(n))
@@ -273,7 +303,7 @@ func (ss *sessions) releaseSmall(s *session) {
 	ss.rings.release(&s.small, n)
 }
 
-func (ss *sessions) spill(o outcome) {
+func (ss *Cache) spill(o outcome) {
 	n := ss.spare.last
 	if n == nil {
 		n = new(node[outcome])
@@ -296,11 +326,11 @@ func (ss *sessions) spill(o outcome) {
 		ss.stubs.push(n)
 	} else {
 		ss.kept.push(n)
-		ss.keptBytes += resultOverhead + len(o.result.Body)
+		ss.keptBytes += ResultOverhead + len(o.result.Body)
 	}
 }
 
-func (ss *sessions) releaseSpilled(s *session) {
+func (ss *Cache) releaseSpilled(s *Session) {
 	for s.spilled != nil {
 		sequence, n, _ := s.spilled.Min()
 		if sequence >= s.lowest {
@@ -314,7 +344,7 @@ func (ss *sessions) releaseSpilled(s *session) {
 }
 
 // unlist undoes spill, except in the session's own tree.
-func (ss *sessions) unlist(n *node[outcome]) {
+func (ss *Cache) unlist(n *node[outcome]) {
 	ss.willUnlist(n)
 	ss.hash -= n.item.hash()
 	payers, weight := ss.weigh(&n.item)
@@ -324,7 +354,7 @@ func (ss *sessions) unlist(n *node[outcome]) {
 		ss.stubs.remove(n)
 	} else {
 		ss.kept.remove(n)
-		ss.keptBytes -= resultOverhead + len(n.item.result.Body)
+		ss.keptBytes -= ResultOverhead + len(n.item.result.Body)
 	}
 	if ss.spare.len < maxSpareResults {
 		n.item = outcome{}
@@ -332,7 +362,7 @@ func (ss *sessions) unlist(n *node[outcome]) {
 	}
 }
 
-func (ss *sessions) open(s session) *session {
+func (ss *Cache) open(s Session) *Session {
 	ss.hash += s.hash()
 	opened := ss.table.add(s)
 	ss.enrol(opened)
@@ -340,13 +370,13 @@ func (ss *sessions) open(s session) *session {
 }
 
 // forget drops a session, and raises everyone's floor above its commands.
-func (ss *sessions) forget(s *session) {
+func (ss *Cache) forget(s *Session) {
 	ss.minBorn = max(ss.minBorn, s.maxBorn+1)
 	ss.drop(s)
 }
 
 // drop removes a session. The caller must raise a floor.
-func (ss *sessions) drop(s *session) {
+func (ss *Cache) drop(s *Session) {
 	ss.willChange(s)
 	ss.dropResults(s)
 	ss.hash -= s.hash()
@@ -354,7 +384,7 @@ func (ss *sessions) drop(s *session) {
 	ss.table.remove(s)
 }
 
-func (ss *sessions) dropResults(s *session) {
+func (ss *Cache) dropResults(s *Session) {
 	for i := range s.small.len() {
 		ss.hash -= s.hashOf(s.small.at(i))
 	}
@@ -368,12 +398,33 @@ func (ss *sessions) dropResults(s *session) {
 	s.spilled = nil
 }
 
-func (ss *sessions) expire(clock int64) {
-	idle := func() bool { return clock-ss.usedSince >= sessionIdleMillis }
+// Expire forgets some of the sessions that are idle at a logged time.
+func (ss *Cache) Expire(clock int64) {
+	idle := func() bool { return clock-ss.usedSince >= IdleMillis }
 	for n := 0; n < maxIdlePerTick && ss.table.len > 0 && idle(); n++ {
 		oldest := ss.table.oldest()
 		if ss.usedSince = oldest.lastUsed; idle() {
 			ss.forget(oldest)
 		}
 	}
+}
+
+// IsOver reports whether a command's session shows that it has run, or never will.
+func (ss *Cache) IsOver(c *api.Command) bool {
+	s := ss.table.find(c.Session)
+	if s == nil {
+		return false
+	}
+	_, ran := s.result(c.Sequence)
+	return ran || c.Sequence < s.lowest || c.Born < s.minBorn
+}
+
+// ResultOf returns the kept result of a command's identity, and the user who may have it. It changes nothing.
+func (ss *Cache) ResultOf(c *api.Command) (_ Result, owner uint32, ran bool) {
+	s := ss.table.find(c.Session)
+	if s == nil || c.Born < s.minBorn || c.Sequence < max(s.lowest, c.LowestUnanswered) {
+		return Result{}, 0, false
+	}
+	result, ran := s.result(c.Sequence)
+	return result, s.owner.number(), ran
 }
