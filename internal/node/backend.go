@@ -134,7 +134,7 @@ func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share
 	credential, err := n.logins.Resolve(credential)
 	credential = bytes.Clone(credential) // It may be part of something much larger.
 	open := func(time.Duration) {
-		if w.stream = n.replica.OpenWatch(sink); w.stream != nil {
+		if w.stream = n.replica.StateLoop().OpenWatch(sink); w.stream != nil {
 			w.stream.As(credential).For(holder)
 		}
 	}

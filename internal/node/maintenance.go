@@ -88,13 +88,17 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func(
 	var stateBytes int64
 	buffer, done := make([]byte, 0, n.cfg.Budget.Limits.BatchBytes), make(chan error, 1)
 	for !chunk.Final {
-		export := replica.Export{Cursor: chunk.Next, Buffer: buffer, Done: func(c store.Chunk, st *store.Store, err error) {
-			if chunk = c; c.Current {
+		export := replica.Export{Cursor: chunk.Next, Buffer: buffer}
+		export.Inspect = func(c store.Chunk, st *store.Store) {
+			if c.Current {
 				summary = snapshot.Summarize(st)
 			}
 			stateBytes = st.Footprint() + st.HistoryBytes()
+		}
+		export.Done = func(c store.Chunk, err error) {
+			chunk = c
 			done <- cmp.Or(err, permit())
-		}}
+		}
 		if err := n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done); err != nil {
 			return err
 		}

@@ -88,7 +88,7 @@ func (m *monitor) annotate(s *service.Status, now time.Duration) {
 // takeFigures runs on the loop.
 func (n *node) takeFigures(now time.Duration) {
 	if n.cfg.StoreBytes != nil {
-		n.cfg.StoreBytes.Store(n.store.ResidentBytes())
+		n.cfg.StoreBytes.Store(n.replica.StoreBytes())
 	}
 	m := n.monitor
 	if now-m.takenAt < figuresEvery {

@@ -88,7 +88,6 @@ type node struct {
 
 	// The loop's alone.
 	replica       *replica.Replica
-	store         *store.Store
 	statusWaiters []chan struct{} // see FreshStatus
 	foundDamage   bool            // in the data folder, which may then hold more than was recovered
 }
@@ -258,7 +257,6 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		})
 	})
 	others.Go(func() { n.warnIfExposed(running, clientListeners, peerListeners) })
-	n.store = st
 	// A replica that is stopping takes no writes, so those who wait for locks leave first.
 	serving, stopServing := context.WithCancel(context.Background())
 	defer stopServing()

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -19,28 +20,57 @@ func (r *Replica) Auth() *auth.State { return r.summary.Auth }
 
 // loggedAuth remembers the users at the end of the log.
 type loggedAuth struct {
-	users *auth.State
-	from  *auth.State // the applied ones
-	last  wal.Position
+	users   *auth.State
+	basis   forecastBasis // of users, or of the forecast that is pending
+	known   bool
+	pending bool
+}
+
+type forecastBasis struct {
+	applied *auth.State
+	last    wal.Position
+}
+
+func (l *loggedAuth) take(f *state.Forecast) {
+	l.users = f.Users
+	l.known = f.Made
+	l.pending = false
 }
 
 // LatestAuth returns the users by which this replica judges logins and operators. Those are Auth's, unless the
 // cluster has stopped. A change that was answered just before that is in the log, but not known to be committed.
 func (r *Replica) LatestAuth() *auth.State {
+	if r.needsForecast() && r.hasForecast() {
+		return r.loggedAuth.users
+	}
+	return r.Auth()
+}
+
+func (r *Replica) needsForecast() bool {
+	logIsAhead := r.memLog.last().Index > r.applied() && r.applied() >= r.memLog.base.Index
+	return r.clusterStopped() && !r.fetcher.importing() && logIsAhead
+}
+
+func (r *Replica) hasForecast() bool {
+	return r.loggedAuth.known && r.loggedAuth.basis == forecastBasis{r.Auth(), r.memLog.last()}
+}
+
+// awaitsForecast reports whether LatestAuth has had to make do with the applied users.
+func (r *Replica) awaitsForecast() bool { return r.needsForecast() && !r.hasForecast() }
+
+// stepForecast asks the state loop for the users at the end of the log, when they are needed.
+func (r *Replica) stepForecast() {
+	if !r.awaitsForecast() || r.loggedAuth.pending || r.applier.pending > 0 {
+		return
+	}
 	last := r.memLog.last()
-	if !r.clusterStopped() || r.fetcher.importing() || last.Index <= r.applied() || r.applied() < r.memLog.base.Index {
-		return r.Auth()
+	forecast := &state.Forecast{After: r.applied()}
+	for i := r.applied() + 1; i <= last.Index; i++ {
+		forecast.Entries = append(forecast.Entries, decodeEntry(r.memLog.at(i)))
+		forecast.Terms = append(forecast.Terms, r.memLog.at(i).GetTerm())
 	}
-	if l := &r.loggedAuth; l.from != r.Auth() || l.last != last {
-		var entries []*wire.Entry
-		var terms []uint64
-		for i := r.applied() + 1; i <= last.Index; i++ {
-			entries = append(entries, decodeEntry(r.memLog.at(i)))
-			terms = append(terms, r.memLog.at(i).GetTerm())
-		}
-		*l = loggedAuth{r.state.AuthAfter(entries, terms), r.Auth(), last}
-	}
-	return r.loggedAuth.users
+	r.loggedAuth = loggedAuth{basis: forecastBasis{r.Auth(), last}, pending: true}
+	r.handoff.start(forecast)
 }
 
 // clusterStopped reports whether a majority is present, but has no leader, and too few confirmed voters to elect one.
@@ -62,7 +92,11 @@ func (r *Replica) clusterStopped() bool {
 
 // LacksAuth reports whether authentication may be off here only because the state is old or empty: a
 // peer's report says so, or too few have come to tell. Such a replica must not take everyone for root.
+// Nor may one judge that has yet to learn the users in its own log.
 func (r *Replica) LacksAuth() bool {
+	if r.awaitsForecast() {
+		return true
+	}
 	if r.LatestAuth().Enabled() {
 		return false
 	}

@@ -6,12 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/store"
-	"github.com/quarrystone/steadyhand/internal/core/watch"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
 const (
@@ -23,12 +19,14 @@ const (
 	copyAwaited = time.Minute
 )
 
-// An applier feeds committed entries to the store.
+// An applier hands committed entries to the state loop, and acts on their results. An entry
+// counts as applied only once those are back.
 type applier struct {
-	tickAt     time.Duration // when the logged clock last moved
-	tickCameAt time.Duration // when that tick entered the log here, which is no earlier than it was measured
-	excess     int64         // cost of the commands applied in this step
-	marks      []mark        // recent progress, by which others' lag is measured
+	tickAt     time.Duration  // when the logged clock last moved
+	tickCameAt time.Duration  // when that tick entered the log here, which is no earlier than it was measured
+	pending    int            // entries with the state loop
+	spare      []*state.Apply // some that have come back, for their memory
+	marks      []mark         // recent progress, by which others' lag is measured
 }
 
 type mark struct {
@@ -54,39 +52,92 @@ func decodeEntry(e *raftpb.Entry) *wire.Entry {
 	return decoded
 }
 
+// stepApply keeps the state loop supplied for two of its steps.
 func (r *Replica) stepApply() {
+	a := &r.applier
 	if r.fetcher.importing() {
 		return
 	}
-	before, commands := r.applied(), 0
-	logBytes, clock := 0, r.summary.Clock
-	written, added := r.state.Growth()
-	r.applier.excess = 0
-	began := r.cfg.Stopwatch()
-	for budget := r.limits.BatchBytes; budget > 0 && r.applier.excess < costAStep && r.applied() < r.commit; {
-		e := r.memLog.at(r.applied() + 1)
-		leases := r.summary.Leases
-		commands += r.apply(e)
-		budget -= entryBytes(e)
-		logBytes += entryBytes(e)
-		r.noteFanOut(len(e.Data))
-		endedMany := leases-r.summary.Leases > lease.ExpiriesPerTick/16
-		if endedMany || r.state.Deleting() && r.summary.Clock != clock {
-			break // each tick may write a slice, and a backlog can hold hundreds
+	for handed := r.applied() + uint64(a.pending); handed < r.commit; handed++ {
+		pendingBytes := r.memLog.total(handed) - r.memLog.total(r.applied())
+		if a.pending >= 2 && pendingBytes >= 2*r.limits.BatchBytes {
+			return
+		}
+		a.pending++
+		r.handoff.apply(r.requestFor(r.memLog.at(handed + 1)))
+	}
+}
+
+func (r *Replica) requestFor(e *raftpb.Entry) *state.Apply {
+	request := r.applier.newRequest()
+	request.Index = e.GetIndex()
+	request.Term = e.GetTerm()
+	request.Entry = decodeEntry(e)
+	request.Bytes = entryBytes(e)
+	noteAwaited := func(b *wire.Batch) {
+		for _, command := range b.GetCommands() {
+			if r.awaits(command) {
+				request.Awaited = append(request.Awaited, command)
+			}
 		}
 	}
-	if r.applied() > before {
-		r.dropUntracedEntries()
-		writtenNow, _ := r.state.Growth()
-		r.background.Wrote(max(logBytes, int(writtenNow-written)))
-		r.noteClockMoved(clock)
-		r.gossip.meter.Applied(commands, r.cfg.Stopwatch()-began, r.now)
-		r.replacement.policy.Applied(commands, r.now)
-		r.tally.applied += commands
-		r.markProgress()
-		r.memLog.trim(r.applied(), r.tailBytes())
+	for _, b := range request.Entry.GetBatches() {
+		noteAwaited(b)
 	}
-	if r.state.Upkeep(commands, added, r.now) || r.applied() < r.commit {
+	noteAwaited(request.Entry.GetChange().GetBatch())
+	return request
+}
+
+func (a *applier) newRequest() *state.Apply {
+	n := len(a.spare)
+	if n == 0 {
+		return new(state.Apply)
+	}
+	request := a.spare[n-1]
+	a.spare = a.spare[:n-1]
+	return request
+}
+
+func (a *applier) recycle(e *state.Apply) {
+	const maxSpare = 4
+	if len(a.spare) < maxSpare {
+		clear(e.Awaited)
+		clear(e.Outcomes)
+		*e = state.Apply{Awaited: e.Awaited[:0], Outcomes: e.Outcomes[:0]}
+		a.spare = append(a.spare, e)
+	}
+}
+
+// takeApplied acts on the entries that one step of the state loop has applied.
+func (r *Replica) takeApplied(entries []*state.Apply) {
+	if len(entries) == 0 {
+		return
+	}
+	var commands, logBytes, written int
+	var took time.Duration
+	clock := r.summary.Clock
+	for _, e := range entries {
+		r.applier.pending--
+		r.summary = e.After
+		if !r.gossip.diverged {
+			r.answerEntry(e)
+			commands += r.noteEntryApplied(e)
+		}
+		logBytes += e.Bytes
+		written += int(e.Written)
+		took += e.Took
+		r.noteFanOut(e.Bytes - entryOverhead)
+		r.applier.recycle(e)
+	}
+	r.dropUntracedEntries()
+	r.background.Wrote(max(logBytes, written))
+	r.noteClockMoved(clock)
+	r.gossip.meter.Applied(commands, took, r.now)
+	r.replacement.policy.Applied(commands, r.now)
+	r.tally.applied += commands
+	r.markProgress()
+	r.memLog.trim(r.applied(), r.tailBytes())
+	if r.applied() < r.commit {
 		r.again()
 	}
 }
@@ -103,36 +154,36 @@ func (r *Replica) tailBytes() int {
 	return keep
 }
 
-func (r *Replica) apply(e *raftpb.Entry) (commands int) {
-	decoded := decodeEntry(e)
-	if r.gossip.diverged {
-		r.state.Apply(e.GetIndex(), e.GetTerm(), decoded, nil)
-		r.summary = r.state.Summary()
-		return 0
-	}
-	r.summary.Index = e.GetIndex() // which its answers name
-	r.state.Apply(e.GetIndex(), e.GetTerm(), decoded, func(b *wire.Batch, i int, result store.Result) {
-		if result.Err == api.ErrForgotten { // It is judged by the users of that moment.
-			r.summary.Auth = r.state.Summary().Auth
+func (r *Replica) answerEntry(e *state.Apply) {
+	for i := range e.Outcomes {
+		outcome := &e.Outcomes[i]
+		if outcome.Renewed != nil {
+			r.answerRenewals(outcome.Batch, outcome.Renewed)
+			continue
 		}
-		r.answerWrite(b, i, result)
-	})
-	r.summary = r.state.Summary()
-	for _, b := range decoded.GetBatches() {
-		r.noteBatchApplied(b)
-		r.gossip.busyAt, commands = r.now, commands+b.Calls()
+		r.summary.Auth = outcome.Auth // A refusal is judged by the users that it met.
+		r.answerWrite(outcome.Batch, outcome.Command, outcome.Result)
 	}
-	if decoded.GetChange() != nil {
+	r.summary.Auth = e.After.Auth
+}
+
+func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
+	for _, b := range e.Entry.GetBatches() {
+		r.noteBatchApplied(b)
+		r.gossip.busyAt = r.now
+		commands += b.Calls()
+	}
+	if e.Entry.GetChange() != nil {
 		r.noteChangeApplied()
 	}
-	if decoded.GetTick() != nil {
-		if e.GetIndex() > r.memLog.recovered { // or else it ended before this run began
-			r.noteTickApplied(e.GetIndex(), decoded.Tick)
+	if tick := e.Entry.GetTick(); tick != nil {
+		if e.Index > r.memLog.recovered { // or else it ended before this run began
+			r.noteTickApplied(e.Index, tick)
 		}
-		r.noteHash(e.GetIndex())
+		r.noteHash(e.Index, e.Hash)
 		r.again() // the leader may owe the next
 	}
-	r.noteApplied(e.GetTerm(), decoded)
+	r.noteApplied(e.Term, e.Entry)
 	return commands
 }
 
@@ -163,14 +214,4 @@ func (r *Replica) lagOf(index uint64) time.Duration {
 		return r.now - marks[i].at
 	}
 	return 0
-}
-
-// OpenWatch starts a watch stream, whose methods are events like any other. It returns nil,
-// having ended the sink, if the replica is not serving.
-func (r *Replica) OpenWatch(sink service.WatchSink) *watch.Stream {
-	if !r.serving {
-		sink.End(api.ErrNotServing)
-		return nil
-	}
-	return r.state.Watches().Open(sink)
 }

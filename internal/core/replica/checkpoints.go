@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -42,6 +43,7 @@ type checkpoints struct {
 	retryAt time.Duration
 
 	exporting bool
+	awaited   bool // the state loop is making a chunk
 	cursor    store.Cursor
 	spare     [][]byte
 	// While the disk is busy, one chunk goes at a time, and none before restUntil.
@@ -121,7 +123,7 @@ func (r *Replica) stepCheckpoints() {
 	c := &r.checkpoints
 	r.measureDisk()
 	copyWaits := r.fetcher.phase == finishingCheckpoint
-	barred := r.fetcher.importing() && !copyWaits || r.gossip.diverged || r.sparesFolder()
+	barred := r.checkpointsBarred()
 	if barred || c.failed {
 		c.exporting = false
 	}
@@ -136,7 +138,7 @@ func (r *Replica) stepCheckpoints() {
 		}
 	}
 	paced := !r.checkpointUrgent()
-	if len(c.queued) >= chunksInFlight || paced && (r.checkpointRests() || !r.mayWork(background.Checkpoint)) {
+	if c.awaited || len(c.queued) >= chunksInFlight || paced && (r.checkpointRests() || !r.mayWork(background.Checkpoint)) {
 		return
 	}
 	var buffer []byte
@@ -145,18 +147,33 @@ func (r *Replica) stepCheckpoints() {
 	} else {
 		buffer = make([]byte, 0, r.limits.BatchBytes)
 	}
-	chunk, err := r.state.Export(c.cursor, buffer)
-	if err != nil {
+	c.awaited = true
+	r.handoff.start(&state.Export{Cursor: c.cursor, Buffer: buffer, Done: func(chunk store.Chunk, err error) {
+		r.takeOwnChunk(chunk, paced, err)
+	}})
+}
+
+func (r *Replica) takeOwnChunk(chunk store.Chunk, paced bool, err error) {
+	c := &r.checkpoints
+	c.awaited = false
+	switch {
+	case err != nil:
 		r.log.Error("the state cannot be exported", "error", err)
 		r.diverge()
-	} else {
-		c.cursor, c.exporting = chunk.Next, !chunk.Final
+	case !c.exporting || c.failed || r.checkpointsBarred(): // The file has been given up meanwhile.
+		c.exporting = false
+	default:
+		c.cursor = chunk.Next
+		c.exporting = !chunk.Final
 		if paced {
 			r.background.Spend(background.Checkpoint, len(chunk.Data))
 		}
 		r.writeChunk(chunk)
 	}
-	r.again()
+}
+
+func (r *Replica) checkpointsBarred() bool {
+	return r.fetcher.phase > finishingCheckpoint || r.gossip.diverged || r.sparesFolder()
 }
 
 // checkpointWorthAwaiting reports whether a copy of state should let a checkpoint end first. The copy has to
@@ -181,7 +198,7 @@ func (r *Replica) checkpointRests() bool {
 
 // checkpointsIdle reports whether a file may begin.
 func (r *Replica) checkpointsIdle() bool {
-	return len(r.checkpoints.queued) == 0 && r.due(r.checkpoints.retryAt)
+	return !r.checkpoints.awaited && len(r.checkpoints.queued) == 0 && r.due(r.checkpoints.retryAt)
 }
 
 // beginFile starts a checkpoint file, and returns the cursor that its chunks must start from.

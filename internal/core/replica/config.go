@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
@@ -52,6 +53,11 @@ type Config struct {
 	Stopwatch func() time.Duration
 	// TimeOfDay returns the microseconds since 1970. It is used only to choose the revision at which a new history begins.
 	TimeOfDay func() (micros int64)
+
+	// PostRequests, if not nil, queues a batch for the state loop, which the owner then runs: it passes each batch to
+	// the loop's Take, steps the loop, and passes all that it delivers to TakeResults. It must not block or call back.
+	// If it is nil, Step runs the state loop itself.
+	PostRequests func(state.Requests)
 
 	// Rand must differ from run to run, since it names the run.
 	Rand    *rand.Rand

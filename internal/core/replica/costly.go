@@ -20,9 +20,6 @@ const (
 	// While little has been spent, an ordinary batch or read has one part in allowancePart of the
 	// limit for one command.
 	allowancePart = store.DefaultMaxCost / store.OrdinaryAllowance
-	// One step applies no further entry, and starts no further read, once the excess cost of either
-	// has reached costAStep. A read's includes its response.
-	costAStep = 2 << 20
 	// A write whose result needs room gets no turn in the last of so many parts of its time.
 	latePart = 8
 )
@@ -99,7 +96,7 @@ func (r *Replica) stepCostly() {
 	c.deferred, c.turn = false, turn
 	switch {
 	case !c.write:
-		r.reads.ready.Push(c.Holder(), c)
+		r.startRead(c, 0)
 	case r.expireWrite(c):
 		r.noteCost(c, 0)
 	default:

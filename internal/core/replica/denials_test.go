@@ -44,7 +44,7 @@ func (s *script) visitWith(credential []byte) *visit {
 	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k"), Serializable: true})
 	command := &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: credential}
 	n.replica.Submit(&service.Call{Command: command, Done: func(a service.Answer) { v.read = &a }}, store.StaleRead, n.now)
-	stream := n.replica.OpenWatch(v).As(credential)
+	stream := n.replica.StateLoop().OpenWatch(v).As(credential)
 	stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}})
 	stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: new(pb.WatchCancelRequest)}})
 	s.settle()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -13,7 +14,8 @@ import (
 // its own pace, one window for each request, and pins no record: a receiver that is slow or
 // gone costs it next to nothing more.
 type donor struct {
-	gifts []gift // at most one for each peer, served in turn
+	gifts     []gift // at most one for each peer, served in turn
+	exporting bool   // the state loop is making a chunk for one more
 }
 
 type gift struct {
@@ -40,20 +42,32 @@ func (r *Replica) receiveFetch(p *peer, boot uint64, f *wire.Fetch) {
 
 func (r *Replica) stepDonor() {
 	d := &r.donor
-	if len(d.gifts) == 0 || !r.mayWork(background.CatchUp) {
+	if len(d.gifts) == 0 || d.exporting || !r.mayWork(background.CatchUp) {
 		return
 	}
 	g := d.gifts[0]
 	d.gifts = slices.Delete(d.gifts, 0, 1)
-	piece := &wire.Piece{Fetch: g.fetch, Number: g.pieces, Term: r.term}
+	piece := new(wire.Piece)
 	switch {
 	case r.fetcher.importing() || r.gossip.diverged || r.applied() < g.after:
 		piece.End = wire.Piece_END_UNABLE
 	case g.state:
-		r.giveState(&g, piece)
+		d.exporting = true
+		done := func(chunk store.Chunk, err error) { r.giveState(g, chunk, err) }
+		r.handoff.start(&state.Export{Cursor: g.cursor, Buffer: make([]byte, 0, r.limits.BatchBytes), Done: done})
+		return
 	default:
 		r.giveEntries(&g, piece)
 	}
+	r.give(g, piece)
+}
+
+// give sends a piece, and queues the gift again if its window has room for more.
+func (r *Replica) give(g gift, piece *wire.Piece) {
+	d := &r.donor
+	piece.Fetch = g.fetch
+	piece.Number = g.pieces
+	piece.Term = r.term
 	size := piece.SizeVT()
 	r.background.Spend(background.CatchUp, size/(len(d.gifts)+1)) // each receiver has to outrun the writes
 	if g.state {
@@ -88,14 +102,20 @@ func (r *Replica) giveEntries(g *gift, piece *wire.Piece) {
 	}
 }
 
-func (r *Replica) giveState(g *gift, piece *wire.Piece) {
-	chunk, err := r.state.Export(g.cursor, make([]byte, 0, r.limits.BatchBytes))
+func (r *Replica) giveState(g gift, chunk store.Chunk, err error) {
+	r.donor.exporting = false
+	superseded := g.to.fetchBoot != g.boot || g.to.fetchNumber != g.fetch
+	if superseded {
+		return
+	}
+	piece := new(wire.Piece)
 	switch {
-	case err != nil:
+	case err != nil || r.fetcher.importing() || r.gossip.diverged:
 		piece.End = wire.Piece_END_UNABLE
 	case chunk.Final:
 		piece.Chunk, piece.End = chunk.Data, wire.Piece_END_HEAD
 	default:
 		piece.Chunk, g.cursor = chunk.Data, chunk.Next
 	}
+	r.give(g, piece)
 }

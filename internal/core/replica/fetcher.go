@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -50,7 +51,10 @@ const (
 // any donor at the same cursor. Only the small state, at its end, must come from one. The store is brought
 // up to date in place, however old it is, and emptied only if it cannot be trusted.
 type fetcher struct {
-	phase  pullPhase
+	phase pullPhase
+	// jobs are with the state loop. Until they are back the cursor and the summary are out of date, so
+	// nothing is fetched and no other attempt begins. That limits them to one window.
+	jobs   int
 	leftAt uint64 // the applied index when copying began
 	cursor store.Cursor
 	afresh bool        // empty the store, and copy everything
@@ -146,8 +150,11 @@ func (r *Replica) stepFetcher() {
 		r.log.Warn("the disk is short of room; copying everything, which replaces the checkpoints")
 		r.restartFile()
 	}
-	if p.phase == pullingEntries && !r.gossip.diverged && r.stuckForRoom() {
+	if p.phase == pullingEntries && !r.gossip.diverged && r.applier.pending == 0 && r.stuckForRoom() {
 		r.beginCopy()
+	}
+	if p.jobs > 0 {
+		return
 	}
 	switch p.phase {
 	case pullingEntries:
@@ -170,17 +177,7 @@ func (r *Replica) stepFetcher() {
 		}
 	case awaitingDisk:
 		if r.checkpointsIdle() {
-			if p.afresh {
-				r.emptyStore()
-			}
-			p.cursor = r.beginFile(p.afresh || p.rebase)
-			if r.checkpoints.file.base {
-				p.cursor = r.state.Rewind()
-			}
-			p.phase, p.trial, p.course = copyingState, trial{}, copyCourse{began: r.now, steppedAt: r.now}
-			p.course.sweptBefore = r.summary.Swept
-			r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", r.checkpoints.file.base)
-			r.again()
+			r.startCopying()
 		}
 	case copyingState:
 		if len(r.checkpoints.queued)*r.limits.BatchBytes <= r.limits.FetchBytes {
@@ -190,7 +187,7 @@ func (r *Replica) stepFetcher() {
 		}
 		p.course.steppedAt = r.now
 	case sweepingState:
-		r.finishImport()
+		r.startImportJob(new(state.Sweep))
 	case savingState:
 		if len(r.checkpoints.queued) == 0 {
 			r.installState()
@@ -198,12 +195,31 @@ func (r *Replica) stepFetcher() {
 	}
 }
 
+func (r *Replica) startCopying() {
+	p := &r.fetcher
+	if p.afresh {
+		r.forgetCopiedHistory()
+	}
+	p.cursor = r.beginFile(p.afresh || p.rebase)
+	if r.checkpoints.file.base {
+		r.startImportJob(&state.Rewind{Empty: p.afresh})
+	}
+	p.phase = copyingState
+	p.trial = trial{}
+	p.course = copyCourse{began: r.now, steppedAt: r.now}
+	if !p.afresh {
+		p.course.sweptBefore = r.summary.Swept
+	}
+	r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", r.checkpoints.file.base)
+	r.again()
+}
+
 // reviewCopyAsLeader deals with a replica that was elected while it copied. Its log has all that is committed, so it needs
 // no copy, and there may be nobody to give one: those behind its tail can get the state only from it.
 func (r *Replica) reviewCopyAsLeader() {
 	p := &r.fetcher
 	leads := r.role == raft.StateLeader && p.importing()
-	if leads && p.phase <= copyingState && r.summary.Whole && r.summary.Index == p.leftAt {
+	if leads && p.jobs == 0 && p.phase <= copyingState && r.summary.Whole && r.summary.Index == p.leftAt {
 		r.log.Info("elected before any state had come; the copy is given up")
 		p.phase, p.fetching, r.gossip.urgent, leads = pullingEntries, false, true, false
 		r.again()
@@ -211,7 +227,7 @@ func (r *Replica) reviewCopyAsLeader() {
 	couldGive := func(donor *peer) bool {
 		return donor.present(r.now) && !donor.report.Importing && donor.report.Applied >= max(p.leftAt, r.summary.Imported)
 	}
-	if !leads || p.phase == sweepingState || len(r.checkpoints.queued) > 0 || slices.ContainsFunc(r.peers, couldGive) {
+	if !leads || p.jobs > 0 || p.phase == sweepingState || len(r.checkpoints.queued) > 0 || slices.ContainsFunc(r.peers, couldGive) {
 		p.hopefulAt = r.now
 	}
 }
@@ -343,13 +359,15 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD && r.leaderCanSend():
 		p.donor, p.askAt = r.nextDonor(), r.now+fetchRest
+	case piece.End == wire.Piece_END_TOO_OLD && r.applier.pending > 0: // A copy begins from a store that stands still.
+		p.askAt = r.now + fetchRest
 	case piece.End == wire.Piece_END_TOO_OLD:
 		r.beginCopy()
 	case p.importing() && !r.mayAddToCopy(from):
 		r.restartImport(true)
 	case p.importing():
 		p.stateTerm, p.importedAt = piece.Term, r.now
-		r.importChunk(piece.Chunk)
+		r.startImportJob(&state.Import{Data: piece.Chunk})
 		r.timeDonor(len(piece.Chunk), piece.End == wire.Piece_END_WINDOW)
 	default:
 		r.appendFetched(piece)
@@ -443,41 +461,55 @@ func (r *Replica) correctLeader(p *peer) {
 	}
 }
 
-func (r *Replica) importChunk(data []byte) {
+func (r *Replica) startImportJob(job state.Job) {
+	r.fetcher.jobs++
+	r.handoff.start(job)
+}
+
+func (r *Replica) takeImportJob(job state.Job) {
+	p := &r.fetcher
+	p.jobs--
+	if p.phase == awaitingDisk {
+		return // That attempt has been given up.
+	}
+	switch job := job.(type) {
+	case *state.Rewind:
+		p.cursor = job.Cursor
+	case *state.Import:
+		r.takeImport(job)
+	case *state.Sweep:
+		r.takeSweep(job)
+	}
+}
+
+func (r *Replica) takeImport(job *state.Import) {
 	p := &r.fetcher
 	r.gossip.urgent = r.gossip.urgent || r.summary.Whole // the first chunk tells which entries must be kept
-	next, final, err := r.state.Receive(data)
-	r.summary = r.state.Summary()
-	if err != nil {
-		r.rejectImport(err)
+	if job.Err != nil {
+		r.rejectImport(job.Err)
 		return
 	}
-	p.cursor = next
-	chunk := store.Chunk{Data: data, Next: next, Current: final, Final: final}
-	if !final {
+	p.cursor = job.Next
+	chunk := store.Chunk{Data: job.Data, Next: job.Next, Current: job.Final, Final: job.Final}
+	if !job.Final {
 		r.writeChunk(chunk)
 		return
 	}
 	p.phase, p.final, p.fetching, p.tiedTimeout = sweepingState, chunk, false, 0
-	r.finishImport()
 }
 
-// finishImport does a slice of the work that follows the final chunk.
-func (r *Replica) finishImport() {
+func (r *Replica) takeSweep(job *state.Sweep) {
 	p := &r.fetcher
-	done, err := r.state.FinishImport()
-	r.summary = r.state.Summary()
+	r.summary = job.After
 	switch {
-	case err != nil:
-		r.rejectImport(err)
-	case done:
+	case job.Err != nil:
+		r.rejectImport(job.Err)
+	case job.Done:
 		if swept := r.summary.Swept - p.course.sweptBefore; swept > 0 {
 			r.log.Info("removed keys whose deletions the donor had forgotten", "keys", swept)
 		}
 		r.writeChunk(p.final)
 		p.phase, p.final = savingState, store.Chunk{}
-	default:
-		r.again()
 	}
 }
 

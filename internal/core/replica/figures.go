@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
 // countAnswer records the end of a call that was taken.
@@ -30,9 +31,9 @@ func (r *Replica) Figures() *service.Figures {
 	f := &service.Figures{
 		Traffic: r.traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
 		Pending: len(r.frontend.calls) + r.frontend.unansweredRenewals(), Compacted: r.summary.Compacted, Leases: r.summary.Leases,
-		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.state.Queues()),
+		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
+		WatchStreams: r.handoff.gauges.WatchStreams, LaggingWatchers: r.handoff.gauges.LaggingWatchers,
 	}
-	f.WatchStreams, f.LaggingWatchers = r.state.Watches().Counts()
 	if r.fetcher.phase == copyingState || r.fetcher.phase == savingState {
 		f.CopiedBytes = r.checkpoints.file.bytes
 	}
@@ -59,7 +60,7 @@ func (r *Replica) queues() []service.Queue {
 		service.Bytes("held_appends", r.held.bytes, l.WindowBytes),
 		service.Items("held_messages", len(r.walQueue.held), maxHeld),
 		service.Items("read_rounds", len(r.leaderState.readRounds), maxReadRounds),
-		service.Items("long_reads", len(r.reads.long), maxLongReads),
+		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),
 		chunks,
 	}
 	if r.role == raft.StateLeader {

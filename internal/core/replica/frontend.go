@@ -107,9 +107,14 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	r.advance(now)
 	r.gossip.busyAt = now
 	r.tally.received++
-	if request.Repeat && kind == store.Write && r.answerRepeat(request) {
+	if request.Repeat && kind == store.Write && r.lookUp(request, now) {
 		return
 	}
+	r.takeCall(request, kind, now)
+}
+
+// takeCall admits or refuses a call that came at the given time.
+func (r *Replica) takeCall(request *service.Call, kind store.Kind, now time.Duration) {
 	if refusal := r.admit(request); refusal != nil {
 		r.tally.refused++
 		r.traffic.Refused++
@@ -143,19 +148,6 @@ func classOf(c *service.Call) admission.Class {
 // heldBytes is the size of all unanswered calls, reads included.
 func (d *frontend) heldBytes() int {
 	return d.admission.Held(admission.Ordinary) + d.admission.Held(admission.Renewal)
-}
-
-// answerRepeat answers a copy of a write that has already been applied here, if it is one.
-func (r *Replica) answerRepeat(c *service.Call) (answered bool) {
-	if !r.serving {
-		return false
-	}
-	result, ran := r.state.ResultOf(c.Command)
-	if ran {
-		r.tally.twins++
-		c.Done(service.Answer{Body: result.Body, Err: result.Err, Index: r.applied()})
-	}
-	return ran
 }
 
 // admit counts a call against the limits until it is answered, or returns why it is refused.
@@ -240,7 +232,6 @@ func (r *Replica) callFor(b *wire.Batch, command *api.Command) *call {
 // answerWrite is called for every command applied, whichever door it came through.
 func (r *Replica) answerWrite(b *wire.Batch, i int, result store.Result) {
 	c := r.callFor(b, b.Commands[i])
-	r.applier.excess += result.Excess
 	if b.Boot == r.boot {
 		r.noteCost(c, result.Excess)
 	} else {

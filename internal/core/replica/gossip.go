@@ -304,9 +304,9 @@ func (r *Replica) assessHealth() {
 	}
 }
 
-func (r *Replica) noteHash(index uint64) {
+func (r *Replica) noteHash(index, hash uint64) {
 	g := &r.gossip
-	if g.hashes = append(g.hashes, stateHash{index, r.state.Hash()}); len(g.hashes) > maxHashes {
+	if g.hashes = append(g.hashes, stateHash{index, hash}); len(g.hashes) > maxHashes {
 		g.hashes = g.hashes[1:]
 	}
 }

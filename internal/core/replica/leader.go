@@ -268,6 +268,6 @@ func (r *Replica) finishReadRound(s raft.ReadState) {
 }
 
 func (r *Replica) takeReadReply(reply *wire.ReadRound) {
-	r.state.ExpectClock(reply.ClockMs)
+	r.handoff.expectClock(reply.ClockMs)
 	r.confirmReads(reply.Number, reply.Index)
 }

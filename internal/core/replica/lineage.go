@@ -196,12 +196,8 @@ func (r *Replica) isForeign(roster *wire.Roster) bool {
 	return lineage.Compare(r.lineage(), lineage.Decode(roster.GetLineage())) != lineage.None
 }
 
-// emptyStore forgets the state, so that a copy may come from any era.
-func (r *Replica) emptyStore() {
-	r.state.Reset()
-	r.summary = r.state.Summary()
-	r.histories.copied = lineage.Lineage{}
-}
+// forgetCopiedHistory is told that the store is being emptied.
+func (r *Replica) forgetCopiedHistory() { r.histories.copied = lineage.Lineage{} }
 
 // mayAddToCopy reports whether a chunk from a donor can go on top of what the store holds.
 func (r *Replica) mayAddToCopy(donor *peer) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -22,7 +23,8 @@ const (
 
 // maintenance is the work that operators ask for.
 type maintenance struct {
-	exports []Export // at most one for each backup, served in turn
+	exports   []Export // at most one for each backup, served in turn
+	exporting bool     // the state loop has one more
 
 	heir          uint64
 	handOverIn    uint64 // the term that is being given up
@@ -35,9 +37,12 @@ type maintenance struct {
 type Export struct {
 	Cursor store.Cursor
 	Buffer []byte
-	// Done may read the store, which with a Current chunk is in the state that the backup will hold. It must
-	// not block, and is never called if the replica closes first.
-	Done func(store.Chunk, *store.Store, error)
+	// Inspect, unless nil, is called on the state loop. It may read the store, which with a Current
+	// chunk is in the state that the backup will hold.
+	Inspect func(store.Chunk, *store.Store)
+	// Done follows on the consensus loop, before any later entry counts as applied. Neither
+	// may block, and Done is never called if the replica closes first.
+	Done func(store.Chunk, error)
 }
 
 // Export queues a request, which is served at the pace of a checkpoint.
@@ -45,20 +50,23 @@ func (r *Replica) Export(e Export) { r.maintenance.exports = append(r.maintenanc
 
 func (r *Replica) stepExports() {
 	m := &r.maintenance
-	if len(m.exports) == 0 || !r.mayWork(background.Backup) {
+	if len(m.exports) == 0 || m.exporting || !r.mayWork(background.Backup) {
 		return
 	}
 	e := m.exports[0]
 	m.exports[0], m.exports = Export{}, m.exports[1:]
 	r.again()
 	if r.whyNotServing() != "" {
-		r.state.Inspect(func(st *store.Store) { e.Done(store.Chunk{}, st, api.ErrNotServing) })
+		e.Done(store.Chunk{}, api.ErrNotServing)
 		return
 	}
-	chunk, err := r.state.Export(e.Cursor, e.Buffer)
-	// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
-	r.background.Spend(background.Backup, max(len(chunk.Data), r.limits.BatchBytes/4)/(len(m.exports)+1))
-	r.state.Inspect(func(st *store.Store) { e.Done(chunk, st, err) })
+	m.exporting = true
+	r.handoff.start(&state.Export{Cursor: e.Cursor, Buffer: e.Buffer, Inspect: e.Inspect, Done: func(chunk store.Chunk, err error) {
+		m.exporting = false
+		// A chunk of trimmed records is short, but took as long to make. Each backup has to outrun the writes.
+		r.background.Spend(background.Backup, max(len(chunk.Data), r.limits.BatchBytes/4)/(len(m.exports)+1))
+		e.Done(chunk, err)
+	}})
 }
 
 // NewInOffice reports whether this replica leads, and has yet to run the lease clock for a while. A client's request to move

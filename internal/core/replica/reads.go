@@ -9,33 +9,22 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
-	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
-	// A read first gets to visit so many keys. If that is not enough it joins the long
-	// ones, which share longReadBudget in each step.
-	shortReadBudget = 128
-	longReadBudget  = 512
-	// readsAStep bounds the reads started in one step, and readBytesAStep their requests, which are parsed then.
-	readsAStep     = 256
-	readBytesAStep = 64 << 10
-	// maxLongReads bounds the partial results in memory, and longReadsAClient one client's share
-	// of them. Further long reads wait their turn.
-	maxLongReads     = 8
-	longReadsAClient = 2
-	// A read that has had hugeReadSlices is huge. Until busyForReads after any other work, huge
-	// reads are background work.
-	hugeReadSlices = 32
-	busyForReads   = 5 * time.Millisecond
+	// Until busyForReads after any other work, huge reads are background work.
+	busyForReads = 5 * time.Millisecond
+	// hugeReadsInterval is how often it is decided whether those that are running should rest.
+	hugeReadsInterval = 500 * time.Microsecond
 )
 
 // reads takes each linearizable read through three queues: it waits for a round to start,
-// for the leader to name an index, and for that index to be applied here. A read never
-// joins a round that has started, but a later round's index is good for an earlier one's
+// for the leader to name an index, and for that entry to go to the state loop, which it then follows.
+// A read never joins a round that has started, but a later round's index is good for an earlier one's
 // reads, so a lost round is made up for by the next.
 type reads struct {
 	waiting []*call
@@ -44,10 +33,7 @@ type reads struct {
 	askedAt time.Duration
 	askNow  bool
 
-	ready  share.Turns[*call]
-	long   []longRead // under way
-	queued []*call    // long ones, waiting for a place
-	cost   int64      // of those started in this step
+	hugeOnesRest bool
 }
 
 type readRound struct {
@@ -57,26 +43,23 @@ type readRound struct {
 	calls     []*call
 }
 
-type longRead struct {
-	*call
-	reading *store.Reading
-	slices  int
-}
-
 func (r *Replica) takeRead(c *call, kind store.Kind) {
 	if kind == store.StaleRead {
 		c.stale = true
-		r.reads.ready.Push(c.Holder(), c)
+		r.startRead(c, 0)
 	} else {
 		r.reads.waiting = append(r.reads.waiting, c)
 	}
 }
 
-// catchUp makes the cheapest linearizable read. Cut off, it fails soon, so that the client goes elsewhere, but not in a spin.
-func (r *Replica) catchUp(holder share.Holder, done func(current bool)) {
+// passBarrier makes the cheapest linearizable read. Cut off, it fails soon, so that the client goes elsewhere, but not in a spin.
+func (r *Replica) passBarrier(b state.Barrier) {
 	call := &service.Call{
-		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: holder.Party, Client: holder.Client,
-		Done: func(a service.Answer) { done(a.Err == nil) },
+		Command: &api.Command{Op: api.Op_OP_AUTH_STATUS}, Party: b.Holder.Party, Client: b.Holder.Client,
+		Done: func(a service.Answer) {
+			b.Passed = a.Err == nil
+			r.handoff.control(b)
+		},
 	}
 	if r.cutOff {
 		call.Timeout = nudgeAfter
@@ -127,54 +110,25 @@ func (r *Replica) confirmReads(number, index uint64) {
 
 func (r *Replica) stepReads() {
 	q := &r.reads
-	if r.fetcher.importing() || r.gossip.diverged {
-		return
-	}
-	for len(q.rounds) > 0 && q.rounds[0].confirmed && q.rounds[0].index <= r.applied() {
+	handed := r.applied() + uint64(r.applier.pending)
+	for len(q.rounds) > 0 && q.rounds[0].confirmed && q.rounds[0].index <= handed {
 		for _, c := range q.rounds[0].calls {
-			q.ready.Push(c.Holder(), c)
+			r.startRead(c, q.rounds[0].index)
 		}
-		q.rounds[0], q.rounds = readRound{}, q.rounds[1:]
+		q.rounds[0] = readRound{}
+		q.rounds = q.rounds[1:]
 	}
-	q.cost = 0
-	for n, bytes := 0, 0; q.ready.Len() > 0 && n < readsAStep && bytes < readBytesAStep && q.cost < costAStep; n++ {
-		c := q.ready.Pop()
-		bytes += len(c.Command.Body)
-		switch long := (longRead{call: c, reading: r.beginRead(c)}); {
-		case r.continueRead(long, shortReadBudget):
-		case q.hasPlaceFor(c):
-			q.long = append(q.long, long)
-		default:
-			long.reading.Close()
-			q.queued = append(q.queued, c)
-		}
-	}
-	if q.ready.Len() > 0 {
-		r.again()
-	}
-	if len(q.long) > 0 {
-		r.stepLongReads()
+	q.hugeOnesRest = r.handoff.gauges.HugeReads && r.hugeReadsRest()
+	if r.handoff.gauges.HugeReads && !q.hugeOnesRest {
+		r.due(r.now + hugeReadsInterval)
 	}
 }
 
-// stepLongReads gives a slice to one of those that can use it. One that waits for memory needs no
-// timer, since a step follows the event that brings it.
-func (r *Replica) stepLongReads() {
-	q := &r.reads
-	start := r.cfg.Rand.IntN(len(q.long))
-	for n := range q.long {
-		i := (start + n) % len(q.long)
-		long := &q.long[i]
-		if long.reading.Waiting() || long.slices >= hugeReadSlices && r.hugeReadsRest() {
-			continue
-		}
-		if long.slices++; r.continueRead(*long, longReadBudget) {
-			q.long = slices.Delete(q.long, i, i+1)
-			r.startQueuedReads()
-		}
-		r.again()
-		return
-	}
+// startRead gives a read to the state loop. Only its result can end it then, since that loop is using its command.
+func (r *Replica) startRead(c *call, after uint64) {
+	r.handoff.read(state.Read{
+		Caller: c, Command: c.Command, Holder: c.Holder(), After: after, Deadline: c.deadline, Allowance: r.readAllowance(c),
+	})
 }
 
 // hugeReadsRest keeps them from taking a whole core from a replica that has other uses for it.
@@ -182,74 +136,35 @@ func (r *Replica) hugeReadsRest() bool {
 	return r.now-r.gossip.busyAt < busyForReads && !r.due(r.background.ReadsReadyAt(r.now))
 }
 
-func (r *Replica) beginRead(c *call) *store.Reading {
-	return r.state.Read(c.Command, r.readAllowance(c))
-}
-
-// hasPlaceFor reports whether c may become one of the long reads under way. A party may take a place
-// only while it has fewer than twice as many as are free, which leaves some for others.
-func (q *reads) hasPlaceFor(c *call) bool {
-	ofParty, ofClient := 0, 0
-	for _, long := range q.long {
-		if long.Party == c.Party {
-			ofParty++
-		}
-		if long.Holder() == c.Holder() {
-			ofClient++
-		}
-	}
-	return ofParty < 2*(maxLongReads-len(q.long)) && ofClient < longReadsAClient
-}
-
-// startQueuedReads fills the free places, oldest first.
-func (r *Replica) startQueuedReads() {
-	q := &r.reads
-	for i := 0; i < len(q.queued) && len(q.long) < maxLongReads; {
-		if c := q.queued[i]; q.hasPlaceFor(c) {
-			q.long = append(q.long, longRead{call: c, reading: r.beginRead(c)})
-			q.queued = slices.Delete(q.queued, i, i+1)
-		} else {
-			i++
-		}
-	}
-}
-
-func (r *Replica) continueRead(read longRead, budget int) (done bool) {
-	first := !read.reading.Started()
-	result, done := read.reading.Step(budget)
-	if first {
-		r.reads.cost += read.reading.Excess() + int64(len(result.Body))
-		r.noteCost(read.call, read.reading.Excess())
-	}
-	if result.Err == store.ErrDeferred {
-		r.deferCall(read.call)
-		return true
-	}
-	denied := done && read.stale && service.IsDenial(result.Err)
-	if denied && r.cutOff {
-		a := service.Answer{Err: result.Err, Outcome: service.Refused}
-		if service.IsBadToken(read.Command.Credential) { // whose expiry needs no quorum
-			a.Outcome = service.Final
-		}
-		r.answer(read.call, a)
-		return true
-	}
+func (r *Replica) takeReadResult(result state.ReadResult) {
+	c := result.Caller.(*call)
+	r.noteCost(c, result.Excess)
+	denied := c.stale && service.IsDenial(result.Err)
 	// The lack of a credential needs no quorum: that is how probes come.
-	if denied && result.Err != rpctypes.ErrGRPCUserEmpty || done && read.stale && result.Err == rpctypes.ErrGRPCFutureRev {
+	mayLackRight := denied && result.Err != rpctypes.ErrGRPCUserEmpty
+	mayLackRevision := c.stale && result.Err == rpctypes.ErrGRPCFutureRev
+	switch {
+	case result.Refused:
+		r.answer(c, service.Answer{Err: result.Err, Outcome: service.Refused})
+	case !r.serving || r.gossip.diverged:
+		r.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+	case result.Err == store.ErrDeferred:
+		r.deferCall(c)
+	case denied && r.cutOff && service.IsBadToken(c.Command.Credential): // whose expiry needs no quorum
+		r.answer(c, service.Answer{Err: result.Err})
+	case denied && r.cutOff:
+		r.answer(c, service.Answer{Err: result.Err, Outcome: service.Refused})
+	case mayLackRight || mayLackRevision:
 		// The client may have had the revision, or the right, from another replica, by way of the same
 		// relay or connection pool. So only a current state says that it does not exist yet.
-		read.stale = false
-		r.reads.waiting = append(r.reads.waiting, read.call)
+		c.stale = false
+		r.reads.waiting = append(r.reads.waiting, c)
 		r.again()
-		return true
+	case c.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil:
+		r.answer(c, service.Answer{Body: members.ListResponse(r.roster)})
+	default:
+		r.answer(c, service.Answer{Body: result.Body, Err: result.Err})
 	}
-	if done {
-		if read.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil {
-			result.Body = members.ListResponse(r.roster)
-		}
-		r.answer(read.call, service.Answer{Body: result.Body, Err: result.Err})
-	}
-	return done
 }
 
 func (r *Replica) expireReads() {
@@ -257,7 +172,10 @@ func (r *Replica) expireReads() {
 }
 
 // refuseReads sends every read elsewhere, which costs a read nothing.
-func (r *Replica) refuseReads() { r.dropReads(api.ErrNotServing, func(*call) bool { return true }) }
+func (r *Replica) refuseReads() {
+	r.dropReads(api.ErrNotServing, func(*call) bool { return true })
+	r.handoff.control(state.RefuseReads{})
+}
 
 func (r *Replica) dropReads(err error, unwanted func(*call) bool) {
 	q := &r.reads
@@ -268,19 +186,9 @@ func (r *Replica) dropReads(err error, unwanted func(*call) bool) {
 		return answered(c)
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, drop)
-	q.ready.DeleteFunc(drop)
 	for i := range q.rounds {
 		q.rounds[i].calls = slices.DeleteFunc(q.rounds[i].calls, drop)
 	}
 	q.rounds = slices.DeleteFunc(q.rounds, func(round readRound) bool { return len(round.calls) == 0 })
-	q.long = slices.DeleteFunc(q.long, func(long longRead) bool {
-		dropped := drop(long.call)
-		if dropped {
-			long.reading.Close()
-		}
-		return dropped
-	})
-	q.queued = slices.DeleteFunc(q.queued, drop)
 	r.frontend.costly.Sweep(r.now, func(c *call) bool { return !c.write && drop(c) })
-	r.startQueuedReads()
 }

@@ -46,10 +46,12 @@ type Replica struct {
 	now       time.Duration
 	wakeAt    time.Duration // when Step next has work to do
 
-	state   *state.Loop
-	summary state.Summary // of the store
-	health  *health.Detector
-	routes  *detour.Table
+	stateLoop *state.Loop // only stateloop.go uses it
+	handoff   handoff
+	summary   state.Summary // of the store, as of the latest result
+
+	health *health.Detector
+	routes *detour.Table
 	// background meters checkpoints, backups, catch-ups and huge reads.
 	background *background.Budget
 
@@ -81,6 +83,7 @@ type Replica struct {
 
 	stopping      bool
 	serving       bool
+	watchesPaused bool
 	pausedIn      uint64        // the history in which the watches were last paused,
 	pausedAt      time.Duration // and when
 	cutOff        bool
@@ -107,13 +110,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
-	r.state = state.New(state.Config{
-		Memory: r.limits.Memory, ResponseBytes: r.limits.ResponseBytes, LargestResponseBytes: r.limits.LargestResponseBytes,
-		Watches: r.limits.Watches, WatchProgressEvery: cfg.WatchProgressEvery,
-		Header:  func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.ID, r.term },
-		CatchUp: r.catchUp, Awaits: r.awaits, Renewed: r.answerRenewals,
-	}, st)
-	r.summary = r.state.Summary()
+	r.startStateLoop(st)
 	r.frontend.costly = pace.New[*call](r.costUnit())
 	// A donor earns by whole entries, of up to batchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
@@ -198,6 +195,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 // amount. It returns when it wants to be called again, which may be now.
 func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.advance(now)
+	r.postRequests()
 	r.wakeAt = now + r.limits.IdleProbeEvery
 	r.drainRaft()
 
@@ -214,15 +212,18 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.drainRaft()
 
 	r.stepApply()
-	r.stepRecovery()
 	r.stepReads()
+	r.stepForecast()
 	r.stepFetcher()
 	r.stepDonor()
 	r.stepCheckpoints()
 	r.stepExports()
+	r.stepStateLoop()
+	r.stepRecovery()
 	r.drainRaft()
 
 	r.updateServing()
+	r.postLateRequests()
 	r.stepGossip()
 	r.stepTally()
 	if invariant.Enabled {
@@ -239,10 +240,13 @@ func (r *Replica) Idle() bool {
 	return r.frontend.heldBytes() == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
 }
 
-// Close ends every call and watch. The replica must not be used afterwards.
+// Close ends every call and watch. The replica must not be used afterwards. An owner that runs the
+// state loop must first stop doing so, and pass on the batches that are on their way in either direction.
 func (r *Replica) Close() {
+	r.cfg.PostRequests = nil
 	r.Stop()
 	r.updateServing()
+	r.postRequests()
 	r.now += r.limits.CallTimeout
 	r.expireWrites()
 }

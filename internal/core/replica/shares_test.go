@@ -24,19 +24,6 @@ func TestOneUserCannotFillTheDoor(t *testing.T) {
 	}
 }
 
-func TestOneUserCannotTakeEveryPlaceForLongReads(t *testing.T) {
-	var q reads
-	for client := range uint64(100) {
-		c := &call{Call: &service.Call{Party: share.User(1), Client: client}}
-		if q.hasPlaceFor(c) {
-			q.long = append(q.long, longRead{call: c})
-		}
-	}
-	if !q.hasPlaceFor(&call{Call: &service.Call{Party: share.User(2), Client: 100}}) {
-		t.Errorf("one user has %d places, and another gets none", len(q.long))
-	}
-}
-
 func TestPartiesTakeTurnsAtABatch(t *testing.T) {
 	var q writeQueue
 	write := func(user uint32) *call { return &call{Call: &service.Call{Party: share.User(user)}} }

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
 // stalledAfter is how long the log, or one sync, may stand still before an operator is told.
@@ -94,14 +94,14 @@ func (r *Replica) updateServing() {
 	serving, catchingUp := why == "", why == copyingReason || why == behindReason || why == diskReason
 	changed := serving != r.serving
 	r.serving, r.statusChanged = serving, r.statusChanged || changed
-	if r.state.Watches().Paused() {
+	if r.watchesPaused {
 		// No watch may go on in another history, where what it has seen may have been undone.
 		switch {
 		case serving && r.summary.Lineage.ID() == r.pausedIn:
-			r.state.Watches().Unpause()
+			r.controlWatches(state.UnpauseWatches{})
 			r.again()
 		case !catchingUp || r.now-r.pausedAt > longestPause:
-			r.state.Watches().EndAll(api.ErrNotServing)
+			r.controlWatches(state.EndWatches{})
 			r.statusChanged = true
 		}
 	}
@@ -111,10 +111,15 @@ func (r *Replica) updateServing() {
 	// Writes stay: only their results can tell a client what became of them.
 	if r.refuseReads(); catchingUp {
 		r.pausedIn, r.pausedAt = r.summary.Lineage.ID(), r.now
-		r.state.Watches().Pause(api.ErrNotServing)
+		r.controlWatches(state.PauseWatches{})
 	} else {
-		r.state.Watches().EndAll(api.ErrNotServing)
+		r.controlWatches(state.EndWatches{})
 	}
+}
+
+func (r *Replica) controlWatches(c state.Control) {
+	r.watchesPaused = c == state.PauseWatches{}
+	r.handoff.control(c)
 }
 
 // stalled reports whether the log stands still under a leader. Even an idle one logs a tick twice a second.
@@ -156,7 +161,7 @@ func (r *Replica) Status() *service.Status {
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
 		Commit: r.commit, Applied: r.applied(), Revision: r.summary.Revision,
 		StateBytes: r.summary.Bytes, QuotaBytes: r.summary.Quota, Space: r.space(), Alarms: r.summary.Alarms,
-		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.state.Watches().Paused(),
+		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.watchesPaused,
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	s.Lesser = r.health.Lesser(r.cfg.ID)

@@ -74,9 +74,9 @@ func (r *Replica) lastCommitTook() time.Duration {
 func (r *Replica) tickInterval() time.Duration {
 	lag := r.expiryLag()
 	switch {
-	case lag < tickEvery.Milliseconds() && r.state.Behind():
+	case lag < tickEvery.Milliseconds() && r.summary.Expiries.Behind:
 		return time.Millisecond
-	case r.state.OverdueAfter(lag) || r.historyCrowdsDisks() || r.historyOverflows():
+	case r.summary.Expiries.OverdueAfter(lag) || r.historyCrowdsDisks() || r.historyOverflows():
 		return tickEvery / 10
 	case r.summary.Leases > 0:
 		// Time since the last tick is lost if every replica restarts, so a young run risks little of it.
@@ -96,7 +96,7 @@ func (r *Replica) expiryLag() int64 {
 // proposeExpiries follows a tick with more that count no time, if too many leases have run out for one tick to each commit.
 // Each is short, and a replica serves reads and its peers between them.
 func (r *Replica) proposeExpiries(after *wire.Tick) {
-	backlog := time.Duration(r.state.LeasesDue(after.RenewalWaitMs) / lease.ExpiriesPerTick)
+	backlog := time.Duration(r.summary.Expiries.Due / lease.ExpiriesPerTick)
 	if backlog == 0 || r.health.MostSaturated() {
 		return
 	}

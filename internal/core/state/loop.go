@@ -1,5 +1,17 @@
-// Package state owns a replica's store and its watches. The consensus side reads figures only from
-// a Summary, which it takes anew after each call that changes the store.
+// Package state is a replica's state loop, the only user of its store and its watches. It applies committed
+// entries, runs reads, and makes and takes copies of the state, all as the consensus loop requests.
+//
+// Like the consensus loop it is pure. Its owner gives each batch of Requests to Take, calls Step, and carries
+// each batch of Results back. The two loops share nothing that changes, so either may be delayed for any time.
+//
+// Invariants:
+//   - Batches arrive in order, both ways, and none is lost.
+//   - Every request comes back exactly once, with its result. Until then its sender must not touch it.
+//   - Results come back in the order in which they came about, so a Summary is never older than an earlier result.
+//   - Entries are applied in order. A read begins only once the entry that it names is applied.
+//   - Jobs run in order. While a copy is imported, no entry and no read is here.
+//   - The sender limits the bytes of each kind of request. The loop applies and reads nothing
+//     while MaxResultBytes of results have not been taken.
 package state
 
 import (
@@ -8,42 +20,55 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
-	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 )
 
 const (
-	// Records that one step may scan for lagging watchers, and free from trimmed history.
+	// TidyBudget is how many records one step may free from trimmed history.
+	TidyBudget = 512
+	// The same for records that are scanned for lagging watchers, and for leases that are filed again.
 	watchBudget = 1024
-	TidyBudget  = 512
-	// siftBudget is the same for leases that are filed again.
-	siftBudget = 1024
-	// sweepBudget is how many records one step may look at, and remove, when a copy ends.
-	sweepBudget = 4096
+	siftBudget  = 1024
+	// One step applies no further entry, and starts no further read, once the excess cost of either
+	// has reached costAStep. A read's includes its response.
+	costAStep = 2 << 20
+	// MaxResultBytes limits the responses that are on their way back. One step may go beyond it.
+	MaxResultBytes = 2 * costAStep
+	// idleInterval is the longest time between two steps, as the watches need.
+	idleInterval = 100 * time.Millisecond
 )
 
 // Config is what a Loop needs beside its store.
 type Config struct {
+	ClusterID, MemberID uint64
+
+	StepBytes            int   // of entries, after which a step applies no more
+	CostUnit             int64 // as for pace.New
 	Memory               store.MemoryLimits
 	ResponseBytes        int // zero for no limit
 	LargestResponseBytes int
 	Watches              watch.Limits  // zero for the defaults
 	WatchProgressEvery   time.Duration // zero for the default
 
-	Header  func() (clusterID, memberID, term uint64)
-	CatchUp func(share.Holder, func(current bool))
-	Awaits  func(*api.Command) bool
-	Renewed func(*wire.Batch, []store.Renewed)
+	// Stopwatch reads a clock that also runs during a Step. It is used only to time entries.
+	Stopwatch func() time.Duration
 }
 
-// A Loop is the only user of a store.
+// A Loop must be used by one goroutine at a time, and so must the watch streams that it opens.
 type Loop struct {
 	store   *store.Store
 	watches *watch.Hub
+
+	conditions Conditions
+	applier    applier
+	reader     reader
+	jobs       []Job
+	outbox     outbox
 }
 
 // New takes over a store.
@@ -51,94 +76,111 @@ func New(cfg Config, st *store.Store) *Loop {
 	st.LimitMemory(cfg.Memory)
 	st.LimitResponses(cmp.Or(cfg.ResponseBytes, math.MaxInt32))
 	st.AllowOversized(cfg.LargestResponseBytes)
-	st.AnswerOnly(cfg.Awaits)
-	st.ReportRenewals(cfg.Renewed)
-	l := &Loop{store: st, watches: watch.NewHub(st, cfg.Header)}
+
+	l := &Loop{store: st}
+	spending := pace.New[struct{}](cfg.CostUnit)
+	l.applier = applier{store: st, outbox: &l.outbox, spending: spending, stepBytes: cfg.StepBytes, stopwatch: cfg.Stopwatch}
+	l.reader = reader{store: st, outbox: &l.outbox, spending: spending}
+	st.AnswerOnly(l.applier.awaited)
+	st.ReportRenewals(l.applier.noteRenewals)
+
+	l.watches = watch.NewHub(st, func() (uint64, uint64, uint64) { return cfg.ClusterID, cfg.MemberID, l.conditions.Term })
 	l.watches.Limit(cmp.Or(cfg.Watches, watch.DefaultLimits()))
-	l.watches.CatchUp = cfg.CatchUp
+	l.watches.CatchUp = func(holder share.Holder, done func(current bool)) {
+		l.outbox.next.Barriers = append(l.outbox.next.Barriers, Barrier{Holder: holder, done: done})
+	}
 	if cfg.WatchProgressEvery > 0 {
 		l.watches.ProgressEvery = cfg.WatchProgressEvery
 	}
 	return l
 }
 
-// Apply runs an entry, and reports each command's result.
-func (l *Loop) Apply(index, term uint64, e *wire.Entry, done func(*wire.Batch, int, store.Result)) {
-	l.store.Apply(index, term, e, done)
+// Take queues a batch of requests. Lookups and refusals take no time, and are delivered at once. A Step must follow.
+func (l *Loop) Take(batch Requests, deliver func(Results)) {
+	if invariant.Enabled {
+		invariant.Holds("batches of requests come in order", batch.Number == l.outbox.taken+1)
+	}
+	l.conditions = batch.Conditions
+	l.outbox.taken = batch.Number
+	l.outbox.bytes -= batch.FreedBytes
+	l.store.ExpectClock(batch.ExpectedClock)
+
+	l.applier.queue = append(l.applier.queue, batch.Entries...)
+	l.jobs = append(l.jobs, batch.Jobs...)
+	l.reader.take(batch.Reads)
+	for _, control := range batch.Controls {
+		control.obey(l)
+	}
+	for _, lookup := range batch.Lookups {
+		lookup.Result, lookup.Ran = l.resultOf(lookup.Command)
+		l.outbox.next.Lookups = append(l.outbox.next.Lookups, lookup)
+	}
+	l.flush(deliver)
 }
 
-// Growth returns how much all writes so far have added to an export, and to memory.
-func (l *Loop) Growth() (written, added int64) { return l.store.Written(), l.store.Added() }
-
-// Deleting reports whether a range's deletion is being written out.
-func (l *Loop) Deleting() bool { return l.store.Deleting() }
-
-// Upkeep does a slice of the work that follows some commands, and reports whether there is more.
-func (l *Loop) Upkeep(commands int, addedBefore int64, now time.Duration) (more bool) {
-	unsifted := l.store.SiftLeases(siftBudget + commands)
-	// Watchers see each change before its record can be freed.
-	watchesLag := l.watches.Pump(now, watchBudget)
-	untidy := l.store.TidyAfter(l.store.Added()-addedBefore, TidyBudget+2*commands)
-	return unsifted || watchesLag || untidy
-}
-
-// Read begins a read.
-func (l *Loop) Read(c *api.Command, allowance int64) *store.Reading {
-	return l.store.Read(c.Op, c.Body).As(c.Credential).Within(allowance)
-}
-
-// ExpectClock is told how far a leader had counted when it confirmed a read.
-func (l *Loop) ExpectClock(millis int64) { l.store.ExpectClock(millis) }
-
-// ResultOf returns the cached result of a write, if it has run.
-func (l *Loop) ResultOf(c *api.Command) (store.Result, bool) {
+func (l *Loop) resultOf(c *api.Command) (_ store.Result, ran bool) {
 	if service.IsRenewal(c) {
 		return l.store.ResultOfRenewal(c)
 	}
 	return l.store.ResultOf(c)
 }
 
-// AuthAfter returns the users as they will be after some more entries.
-func (l *Loop) AuthAfter(entries []*wire.Entry, terms []uint64) *auth.State {
-	return l.store.AuthAfter(entries, terms)
+// Step does a bounded amount of work, and returns when it wants to be called again, which may be now.
+// It delivers after each kind of work, so that answers wait neither for events nor for a copy.
+func (l *Loop) Step(now time.Duration, deliver func(Results)) (next time.Duration) {
+	next = now + idleInterval
+	if !l.conditions.Importing {
+		next = min(next, l.serve(now, deliver))
+	}
+	for _, job := range l.jobs {
+		job.run(l)
+	}
+	l.outbox.next.Jobs = l.jobs
+	l.jobs = nil
+	if l.outbox.hasResults() || l.outbox.isOutOfDate(sizesOf(l.store), l.gauges()) {
+		l.send(deliver)
+	}
+	return next
 }
 
-// Behind reports whether a lease ran out long ago.
-func (l *Loop) Behind() bool { return l.store.Behind() }
+// serve does the part of a step that needs a whole store.
+func (l *Loop) serve(now time.Duration, deliver func(Results)) (next time.Duration) {
+	added := l.store.Added()
+	commands := l.applier.step(now)
+	l.flush(deliver)
 
-// OverdueAfter reports whether a tick that spares leases for so many milliseconds would have work.
-func (l *Loop) OverdueAfter(spared int64) bool { return l.store.OverdueAfter(spared) }
+	unsifted := l.store.SiftLeases(siftBudget + commands)
+	// Watchers see each change before its record can be freed.
+	watchesLag := l.watches.Pump(now, watchBudget)
+	untidy := l.store.TidyAfter(l.store.Added()-added, TidyBudget+2*commands)
 
-// LeasesDue counts those that ran out at least so many milliseconds ago.
-func (l *Loop) LeasesDue(ago int64) int { return l.store.LeasesDue(ago) }
-
-// Hash is a digest of the replicated state.
-func (l *Loop) Hash() uint64 { return l.store.Hash() }
-
-// Queues measures what the store keeps under a limit.
-func (l *Loop) Queues() []service.Queue { return l.store.Queues() }
-
-// Export returns the chunk that follows a cursor.
-func (l *Loop) Export(from store.Cursor, buffer []byte) (store.Chunk, error) {
-	return l.store.Export(from, buffer)
+	next = l.reader.step(now, l.conditions.HugeReadsRest)
+	l.flush(deliver)
+	if unsifted || watchesLag || untidy || l.applier.canApply() {
+		return now
+	}
+	return next
 }
 
-// Inspect lets a backup read the store.
-func (l *Loop) Inspect(read func(*store.Store)) { read(l.store) }
-
-// Reset empties the store.
-func (l *Loop) Reset() { l.store.Reset() }
-
-// Rewind returns the cursor from which a copy brings the whole state.
-func (l *Loop) Rewind() store.Cursor { return l.store.Rewind() }
-
-// Receive imports a chunk.
-func (l *Loop) Receive(data []byte) (next store.Cursor, final bool, err error) {
-	return l.store.Receive(data)
+func (l *Loop) flush(deliver func(Results)) {
+	if l.outbox.hasResults() {
+		l.send(deliver)
+	}
 }
 
-// FinishImport does a slice of the work that follows the final chunk.
-func (l *Loop) FinishImport() (done bool, err error) { return l.store.FinishImport(sweepBudget) }
+func (l *Loop) send(deliver func(Results)) {
+	if o := &l.outbox; len(o.next.Applied) > 0 || len(o.next.Jobs) > 0 || o.queues == nil {
+		o.queues = l.store.Queues()
+	}
+	deliver(l.outbox.seal(l.Summary(), l.gauges()))
+}
 
-// Watches returns the hub.
-func (l *Loop) Watches() *watch.Hub { return l.watches }
+// OpenWatch starts a watch stream, after each of whose methods a Step must follow. It returns nil,
+// having ended the sink, if the replica is not serving.
+func (l *Loop) OpenWatch(sink service.WatchSink) *watch.Stream {
+	if !l.conditions.Serving {
+		sink.End(api.ErrNotServing)
+		return nil
+	}
+	return l.watches.Open(sink)
+}

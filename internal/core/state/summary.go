@@ -2,11 +2,13 @@ package state
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 // A Summary describes the store as it was after one entry. Nothing that it refers to ever
@@ -25,21 +27,39 @@ type Summary struct {
 	Auth     *auth.State
 	Alarms   []service.Alarm
 
-	Bytes        int64
-	Quota        int64
-	Footprint    int64
-	ExportBytes  int64
-	HistoryBytes int64
-	HistoryLimit int64
+	Sizes
+	Expiries Expiries
 
 	Whole    bool
 	Imported uint64
 	Swept    int64
 }
 
+// Sizes are the figures that may also change between entries, as the store is tidied.
+type Sizes struct {
+	Bytes        int64
+	Quota        int64
+	Footprint    int64
+	ExportBytes  int64
+	HistoryBytes int64
+	HistoryLimit int64
+}
+
+// Expiries describe the work that waits for a tick.
+type Expiries struct {
+	Behind bool // as in store.Behind
+	Due    int  // leases that had run out by the last tick's measure, and are still there
+
+	idleFrom int64 // the fewest milliseconds that a tick must spare to have no work
+}
+
+// OverdueAfter is the store's, for up to store.MaxRenewalWaitMillis.
+func (e Expiries) OverdueAfter(spared int64) bool { return spared < e.idleFrom }
+
 // Summary describes the store as it is now.
-func (l *Loop) Summary() Summary {
-	s := l.store
+func (l *Loop) Summary() Summary { return summarize(l.store, l.applier.sparedMillis) }
+
+func summarize(s *store.Store, sparedMillis int64) Summary {
 	index, term := s.Applied()
 	return Summary{
 		Index: index, Term: term, Revision: s.Revision(), Compacted: s.Compacted(), Clock: s.Clock(), Leases: s.Leases(),
@@ -47,9 +67,23 @@ func (l *Loop) Summary() Summary {
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()),
 
-		Bytes: s.Bytes(), Quota: s.Quota(), Footprint: s.Footprint(), ExportBytes: s.ExportBytes(),
-		HistoryBytes: s.HistoryBytes(), HistoryLimit: s.HistoryLimit(),
+		Sizes: sizesOf(s), Expiries: expiriesOf(s, sparedMillis),
 
 		Whole: s.Whole(), Imported: s.Imported(), Swept: s.Swept(),
 	}
+}
+
+func sizesOf(s *store.Store) Sizes {
+	return Sizes{
+		Bytes: s.Bytes(), Quota: s.Quota(), Footprint: s.Footprint(), ExportBytes: s.ExportBytes(),
+		HistoryBytes: s.HistoryBytes(), HistoryLimit: s.HistoryLimit(),
+	}
+}
+
+func expiriesOf(s *store.Store, sparedMillis int64) Expiries {
+	if !s.Whole() || !s.OverdueAfter(0) {
+		return Expiries{}
+	}
+	idleFrom := sort.Search(store.MaxRenewalWaitMillis+1, func(spared int) bool { return !s.OverdueAfter(int64(spared)) })
+	return Expiries{Behind: s.Behind(), Due: s.LeasesDue(sparedMillis), idleFrom: int64(idleFrom)}
 }

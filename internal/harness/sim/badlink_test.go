@@ -33,7 +33,7 @@ func watchKey(m *Machine, key []byte) *eventCounter {
 	p := m.process
 	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key}}
 	p.post(input{do: func(time.Duration) {
-		stream := p.replica.OpenWatch(counter)
+		stream := p.replica.StateLoop().OpenWatch(counter)
 		if stream != nil {
 			stream.Request(&pb.WatchRequest{RequestUnion: create})
 		}

@@ -71,7 +71,7 @@ func (m *Machine) recollect(from, upTo int64) *recollection {
 			})
 		}
 		a.backUp(p, store.New(), nil)
-		a.stream = p.replica.OpenWatch(a)
+		a.stream = p.replica.StateLoop().OpenWatch(a)
 		if a.stream != nil {
 			create := &pb.WatchCreateRequest{Key: everyKey, RangeEnd: everyKey, StartRevision: from}
 			a.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
@@ -87,7 +87,7 @@ func (m *Machine) recollect(from, upTo int64) *recollection {
 
 // backUp copies the replica's state into a store, as a backup and its restore would, and reads that.
 func (a *recollection) backUp(p *process, into *store.Store, from store.Cursor) {
-	p.replica.Export(replica.Export{Cursor: from, Done: func(chunk store.Chunk, _ *store.Store, err error) {
+	p.replica.Export(replica.Export{Cursor: from, Done: func(chunk store.Chunk, err error) {
 		if err == nil {
 			_, _, err = into.Import(chunk.Data)
 		}

@@ -72,7 +72,7 @@ func (w *watcher) tend() {
 		s.as, presented = us.watchAs(p.Machine)
 	}
 	p.post(input{do: func(time.Duration) {
-		if s.stream = p.replica.OpenWatch(s); s.stream != nil {
+		if s.stream = p.replica.StateLoop().OpenWatch(s); s.stream != nil {
 			c.Reached["watch resumed"]++
 			s.stream.As(presented).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 				Key: keyBytes(w.from), RangeEnd: keyBytes(w.to), StartRevision: w.next, ProgressNotify: true,

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// This file is the consensus loop's side of its exchange with the state loop.
+
+func (r *Replica) startStateLoop(st *store.Store) {
+	r.stateLoop = state.New(state.Config{
+		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID,
+		StepBytes: r.limits.BatchBytes, CostUnit: r.costUnit(), Memory: r.limits.Memory,
+		ResponseBytes: r.limits.ResponseBytes, LargestResponseBytes: r.limits.LargestResponseBytes,
+		Watches: r.limits.Watches, WatchProgressEvery: r.cfg.WatchProgressEvery,
+		Stopwatch: r.cfg.Stopwatch,
+	}, st)
+	r.summary = r.stateLoop.Summary()
+}
+
+// StateLoop returns the state loop, which has the watches. See Config.PostRequests for who runs it.
+func (r *Replica) StateLoop() *state.Loop { return r.stateLoop }
+
+// StoreBytes is the most memory that the store lately had outside the Go heap.
+func (r *Replica) StoreBytes() int64 { return r.handoff.gauges.ResidentBytes }
+
+// postRequests sends the state loop what has been gathered for it, and reports whether there was anything.
+func (r *Replica) postRequests() (posted bool) {
+	conditions := state.Conditions{
+		Term: r.term, Serving: r.serving, Importing: r.fetcher.importing(), HugeReadsRest: r.reads.hugeOnesRest,
+	}
+	batch, posted := r.handoff.seal(conditions)
+	switch {
+	case !posted:
+	case r.cfg.PostRequests != nil:
+		r.cfg.PostRequests(batch)
+	default:
+		r.stateLoop.Take(batch, r.takeResults)
+	}
+	return posted
+}
+
+// stepStateLoop posts the requests, and gives the state loop a step unless the owner runs it.
+func (r *Replica) stepStateLoop() {
+	r.postRequests()
+	if r.cfg.PostRequests == nil && r.due(r.stateLoop.Step(r.now, r.takeResults)) {
+		r.again()
+	}
+}
+
+// postLateRequests posts those that the end of a Step has made.
+func (r *Replica) postLateRequests() {
+	if r.postRequests() && r.cfg.PostRequests == nil {
+		r.again()
+	}
+}
+
+// TakeResults handles the next batch that the state loop has delivered.
+func (r *Replica) TakeResults(results state.Results, now time.Duration) {
+	r.advance(now)
+	r.takeResults(results)
+}
+
+func (r *Replica) takeResults(results state.Results) {
+	r.handoff.took(&results)
+	r.takeApplied(results.Applied)
+	for _, job := range results.Jobs {
+		r.takeJob(job)
+	}
+	r.summary = results.Summary
+	for _, read := range results.Reads {
+		r.takeReadResult(read)
+	}
+	for _, lookup := range results.Lookups {
+		r.takeLookup(lookup)
+	}
+	for _, barrier := range results.Barriers {
+		r.passBarrier(barrier)
+	}
+}
+
+func (r *Replica) takeJob(job state.Job) {
+	switch job := job.(type) {
+	case *state.Export:
+		job.Done(job.Chunk, job.Err)
+	case *state.Forecast:
+		r.loggedAuth.take(job)
+	default:
+		r.takeImportJob(job)
+	}
+	r.again()
+}

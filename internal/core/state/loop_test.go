@@ -1,0 +1,120 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// A driver stands in for the consensus loop.
+type driver struct {
+	loop    *Loop
+	number  uint64
+	now     time.Duration
+	applied []*Apply
+	reads   []ReadResult
+	bytes   int
+}
+
+func newDriver(t *testing.T) *driver {
+	st := store.New()
+	t.Cleanup(st.Close)
+	cfg := Config{StepBytes: 1, CostUnit: store.DefaultMaxCost, Stopwatch: func() time.Duration { return 0 }}
+	return &driver{loop: New(cfg, st)}
+}
+
+func (d *driver) deliver(results Results) {
+	d.applied = append(d.applied, results.Applied...)
+	d.reads = append(d.reads, results.Reads...)
+	d.bytes += results.Bytes
+}
+
+// post gives the loop a batch, and steps it until it rests.
+func (d *driver) post(batch Requests) {
+	d.number++
+	batch.Number = d.number
+	d.loop.Take(batch, d.deliver)
+	for d.loop.Step(d.now, d.deliver) <= d.now {
+	}
+}
+
+func put(index uint64, valueBytes int) *Apply {
+	body, _ := proto.Marshal(&pb.PutRequest{Key: []byte("k"), Value: make([]byte, valueBytes)})
+	batch := &wire.Batch{Commands: []*api.Command{{Op: api.Op_OP_PUT, Body: body}}}
+	return &Apply{Index: index, Term: 1, Bytes: len(body), Entry: &wire.Entry{Batches: []*wire.Batch{batch}}}
+}
+
+func gets(n int, after uint64) (reads []Read) {
+	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k")})
+	for i := range n {
+		reads = append(reads, Read{Caller: i, Command: &api.Command{Op: api.Op_OP_RANGE, Body: body}, After: after, Deadline: time.Second})
+	}
+	return reads
+}
+
+func TestAReadWaitsForItsEntryAndEachEntryHasItsOwnSummary(t *testing.T) {
+	d := newDriver(t)
+	d.post(Requests{Entries: []*Apply{put(1, 1), put(2, 2), put(3, 3)}, Reads: gets(1, 3)})
+	if len(d.applied) != 3 || len(d.reads) != 1 {
+		t.Fatalf("%d entries and %d reads came back", len(d.applied), len(d.reads))
+	}
+	for i, e := range d.applied {
+		if e.After.Index != uint64(i+1) || e.After.Revision != int64(i+2) || len(e.Outcomes) != 1 {
+			t.Errorf("entry %d came back as %+v", i+1, e)
+		}
+	}
+	var response pb.RangeResponse
+	if err := proto.Unmarshal(d.reads[0].Body, &response); err != nil || response.GetHeader().GetRevision() != 4 {
+		t.Errorf("the read got %v, %v", &response, err)
+	}
+}
+
+func TestResultsThatAreNotTakenHoldUpReadsAndEachStillEndsOnce(t *testing.T) {
+	const reads, valueBytes = 1000, 6000
+	for name, test := range map[string]struct {
+		then func(*driver)
+		want error // for the last read
+	}{
+		"taken":   {func(d *driver) { d.post(Requests{FreedBytes: d.bytes}) }, nil},
+		"refused": {func(d *driver) { d.post(Requests{Controls: []Control{RefuseReads{}}}) }, api.ErrNotServing},
+		"expired": {func(d *driver) {
+			d.now = time.Second
+			d.post(Requests{})
+		}, rpctypes.ErrGRPCTimeout},
+	} {
+		d := newDriver(t)
+		d.post(Requests{Entries: []*Apply{put(1, valueBytes)}, Reads: gets(reads, 1)})
+		if d.bytes < MaxResultBytes || d.bytes > MaxResultBytes+2*valueBytes {
+			t.Fatalf("%d bytes of responses are on their way", d.bytes)
+		}
+		test.then(d)
+		callers := map[any]bool{}
+		for _, r := range d.reads {
+			callers[r.Caller] = true
+		}
+		if last := d.reads[len(d.reads)-1]; len(d.reads) != reads || len(callers) != reads || last.Err != test.want {
+			t.Errorf("%s: %d results for %d callers, the last with %v", name, len(d.reads), len(callers), last.Err)
+		}
+	}
+}
+
+func TestOneUserCannotTakeEveryPlaceForLongReads(t *testing.T) {
+	var q reader
+	for client := range uint64(100) {
+		holder := share.Holder{Party: share.User(1), Client: client}
+		if q.hasPlaceFor(holder) {
+			q.long = append(q.long, running{Read: Read{Holder: holder}})
+		}
+	}
+	if !q.hasPlaceFor(share.Holder{Party: share.User(2), Client: 100}) {
+		t.Errorf("one user has %d places, and another gets none", len(q.long))
+	}
+}

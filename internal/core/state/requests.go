@@ -1,0 +1,75 @@
+package state
+
+import (
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// Requests is one batch from the consensus loop.
+type Requests struct {
+	Number uint64 // counts batches from 1
+	Conditions
+	// FreedBytes adds up the Bytes of the Results that have been taken since the last batch.
+	FreedBytes int
+	// ExpectedClock is as for store.ExpectClock.
+	ExpectedClock int64
+
+	Entries  []*Apply
+	Reads    []Read
+	Controls []Control // obeyed after this batch's reads are queued
+	Lookups  []Lookup
+	Jobs     []Job
+}
+
+// HasWork reports whether the batch asks for anything.
+func (b *Requests) HasWork() bool {
+	return len(b.Entries)+len(b.Reads)+len(b.Controls)+len(b.Lookups)+len(b.Jobs) > 0
+}
+
+// Conditions are what the state loop knows of the rest of the replica. They hold until the next batch.
+type Conditions struct {
+	Term          uint64
+	Serving       bool // watches may be opened
+	Importing     bool // only jobs may touch the store
+	HugeReadsRest bool
+}
+
+// A Lookup asks for the cached result of a write.
+type Lookup struct {
+	Caller  any // is only handed back
+	Command *api.Command
+
+	Ran    bool
+	Result store.Result
+}
+
+// A Control takes effect as soon as it is taken, and has no result of its own.
+type Control interface{ obey(*Loop) }
+
+type (
+	// RefuseReads hands back every read that is here, as refused.
+	RefuseReads struct{}
+	// PauseWatches is watch.Hub's Pause.
+	PauseWatches struct{}
+	// UnpauseWatches is its Unpause.
+	UnpauseWatches struct{}
+	// EndWatches is its EndAll.
+	EndWatches struct{}
+)
+
+func (RefuseReads) obey(l *Loop)    { l.reader.drop(api.ErrNotServing, func(Read) bool { return true }) }
+func (PauseWatches) obey(l *Loop)   { l.watches.Pause(api.ErrNotServing) }
+func (UnpauseWatches) obey(l *Loop) { l.watches.Unpause() }
+func (EndWatches) obey(l *Loop)     { l.watches.EndAll(api.ErrNotServing) }
+
+// A Barrier is the one request that goes the other way. A watch stream waits until the store has all that
+// was committed before. The consensus loop makes a linearizable read, and sends the Barrier back as a Control.
+type Barrier struct {
+	Holder share.Holder
+	Passed bool // that read succeeded
+
+	done func(current bool)
+}
+
+func (b Barrier) obey(*Loop) { b.done(b.Passed) }
