@@ -31,8 +31,8 @@ var layers = []string{
 	"state",
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint",
-	"members auth detour lineage hedge lease",
-	"service wire vfs queue poll pace admission background",
+	"poll members auth detour lineage hedge lease",
+	"service wire vfs queue pace admission background",
 	"routing api latency chart version invariant knownbug share splitmix uplink cgroup",
 }
 
@@ -40,6 +40,7 @@ var layers = []string{
 var onlyImports = map[string]string{
 	"client":  "api routing",
 	"checker": "",
+	"poll":    "queue",
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2",
 	"h2":      "api service queue poll share",

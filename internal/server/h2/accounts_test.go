@@ -134,11 +134,10 @@ func (f *fixture) pipe(s script) rawClient {
 	return rawClient{near, http2.NewFramer(nil, near)}
 }
 
-// bubbled runs a test in a bubble. A poller would keep time from passing, so the server's is stopped.
+// bubbled runs a test in a bubble. A poller would keep time from passing, so its connections must be pipes.
 func bubbled(t *testing.T, limits Limits, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(limits)
-		f.poller.Close()
 		defer f.close(t)
 		test(t, f)
 	})

@@ -33,6 +33,9 @@ type conn struct {
 	raw    *poll.Socket  // nil if only blocking calls will do
 	ctx    context.Context
 
+	poller  *poll.Poller[*conn]
+	flusher *poll.Flusher[*conn]
+
 	etcdClient, seenOff atomic.Bool // see Farewell
 	proxied             atomic.Bool // see Stream.Proxied
 	tried               atomic.Bool // its trials have reached a finding
@@ -183,7 +186,7 @@ func (c *conn) close() {
 		s.shut()
 	}
 	c.mu.Unlock()
-	c.server.poller.Remove(c.raw)
+	c.poller.Remove(c.raw)
 	c.socket.Discard()
 	c.server.remove(c)
 }

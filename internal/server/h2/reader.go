@@ -34,14 +34,14 @@ type reader struct {
 func (c *conn) park() bool {
 	c.mu.Lock() // so that the socket is open, and its removal is still to come
 	defer c.mu.Unlock()
-	return !c.closed && c.server.poller.Add(c.raw, c)
+	return !c.closed && c.poller.Add(c.raw, c)
 }
 
 func (c *conn) mute(muted bool) {
 	c.mu.Lock() // so that the descriptor is still this connection's
 	defer c.mu.Unlock()
 	if !c.closed {
-		c.server.poller.Mute(c.raw, muted)
+		c.poller.Mute(c.raw, muted)
 	}
 }
 

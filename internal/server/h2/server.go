@@ -1,7 +1,7 @@
 // Package h2 is the server's side of gRPC over HTTP/2, without compression.
 //
 // It takes the place of grpc-go's server for two reasons. A connection at rest has no goroutine:
-// one poller reads them all and one flusher writes to them all, so thousands of clients neither
+// its shard's poller reads it and its shard's flusher writes to it, so thousands of clients neither
 // lengthen garbage collections nor queue ahead of the replica's loop. And its owner decides when
 // and how each client is told to go away, which is the only means of steering one.
 package h2
@@ -16,14 +16,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 // A Method serves one kind of call.
 type Method struct {
-	// Start runs on the goroutine that reads every connection, so it must not block. It must see
+	// Start runs on a goroutine that reads many connections, so it must not block. It must see
 	// to it that Finish is called.
 	Start func(*Stream)
 	// Streaming methods start with the call. Others start once their one request is complete.
@@ -103,13 +102,11 @@ type Server struct {
 	limits  Limits
 
 	stop       context.CancelFunc
-	running    sync.WaitGroup // the goroutines that read and write
-	poller     *poll.Poller[*conn]
-	unflushed  *queue.Queue[*conn] // each connection at most once
-	extraTurn  chan struct{}       // a lock whose waiters are served in order; see catchUp
+	running    sync.WaitGroup // the goroutines that read and write, but for the shards'
+	shards     *poll.Shards[*conn]
+	extraTurn  chan struct{} // a lock whose waiters are served in order; see catchUp
 	closed     <-chan struct{}
-	flushed    chan struct{} // signals that the flusher has come to a nil
-	reading    sync.RWMutex  // held by the poller, unless AbandonMobile has it
+	reading    sync.RWMutex // held by the pollers, unless AbandonMobile has it
 	trialRound atomic.Int64
 	anyMobile  atomic.Bool  // since DismissMobile last looked
 	seconds    atomic.Int64 // since it began, roughly; see expireStalled
@@ -126,14 +123,12 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 		limits.Room = NewRoom(limits.Bytes)
 	}
 	s := &Server{
-		methods: methods, limits: limits, poller: poll.New((*conn).polled), unflushed: queue.New[*conn](0),
-		conns: map[*conn]struct{}{}, flushed: make(chan struct{}, 1), drained: make(chan struct{}),
+		methods: methods, limits: limits, shards: poll.NewShards(poll.ShardCount(), (*conn).polled, newFlush),
+		conns: map[*conn]struct{}{}, drained: make(chan struct{}),
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)
 	s.running.Go(func() { s.expireStalled(ctx) })
-	s.running.Go(s.poller.Run)
-	s.running.Go(func() { s.flush(ctx) })
 	return s
 }
 
@@ -145,6 +140,7 @@ func (s *Server) Serve(socket Socket) (taken bool) {
 		s.mu.Unlock()
 		return false
 	}
+	c.poller, c.flusher = s.shards.Assign(c.raw)
 	s.conns[c] = struct{}{}
 	s.running.Add(1)
 	s.mu.Unlock()
@@ -210,13 +206,14 @@ func (s *Server) Drained() <-chan struct{} { return s.drained }
 
 // Close ends every connection, and cancels its calls.
 func (s *Server) Close() {
-	s.poller.Close()
+	s.shards.StopReading()
 	for _, c := range s.list(true) {
 		c.close()
 	}
 	s.stop()
+	s.shards.StopWriting()
 	s.running.Wait()
 }
 
 // ReadLessWhenSlow says whether to take less from each connection at a time while reading them is slow.
-func (s *Server) ReadLessWhenSlow(on bool) { s.poller.ReadLessWhenSlow(on) }
+func (s *Server) ReadLessWhenSlow(on bool) { s.shards.ReadLessWhenSlow(on) }

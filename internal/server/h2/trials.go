@@ -225,11 +225,7 @@ func (s *Server) AbandonMobile(before Farewell, err error) {
 		}
 		c.recall(err, false)
 	}
-	s.unflushed.Force(nil)
-	select {
-	case <-s.flushed:
-	case <-s.closed:
-	}
+	s.shards.AwaitFlushed()
 	for _, c := range leaving {
 		c.mute(true)
 	}

@@ -107,7 +107,7 @@ func (c *conn) unpark() {
 	c.mu.Lock() // so that the descriptor is still this connection's
 	defer c.mu.Unlock()
 	if !c.closed {
-		c.server.poller.Remove(c.raw)
+		c.poller.Remove(c.raw)
 		c.server.running.Go(c.resume)
 	}
 }

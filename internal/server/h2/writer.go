@@ -1,7 +1,7 @@
 package h2
 
 import (
-	"context"
+	"bytes"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/server/poll"
@@ -25,37 +25,25 @@ func (c *conn) wake() {
 func (c *conn) wakeLocked() {
 	if !c.flushing && !c.closed {
 		c.flushing = true
-		c.server.unflushed.Force(c)
+		c.flusher.Schedule(c, poll.Background)
 	}
 }
 
-// flush writes, on one goroutine, to every connection that takes its bytes at once. Any other
-// gets a goroutine until it has caught up.
-func (s *Server) flush(ctx context.Context) {
-	var conns []*conn
-	for b := new(batch); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.unflushed.Ready():
-		}
-		conns = s.unflushed.Take(conns)
-		for i, c := range conns {
-			if poll.GiveWay(i); c == nil {
-				select {
-				case s.flushed <- struct{}{}:
-				default:
-				}
-				continue
-			}
-			data := c.fill(b)
-			if rest := data[c.raw.TryWrite(data):]; len(rest) > 0 || len(data) >= writeBytes {
-				rest = append([]byte(nil), rest...)
-				s.running.Go(func() { c.drain(rest) })
-			} else if c.wrote() {
-				s.unflushed.Force(c)
-			}
-		}
+// newFlush returns what one flusher does with each connection.
+func newFlush() poll.FlushFunc[*conn] {
+	b := new(batch)
+	return func(c *conn, _ poll.Urgency) { c.flush(b) }
+}
+
+// flush writes what the socket takes at once. If that is not all, the connection gets a goroutine until it has caught up.
+func (c *conn) flush(b *batch) {
+	data := c.fill(b)
+	rest := data[c.raw.TryWrite(data):]
+	if len(rest) > 0 || len(data) >= writeBytes {
+		kept := bytes.Clone(rest)
+		c.server.running.Go(func() { c.drain(kept) })
+	} else if c.wrote() {
+		c.flusher.Schedule(c, poll.Background)
 	}
 }
 

@@ -35,14 +35,15 @@ const (
 
 // A conn is one client connection.
 type conn struct {
-	server *Server
-	socket net.Conn
-	secure *tlsconn.Conn       // the same as socket, or nil without TLS
-	raw    *poll.Socket        // nil if only blocking calls will do
-	poller *poll.Poller[*conn] // likewise
-	caller *service.Caller
-	number uint64
-	turn   int // for its periodic notice
+	server  *Server
+	socket  net.Conn
+	secure  *tlsconn.Conn       // the same as socket, or nil without TLS
+	raw     *poll.Socket        // nil if only blocking calls will do
+	poller  *poll.Poller[*conn] // likewise
+	flusher *poll.Flusher[*conn]
+	caller  *service.Caller
+	number  uint64
+	turn    int // for its periodic notice
 
 	address share.Party
 	relay   bool
@@ -63,8 +64,8 @@ type conn struct {
 	readable         sync.Cond // signalled when the reader may be able to go on
 	closed           bool
 	calls, callBytes int
-	writing          bool             // someone is sending, and will look at the queue again
-	listed           [prompt + 1]bool // in which of the flusher's queues it is
+	writing          bool                  // someone is sending, and will look at the queue again
+	listed           [poll.Prompt + 1]bool // in which of the flusher's queues it is
 	queue            []outgoing
 	unsentBytes      int   // in queue, or with the writer
 	sparedBytes      int   // of those; see spare

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 // Every connection gets a notice each noticePeriod. They take turns, so that the writes are
@@ -106,7 +107,7 @@ func (c *conn) addHint() {
 func (c *conn) acknowledge() {
 	if notice := c.server.latest.Load(); notice != nil {
 		c.briefNotice = *notice
-		c.wakeWriter(prompt)
+		c.wakeWriter(poll.Prompt)
 	}
 }
 

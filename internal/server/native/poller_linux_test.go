@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 // A stalledBackend holds up the poller with its first call, as a paused process would be.
@@ -26,6 +27,7 @@ func (b stalledBackend) Submit(c *service.Call) {
 func TestRequestsOfAClientThatHasHungUpAreDropped(t *testing.T) {
 	b := stalledBackend{&backend{changed: make(chan struct{})}, make(chan struct{}), make(chan struct{})}
 	s := NewServer(b, slog.New(slog.DiscardHandler))
+	s.shards = poll.NewShards(1, (*conn).polled, newFlush) // A pause would hold up them all.
 	defer s.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -1,7 +1,7 @@
 // Package native serves the protocol of package api on top of a replica.
 //
-// A connection at rest has no goroutine: one poller reads them all, and one flusher writes to
-// them all. Thousands of stacks would lengthen every garbage collection, and thousands of
+// A connection at rest has no goroutine: its shard's poller reads it, and its shard's flusher
+// writes to it. Thousands of stacks would lengthen every garbage collection, and thousands of
 // goroutines woken at once would queue ahead of the replica's loop. Only a connection that must
 // wait, for the rest of a frame or for room, gets a goroutine for as long as it does. The loop
 // only ever appends to a queue, so no client can delay it.
@@ -64,9 +64,8 @@ type Server struct {
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
-	running sync.WaitGroup // connections, and all goroutines but the poller's
-	polling sync.WaitGroup
-	flusher *flusher
+	running sync.WaitGroup // connections, and all goroutines but the shards'
+	shards  *poll.Shards[*conn]
 
 	hedges *hedge.Gate
 	clock  func() time.Duration // the gate's
@@ -83,7 +82,6 @@ type Server struct {
 
 	mu        sync.Mutex
 	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
-	poller    *poll.Poller[*conn]             // started with the first connection that can use it
 	accepted  int
 	ledAt     time.Time       // when a leader was last known
 	announced *service.Status // the last that went to every connection
@@ -92,7 +90,8 @@ type Server struct {
 
 // NewServer returns a server for b. It must be closed.
 func NewServer(b service.Backend, log *slog.Logger) *Server {
-	s := &Server{backend: b, log: log, limits: defaultLimits, flusher: newFlusher()}
+	s := &Server{backend: b, log: log, limits: defaultLimits}
+	s.shards = poll.NewShards(poll.ShardCount(), (*conn).polled, newFlush)
 	started := time.Now()
 	s.GateHedges(new(hedge.Gate), func() time.Duration { return time.Since(started) })
 	s.allowances.seed = maphash.MakeSeed()
@@ -104,7 +103,6 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 		s.turns[i] = map[*conn]struct{}{}
 	}
 	s.running.Go(s.announce)
-	s.running.Go(func() { s.flusher.run(s.ctx) })
 	return s
 }
 
@@ -146,13 +144,7 @@ func (s *Server) add(c *conn) bool {
 	if s.ctx.Err() != nil {
 		return false
 	}
-	if c.raw != nil && s.poller == nil {
-		s.poller = poll.New((*conn).polled)
-		s.polling.Go(s.poller.Run)
-	}
-	if c.raw != nil {
-		c.poller = s.poller
-	}
+	c.poller, c.flusher = s.shards.Assign(c.raw)
 	s.running.Add(1)
 	s.accepted++
 	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
@@ -163,7 +155,7 @@ func (s *Server) add(c *conn) bool {
 	c.notify(noticeFrame(status, true), true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.wakeWriter(prompt)
+	c.wakeWriter(poll.Prompt)
 	return true
 }
 
@@ -184,9 +176,9 @@ func (s *Server) Close() {
 		}
 	}
 	s.mu.Unlock()
-	s.running.Wait()
-	s.poller.Close()
-	s.polling.Wait()
+	s.shards.StopWriting()
+	s.running.Wait() // The pollers must first hear that their connections have ended.
+	s.shards.StopReading()
 }
 
 // Clients returns the number of open connections.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 const (
@@ -56,9 +57,9 @@ func (c *conn) enqueue(o outgoing) {
 	c.addUnsent(o.cost())
 	c.addHint()
 	if o.kind == api.Kind_KIND_WATCH_DATA {
-		c.wakeWriter(background)
+		c.wakeWriter(poll.Background)
 	} else {
-		c.wakeWriter(prompt)
+		c.wakeWriter(poll.Prompt)
 	}
 }
 
@@ -71,11 +72,11 @@ func (c *conn) notify(frame []byte, withMembers bool) {
 	} else {
 		c.briefNotice = frame
 	}
-	c.wakeWriter(background)
+	c.wakeWriter(poll.Background)
 }
 
 // wakeWriter sees to it that what is queued gets sent. It needs c.mu.
-func (c *conn) wakeWriter(u urgency) {
+func (c *conn) wakeWriter(u poll.Urgency) {
 	switch {
 	case c.closed || c.writing:
 	case c.raw == nil || c.unsentBytes > writeBytes:
@@ -83,7 +84,7 @@ func (c *conn) wakeWriter(u urgency) {
 		c.server.running.Go(func() { c.drain(nil, nil) })
 	case !c.listed[u]:
 		c.listed[u] = true
-		c.server.flusher.queues[u].Force(c)
+		c.flusher.Schedule(c, u)
 	}
 }
 
@@ -103,7 +104,7 @@ func (c *conn) takeBatch() (b batch, ok bool) {
 }
 
 // flush sends what is queued, on the flusher's goroutine, so without waiting.
-func (c *conn) flush(u urgency, socket *eagerWriter) {
+func (c *conn) flush(u poll.Urgency, socket *eagerWriter) {
 	c.mu.Lock()
 	c.listed[u] = false
 	if c.writing {
@@ -128,7 +129,7 @@ func (c *conn) flush(u urgency, socket *eagerWriter) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.writing = false; len(c.queue)+len(c.fullNotice)+len(c.briefNotice) > 0 {
-		c.wakeWriter(prompt)
+		c.wakeWriter(poll.Prompt)
 	}
 }
 

@@ -217,10 +217,10 @@ func transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
 	return int(n), 0
 }
 
-// GiveWay is told how many writes of a run have been made, and now and then lets other threads have
+// giveWay is told how many writes of a run have been made, and now and then lets other threads have
 // this one's core. In a virtual machine the kernel may queue a thread that it wakes behind a busy
 // one while cores are idle, and leave it there for milliseconds.
-func GiveWay(writes int) {
+func giveWay(writes int) {
 	const every = 16 // about a tenth of a millisecond
 	if writes%every == every-1 {
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)

@@ -17,4 +17,4 @@ func (*Poller[C]) Close()                  {}
 
 func NewSocket(net.Conn) *Socket    { return nil }
 func (*Socket) TryWrite([]byte) int { return 0 }
-func GiveWay(int)                   {}
+func giveWay(int)                   {}
