@@ -22,7 +22,7 @@ func command[R any, P interface {
 	*R
 	response
 }](ctx context.Context, r *router, op api.Op, class class, in proto.Message) (*R, error) {
-	buf := getBuffer()
+	buf := bodyBuffers.get()
 	defer buf.release()
 	var err error
 	if buf.bytes, err = (proto.MarshalOptions{}).MarshalAppend(buf.bytes, in); err != nil {
@@ -49,7 +49,7 @@ func (k *kv) Put(ctx context.Context, key, value string, opts ...clientv3.OpOpti
 	if len(opts) > 0 {
 		return k.KV.Put(ctx, key, value, opts...)
 	}
-	buf, out := getBuffer(), new(pb.PutResponse)
+	buf, out := bodyBuffers.get(), new(pb.PutResponse)
 	defer buf.release()
 	buf.bytes = appendField(appendField(buf.bytes, keyField, key), valueField, value)
 	if err := k.r.exchange(ctx, api.Op_OP_PUT, write, buf.bytes, out); err != nil {
@@ -62,7 +62,7 @@ func (k *kv) Get(ctx context.Context, key string, opts ...clientv3.OpOption) (*c
 	if len(opts) > 0 {
 		return k.KV.Get(ctx, key, opts...)
 	}
-	buf, out := getBuffer(), new(pb.RangeResponse)
+	buf, out := bodyBuffers.get(), new(pb.RangeResponse)
 	defer buf.release()
 	buf.bytes = appendField(buf.bytes, keyField, key)
 	if err := k.r.exchange(ctx, api.Op_OP_RANGE, read, buf.bytes, out); err != nil {

@@ -142,7 +142,7 @@ func (l *link) hold(kind api.Kind, m api.Message) {
 		return
 	}
 	if l.out == nil {
-		l.out = getBuffer()
+		l.out = linkBuffers.get()
 	}
 	before := len(l.out.bytes)
 	l.out.bytes = api.AppendFrame(l.out.bytes, kind, m)
@@ -186,7 +186,7 @@ func (l *link) drain(out *buffer, from int) {
 // seal encrypts out, unless it has been or the link is plain.
 func (l *link) seal(out *buffer) {
 	if l.secure != nil && out.plainBytes == 0 {
-		sealed := getBuffer()
+		sealed := linkBuffers.get()
 		out.plainBytes = len(out.bytes)
 		out.bytes, sealed.bytes = l.secure.Seal(sealed.bytes, out.bytes), out.bytes
 		sealed.release()
@@ -212,18 +212,28 @@ func (l *link) nextBatch(written *buffer) (next *buffer) {
 
 // A buffer is borrowed for the length of a command or a write, so an idle client holds none.
 type buffer struct {
+	pool       *bufferPool
 	bytes      []byte
 	plainBytes int // its length before it was sealed, if it has been
 }
 
 const maxPooledBytes = 64 << 10
 
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
+type bufferPool struct{ free sync.Pool }
 
-func getBuffer() *buffer { return buffers.Get().(*buffer) }
+// A call keeps its body until it ends, and a link its many frames only for a write. With one pool,
+// waiting calls would come to hold all the large buffers, and links would keep growing new ones.
+var bodyBuffers, linkBuffers bufferPool
+
+func (p *bufferPool) get() *buffer {
+	if b, ok := p.free.Get().(*buffer); ok {
+		return b
+	}
+	return &buffer{pool: p}
+}
 
 func (b *buffer) release() {
 	if b.bytes, b.plainBytes = b.bytes[:0], 0; cap(b.bytes) <= maxPooledBytes {
-		buffers.Put(b)
+		b.pool.free.Put(b)
 	}
 }
