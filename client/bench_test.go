@@ -33,7 +33,13 @@ func echo(conn net.Conn) {
 	}
 }
 
-func BenchmarkPut(b *testing.B) {
+func BenchmarkPut(b *testing.B) { benchmarkPut(context.Background(), b) }
+
+func BenchmarkPutRequiringALeader(b *testing.B) {
+	benchmarkPut(clientv3.WithRequireLeader(context.Background()), b)
+}
+
+func benchmarkPut(parent context.Context, b *testing.B) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		b.Fatal(err)
@@ -52,7 +58,7 @@ func BenchmarkPut(b *testing.B) {
 	value := strings.Repeat("v", 1024)
 	b.ReportAllocs()
 	for b.Loop() {
-		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		ctx, cancel := context.WithTimeout(parent, 5*time.Second)
 		if _, err := cli.Put(ctx, "/some/key", value); err != nil {
 			b.Fatal(err)
 		}

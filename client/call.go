@@ -120,11 +120,12 @@ func (r *router) decode(body []byte, out response, origin *api.Notice) error {
 // and the memory for their stacks can be what keeps it from recovering. So whatever runs under
 // this function keeps the stack shallow, and leaves deep work to the client's own goroutines.
 func (r *router) exchange(ctx context.Context, op api.Op, class class, body []byte, out response) error {
-	identity, err := r.vet(ctx, op, class, body)
+	md, _ := metadata.FromOutgoingContext(ctx) // It makes a copy, so once is enough.
+	identity, err := r.vet(ctx, md, op, class, body)
 	if err != nil {
 		return err
 	}
-	names, needsLeader, token := r.cli.Endpoints(), requiresLeader(ctx), tokenIn(ctx)
+	names, needsLeader, token := r.cli.Endpoints(), requiresLeader(md), tokenIn(md)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -173,12 +174,12 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 }
 
 // vet checks a command before anything is sent, and returns the identity that it is to reuse, if any.
-func (r *router) vet(ctx context.Context, op api.Op, class class, body []byte) (*reused, error) {
+func (r *router) vet(ctx context.Context, md metadata.MD, op api.Op, class class, body []byte) (*reused, error) {
 	var identity *reused
 	if class == write {
 		if borrowed, ok := ctx.Value(identityKey{}).(Identity); ok {
 			identity = &reused{Identity: borrowed}
-		} else if md, _ := metadata.FromOutgoingContext(ctx); len(md[api.RequestIDKey]) > 0 {
+		} else if len(md[api.RequestIDKey]) > 0 {
 			var err error
 			if identity, err = named(md[api.RequestIDKey], op, body); err != nil {
 				return nil, err
@@ -218,8 +219,7 @@ func (r *router) await(c *call) {
 	}
 }
 
-func requiresLeader(ctx context.Context) bool {
-	md, _ := metadata.FromOutgoingContext(ctx)
+func requiresLeader(md metadata.MD) bool {
 	return slices.Contains(md[rpctypes.MetadataRequireLeaderKey], rpctypes.MetadataHasLeader)
 }
 

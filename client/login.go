@@ -61,8 +61,7 @@ func (r *router) credential(now time.Time) []byte {
 }
 
 // tokenIn returns the token in a context's metadata, as a replica would find it there.
-func tokenIn(ctx context.Context) string {
-	md, _ := metadata.FromOutgoingContext(ctx)
+func tokenIn(md metadata.MD) string {
 	for _, key := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
 		if tokens := md[key]; len(tokens) > 0 {
 			if token := strings.TrimPrefix(tokens[0], "Bearer "); token != "" && len(token) <= api.MaxTokenBytes {

@@ -31,8 +31,9 @@ func newWatcher(r *router, closing func() bool) *watcher {
 
 // Watch returns once a replica has created the watch, or it has ended.
 func (ws *watcher) Watch(ctx context.Context, key string, opts ...clientv3.OpOption) clientv3.WatchChan {
-	w := newWatch(ws.r, clientv3.OpWatch(key, opts...), requiresLeader(ctx))
-	w.token = tokenIn(ctx)
+	md, _ := metadata.FromOutgoingContext(ctx)
+	w := newWatch(ws.r, clientv3.OpWatch(key, opts...), requiresLeader(md))
+	w.token = tokenIn(md)
 	ws.mu.Lock()
 	if ws.ctx.Err() != nil {
 		ws.mu.Unlock()
