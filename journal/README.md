@@ -82,6 +82,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [histories-after-the-fixes](histories-after-the-fixes.md): each promise, its check and the result, after most of the bugs below were fixed.
 - [check-of-new-histories](check-of-new-histories.md): an attempt to break the revision's jump, `init`, the initial settings and the locks.
 - [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
+- [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
@@ -345,6 +346,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B362](b362-bump-by-the-clock.md): a bump that was worked out from the clock ended 28 years ahead of it.
 - [B370](b370-upgraded-roster.md): a cluster that grew before the upgrade did not stop a fork.
 - [B371, B372](b371-donor-refutes-claims.md): catching up from a restarted peer kept restarted processes from resuming (B372 is open).
+- [B380](b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
+- [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slow the lease clock (open).
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.

@@ -10,6 +10,8 @@ const (
 	paceMemory = 10
 	// A tick may count for so many commits, which is enough for a change of leader.
 	commitsATick = 8
+	// A quorum that has been silent for so many commits is not merely slow. A change of leader does not silence it.
+	commitsASilence = 2
 	// returnWithin is how long holders have to come back after a long tick. No lease that is renewed during or after it ends sooner.
 	returnWithin = 2500 * time.Millisecond
 )
@@ -18,14 +20,18 @@ const (
 // new leader knows the pace of commits. Times are offsets on the replica's monotonic clock. The zero value is ready.
 //
 // Time counts in full while the cluster works, however slowly. But a holder cannot renew during an outage, so that counts
-// for no more than a tick usually may. A wait is an outage if it is far longer than any recent commit, or if this
-// replica did not run, which is also how a jump of its clock looks.
+// for no more than a tick usually may. A wait is an outage if it is far longer than any recent commit, if no quorum was
+// heard for much of it, or if this replica did not run, which is also how a jump of its clock looks.
 type Timekeeper struct {
 	ranAt time.Duration
 	since time.Duration // no earlier time counts
 	pace  peak          // of the time that a commit takes
 	// These are of what long ticks have counted beyond the usual.
 	latest, recent peak
+
+	silent     bool // no quorum is heard
+	silentFrom time.Duration
+	outageAt   time.Duration // the latest moment of a silence that was too long
 }
 
 // A peak is the highest of some values, each of which lapses.
@@ -53,6 +59,19 @@ func (k *Timekeeper) Running(now time.Duration) {
 	k.ranAt = now
 }
 
+// Hearing is told, as often as Running, whether the replica hears a quorum.
+func (k *Timekeeper) Hearing(quorum bool, now time.Duration) {
+	if !k.silent {
+		k.silent, k.silentFrom = !quorum, now
+		return
+	}
+	silence := now - k.silentFrom
+	if silence > max(usualTick, commitsASilence*k.pace.at(k.silentFrom)) {
+		k.outageAt = now
+	}
+	k.silent = !quorum
+}
+
 // Paced is told how long a leader has waited for a commit.
 func (k *Timekeeper) Paced(took, now time.Duration) {
 	if took <= longestTick {
@@ -75,6 +94,9 @@ func (k *Timekeeper) Ticked(counted, now time.Duration) {
 
 // Longest is the most that a tick may count, if it is measured from a time.
 func (k *Timekeeper) Longest(from time.Duration) time.Duration {
+	if from < k.outageAt {
+		return usualTick
+	}
 	return min(max(usualTick, commitsATick*k.pace.at(from)), longestTick)
 }
 

@@ -258,6 +258,7 @@ func (r *Replica) advance(now time.Duration) {
 	}
 	r.now = max(r.now, now)
 	r.timekeeper.Running(r.now)
+	r.timekeeper.Hearing(!r.cutOff, r.now)
 }
 
 // due reports whether the time has come, and otherwise asks for a Step when it does.
