@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
 
 const (
@@ -256,7 +257,7 @@ func BenchmarkTransfer(b *testing.B) {
 	b.Run("fresh memory", func(b *testing.B) { benchmarkTransfer(b, to, to.Close) })
 	b.Run("populated memory", func(b *testing.B) {
 		var populating sync.WaitGroup
-		to.MapAhead(func(region []byte) { populating.Go(func() { Populate(region) }) })
+		to.MapAhead(func(region []byte) { populating.Go(func() { arena.Populate(region) }) })
 		benchmarkTransfer(b, to, func() { populating.Wait(); to.Close() })
 		populating.Wait()
 	})
@@ -286,27 +287,6 @@ func benchmarkTransfer(b *testing.B, to *Store, empty func()) {
 	b.ReportMetric(float64(total)/1e6/importing.Seconds(), "import-MB/s")
 }
 
-// BenchmarkFirstTouch times the page faults of a growing store, by the 2 MiB.
-func BenchmarkFirstTouch(b *testing.B) {
-	var a arena
-	defer a.close()
-	var times []time.Duration
-	for b.Loop() {
-		for a.close(); a.mapped < 1<<30; {
-			for piece := range slices.Chunk(a.mapRegion(smallPageBytes), 2<<20) {
-				start := time.Now()
-				for i := 0; i < len(piece); i += 4096 {
-					piece[i] = 1
-				}
-				times = append(times, time.Since(start))
-			}
-		}
-	}
-	slices.Sort(times)
-	b.ReportMetric(times[len(times)/2].Seconds()*1000, "median-ms")
-	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
-}
-
 // BenchmarkSmallState exports the leases, sessions and kept results of a large fleet.
 func BenchmarkSmallState(b *testing.B) {
 	s, buf := fleetStore(b, 40_000, 600), make([]byte, 0, 256<<10)
@@ -329,11 +309,12 @@ func BenchmarkCollect(b *testing.B) {
 	for b.Loop() {
 		runtime.GC()
 	}
+	_, mapped := s.arena.Mapped()
 	var m runtime.MemStats
 	runtime.ReadMemStats(&m)
 	b.ReportMetric(float64(m.HeapAlloc)/1e6, "heap-MB")
 	b.ReportMetric(float64(m.HeapObjects), "objects")
-	b.ReportMetric((float64(m.HeapAlloc)+float64(s.arena.mapped))/float64(s.Bytes()+s.historyLimit), "memory/data")
+	b.ReportMetric((float64(m.HeapAlloc)+float64(mapped))/float64(s.Bytes()+s.historyLimit), "memory/data")
 }
 
 func BenchmarkTinyStore(b *testing.B) {

@@ -237,20 +237,14 @@ func measure(s *Store, work func()) usage {
 		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts)
 		return time.Duration(ts.Nano())
 	}
-	arena := func() (used int64) {
-		for _, p := range s.arena.pages {
-			used += int64(p.used) * int64(p.slotBytes)
-		}
-		return used
-	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	u := usage{arena: -arena(), scanned: -s.scanned, time: -threadTime()}
+	u := usage{arena: -int64(s.arena.Used()), scanned: -s.scanned, time: -threadTime()}
 	work()
 	u.time += threadTime()
 	runtime.ReadMemStats(&after)
 	u.heap = int64(after.TotalAlloc - before.TotalAlloc)
-	u.arena += arena()
+	u.arena += int64(s.arena.Used())
 	u.scanned += s.scanned
 	return u
 }

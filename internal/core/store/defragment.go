@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+)
 
 // This file keeps the arena's resident size within its limit, whatever was freed in whatever order.
 //
@@ -32,19 +36,19 @@ type MemoryLimits struct {
 // LimitMemory sets the limits, which outlast a Reset.
 func (s *Store) LimitMemory(l MemoryLimits) {
 	s.limits = l
-	s.arena.regionLimit = int(l.SlackBytes / 4)
+	s.arena.LimitRegions(int(l.SlackBytes / 4))
 }
 
 // ResidentBytes is the most memory that the store can have resident outside the Go heap.
 func (s *Store) ResidentBytes() int64 {
-	return int64(s.arena.resident + len(s.arena.pools[0].spare) + len(s.arena.reserve))
+	return int64(s.arena.Resident() + s.arena.Ahead())
 }
 
 // A defragmenter is the state of a pass.
 type defragmenter struct {
 	page      uint32 // the one being looked at; pages are taken from the last, and 0 ends the pass
 	offset    uint32 // in it, of the next slot to move
-	freedThen int64  // arena.freed when the last pass began
+	freedThen int64  // arena.Freed() when the last pass began
 
 	// A reading holds refs from one step to the next. So the slots that were moved stay as they are
 	// until the readings that were under way have ended.
@@ -62,7 +66,7 @@ func (s *Store) defragment(budget int) (more bool) {
 		return false
 	}
 	for budget > 0 {
-		inPage := d.page != 0 && a.pages[d.page].draining
+		inPage := d.page != 0 && a.Page(d.page).Draining
 		copiedEnough := d.page == 0 || len(s.readings) == 0 || d.staleBytes > s.limits.SlackBytes/4
 		switch {
 		case inPage:
@@ -76,7 +80,7 @@ func (s *Store) defragment(budget int) (more bool) {
 			budget -= s.freeStale(budget)
 		case d.page == 0:
 			return false
-		case a.releaseEmpty():
+		case a.ReleaseEmpty():
 			budget -= releaseCost
 		default:
 			budget -= s.visitPage()
@@ -85,19 +89,19 @@ func (s *Store) defragment(budget int) (more bool) {
 	return true
 }
 
-func (s *Store) wastedBytes() int64 { return int64(s.arena.resident - s.arena.used) }
+func (s *Store) wastedBytes() int64 { return int64(s.arena.Resident() - s.arena.Used()) }
 
 // beginPass starts a pass if one is needed. Some memory must have been freed since the last, or one
 // that could move nothing would be repeated for ever.
 func (s *Store) beginPass() bool {
 	d, a, l := &s.defrag, &s.arena, &s.limits
-	if l.ArenaBytes == 0 || int64(a.resident) <= l.ArenaBytes || s.wastedBytes() <= l.SlackBytes/4 {
+	if l.ArenaBytes == 0 || int64(a.Resident()) <= l.ArenaBytes || s.wastedBytes() <= l.SlackBytes/4 {
 		return false
 	}
-	if a.freed-d.freedThen < l.SlackBytes/16 {
+	if a.Freed()-d.freedThen < l.SlackBytes/16 {
 		return false
 	}
-	d.page, d.freedThen = uint32(len(a.pages)-1), a.freed
+	d.page, d.freedThen = uint32(a.Pages()-1), a.Freed()
 	return true
 }
 
@@ -108,17 +112,17 @@ func (s *Store) visitPage() (cost int) {
 		d.page = 0
 		return 1
 	}
-	p := &a.pages[d.page]
-	holes := p.fresh - p.used*p.slotBytes
-	if holes > 0 && p.kind != fixedSlot &&
-		float64(holes)/float64(p.fresh) >= float64(s.wastedBytes())/float64(a.resident)/2 {
-		a.beginDrain(d.page)
+	p := a.Page(d.page)
+	holes := p.Extent - p.Slots*p.SlotBytes
+	if holes > 0 && p.Kind != arena.FixedSlot &&
+		float64(holes)/float64(p.Extent) >= float64(s.wastedBytes())/float64(a.Resident())/2 {
+		a.BeginDrain(d.page)
 		d.offset = 0
 		d.drained = append(d.drained, d.page)
 		return 1
 	}
 	cost = 1
-	if a.releaseTail(d.page) {
+	if a.ReleaseTail(d.page) {
 		cost = releaseCost
 	}
 	d.page--
@@ -128,23 +132,23 @@ func (s *Store) visitPage() (cost int) {
 // drainPage copies some of the present page's slots to other pages.
 func (s *Store) drainPage(budget int) (cost int) {
 	d, a := &s.defrag, &s.arena
-	p := a.pages[d.page]
-	free := a.freeSlots(d.page)
-	for ; d.offset < p.fresh && cost < budget; d.offset += p.slotBytes {
-		if free[d.offset/p.slotBytes] {
+	p := a.Page(d.page)
+	free := a.FreeSlots(d.page)
+	for ; d.offset < p.Extent && cost < budget; d.offset += p.SlotBytes {
+		if free[d.offset/p.SlotBytes] {
 			continue
 		}
-		at := ref(d.page)<<32 | ref(d.offset)
-		moved, visited := s.move(p.kind, at)
+		at := arena.RefAt(d.page, d.offset)
+		moved, visited := s.move(p.Kind, at)
 		cost += moveCost + visited
 		if moved {
-			cost += int(p.slotBytes) / bytesPerVisit
+			cost += int(p.SlotBytes) / bytesPerVisit
 			d.stale = append(d.stale, at)
-			d.staleBytes += int64(p.slotBytes)
+			d.staleBytes += int64(p.SlotBytes)
 		}
 	}
 	d.readers = append(d.readers[:0], s.readings...)
-	if d.offset >= p.fresh {
+	if d.offset >= p.Extent {
 		d.page--
 	}
 	return cost + 1 + len(free)/64
@@ -153,18 +157,18 @@ func (s *Store) drainPage(budget int) (cost int) {
 // freeStale frees slots that have been moved. After the last, their pages are empty or in use again.
 func (s *Store) freeStale(budget int) (cost int) {
 	d, a := &s.defrag, &s.arena
-	freedBefore := a.freed
+	freedBefore := a.Freed()
 	for ; len(d.stale) > 0 && cost < budget; cost++ {
-		a.free(d.stale[len(d.stale)-1])
+		a.Free(d.stale[len(d.stale)-1])
 		d.stale = d.stale[:len(d.stale)-1]
 	}
 	// What a pass frees is no reason for another, or two sparse pages could trade their contents for ever.
-	d.freedThen += a.freed - freedBefore
+	d.freedThen += a.Freed() - freedBefore
 	for len(d.stale) == 0 && len(d.drained) > 0 && cost < budget {
-		a.endDrain(d.drained[len(d.drained)-1])
+		a.EndDrain(d.drained[len(d.drained)-1])
 		d.drained = d.drained[:len(d.drained)-1]
 		cost++
-		if a.releaseEmpty() {
+		if a.ReleaseEmpty() {
 			cost += releaseCost
 		}
 	}
@@ -175,15 +179,15 @@ func (s *Store) freeStale(budget int) (cost int) {
 }
 
 // move copies a slot, and makes the table refer to the copy. It returns how many records it visited.
-func (s *Store) move(kind slotKind, at ref) (moved bool, visited int) {
+func (s *Store) move(kind arena.Kind, at ref) (moved bool, visited int) {
 	switch kind {
-	case recordSlot:
+	case arena.RecordSlot:
 		return s.moveRecord(at), 0
-	case entrySlot:
+	case arena.EntrySlot:
 		return s.moveEntry(at)
-	case cellsSlot:
+	case arena.CellsSlot:
 		return s.bySeq.moveBlock(at), 0
-	case leafSlot:
+	case arena.LeafSlot:
 		return s.byKey.moveLeaf(at), 0
 	default:
 		return false, 0
@@ -198,7 +202,7 @@ func (s *Store) moveRecord(at ref) (moved bool) {
 	if e.head != at {
 		return false
 	}
-	e.head = s.arena.clone(at)
+	e.head = s.arena.Clone(at)
 	s.bySeq.cells(&s.bySeq.blocks[r.cell/blockCells])[r.cell%blockCells].record = e.head
 	if _, listed := s.markers.Get(r.seq); listed {
 		s.markers.Set(r.seq, e.head)
@@ -214,7 +218,7 @@ func (s *Store) moveEntry(at ref) (moved bool, versions int) {
 			return false, versions
 		}
 	}
-	to := s.arena.clone(at)
+	to := s.arena.Clone(at)
 	for r := e.head; r != 0; r = s.record(r).prev {
 		s.record(r).entry = to
 	}
@@ -239,17 +243,17 @@ func (s *Store) moveEntry(at ref) (moved bool, versions int) {
 }
 
 func (x *hashIndex) replace(old, with ref) {
-	link := x.bucket(view[entry](x.arena, old).hash)
+	link := x.bucket(arena.View[entry](x.arena, old).hash)
 	for *link != old {
-		link = &view[entry](x.arena, *link).collision
+		link = &arena.View[entry](x.arena, *link).collision
 	}
 	*link = with
 }
 
 func (x *seqIndex) moveBlock(at ref) (moved bool) {
-	first := view[[blockCells]cell](x.arena, at)[0].seq
+	first := arena.View[[blockCells]cell](x.arena, at)[0].seq
 	b := &x.blocks[x.order[x.search(first)].number]
-	b.cells = x.arena.clone(at)
+	b.cells = x.arena.Clone(at)
 	return true
 }
 
@@ -259,10 +263,10 @@ func (x *keyIndex) replace(old, with ref) {
 }
 
 func (x *keyIndex) moveLeaf(at ref) (moved bool) {
-	l := view[leaf](x.arena, at)
+	l := arena.View[leaf](x.arena, at)
 	if l.len == 0 {
 		return false
 	}
-	x.leaves.link(x.leaves.find(x.key(l.entries[0]))).at = x.arena.clone(at)
+	x.leaves.link(x.leaves.find(x.key(l.entries[0]))).at = x.arena.Clone(at)
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
@@ -209,7 +210,7 @@ func (t *table) writeMarkers(budget int) {
 		}
 		t.scanned += int64(len(places))
 		for _, p := range places {
-			t.arena.prefetchEntry(t.byKey.entryAt(p))
+			prefetchEntry(&t.arena, t.byKey.entryAt(p))
 		}
 		for _, p := range places {
 			t.prefetchRecord(t.entry(t.byKey.entryAt(p)).head)
@@ -247,7 +248,7 @@ func (t *table) writeMarker(d *deletion, e ref) (visited int, hiddenAgain bool) 
 	old.until = d.rev
 	d.bytes += t.entry(e).size() + old.size()
 	d.hash += old.hash
-	at := allocate[record](&t.arena, recordSlot, 0)
+	at := arena.Allocate[record](&t.arena, arena.RecordSlot, 0)
 	*t.record(at) = record{
 		rev: d.rev, until: until, prev: *link, entry: e, seq: d.next, spent: d.spentThrough(d.next), prevRev: old.rev,
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math/bits"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
 
 const segmentBuckets = 1024
@@ -11,7 +13,7 @@ const segmentBuckets = 1024
 // A hashIndex finds the entry of one key. It uses linear hashing, which grows by one bucket
 // at a time and so never pauses. The seed is random, but nothing depends on bucket order.
 type hashIndex struct {
-	arena            *arena
+	arena            *arena.Arena
 	seed             maphash.Seed
 	segments         []ref
 	buckets, entries uint32
@@ -26,7 +28,7 @@ func (x *hashIndex) bucket(hash uint32) *ref {
 	if i >= x.buckets {
 		i &= mask >> 1
 	}
-	return &view[[segmentBuckets]ref](x.arena, x.segments[i/segmentBuckets])[i%segmentBuckets]
+	return &arena.View[[segmentBuckets]ref](x.arena, x.segments[i/segmentBuckets])[i%segmentBuckets]
 }
 
 func (x *hashIndex) find(key []byte) ref {
@@ -35,7 +37,7 @@ func (x *hashIndex) find(key []byte) ref {
 	}
 	hash := x.hash(key)
 	for at := *x.bucket(hash); at != 0; {
-		e := view[entry](x.arena, at)
+		e := arena.View[entry](x.arena, at)
 		if e.hash == hash && bytes.Equal(e.key(), key) {
 			return at
 		}
@@ -48,13 +50,13 @@ func (x *hashIndex) add(at ref) {
 	if x.entries++; x.entries > x.buckets {
 		x.grow()
 	}
-	e := view[entry](x.arena, at)
+	e := arena.View[entry](x.arena, at)
 	e.hash = x.hash(e.key())
 	x.link(at)
 }
 
 func (x *hashIndex) link(at ref) {
-	e := view[entry](x.arena, at)
+	e := arena.View[entry](x.arena, at)
 	first := x.bucket(e.hash)
 	e.collision, *first = *first, at
 }
@@ -62,8 +64,8 @@ func (x *hashIndex) link(at ref) {
 // grow adds a bucket, and moves to it the entries that now belong there.
 func (x *hashIndex) grow() {
 	if x.buckets%segmentBuckets == 0 {
-		segment := allocate[[segmentBuckets]ref](x.arena, fixedSlot, 0)
-		clear(view[[segmentBuckets]ref](x.arena, segment)[:])
+		segment := arena.Allocate[[segmentBuckets]ref](x.arena, arena.FixedSlot, 0)
+		clear(arena.View[[segmentBuckets]ref](x.arena, segment)[:])
 		x.segments = append(x.segments, segment)
 	}
 	parent := x.bucket(x.buckets)
@@ -71,7 +73,7 @@ func (x *hashIndex) grow() {
 	*parent = 0
 	x.buckets++
 	for at != 0 {
-		next := view[entry](x.arena, at).collision
+		next := arena.View[entry](x.arena, at).collision
 		x.link(at)
 		at = next
 	}
@@ -79,10 +81,10 @@ func (x *hashIndex) grow() {
 }
 
 func (x *hashIndex) remove(at ref) {
-	e := view[entry](x.arena, at)
+	e := arena.View[entry](x.arena, at)
 	link := x.bucket(e.hash)
 	for *link != at {
-		link = &view[entry](x.arena, *link).collision
+		link = &arena.View[entry](x.arena, *link).collision
 	}
 	*link = e.collision
 	x.entries--

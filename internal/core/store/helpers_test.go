@@ -197,8 +197,8 @@ func audit(t failer, s *Store) {
 		}
 	}
 	slots := -len(s.bySeq.order) - len(s.byHash.segments) - s.byKey.leaves.Len()
-	for _, p := range s.arena.pages {
-		slots += int(p.used)
+	for number := range uint32(s.arena.Pages()) {
+		slots += int(s.arena.Page(number).Slots)
 	}
 	if records != listed || slots != records+keys {
 		t.Fatalf("%d keys reach %d records, but %d are listed and %d slots are used", keys, records, listed, slots)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
@@ -25,7 +26,7 @@ const (
 // It also knows which keys are live, so that work on the present state never depends on how many
 // deleted keys this replica still remembers.
 type keyIndex struct {
-	arena  *arena
+	arena  *arena.Arena
 	leaves directory
 	// recent is where setLive last was. Keys are often deleted in order, so it tries the next place first.
 	recent keyPlace
@@ -88,9 +89,9 @@ func (l *leaf) abbreviate(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-func (x *keyIndex) key(e ref) []byte { return view[entry](x.arena, e).key() }
+func (x *keyIndex) key(e ref) []byte { return arena.View[entry](x.arena, e).key() }
 
-func (x *keyIndex) leaf(p leafPlace) *leaf { return view[leaf](x.arena, x.leaves.link(p).at) }
+func (x *keyIndex) leaf(p leafPlace) *leaf { return arena.View[leaf](x.arena, x.leaves.link(p).at) }
 
 func (x *keyIndex) empty() bool { return len(x.leaves.branches) == 0 }
 
@@ -288,7 +289,7 @@ func (x *keyIndex) insert(p leafPlace, e ref) (split bool) {
 	copy(l.entries[i+1:], l.entries[i:l.len])
 	l.abbrevs[i], l.entries[i] = l.abbreviate(key), e
 	rest := l.live.down(i).up(1)
-	if head := view[entry](x.arena, e).head; head == 0 || !view[record](x.arena, head).deleted() {
+	if head := arena.View[entry](x.arena, e).head; head == 0 || !arena.View[record](x.arena, head).deleted() {
 		rest.low |= 1
 	}
 	x.setSlots(p, l.live.before(i).with(rest.up(i)))
@@ -307,12 +308,12 @@ func (x *keyIndex) insert(p leafPlace, e ref) (split bool) {
 func (x *keyIndex) split(p leafPlace) {
 	l := x.leaf(p)
 	for _, e := range l.entries {
-		x.arena.prefetchEntry(e)
+		prefetchEntry(x.arena, e)
 	}
 	const half = leafEntries / 2
 	middle := x.boundBetween(l.entries[half-1], l.entries[half])
 	at := x.newLeaf()
-	right := view[leaf](x.arena, at)
+	right := arena.View[leaf](x.arena, at)
 	l.len, right.len = half, copy(right.entries[:], l.entries[half:])
 	l.live, right.live = l.live.before(half), l.live.down(half)
 	x.refit(l, x.leaves.link(p).bound, middle)
@@ -349,8 +350,8 @@ func (x *keyIndex) ensureLeaf() {
 }
 
 func (x *keyIndex) newLeaf() ref {
-	at := allocate[leaf](x.arena, leafSlot, 0)
-	l := view[leaf](x.arena, at)
+	at := arena.Allocate[leaf](x.arena, arena.LeafSlot, 0)
+	l := arena.View[leaf](x.arena, at)
 	l.len, l.shared, l.live = 0, 0, slotSet{}
 	return at
 }
@@ -384,7 +385,7 @@ func (x *keyIndex) merge(into, from leafPlace) {
 	x.leaves.link(into).hidden = x.leaves.link(into).hidden.with(x.leaves.link(from).hidden.up(left.len))
 	left.len += copy(left.entries[left.len:], right.entries[:right.len])
 	x.refit(left, x.leaves.link(into).bound, x.upperBound(from))
-	x.arena.free(x.leaves.link(from).at)
+	x.arena.Free(x.leaves.link(from).at)
 	x.leaves.remove(from)
 }
 

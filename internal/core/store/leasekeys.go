@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
 
 // fewLeaseKeys is the most keys that a lease has without an ordered index of them.
@@ -16,13 +18,13 @@ type leaseKeys struct {
 	sought  []byte // the key for which the zero ref stands, during a search
 }
 
-func newLeaseKeys(a *arena) *leaseKeys {
+func newLeaseKeys(a *arena.Arena) *leaseKeys {
 	k := new(leaseKeys)
 	keyOf := func(e ref) []byte {
 		if e == 0 {
 			return k.sought
 		}
-		return view[entry](a, e).key()
+		return arena.View[entry](a, e).key()
 	}
 	less := func(a, b ref) bool { return bytes.Compare(keyOf(a), keyOf(b)) < 0 }
 	k.entries = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
@@ -63,7 +64,7 @@ func (t *table) prefetchKeys(hashes []uint32) {
 	var entries [prefetch.Window]ref
 	for i, hash := range hashes {
 		entries[i] = *t.byHash.bucket(hash)
-		t.arena.prefetchEntry(entries[i])
+		prefetchEntry(&t.arena, entries[i])
 	}
 	for more := true; more; {
 		more = false
@@ -76,7 +77,7 @@ func (t *table) prefetchKeys(hashes []uint32) {
 				t.prefetchRecord(e.head)
 			} else {
 				entries[i], more = e.collision, true
-				t.arena.prefetchEntry(e.collision)
+				prefetchEntry(&t.arena, e.collision)
 			}
 		}
 	}
@@ -94,7 +95,7 @@ func (t *table) prefetchFrom(seq uint64) (next uint64) {
 		return n < len(records)
 	})
 	for _, at := range records[:n] {
-		t.arena.prefetchEntry(t.record(at).entry)
+		prefetchEntry(&t.arena, t.record(at).entry)
 	}
 	return next
 }
@@ -107,35 +108,25 @@ func (t *table) prefetchRecord(at ref) {
 }
 
 // prefetchEntry asks for an entry and as much as most keys take.
-func (a *arena) prefetchEntry(at ref) {
+func prefetchEntry(a *arena.Arena, at ref) {
 	if at != 0 {
-		prefetch.Slice(a.at(at), int(entryBytes)+32)
+		prefetch.Slice(a.At(at), int(entryBytes)+32)
 	}
-}
-
-// prefetchNext asks for the slot that is likely to be allocated next in the same size class.
-func (a *arena) prefetchNext(after ref) {
-	p := &a.pages[after>>32]
-	offset := p.fresh
-	if p.freed != 0 {
-		offset = p.freed - 1
-	}
-	prefetch.Slice(a.memory[after>>32][offset:], min(int(p.slotBytes), prefetchBodyBytes))
 }
 
 // prefetchRemoval asks for what removing a record changes, given that its header is at hand.
 func (t *table) prefetchRemoval(at ref) {
 	if at != 0 {
-		prefetch.Value(&t.arena.pages[at>>32])
+		t.arena.PrefetchFree(at)
 		prefetch.Value(&t.bySeq.blocks[t.record(at).cell/blockCells])
 	}
 }
 
 // prefetchSplits asks for the first two entries of buckets that will soon be split.
 func (x *hashIndex) prefetchSplits() {
-	x.arena.prefetchEntry(*x.bucket(x.buckets + 8))
+	prefetchEntry(x.arena, *x.bucket(x.buckets + 8))
 	if at := *x.bucket(x.buckets + 4); at != 0 {
-		x.arena.prefetchEntry(view[entry](x.arena, at).collision)
+		prefetchEntry(x.arena, arena.View[entry](x.arena, at).collision)
 	}
 }
 

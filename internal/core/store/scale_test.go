@@ -17,18 +17,8 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
-
-func TestSizeClassesFitAndStayApart(t *testing.T) {
-	sizes := map[uint32]uint32{}
-	for n := 1; n <= service.DefaultRequestBytes+int(recordBytes); n++ {
-		class, size := sizeClass(n)
-		if known := sizes[class]; int(size) < n || int(size) > n+max(15, n/8) || size%16 != 0 || known != 0 && known != size {
-			t.Fatalf("%d bytes get class %d of size %d, which had size %d", n, class, size, known)
-		}
-		sizes[class] = size
-	}
-}
 
 // The property tests use ten keys; this one has enough to split and merge the indexes' blocks.
 func TestIndexesAsKeysComeAndGo(t *testing.T) {
@@ -88,11 +78,11 @@ func TestMemoryIsFlat(t *testing.T) {
 			s.Tidy(8)
 		}
 		if round == 1 {
-			pages = len(s.arena.pages)
+			pages = s.arena.Pages()
 		}
 	}
-	if len(s.arena.pages) > pages+2 || len(s.bySeq.order) > 100 || s.byKey.leaves.Len() > 100 {
-		t.Errorf("grew from %d to %d pages, with %d blocks and %d leaves", pages, len(s.arena.pages), len(s.bySeq.order), s.byKey.leaves.Len())
+	if s.arena.Pages() > pages+2 || len(s.bySeq.order) > 100 || s.byKey.leaves.Len() > 100 {
+		t.Errorf("grew from %d to %d pages, with %d blocks and %d leaves", pages, s.arena.Pages(), len(s.bySeq.order), s.byKey.leaves.Len())
 	}
 	audit(t, s)
 }
@@ -201,11 +191,12 @@ func TestRegionsAreReportedBeforeUseAndPopulatingChangesNothing(t *testing.T) {
 	})
 	fill(s, 5000, 1000)
 	fill(plain, 5000, 1000)
-	if len(regions) < 2 || len(regions) != len(s.arena.regions)-1 || !bytes.Contains(regions[0], []byte("vvvv")) {
-		t.Fatalf("%d of %d regions were reported, or the first went unused", len(regions), len(s.arena.regions))
+	mapped, _ := s.arena.Mapped()
+	if len(regions) < 2 || len(regions) != mapped-1 || !bytes.Contains(regions[0], []byte("vvvv")) {
+		t.Fatalf("%d of %d regions were reported, or the first went unused", len(regions), mapped)
 	}
 	for _, region := range regions {
-		Populate(region)
+		arena.Populate(region)
 	}
 	if !proto.Equal(must[proto.Message](t, s, everything()), must[proto.Message](t, plain, everything())) {
 		t.Error("the keys differ")

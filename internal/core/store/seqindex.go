@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"sort"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 // random place, which in a tree costs several cache misses; here a record knows its cell,
 // and clearing that is one store that nothing waits for.
 type seqIndex struct {
-	arena  *arena
+	arena  *arena.Arena
 	blocks []block // by number
 	order  []blockStart
 	spare  []uint32 // numbers of unused blocks
@@ -37,11 +39,13 @@ type cell struct {
 	record ref // 0 once removed
 }
 
-func (x *seqIndex) cells(b *block) *[blockCells]cell { return view[[blockCells]cell](x.arena, b.cells) }
+func (x *seqIndex) cells(b *block) *[blockCells]cell {
+	return arena.View[[blockCells]cell](x.arena, b.cells)
+}
 
 // add lists a record that is newer than all the others.
 func (x *seqIndex) add(at ref) {
-	seq := view[record](x.arena, at).seq
+	seq := arena.View[record](x.arena, at).seq
 	if len(x.order) == 0 || x.blocks[x.order[len(x.order)-1].number].used == blockCells {
 		x.addBlock(len(x.order), seq)
 	}
@@ -50,7 +54,7 @@ func (x *seqIndex) add(at ref) {
 
 // insert lists a record whose number was reserved. An earlier record must be listed.
 func (x *seqIndex) insert(at ref) {
-	seq := view[record](x.arena, at).seq
+	seq := arena.View[record](x.arena, at).seq
 	i := x.search(seq)
 	number := x.order[i].number
 	b := &x.blocks[number]
@@ -78,7 +82,7 @@ func (x *seqIndex) addBlock(i int, first uint64) (number uint32) {
 	}
 	number = x.spare[len(x.spare)-1]
 	x.spare = x.spare[:len(x.spare)-1]
-	x.blocks[number] = block{cells: allocate[[blockCells]cell](x.arena, cellsSlot, 0), first: first}
+	x.blocks[number] = block{cells: arena.Allocate[[blockCells]cell](x.arena, arena.CellsSlot, 0), first: first}
 	x.order = slices.Insert(x.order, i, blockStart{first, number})
 	return number
 }
@@ -86,7 +90,7 @@ func (x *seqIndex) addBlock(i int, first uint64) (number uint32) {
 func (x *seqIndex) place(number uint32, c cell) {
 	b := &x.blocks[number]
 	x.cells(b)[b.used] = c
-	view[record](x.arena, c.record).cell = number*blockCells + uint32(b.used)
+	arena.View[record](x.arena, c.record).cell = number*blockCells + uint32(b.used)
 	b.used++
 	b.live++
 }
@@ -128,7 +132,7 @@ func (x *seqIndex) merge(i int) {
 
 func (x *seqIndex) drop(i int) {
 	number := x.order[i].number
-	x.arena.free(x.blocks[number].cells)
+	x.arena.Free(x.blocks[number].cells)
 	x.spare, x.order = append(x.spare, number), slices.Delete(x.order, i, i+1)
 }
 

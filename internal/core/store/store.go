@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -143,7 +144,10 @@ func New() *Store {
 // MapAhead makes the store map its memory one region before it needs it, and report each such
 // region, so that another goroutine can Populate it. Report must not block. Values over
 // 16 KiB live in other regions, which are not reported.
-func (s *Store) MapAhead(report func(region []byte)) { s.arena.ahead = report }
+func (s *Store) MapAhead(report func(region []byte)) { s.arena.MapAhead(report) }
+
+// Populate takes the page faults of a region from MapAhead. Any goroutine may call it, until Close.
+func Populate(region []byte) { arena.Populate(region) }
 
 // AnswerOnly tells the store which commands a client is waiting for at this replica. The others get
 // api.ErrResultDropped in place of a response that is too large to keep, as a later retry would.
@@ -168,7 +172,7 @@ func (s *Store) Reset() {
 
 // Close empties the store and returns its memory to the system.
 func (s *Store) Close() {
-	s.arena.close()
+	s.arena.Close()
 	s.Reset()
 }
 

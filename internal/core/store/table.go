@@ -11,7 +11,10 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
+
+type ref = arena.Ref
 
 // A record is one version of a key, or a marker of its deletion. It lives in the arena,
 // followed by its value. Only until, prev and cell change after it is written.
@@ -64,7 +67,7 @@ const (
 
 // A table holds the records and their indexes, none of which contains a pointer per key.
 type table struct {
-	arena    arena
+	arena    arena.Arena
 	byHash   hashIndex            // entries, for finding one key
 	byKey    keyIndex             // entries, for ranges; overwrites leave it alone
 	bySeq    seqIndex             // records, in the order written
@@ -91,7 +94,7 @@ type attachment struct {
 }
 
 func (t *table) resetTable() {
-	t.arena.reset()
+	t.arena.Reset()
 	*t = table{
 		arena:    t.arena,
 		byHash:   hashIndex{arena: &t.arena, seed: maphash.MakeSeed()},
@@ -103,8 +106,8 @@ func (t *table) resetTable() {
 	}
 }
 
-func (t *table) record(r ref) *record   { return view[record](&t.arena, r) }
-func (t *table) entry(e ref) *entry     { return view[entry](&t.arena, e) }
+func (t *table) record(r ref) *record   { return arena.View[record](&t.arena, r) }
+func (t *table) entry(e ref) *entry     { return arena.View[entry](&t.arena, e) }
 func (t *table) keyOf(r *record) []byte { return t.entry(r.entry).key() }
 func (t *table) find(key []byte) ref    { return t.byHash.find(key) }
 
@@ -184,7 +187,7 @@ func (t *table) addEntry(key []byte) ref {
 
 // addUnorderedEntry is addEntry, but leaves byKey to the caller.
 func (t *table) addUnorderedEntry(key []byte) ref {
-	e := allocate[entry](&t.arena, entrySlot, len(key))
+	e := arena.Allocate[entry](&t.arena, arena.EntrySlot, len(key))
 	*t.entry(e) = entry{length: uint32(len(key))}
 	copy(t.entry(e).key(), key)
 	t.byHash.add(e)
@@ -194,7 +197,7 @@ func (t *table) addUnorderedEntry(key []byte) ref {
 func (t *table) removeEntry(e ref) {
 	t.byKey.remove(e)
 	t.byHash.remove(e)
-	t.arena.free(e)
+	t.arena.Free(e)
 }
 
 // addRecord makes a copy of r the newest record of its entry and of the table.
@@ -233,17 +236,17 @@ func (t *table) addRecord(r *record, value []byte) {
 		t.detach(r.entry, oldLease)
 		t.attach(r.entry, r.lease)
 	}
-	e.head = allocate[record](&t.arena, recordSlot, len(value))
+	e.head = arena.Allocate[record](&t.arena, arena.RecordSlot, len(value))
 	stored := t.record(e.head)
 	*stored = *r
 	copy(stored.value(), value)
 	t.bySeq.add(e.head)
-	t.arena.prefetchNext(e.head)
+	t.arena.PrefetchNext(e.head, prefetchBodyBytes)
 }
 
 func (t *table) removeRecord(r ref) {
 	t.bySeq.remove(t.record(r))
-	t.arena.free(r)
+	t.arena.Free(r)
 }
 
 func (t *table) attach(e ref, lease int64) {

@@ -236,11 +236,11 @@ func (s *Store) deleteEntries(entries []ref) {
 	const ahead = 8
 	for i, e := range entries {
 		if i+3*ahead < len(entries) {
-			s.arena.prefetchEntry(entries[i+3*ahead])
+			prefetchEntry(&s.arena, entries[i+3*ahead])
 			s.prefetchRecord(s.entry(entries[i+2*ahead]).head)
 			if soon := s.entry(entries[i+ahead]); s.record(soon.head).lease != 0 {
-				s.arena.prefetchEntry(soon.leasePrev)
-				s.arena.prefetchEntry(soon.leaseNext)
+				prefetchEntry(&s.arena, soon.leasePrev)
+				prefetchEntry(&s.arena, soon.leaseNext)
 			}
 		}
 		s.change(e, record{}, nil)

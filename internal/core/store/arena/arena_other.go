@@ -1,6 +1,6 @@
 //go:build !linux
 
-package store
+package arena
 
 func preferHugePages([]byte) {}
 func avoidHugePages([]byte)  {}

@@ -1,4 +1,11 @@
-package store
+// Package arena holds the store's keys, values and indexes outside the Go heap.
+//
+// Invariants:
+//   - A slot holds no Go pointer, and stays where it is until it is freed.
+//   - A page holds slots of one size and one Kind. It is open exactly when it has both a used
+//     and a free slot, and is not draining.
+//   - Where a slot lies differs between replicas, and no answer depends on it.
+package arena
 
 import (
 	"cmp"
@@ -9,11 +16,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
-// A ref locates a slot in the arena: its page number, then its offset. Zero is nil.
+// A Ref locates a slot in the arena: its page number, then its offset. Zero is nil.
 // Because it is not a pointer, the collector never scans the indexes that hold refs.
-type ref uint64
+type Ref uint64
 
 const (
 	largestSmallSlot = 16 << 10
@@ -27,10 +36,10 @@ const (
 	hugeRegionBytes    = 8 << 20 // below this, huge pages would only inflate a small store
 )
 
-// An arena allocates slots outside the Go heap. A page holds slots of one size class until
+// An Arena allocates slots outside the Go heap. A page holds slots of one size class until
 // it is wholly empty, and is then free for any class with the same page size. Memory goes
 // back to the system only when the defragmenter asks, since touching it again is costly.
-type arena struct {
+type Arena struct {
 	memory  [][]byte // by page number; apart from pages so that it stays in the cache
 	pages   []page
 	open    []uint32 // by class: the first page with a free slot
@@ -42,7 +51,7 @@ type arena struct {
 	freed          int64 // bytes of all slots ever freed
 	regionLimit    int   // lowers largestRegionBytes, unless it is 0
 
-	ahead   func(region []byte) // see Store.MapAhead
+	ahead   func(region []byte) // see MapAhead
 	reserve []byte              // the region last given to ahead
 }
 
@@ -53,19 +62,20 @@ type page struct {
 	freed            uint32 // 1 + offset of a freed slot, which holds the next such number
 	prev, next       uint32 // among its class's open pages
 	resident         uint32 // how many of its first bytes may be in memory
-	kind             slotKind
+	kind             Kind
 	draining         bool // its slots are being moved, so it is not open, and is not retired when empty
 }
 
-// A slotKind says what a page's slots hold, so that they can be moved.
-type slotKind uint8
+// A Kind says what a page's slots hold, so that they can be moved.
+type Kind uint8
 
+// These are the kinds of slot.
 const (
-	fixedSlot slotKind = iota // never moved
-	recordSlot
-	entrySlot
-	cellsSlot
-	leafSlot
+	FixedSlot Kind = iota // never moved
+	RecordSlot
+	EntrySlot
+	CellsSlot
+	LeafSlot
 	slotKinds
 )
 
@@ -93,19 +103,20 @@ func sizeClass(n int) (class, slotBytes uint32) {
 	}
 }
 
-func (a *arena) at(r ref) []byte { return a.memory[r>>32][uint32(r):] }
+// At returns the memory from a slot to the end of its page.
+func (a *Arena) At(r Ref) []byte { return a.memory[r>>32][uint32(r):] }
 
-// view returns the T in a slot. T must hold no pointers.
-func view[T any](a *arena, r ref) *T { return (*T)(unsafe.Pointer(&a.memory[r>>32][uint32(r)])) }
+// View returns the T in a slot. T must hold no pointers.
+func View[T any](a *Arena, r Ref) *T { return (*T)(unsafe.Pointer(&a.memory[r>>32][uint32(r)])) }
 
-// allocate returns a slot for a T followed by extra bytes.
-func allocate[T any](a *arena, kind slotKind, extra int) ref {
+// Allocate returns a slot for a T followed by extra bytes.
+func Allocate[T any](a *Arena, kind Kind, extra int) Ref {
 	var sample *T
 	return a.alloc(kind, int(unsafe.Sizeof(*sample))+extra)
 }
 
 // alloc returns a slot of at least n bytes, aligned to 16 and not cleared.
-func (a *arena) alloc(kind slotKind, n int) ref {
+func (a *Arena) alloc(kind Kind, n int) Ref {
 	class, slotBytes := sizeClass(n)
 	class = class*uint32(slotKinds) + uint32(kind)
 	for len(a.open) <= int(class) {
@@ -131,10 +142,11 @@ func (a *arena) alloc(kind slotKind, n int) ref {
 	if a.full(number) {
 		a.closePage(number)
 	}
-	return ref(number)<<32 | ref(offset)
+	return Ref(number)<<32 | Ref(offset)
 }
 
-func (a *arena) free(r ref) {
+// Free gives a slot back.
+func (a *Arena) Free(r Ref) {
 	number := uint32(r >> 32)
 	p := &a.pages[number]
 	if a.full(number) && !p.draining {
@@ -142,7 +154,7 @@ func (a *arena) free(r ref) {
 	}
 	a.used -= int(p.slotBytes)
 	a.freed += int64(p.slotBytes)
-	binary.LittleEndian.PutUint32(a.at(r), p.freed)
+	binary.LittleEndian.PutUint32(a.At(r), p.freed)
 	p.freed = uint32(r) + 1
 	p.used--
 	if p.used == 0 && !p.draining {
@@ -151,19 +163,19 @@ func (a *arena) free(r ref) {
 	}
 }
 
-func (a *arena) full(number uint32) bool {
+func (a *Arena) full(number uint32) bool {
 	p := &a.pages[number]
 	return p.freed == 0 && int(p.fresh+p.slotBytes) > len(a.memory[number])
 }
 
-func (a *arena) openPage(number uint32) {
+func (a *Arena) openPage(number uint32) {
 	p := &a.pages[number]
 	p.prev, p.next = 0, a.open[p.class]
 	a.pages[p.next].prev = number
 	a.open[p.class] = number
 }
 
-func (a *arena) closePage(number uint32) {
+func (a *Arena) closePage(number uint32) {
 	p := &a.pages[number]
 	a.pages[p.next].prev = p.prev
 	if p.prev == 0 {
@@ -183,15 +195,15 @@ func pageFor(slotBytes uint32) (pageBytes int) {
 	return giantPageBytes
 }
 
-func (a *arena) pool(pageBytes int) *pool { return &a.pools[slices.Index(pageSizes[:], pageBytes)] }
+func (a *Arena) pool(pageBytes int) *pool { return &a.pools[slices.Index(pageSizes[:], pageBytes)] }
 
-func (a *arena) retire(number uint32) {
+func (a *Arena) retire(number uint32) {
 	pool := a.pool(len(a.memory[number]))
 	pool.empty = append(pool.empty, number)
 	a.pages[number] = page{resident: a.pages[number].resident}
 }
 
-func (a *arena) emptyPage(pageBytes int) uint32 {
+func (a *Arena) emptyPage(pageBytes int) uint32 {
 	pool := a.pool(pageBytes)
 	for _, list := range [...]*[]uint32{&pool.empty, &pool.released} {
 		if n := len(*list); n > 0 {
@@ -214,7 +226,7 @@ func (a *arena) emptyPage(pageBytes int) uint32 {
 	return uint32(len(a.pages) - 1)
 }
 
-func (a *arena) nextRegion(pageBytes int) []byte {
+func (a *Arena) nextRegion(pageBytes int) []byte {
 	if pageBytes > smallPageBytes || a.ahead == nil {
 		return a.mapRegion(pageBytes)
 	}
@@ -227,7 +239,7 @@ func (a *arena) nextRegion(pageBytes int) []byte {
 	return region
 }
 
-func (a *arena) mapRegion(pageBytes int) []byte {
+func (a *Arena) mapRegion(pageBytes int) []byte {
 	size := min(max(a.mapped, firstRegionBytes), largestRegionBytes, cmp.Or(a.regionLimit, largestRegionBytes))
 	size = max(size/pageBytes, 1) * pageBytes
 	region, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -243,8 +255,8 @@ func (a *arena) mapRegion(pageBytes int) []byte {
 	return region
 }
 
-// reset frees every slot.
-func (a *arena) reset() {
+// Reset frees every slot.
+func (a *Arena) Reset() {
 	clear(a.open)
 	a.freed += int64(a.used)
 	a.used = 0
@@ -256,33 +268,35 @@ func (a *arena) reset() {
 	}
 }
 
-func (a *arena) close() {
+// Close returns all memory to the system. The arena may be used again.
+func (a *Arena) Close() {
 	for _, region := range a.regions {
 		_ = unix.Munmap(region) // fails only for a region that Mmap did not return
 	}
-	*a = arena{ahead: a.ahead, regionLimit: a.regionLimit}
+	*a = Arena{ahead: a.ahead, regionLimit: a.regionLimit}
 }
 
-func (a *arena) setResident(p *page, bytes uint32) {
+func (a *Arena) setResident(p *page, bytes uint32) {
 	a.resident += int(bytes) - int(p.resident)
 	p.resident = bytes
 }
 
-// clone returns a copy of a slot whose page is draining.
-func (a *arena) clone(r ref) ref {
+// Clone returns a copy of a slot whose page is draining.
+func (a *Arena) Clone(r Ref) Ref {
 	p := a.pages[r>>32]
 	to := a.alloc(p.kind, int(p.slotBytes))
-	copy(a.at(to), a.at(r)[:p.slotBytes])
+	copy(a.At(to), a.At(r)[:p.slotBytes])
 	return to
 }
 
-// beginDrain stops allocation from a page that has a free slot.
-func (a *arena) beginDrain(number uint32) {
+// BeginDrain stops allocation from a page that has a free slot.
+func (a *Arena) BeginDrain(number uint32) {
 	a.closePage(number)
 	a.pages[number].draining = true
 }
 
-func (a *arena) endDrain(number uint32) {
+// EndDrain makes a page available again.
+func (a *Arena) EndDrain(number uint32) {
 	a.pages[number].draining = false
 	if a.pages[number].used == 0 {
 		a.retire(number)
@@ -291,8 +305,8 @@ func (a *arena) endDrain(number uint32) {
 	}
 }
 
-// freeSlots says, of each slot of a page that has ever been used, whether it is free.
-func (a *arena) freeSlots(number uint32) []bool {
+// FreeSlots says, of each slot of a page that has ever been used, whether it is free.
+func (a *Arena) FreeSlots(number uint32) []bool {
 	p := &a.pages[number]
 	free := make([]bool, p.fresh/p.slotBytes)
 	for next := p.freed; next != 0; next = binary.LittleEndian.Uint32(a.memory[number][next-1:]) {
@@ -301,12 +315,12 @@ func (a *arena) freeSlots(number uint32) []bool {
 	return free
 }
 
-// releaseEmpty returns one empty page to the system, and reports whether there was one.
-func (a *arena) releaseEmpty() bool {
+// ReleaseEmpty returns one empty page to the system, and reports whether there was one.
+func (a *Arena) ReleaseEmpty() bool {
 	for i := range a.pools {
 		pool := &a.pools[i]
 		if n := len(pool.empty); n > 0 {
-			a.releaseTail(pool.empty[n-1])
+			a.ReleaseTail(pool.empty[n-1])
 			pool.released = append(pool.released, pool.empty[n-1])
 			pool.empty = pool.empty[:n-1]
 			return true
@@ -315,8 +329,8 @@ func (a *arena) releaseEmpty() bool {
 	return false
 }
 
-// releaseTail returns the part of a page beyond its slots, and reports whether any was resident.
-func (a *arena) releaseTail(number uint32) bool {
+// ReleaseTail returns the part of a page beyond its slots, and reports whether any was resident.
+func (a *Arena) ReleaseTail(number uint32) bool {
 	p, memory := &a.pages[number], a.memory[number]
 	unit := uint32(unix.Getpagesize())
 	keep := (p.fresh + unit - 1) / unit * unit
@@ -334,3 +348,16 @@ func (a *arena) releaseTail(number uint32) bool {
 	a.setResident(p, keep)
 	return true
 }
+
+// PrefetchNext asks for up to limit bytes of the slot that is likely to be allocated next in the same size class.
+func (a *Arena) PrefetchNext(after Ref, limit int) {
+	p := &a.pages[after>>32]
+	offset := p.fresh
+	if p.freed != 0 {
+		offset = p.freed - 1
+	}
+	prefetch.Slice(a.memory[after>>32][offset:], min(int(p.slotBytes), limit))
+}
+
+// PrefetchFree asks for what Free changes, apart from the slot itself.
+func (a *Arena) PrefetchFree(r Ref) { prefetch.Value(&a.pages[r>>32]) }
