@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -140,7 +141,7 @@ func (r *Reading) identify() (*auth.User, error) {
 }
 
 // admit finishes a reading that is not allowed, or that is about users and roles.
-func (r *Reading) admit(user *auth.User, req *request) bool {
+func (r *Reading) admit(user *auth.User, req *request.Request) bool {
 	s := r.s
 	if auth.IsQuery(r.op) {
 		body, err := s.auth.Query(user, r.op, r.body)
@@ -155,7 +156,7 @@ func (r *Reading) admit(user *auth.User, req *request) bool {
 }
 
 // authorize checks a request against a user's permissions, and charges the meter for that.
-func (s *Store) authorize(u *auth.User, op api.Op, r *request, m *meter) error {
+func (s *Store) authorize(u *auth.User, op api.Op, r *request.Request, m *meter) error {
 	permitted := true
 	if !u.Unlimited() && m.err() == nil {
 		check := permissionCheck{Store: s, meter: m, user: u}
@@ -176,20 +177,20 @@ type permissionCheck struct {
 }
 
 // request refuses whatever it does not list, which is for root alone.
-func (p *permissionCheck) request(op api.Op, r *request) bool {
+func (p *permissionCheck) request(op api.Op, r *request.Request) bool {
 	switch op {
 	case api.Op_OP_RANGE, api.Op_OP_PUT, api.Op_OP_DELETE_RANGE:
-		return p.operation(&r.op)
+		return p.operation(&r.Op)
 	case api.Op_OP_TXN:
-		return p.txn(&r.txn)
+		return p.txn(&r.Txn)
 	case api.Op_OP_LEASE_GRANT, api.Op_OP_MEMBER_LIST:
 		return true
 	case api.Op_OP_ALARM:
-		return r.first == int64(pb.AlarmRequest_GET)
+		return r.First == int64(pb.AlarmRequest_GET)
 	case api.Op_OP_LEASE_REVOKE, api.Op_OP_LEASE_RENEW:
-		return p.lease(r.first, auth.Write)
+		return p.lease(r.First, auth.Write)
 	case api.Op_OP_LEASE_TIME_TO_LIVE:
-		return r.second == 0 || p.lease(r.first, auth.Read)
+		return r.Second == 0 || p.lease(r.First, auth.Read)
 	case api.Op_OP_LEASE_LIST:
 		return true // each lease is checked as it is listed
 	}
@@ -215,31 +216,31 @@ func (p *permissionCheck) keyCost(e ref) int64 {
 	return visitCost + int64(p.user.Roles())*p.lookupCost(len(p.entry(e).key()))
 }
 
-func (p *permissionCheck) operation(o *operation) bool {
-	switch o.kind {
-	case opRange:
-		return p.keys(auth.Read, o.key, o.end)
-	case opTxn:
-		return p.txn(o.txn)
+func (p *permissionCheck) operation(o *request.Operation) bool {
+	switch o.Kind {
+	case request.OpRange:
+		return p.keys(auth.Read, o.Key, o.End)
+	case request.OpTxn:
+		return p.txn(o.Txn)
 	}
-	if !p.keys(auth.Write, o.key, o.end) || o.prevKV && !p.keys(auth.Read, o.key, o.end) {
+	if !p.keys(auth.Write, o.Key, o.End) || o.PrevKV && !p.keys(auth.Read, o.Key, o.End) {
 		return false
 	}
-	if o.lease == 0 || o.lease == p.lastLease {
+	if o.Lease == 0 || o.Lease == p.lastLease {
 		return true
 	}
 	// Whoever attaches a key to a lease could keep the owner of its other keys from renewing it.
-	p.lastLease = o.lease
-	return p.lease(o.lease, auth.Write)
+	p.lastLease = o.Lease
+	return p.lease(o.Lease, auth.Write)
 }
 
-func (p *permissionCheck) txn(t *txn) bool {
-	for i := range t.compares {
-		if !p.keys(auth.Read, t.compares[i].key, t.compares[i].end) {
+func (p *permissionCheck) txn(t *request.Txn) bool {
+	for i := range t.Compares {
+		if !p.keys(auth.Read, t.Compares[i].Key, t.Compares[i].End) {
 			return false
 		}
 	}
-	for _, ops := range [...][]operation{t.success, t.failure} {
+	for _, ops := range [...][]request.Operation{t.Success, t.Failure} {
 		for i := range ops {
 			if !p.operation(&ops[i]) {
 				return false

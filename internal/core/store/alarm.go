@@ -11,12 +11,12 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 const maxAlarms = 64
 
 var (
-	errBadAlarm      = status.Error(codes.InvalidArgument, "steadyhand: unknown alarm or action")
 	errTooManyAlarms = status.Error(codes.ResourceExhausted, "steadyhand: too many alarms are raised; disarm some first")
 )
 
@@ -59,21 +59,6 @@ func (s *Store) noteRoom() {
 	}
 }
 
-// parseAlarm leaves an AlarmRequest's action, member and type in first, second and third.
-func (r *request) parseAlarm(body []byte) (Kind, error) {
-	if err := r.parseNumbers(body); err != nil {
-		return Write, err
-	}
-	r.first, r.third = int64(int32(r.first)), int64(int32(r.third)) // Protobuf reads 32 bits of an enum.
-	switch {
-	case uint64(r.first) > uint64(pb.AlarmRequest_DEACTIVATE), uint64(r.third) > uint64(pb.AlarmType_CORRUPT):
-		return Write, errBadAlarm
-	case r.first == int64(pb.AlarmRequest_GET):
-		return Read, nil
-	}
-	return Write, nil
-}
-
 func appendAlarm(b []byte, a service.Alarm) []byte {
 	b = appendNested(b, 2, intSize(int64(a.Member))+intSize(int64(a.Type)))
 	return appendInt(appendInt(b, 1, int64(a.Member)), 2, int64(a.Type))
@@ -90,11 +75,11 @@ func (s *Store) listAlarms(kind pb.AlarmType) []byte {
 }
 
 // alarm raises or disarms one, and answers with it unless there was nothing to disarm.
-func (w *writer) alarm(r *request) error {
-	all, a := &w.alarms, service.Alarm{Member: uint64(r.second), Type: pb.AlarmType(r.third)}
+func (w *writer) alarm(r *request.Request) error {
+	all, a := &w.alarms, service.Alarm{Member: uint64(r.Second), Type: pb.AlarmType(r.Third)}
 	i := slices.Index(all.raised, a)
 	w.out = appendHeader(w.out, w.rev)
-	switch raise := r.first == int64(pb.AlarmRequest_ACTIVATE); {
+	switch raise := r.First == int64(pb.AlarmRequest_ACTIVATE); {
 	case a.Type == pb.AlarmType_NONE:
 		return nil
 	case raise && i >= 0:
@@ -114,7 +99,7 @@ func (w *writer) alarm(r *request) error {
 }
 
 // refusal says whether an operator's alarm blocks a write. Renewals always pass.
-func (a *alarms) refusal(op api.Op, r *request) (err error) {
+func (a *alarms) refusal(op api.Op, r *request.Request) (err error) {
 	adds := adds(op, r)
 	changes := adds || op == api.Op_OP_TXN || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_COMPACT || op == api.Op_OP_LEASE_REVOKE
 	for _, alarm := range a.raised {
@@ -128,13 +113,8 @@ func (a *alarms) refusal(op api.Op, r *request) (err error) {
 	return err
 }
 
-func adds(op api.Op, r *request) bool {
-	return op == api.Op_OP_PUT || op == api.Op_OP_LEASE_GRANT || op == api.Op_OP_TXN && r.txn.mayPut()
-}
-
-func (t *txn) mayPut() bool {
-	puts := func(o operation) bool { return o.kind == opPut || o.kind == opTxn && o.txn.mayPut() }
-	return slices.ContainsFunc(t.success, puts) || slices.ContainsFunc(t.failure, puts)
+func adds(op api.Op, r *request.Request) bool {
+	return op == api.Op_OP_PUT || op == api.Op_OP_LEASE_GRANT || op == api.Op_OP_TXN && r.Txn.MayPut()
 }
 
 func (a *alarms) export(b []byte) []byte {

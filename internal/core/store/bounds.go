@@ -1,6 +1,9 @@
 package store
 
-import "github.com/quarrystone/steadyhand/api"
+import (
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
+)
 
 // This file bounds what the keys, and one command, may cost.
 
@@ -55,24 +58,24 @@ func (s *Store) HistoryBytes() int64 { return max(0, s.spent-s.compactedSpent) }
 
 // checkReach refuses an operation whose ranges, in all its branches, cover too many keys. Only a
 // deletion by itself can be done in slices: see deletion.go.
-func (s *Store) checkReach(o *operation) error {
+func (s *Store) checkReach(o *request.Operation) error {
 	if left := s.maxKeys; left > 0 && !s.withinReach(o, &left) {
 		return api.ErrTooManyKeys
 	}
 	return nil
 }
 
-func (s *Store) withinReach(o *operation, left *int64) bool {
-	t := o.txn
+func (s *Store) withinReach(o *request.Operation, left *int64) bool {
+	t := o.Txn
 	if t == nil {
-		return s.spend(o.key, o.end, left)
+		return s.spend(o.Key, o.End, left)
 	}
-	for i := range t.compares {
-		if !s.spend(t.compares[i].key, t.compares[i].end, left) {
+	for i := range t.Compares {
+		if !s.spend(t.Compares[i].Key, t.Compares[i].End, left) {
 			return false
 		}
 	}
-	for _, ops := range [...][]operation{t.success, t.failure} {
+	for _, ops := range [...][]request.Operation{t.Success, t.Failure} {
 		for i := range ops {
 			if !s.withinReach(&ops[i], left) {
 				return false

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -73,8 +74,8 @@ func TestCheck(t *testing.T) {
 		"nested second put": {command: command(txnOf(put, txnOf(put))), err: rpctypes.ErrGRPCDuplicateKey},
 		"put and delete":    {command: command(txnOf(put, &pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("z")})), err: rpctypes.ErrGRPCDuplicateKey},
 		"too large":         {command: command(putOf(k, service.DefaultRequestBytes)), err: rpctypes.ErrGRPCRequestTooLarge},
-		"cut short":         {command: &api.Command{Op: api.Op_OP_PUT, Body: command(put).Body[:5]}, err: errMalformed},
-		"unknown":           {command: &api.Command{Op: 99}, err: errUnknownOp},
+		"cut short":         {command: &api.Command{Op: api.Op_OP_PUT, Body: command(put).Body[:5]}, err: request.ErrMalformed},
+		"unknown":           {command: &api.Command{Op: 99}, err: request.ErrUnknownOp},
 	} {
 		if kind, err := Check(c.command.Op, c.command.Body); err != c.err || err == nil && kind != c.kind {
 			t.Errorf("%s: got %v, %v; want %v, %v", name, kind, err, c.kind, c.err)

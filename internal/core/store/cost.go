@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 // This file works out what a command will cost before it changes anything. The unit is the work of
@@ -140,43 +141,43 @@ func (r *ration) spend(excess int64) {
 type estimate struct {
 	*Store
 	*meter
-	puts    []*operation // so far
-	removed int64        // keys that earlier deletes cover
+	puts    []*request.Operation // so far
+	removed int64                // keys that earlier deletes cover
 }
 
 // txn covers a transaction whose branches have been decided.
-func (e *estimate) txn(t *txn) {
-	ops := t.chosen()
+func (e *estimate) txn(t *request.Txn) {
+	ops := t.Chosen()
 	for i := 0; i < len(ops) && e.err() == nil; i++ {
-		switch o := &ops[i]; o.kind {
-		case opRange:
+		switch o := &ops[i]; o.Kind {
+		case request.OpRange:
 			e.ranging(o)
-		case opPut:
-			e.put(o, e.live(e.find(o.key)))
+		case request.OpPut:
+			e.put(o, e.live(e.find(o.Key)))
 			e.puts = append(e.puts, o)
-		case opDelete:
+		case request.OpDelete:
 			e.deletion(o)
-		case opTxn:
-			e.txn(o.txn)
+		case request.OpTxn:
+			e.txn(o.Txn)
 		}
 	}
 }
 
 // put covers a put to a key whose present version is old, or nil.
-func (e *estimate) put(o *operation, old *record) {
-	e.charge(writeCost + keyPasses*int64(len(o.key)) + int64(len(o.value)))
+func (e *estimate) put(o *request.Operation, old *record) {
+	e.charge(writeCost + keyPasses*int64(len(o.Key)) + int64(len(o.Value)))
 	if old != nil {
-		e.charge((boolInt(o.ignoreValue) + boolInt(o.prevKV)) * old.size())
+		e.charge((boolInt(o.IgnoreValue) + boolInt(o.PrevKV)) * old.size())
 	}
 }
 
 // deletion covers finding the range and building the response. How many keys a command may delete is
 // a separate matter, and those are charged afterwards.
-func (e *estimate) deletion(o *operation) {
-	e.charge(searchCost(o.key, o.end))
-	e.removed += e.countLive(o.key, o.end)
-	if o.prevKV {
-		e.eachLive(o.key, o.end, func(at ref) bool {
+func (e *estimate) deletion(o *request.Operation) {
+	e.charge(searchCost(o.Key, o.End))
+	e.removed += e.countLive(o.Key, o.End)
+	if o.PrevKV {
+		e.eachLive(o.Key, o.End, func(at ref) bool {
 			return e.charge(visitCost + e.entry(at).size() + e.live(at).size())
 		})
 	}
@@ -191,7 +192,7 @@ func searchCost(key, end []byte) int64 {
 
 // A selection sums up the records that a range may return.
 type selection struct {
-	o           *operation
+	o           *request.Operation
 	keys        int64
 	bytes       int64 // in a response that had them all
 	largest     int64
@@ -200,27 +201,27 @@ type selection struct {
 
 func (s *selection) add(keyBytes, valueBytes int64) {
 	size := visitCost + keyBytes
-	if !s.o.keysOnly {
+	if !s.o.KeysOnly {
 		size += valueBytes
 	}
 	s.keys++
 	s.bytes += size
 	s.largest = max(s.largest, size)
 	s.sortedBytes += keyBytes // ties are broken by key
-	if s.o.target == pb.RangeRequest_VALUE {
+	if s.o.Target == pb.RangeRequest_VALUE {
 		s.sortedBytes += valueBytes
 	}
 }
 
 func (s *selection) cost() (cost int64) {
-	if s.o.countOnly {
+	if s.o.CountOnly {
 		return 0
 	}
 	returned := s.keys
-	if s.o.limit > 0 {
-		returned = min(returned, s.o.limit)
+	if s.o.Limit > 0 {
+		returned = min(returned, s.o.Limit)
 	}
-	if !s.o.inKeyOrder() && s.keys > 1 {
+	if !s.o.InKeyOrder() && s.keys > 1 {
 		// A long list is sorted in a tree that keeps no more than is returned.
 		depth := bits.Len64(uint64(max(returned, min(s.keys, maxSortAtOnce))))
 		const bytesComparedPerUnit = 4
@@ -229,10 +230,10 @@ func (s *selection) cost() (cost int64) {
 	return cost + min(s.bytes, returned*s.largest)
 }
 
-func (e *estimate) ranging(o *operation) {
-	e.charge(searchCost(o.key, o.end))
+func (e *estimate) ranging(o *request.Operation) {
+	e.charge(searchCost(o.Key, o.End))
 	found := selection{o: o}
-	if o.rev > 0 {
+	if o.Rev > 0 {
 		e.pastRange(o, &found)
 	} else {
 		e.presentRange(o, &found)
@@ -240,24 +241,24 @@ func (e *estimate) ranging(o *operation) {
 	e.charge(found.cost())
 }
 
-func (e *estimate) presentRange(o *operation, found *selection) {
-	if o.countOnly {
+func (e *estimate) presentRange(o *request.Operation, found *selection) {
+	if o.CountOnly {
 		return
 	}
 	enough := int64(math.MaxInt64)
-	if o.firstKeysSuffice() && !o.filtered() {
-		enough = min(o.limit, e.liveKeys) + e.removed + 1
+	if o.FirstKeysSuffice() && !o.Filtered() {
+		enough = min(o.Limit, e.liveKeys) + e.removed + 1
 	}
-	e.eachLive(o.key, o.end, func(at ref) bool {
+	e.eachLive(o.Key, o.End, func(at ref) bool {
 		found.add(e.entry(at).size(), e.live(at).size())
 		return e.charge(visitCost+e.entry(at).size()) && found.keys < enough
 	})
 	for _, put := range e.puts {
-		if !e.charge(orderCost + int64(min(len(put.key), len(o.key)+len(o.end)))) {
+		if !e.charge(orderCost + int64(min(len(put.Key), len(o.Key)+len(o.End)))) {
 			return
 		}
-		if inRange(put.key, o.key, o.end) {
-			found.add(int64(len(put.key)), int64(len(put.value)))
+		if inRange(put.Key, o.Key, o.End) {
+			found.add(int64(len(put.Key)), int64(len(put.Value)))
 			e.charge(visitCost)
 		}
 	}
@@ -265,46 +266,46 @@ func (e *estimate) presentRange(o *operation, found *selection) {
 
 // pastRange also lists the entries that the range is to look at, since the index may hold any number
 // of deleted keys there. Those that matter exist now, or were deleted after the revision.
-func (e *estimate) pastRange(o *operation, found *selection) {
-	o.candidates = []ref{}
-	if !e.markersAfter(o.rev) {
+func (e *estimate) pastRange(o *request.Operation, found *selection) {
+	o.Candidates = []ref{}
+	if !e.markersAfter(o.Rev) {
 		return
 	}
 	consider := func(at ref) bool {
 		e.charge(visitCost + e.entry(at).size())
 		version := e.entry(at).head
-		for version != 0 && e.record(version).rev > o.rev && e.charge(visitCost) {
+		for version != 0 && e.record(version).rev > o.Rev && e.charge(visitCost) {
 			version = e.record(version).prev
 		}
-		if version != 0 && !e.record(version).deleted() && e.hiddenBy(e.record(version), o.rev) == nil && e.err() == nil {
+		if version != 0 && !e.record(version).deleted() && e.hiddenBy(e.record(version), o.Rev) == nil && e.err() == nil {
 			found.add(e.entry(at).size(), e.record(version).size())
-			o.candidates = append(o.candidates, at)
+			o.Candidates = append(o.Candidates, at)
 		}
 		return e.err() == nil
 	}
-	e.eachLive(o.key, o.end, consider)
+	e.eachLive(o.Key, o.End, consider)
 	if e.err() != nil {
 		return
 	}
-	if len(o.end) == 0 {
-		if at := e.find(o.key); at != 0 && e.live(at) == nil && e.record(e.entry(at).head).rev > o.rev {
+	if len(o.End) == 0 {
+		if at := e.find(o.Key); at != 0 && e.live(at) == nil && e.record(e.entry(at).head).rev > o.Rev {
 			consider(at)
 		}
 		return
 	}
-	live := len(o.candidates)
-	e.bySeq.ascend(e.seqAfter(o.rev), func(_ uint64, at ref) bool {
+	live := len(o.Candidates)
+	e.bySeq.ascend(e.seqAfter(o.Rev), func(_ uint64, at ref) bool {
 		r := e.record(at)
 		if r.deleted() && e.entry(r.entry).head == at {
 			e.charge(e.entry(r.entry).size())
-			if inRange(e.keyOf(r), o.key, o.end) {
+			if inRange(e.keyOf(r), o.Key, o.End) {
 				consider(r.entry)
 			}
 		}
 		return e.charge(visitCost)
 	})
-	if len(o.candidates) > live && e.charge(int64(bits.Len64(uint64(found.keys)))*(found.keys*orderCost+found.sortedBytes)) {
-		slices.SortFunc(o.candidates, func(a, b ref) int { return bytes.Compare(e.entry(a).key(), e.entry(b).key()) })
+	if len(o.Candidates) > live && e.charge(int64(bits.Len64(uint64(found.keys)))*(found.keys*orderCost+found.sortedBytes)) {
+		slices.SortFunc(o.Candidates, func(a, b ref) int { return bytes.Compare(e.entry(a).key(), e.entry(b).key()) })
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 // A recipe turns a fuzzer's bytes into choices. Once they run out, every choice is the first.
@@ -288,7 +289,7 @@ func runRecipe(t *testing.T, data []byte) (found *finding) {
 
 	var kind Kind
 	var err error
-	judge("a check", measure(s, func() { kind, err = Check(c.Op, c.Body) }), free+maxNestedOps*parseCost)
+	judge("a check", measure(s, func() { kind, err = Check(c.Op, c.Body) }), free+request.MaxNestedOps*parseCost)
 	if err != nil {
 		return found
 	}
@@ -313,13 +314,13 @@ func runRecipe(t *testing.T, data []byte) (found *finding) {
 		s.Apply(s.index+1, 1, costlyEntry(commands...), func(_ *wire.Batch, _ int, r Result) { excess += r.Excess })
 	})
 	// Deleting keys has a limit of its own.
-	deleted := max(0, keys-s.liveKeys) + int64(maxNestedOps)*boolInt(s.liveKeys < keys)
+	deleted := max(0, keys-s.liveKeys) + int64(request.MaxNestedOps)*boolInt(s.liveKeys < keys)
 	if excess > 2*DefaultMaxCost+deleted*writeCost {
 		return &finding{text: fmt.Sprintf("an entry of %v had an excess cost of %d", c.Op, excess)}
 	}
 	parsing := int64(0)
 	if c.Op == api.Op_OP_TXN {
-		parsing = min(maxNestedOps, int64(len(c.Body))/4) * parseCost
+		parsing = min(request.MaxNestedOps, int64(len(c.Body))/4) * parseCost
 	}
 	judge("an entry", u, excess+int64(len(commands))*(free+parsing))
 	return found

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 const largeValue = 1400 << 10
@@ -262,20 +263,20 @@ func TestAStrangersRequestIsNotDecoded(t *testing.T) {
 }
 
 // plainWrites states the rule for duplicates directly, at a quadratic cost.
-func plainWrites(ops []operation) (puts, deletes []operation, ok bool) {
-	collides := func(put operation) bool {
-		covers := func(o operation) bool { return !unbounded(o.end) && inRange(put.key, o.key, o.end) }
+func plainWrites(ops []request.Operation) (puts, deletes []request.Operation, ok bool) {
+	collides := func(put request.Operation) bool {
+		covers := func(o request.Operation) bool { return !unbounded(o.End) && inRange(put.Key, o.Key, o.End) }
 		return slices.ContainsFunc(puts, covers) || slices.ContainsFunc(deletes, covers)
 	}
-	for _, kind := range []opKind{opDelete, opTxn, opPut} {
+	for _, kind := range []request.OpKind{request.OpDelete, request.OpTxn, request.OpPut} {
 		for _, o := range ops {
 			switch {
-			case o.kind != kind:
-			case kind == opDelete:
+			case o.Kind != kind:
+			case kind == request.OpDelete:
 				deletes = append(deletes, o)
-			case kind == opTxn:
-				puts1, deletes1, ok1 := plainWrites(o.txn.success)
-				puts2, deletes2, ok2 := plainWrites(o.txn.failure)
+			case kind == request.OpTxn:
+				puts1, deletes1, ok1 := plainWrites(o.Txn.Success)
+				puts2, deletes2, ok2 := plainWrites(o.Txn.Failure)
 				if !ok1 || !ok2 || slices.ContainsFunc(slices.Concat(puts1, puts2), collides) {
 					return nil, nil, false
 				}
@@ -292,17 +293,17 @@ func plainWrites(ops []operation) (puts, deletes []operation, ok bool) {
 
 func TestDuplicatesAreFoundAsByComparingAllPairs(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	var list func(depth, keys, width int) []operation
-	list = func(depth, keys, width int) (ops []operation) {
+	var list func(depth, keys, width int) []request.Operation
+	list = func(depth, keys, width int) (ops []request.Operation) {
 		for range random.IntN(width) {
 			at := random.IntN(keys)
-			o := operation{kind: opPut, key: keyName(at)}
+			o := request.Operation{Kind: request.OpPut, Key: keyName(at)}
 			switch choice := random.IntN(2 * width); {
 			case choice == 0:
-				o.kind = opDelete
-				o.end = [][]byte{nil, {0}, keyName(at + random.IntN(keys/8))}[random.IntN(3)]
+				o.Kind = request.OpDelete
+				o.End = [][]byte{nil, {0}, keyName(at + random.IntN(keys/8))}[random.IntN(3)]
 			case choice < 3 && depth > 0:
-				o = operation{kind: opTxn, txn: &txn{success: list(depth-1, keys, width), failure: list(depth-1, keys, width)}}
+				o = request.Operation{Kind: request.OpTxn, Txn: &request.Txn{Success: list(depth-1, keys, width), Failure: list(depth-1, keys, width)}}
 			}
 			ops = append(ops, o)
 		}
@@ -316,7 +317,7 @@ func TestDuplicatesAreFoundAsByComparingAllPairs(t *testing.T) {
 		}
 		_, _, want := plainWrites(ops)
 		outcomes[want]++
-		if err := checkDuplicates(ops); (err == nil) != want {
+		if err := request.CheckDuplicates(ops); (err == nil) != want {
 			t.Fatalf("list %d: got %v", i, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 // A range of any size is deleted at once, and its markers are written afterwards.
@@ -144,27 +145,27 @@ func (t *table) release(r *record) {
 }
 
 // deleteInSlices runs a range deletion, unless it is better done at once or needs the old values.
-func (w *writer) deleteInSlices(o *operation) (done bool) {
-	if len(o.end) == 0 || o.prevKV || w.sliceKeys <= 0 || len(w.deletions) >= maxDeletions {
+func (w *writer) deleteInSlices(o *request.Operation) (done bool) {
+	if len(o.End) == 0 || o.PrevKV || w.sliceKeys <= 0 || len(w.deletions) >= maxDeletions {
 		return false
 	}
-	count := w.countLive(o.key, o.end)
+	count := w.countLive(o.Key, o.End)
 	tooManyAtOnce := w.rules >= 1 && w.maxKeys > 0 && count > w.maxKeys
 	if count <= w.sliceKeys && !tooManyAtOnce {
 		return false
 	}
 	d := &deletion{
 		first: w.nextSeq, keys: count, slice: min(w.sliceKeys, count), due: count, released: map[int64]bool{},
-		key: bytes.Clone(o.key), end: bytes.Clone(o.end), rev: w.writeRev,
+		key: bytes.Clone(o.Key), end: bytes.Clone(o.End), rev: w.writeRev,
 		next: w.nextSeq, max: w.nextSeq + uint64(count), spent: w.spent,
 	}
 	d.resume = d.key
 	w.deletions, w.writing = append(w.deletions, d), append(w.writing, d)
-	w.byKey.clearLive(o.key, o.end)
-	w.withdrawable.removeRange(o.key, o.end)
+	w.byKey.clearLive(o.Key, o.End)
+	w.withdrawable.removeRange(o.Key, o.End)
 	w.liveKeys -= count
 	w.rev, w.nextSeq, w.spent = d.rev, d.max, d.spentThrough(d.max-1)
-	w.written += count * (usualRecordPrefix + int64(len(o.key)))
+	w.written += count * (usualRecordPrefix + int64(len(o.Key)))
 	w.out = appendInt(appendHeader(w.out, w.rev), 2, count)
 	return true
 }

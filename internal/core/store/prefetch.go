@@ -5,6 +5,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -34,7 +35,7 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 	}
 	keys := make([]uint32, 0, prefetch.Window)
 	for _, c := range window[:n] {
-		if key := likelyKey(c); key != nil {
+		if key := request.LikelyKey(c); key != nil {
 			keys = append(keys, s.prefetchBucket(key))
 		}
 	}
@@ -128,23 +129,4 @@ func (x *hashIndex) prefetchSplits() {
 	if at := *x.bucket(x.buckets + 4); at != 0 {
 		prefetchEntry(x.arena, arena.View[entry](x.arena, at).collision)
 	}
-}
-
-// likelyKey returns the key of a put or deletion, or of a transaction's first comparison.
-func likelyKey(c *api.Command) []byte {
-	f := fields{rest: c.GetBody(), delimited: keyAndSecond}
-	if !f.next() || f.number != 1 {
-		return nil
-	}
-	switch c.Op {
-	case api.Op_OP_PUT, api.Op_OP_DELETE_RANGE:
-		return f.data
-	case api.Op_OP_TXN:
-		for f = (fields{rest: f.data, delimited: compareFields}); f.next(); {
-			if f.number == 3 {
-				return f.data
-			}
-		}
-	}
-	return nil
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidwall/btree"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 // them and encodes them, and can pause at any key.
 type ranging struct {
 	s         *Store
-	o         *operation
+	o         *request.Operation
 	rev       int64 // to read at
 	headerRev int64
 	detail    detail
@@ -59,9 +61,9 @@ const (
 	encoding
 )
 
-func (s *Store) newRanging(o *operation) ranging {
-	r := ranging{s: s, o: o, rev: o.rev, headerRev: s.rev, from: o.key, detail: o.detail(), pageBytes: unlimited}
-	if o.rev <= 0 {
+func (s *Store) newRanging(o *request.Operation) ranging {
+	r := ranging{s: s, o: o, rev: o.Rev, headerRev: s.rev, from: o.Key, detail: detailOf(&o.RangeOptions), pageBytes: unlimited}
+	if o.Rev <= 0 {
 		r.rev = s.rev
 	}
 	return r
@@ -90,17 +92,17 @@ func (r *ranging) prepare(budget *int) bool {
 
 func (r *ranging) scan(budget *int) (done bool) {
 	o := r.o
-	firstKeysSuffice := o.firstKeysSuffice()
+	firstKeysSuffice := o.FirstKeysSuffice()
 	// While nothing has been written since the revision that is read, the index knows which keys count.
 	present := r.rev == r.s.rev
 	done = true
 	visit := func(e ref) bool {
-		enough := o.countOnly || firstKeysSuffice && int64(r.found.len) > o.limit
+		enough := o.CountOnly || firstKeysSuffice && int64(r.found.len) > o.Limit
 		if enough && r.uncounted {
 			return false
 		}
 		if present && enough {
-			r.count += r.s.countLive(r.s.entry(e).key(), o.end)
+			r.count += r.s.countLive(r.s.entry(e).key(), o.End)
 			*budget -= visitsPerCount
 			return false
 		}
@@ -119,29 +121,23 @@ func (r *ranging) scan(budget *int) (done bool) {
 			return true
 		}
 		r.count++
-		if !enough && o.admits(r.s.record(version)) {
+		if !enough && admits(&o.RangeOptions, r.s.record(version)) {
 			r.found.add(version)
-			r.sortBytes += r.s.sortBytes(o.target, version)
+			r.sortBytes += r.s.sortBytes(o.Target, version)
 		}
 		return true
 	}
 	switch {
 	case present:
-		r.s.eachLive(r.from, o.end, visit)
-	case o.candidates != nil: // in a write, which never pauses
-		for _, e := range o.candidates {
+		r.s.eachLive(r.from, o.End, visit)
+	case o.Candidates != nil: // in a write, which never pauses
+		for _, e := range o.Candidates {
 			visit(e)
 		}
 	default:
-		r.s.each(r.from, o.end, visit)
+		r.s.each(r.from, o.End, visit)
 	}
 	return done
-}
-
-// firstKeysSuffice reports whether only the first limit+1 keys need be found. Given a sort target
-// but no order, etcd sorts only those.
-func (o *rangeOptions) firstKeysSuffice() bool {
-	return o.limit > 0 && (o.inKeyOrder() || o.order == pb.RangeRequest_NONE && !o.filtered())
 }
 
 // sortBytes is the most that comparing a record with another goes over.
@@ -153,19 +149,13 @@ func (t *table) sortBytes(target pb.RangeRequest_SortTarget, at ref) int {
 	return len(t.keyOf(r))
 }
 
-func (o *rangeOptions) inKeyOrder() bool {
-	return o.target == pb.RangeRequest_KEY && o.order != pb.RangeRequest_DESCEND
+func admits(o *request.RangeOptions, r *record) bool {
+	return r.rev >= o.MinMod && (o.MaxMod == 0 || r.rev <= o.MaxMod) &&
+		r.create >= o.MinCreate && (o.MaxCreate == 0 || r.create <= o.MaxCreate)
 }
 
-func (o *rangeOptions) filtered() bool { return o.minMod|o.maxMod|o.minCreate|o.maxCreate != 0 }
-
-func (o *rangeOptions) admits(r *record) bool {
-	return r.rev >= o.minMod && (o.maxMod == 0 || r.rev <= o.maxMod) &&
-		r.create >= o.minCreate && (o.maxCreate == 0 || r.create <= o.maxCreate)
-}
-
-func (o *rangeOptions) detail() detail {
-	if o.keysOnly {
+func detailOf(o *request.RangeOptions) detail {
+	if o.KeysOnly {
 		return withoutValue
 	}
 	return whole
@@ -187,11 +177,11 @@ func (t *table) compareBy(target pb.RangeRequest_SortTarget, x, y ref) int {
 }
 
 func (r *ranging) sort(budget *int) (done bool) {
-	if r.o.inKeyOrder() || r.found.len < 2 {
+	if r.o.InKeyOrder() || r.found.len < 2 {
 		return true
 	}
-	s, target, sign := r.s, r.o.target, 1
-	if r.o.order == pb.RangeRequest_DESCEND {
+	s, target, sign := r.s, r.o.Target, 1
+	if r.o.Order == pb.RangeRequest_DESCEND {
 		sign = -1
 	}
 	if r.found.len <= maxSortAtOnce && r.sortBytes <= maxSortBytesAtOnce {
@@ -206,7 +196,7 @@ func (r *ranging) sort(budget *int) (done bool) {
 	}
 	for ; r.next < r.found.len && *budget > 0; r.next++ {
 		r.sorted.Set(*r.found.at(r.next))
-		if r.o.limit > 0 && int64(r.sorted.Len()) > r.o.limit {
+		if r.o.Limit > 0 && int64(r.sorted.Len()) > r.o.Limit {
 			r.sorted.PopMax()
 		}
 		*budget -= visitsPerSort * (1 + s.sortBytes(target, *r.found.at(r.next))/bytesPerVisit)
@@ -215,8 +205,8 @@ func (r *ranging) sort(budget *int) (done bool) {
 }
 
 func (r *ranging) unsort(budget *int) (done bool) {
-	if r.o.limit > 0 && int64(r.found.len) > r.o.limit {
-		r.found.len, r.more = int(r.o.limit), true
+	if r.o.Limit > 0 && int64(r.found.len) > r.o.Limit {
+		r.found.len, r.more = int(r.o.Limit), true
 	}
 	if r.sorted == nil {
 		return true
@@ -231,7 +221,7 @@ func (r *ranging) unsort(budget *int) (done bool) {
 func (r *ranging) measure(budget *int) (done bool) {
 	for ; r.next < r.found.len && *budget > 0; r.next++ {
 		size := nestedSize(r.s.kvSize(r.s.record(*r.found.at(r.next)), r.detail))
-		if pageIsFull := r.o.limit > 0 && r.next > 0 && r.kvBytes+size > r.pageBytes; pageIsFull {
+		if pageIsFull := r.o.Limit > 0 && r.next > 0 && r.kvBytes+size > r.pageBytes; pageIsFull {
 			r.found.len, r.more = r.next, true
 			break
 		}

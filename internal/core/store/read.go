@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 var (
@@ -37,7 +38,7 @@ type Reading struct {
 
 // A longRead is the state of a reading that needs more than one lookup.
 type longRead struct {
-	request  request
+	request  request.Request
 	ranges   []ranging
 	oldest   int64 // revision that they read
 	present  bool  // that was the newest, and the request names none
@@ -163,10 +164,10 @@ func (r *Reading) start() {
 		r.finish(Result{Err: err})
 		return
 	}
-	var req request
-	kind, err := req.parse(r.op, r.body, HighestRequestLimits)
-	r.meter = newMeter(len(r.body), r.allowance, s.ration.maxCostOf(len(r.body), req.parts))
-	r.meter.charge(int64(req.parts) * parseCost)
+	var req request.Request
+	kind, err := req.Parse(r.op, r.body, request.Limits(HighestRequestLimits))
+	r.meter = newMeter(len(r.body), r.allowance, s.ration.maxCostOf(len(r.body), req.Parts))
+	r.meter.charge(int64(req.Parts) * parseCost)
 	switch {
 	case err != nil:
 	case kind == Write:
@@ -175,31 +176,31 @@ func (r *Reading) start() {
 		return
 	case r.op == api.Op_OP_TXN:
 		// A read's ranges are sliced, but its comparisons are not.
-		if err = s.checkReach(&operation{txn: &txn{compares: req.txn.compares}}); err == nil {
-			_, err = s.decide(&req.txn, &r.meter)
+		if err = s.checkReach(&request.Operation{Txn: &request.Txn{Compares: req.Txn.Compares}}); err == nil {
+			_, err = s.decide(&req.Txn, &r.meter)
 		}
-	case r.op == api.Op_OP_HASH_KV && req.first > 0:
-		err = s.checkRevision(req.first)
-	case req.op.rev > 0:
-		err = s.checkRevision(req.op.rev)
+	case r.op == api.Op_OP_HASH_KV && req.First > 0:
+		err = s.checkRevision(req.First)
+	case req.Op.Rev > 0:
+		err = s.checkRevision(req.Op.Rev)
 	}
 	switch {
 	case err != nil:
 		r.finish(Result{Err: err})
 	case r.op == api.Op_OP_LEASE_TIME_TO_LIVE:
-		r.long = s.newKeyListing(req.first, req.second != 0)
+		r.long = s.newKeyListing(req.First, req.Second != 0)
 	case r.op == api.Op_OP_MEMBER_LIST:
 		r.finish(Result{}) // the replica fills it in: it knows the founders before they are logged
 	case r.op == api.Op_OP_LEASE_LIST:
 		r.long = s.newLeaseListing(user)
-	case r.op == api.Op_OP_RANGE && len(req.op.end) == 0 && req.op.rev == 0 && !req.op.countOnly && !req.op.filtered():
-		r.finish(Result{Body: s.get(req.op.key, req.op.detail())})
+	case r.op == api.Op_OP_RANGE && len(req.Op.End) == 0 && req.Op.Rev == 0 && !req.Op.CountOnly && !req.Op.Filtered():
+		r.finish(Result{Body: s.get(req.Op.Key, detailOf(&req.Op.RangeOptions))})
 	case r.op == api.Op_OP_ALARM:
-		r.finish(Result{Body: s.listAlarms(pb.AlarmType(req.third))})
+		r.finish(Result{Body: s.listAlarms(pb.AlarmType(req.Third))})
 	case r.op == api.Op_OP_HASH:
 		r.finish(Result{Body: s.contentHash()})
 	case r.op == api.Op_OP_HASH_KV:
-		r.long = s.newUndoing(req.first)
+		r.long = s.newUndoing(req.First)
 	default:
 		r.long = s.newLongRead(r.op, req)
 	}
@@ -215,21 +216,21 @@ func (s *Store) get(key []byte, d detail) []byte {
 	return appendInt(s.appendKV(appendHeader(b, s.rev), 2, r, d), 4, 1)
 }
 
-func (s *Store) newLongRead(op api.Op, req request) *longRead {
+func (s *Store) newLongRead(op api.Op, req request.Request) *longRead {
 	l := &longRead{request: req, oldest: s.rev, present: true}
 	if op == api.Op_OP_RANGE {
-		l.ranges = append(l.ranges, s.newRanging(&l.request.op))
-		l.ranges[0].uncounted = req.op.omitCount && !req.op.countOnly
+		l.ranges = append(l.ranges, s.newRanging(&l.request.Op))
+		l.ranges[0].uncounted = req.Op.OmitCount && !req.Op.CountOnly
 	} else {
-		l.out = appendInt(appendHeader(nil, s.rev), 2, boolInt(req.txn.succeeded))
-		ops := l.request.txn.chosen()
+		l.out = appendInt(appendHeader(nil, s.rev), 2, boolInt(req.Txn.Succeeded))
+		ops := l.request.Txn.Chosen()
 		for i := range ops {
 			l.ranges = append(l.ranges, s.newRanging(&ops[i]))
 		}
 	}
 	for i := range l.ranges {
 		l.oldest = min(l.oldest, l.ranges[i].rev)
-		l.present = l.present && l.ranges[i].o.rev <= 0
+		l.present = l.present && l.ranges[i].o.Rev <= 0
 	}
 	return l
 }
@@ -252,7 +253,7 @@ func (r *Reading) advance(budget int) {
 		current := &l.ranges[l.encoded]
 		if l.begun == l.encoded {
 			if n := current.size(); r.op == api.Op_OP_TXN {
-				l.out = appendNested(appendNested(l.out, 3, nestedSize(n)), opRange, n)
+				l.out = appendNested(appendNested(l.out, 3, nestedSize(n)), request.OpRange, n)
 			}
 			l.out = current.appendHead(l.out)
 			l.begun++

@@ -3,16 +3,24 @@ package store
 import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
+)
+
+// A Kind says how a command must be run.
+type Kind = request.Kind
+
+const (
+	// Write commands go through the log, to Apply.
+	Write = request.Write
+	// Read commands go to Store.Read once the store is known to be current.
+	Read = request.Read
+	// StaleRead commands may go to Store.Read at any time.
+	StaleRead = request.StaleRead
 )
 
 // RequestLimits are etcd's --max-request-bytes and --max-txn-ops. A replica holds its own clients to its own limits, before
 // anything is logged. What has been let in is held only to HighestRequestLimits, so no flag can make replicas disagree.
-type RequestLimits struct {
-	// Bytes is the largest body of a write.
-	Bytes int
-	// TxnOps limits each list in a transaction, and is shared along a path of nesting.
-	TxnOps int
-}
+type RequestLimits request.Limits
 
 var (
 	// DefaultRequestLimits are etcd's.
@@ -23,11 +31,7 @@ var (
 
 // Check classifies a command and does all the validation that needs no state. Any goroutine may call it.
 func (l RequestLimits) Check(op api.Op, body []byte) (Kind, error) {
-	r := checkers.Get().(*request)
-	kind, err := r.parse(op, body, l)
-	r.clear()
-	checkers.Put(r)
-	return kind, err
+	return request.Check(op, body, request.Limits(l))
 }
 
 // Check is RequestLimits.Check for the default limits.
@@ -43,20 +47,9 @@ func (l RequestLimits) Cost() int64 {
 
 // maxCostOf is the limit for one command. A request beyond the default limits has what its own size needs, whatever the leader's flags.
 func (r *ration) maxCostOf(bodyBytes, parts int) int64 {
-	isUsual := bodyBytes <= DefaultRequestLimits.Bytes && parts <= maxNestedOps
+	isUsual := bodyBytes <= DefaultRequestLimits.Bytes && parts <= request.MaxNestedOps
 	if isUsual || r.maxCost <= 0 {
 		return r.maxCost
 	}
 	return max(r.maxCost, RequestLimits{Bytes: bodyBytes, TxnOps: min(parts, HighestRequestLimits.TxnOps)}.Cost())
-}
-
-// maxNestedOps limits a whole tree of transactions, which etcd does not. It bounds the work and memory of decoding one.
-const maxNestedOps = 2048
-
-// A txnRoom is how many more operations and comparisons a tree may have, and how many of those may be transactions.
-type txnRoom struct{ parts, txns int }
-
-// txnRoom is enough for three full lists, and a fourth.
-func (l RequestLimits) txnRoom() txnRoom {
-	return txnRoom{parts: max(maxNestedOps, 4*l.TxnOps), txns: maxNestedOps}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 // This file finds the memory for long reads.
@@ -22,15 +23,16 @@ func ReadsMany(op api.Op, body []byte) bool {
 	if op != api.Op_OP_RANGE && op != api.Op_OP_TXN {
 		return false
 	}
-	r := checkers.Get().(*request)
-	defer checkers.Put(r)
-	defer r.clear()
-	if kind, err := r.parse(op, body, DefaultRequestLimits); err != nil || kind == Write {
+	r := request.Borrow()
+	defer r.Release()
+	if kind, err := r.Parse(op, body, request.Limits(DefaultRequestLimits)); err != nil || kind == Write {
 		return false
 	}
-	many := func(o operation) bool { return len(o.end) > 0 && !o.countOnly && (o.limit <= 0 || o.limit > fewKeys) }
-	return many(r.op) || max(len(r.txn.success), len(r.txn.failure)) > fewKeys ||
-		slices.ContainsFunc(r.txn.success, many) || slices.ContainsFunc(r.txn.failure, many)
+	many := func(o request.Operation) bool {
+		return len(o.End) > 0 && !o.CountOnly && (o.Limit <= 0 || o.Limit > fewKeys)
+	}
+	return many(r.Op) || max(len(r.Txn.Success), len(r.Txn.Failure)) > fewKeys ||
+		slices.ContainsFunc(r.Txn.Success, many) || slices.ContainsFunc(r.Txn.Failure, many)
 }
 
 // responses outlives a Reset, as an order may.

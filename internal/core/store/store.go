@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -106,7 +107,7 @@ type Store struct {
 	maxKeys   int64 // likewise
 	sliceKeys int64 // likewise
 	writeRev  int64 // the revision that the running command writes at
-	request   request
+	request   request.Request
 	decided   *wire.Change // of the entry being applied
 	response  []byte
 	batch     []ref
@@ -216,7 +217,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 	if change := e.GetChange(); change != nil {
 		s.applyChange(change, done)
 	}
-	s.request.clear()
+	s.request.Clear()
 	s.running = nil
 	if tick := e.GetTick(); tick != nil && tick.FromMs == s.clock {
 		s.tick(tick)
@@ -248,7 +249,7 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 	if refusal != nil && c.GetOp() != api.Op_OP_AUTH_STATUS {
 		return s.writeOnce(c, lent, user, refusal) // with no look at the body
 	}
-	kind, err := s.request.parse(c.GetOp(), c.GetBody(), HighestRequestLimits)
+	kind, err := s.request.Parse(c.GetOp(), c.GetBody(), request.Limits(HighestRequestLimits))
 	if err != nil {
 		return Result{Err: err}
 	}
@@ -256,10 +257,10 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 		result, _ := s.Read(c.Op, c.Body).As(c.Credential).Step(unlimited)
 		return Result{Body: result.Body, Err: result.Err}
 	}
-	if maxCost := s.ration.maxCostOf(len(c.Body), s.request.parts); maxCost != s.ration.maxCost {
+	if maxCost := s.ration.maxCostOf(len(c.Body), s.request.Parts); maxCost != s.ration.maxCost {
 		s.meter = newMeter(len(c.Body), s.ration.allowance(), maxCost)
 	}
-	s.meter.charge(int64(s.request.parts) * parseCost)
+	s.meter.charge(int64(s.request.Parts) * parseCost)
 	return s.writeOnce(c, lent, user, refusal)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
 const (
@@ -120,34 +121,20 @@ func (s *Store) isWithdrawable(key []byte) bool {
 }
 
 // updateWithdrawable is given each transaction that has just run.
-func (s *Store) updateWithdrawable(t *txn) {
-	i := slices.IndexFunc(t.compares, func(c comparison) bool { return c.result == api.Contending })
+func (s *Store) updateWithdrawable(t *request.Txn) {
+	i := slices.IndexFunc(t.Compares, func(c request.Comparison) bool { return c.Result == api.Contending })
 	switch {
 	case s.rules < withdrawableRules:
 	case i >= 0:
-		key := t.compares[i].key
+		key := t.Compares[i].Key
 		if r := s.live(s.find(key)); r != nil && r.create == s.writeRev && r.lease != 0 {
 			s.withdrawable.add(newContender(key, r.create))
 		}
 	case s.withdrawable.keys.Len() > 0:
-		t.eachPut(func(key []byte) {
+		t.EachPut(func(key []byte) {
 			if r := s.live(s.find(key)); r != nil && r.lease != 0 {
 				s.withdrawable.remove(newContender(key, r.create))
 			}
 		})
-	}
-}
-
-// eachPut visits the keys of the puts in every branch, taken or not.
-func (t *txn) eachPut(visit func(key []byte)) {
-	for _, ops := range [][]operation{t.success, t.failure} {
-		for i := range ops {
-			switch o := &ops[i]; o.kind {
-			case opPut:
-				visit(o.key)
-			case opTxn:
-				o.txn.eachPut(visit)
-			}
-		}
 	}
 }

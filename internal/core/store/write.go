@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -28,7 +29,7 @@ type writer struct {
 }
 
 // write runs a valid command. A command that fails changes nothing.
-func (s *Store) write(user uint32, op api.Op, r *request) Result {
+func (s *Store) write(user uint32, op api.Op, r *request.Request) Result {
 	if len(s.alarms.raised) > 0 {
 		if err := s.alarms.refusal(op, r); err != nil {
 			return Result{Err: err}
@@ -43,21 +44,21 @@ func (s *Store) write(user uint32, op api.Op, r *request) Result {
 	var err error
 	switch op {
 	case api.Op_OP_PUT:
-		err = w.checkedPut(&r.op)
+		err = w.checkedPut(&r.Op)
 	case api.Op_OP_DELETE_RANGE:
-		err = w.checkedDelete(&r.op)
+		err = w.checkedDelete(&r.Op)
 	case api.Op_OP_TXN:
-		err = w.checkedTxn(&r.txn)
+		err = w.checkedTxn(&r.Txn)
 	case api.Op_OP_COMPACT:
-		err = s.compact(r.first)
+		err = s.compact(r.First)
 		w.out = appendHeader(w.out, s.rev)
 	case api.Op_OP_LEASE_GRANT:
-		err = w.grant(user, r.second, r.first)
+		err = w.grant(user, r.Second, r.First)
 	case api.Op_OP_LEASE_REVOKE:
-		err = s.revoke(r.first)
+		err = s.revoke(r.First)
 		w.out = appendHeader(w.out, s.rev)
 	case api.Op_OP_LEASE_RENEW:
-		w.renew(r.first)
+		w.renew(r.First)
 	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE:
 		return s.changeMembers()
 	case api.Op_OP_ALARM:
@@ -100,7 +101,7 @@ func (w *writer) mustAnswer() bool {
 // estimate starts to work out the cost of the running command.
 func (w *writer) estimate() estimate { return estimate{Store: w.Store, meter: &w.meter} }
 
-func (w *writer) checkedDelete(o *operation) error {
+func (w *writer) checkedDelete(o *request.Operation) error {
 	cost := w.estimate()
 	cost.deletion(o)
 	if err := cost.err(); err != nil {
@@ -150,31 +151,31 @@ func (s *Store) checkQuota(growth int64) error {
 
 // checkPut returns how much a put would add to the live bytes. E is its key's entry, or 0. When it is
 // memory that has run out, a new key's overhead counts too, or one value could be traded for many keys.
-func (s *Store) checkPut(o *operation, e ref) (growth int64, err error) {
-	if o.lease != 0 {
-		if !s.leases.Has(o.lease) {
+func (s *Store) checkPut(o *request.Operation, e ref) (growth int64, err error) {
+	if o.Lease != 0 {
+		if !s.leases.Has(o.Lease) {
 			return 0, rpctypes.ErrGRPCLeaseNotFound
 		}
-		if s.leaseIsFull(o.lease, s.live(e)) {
+		if s.leaseIsFull(o.Lease, s.live(e)) {
 			return 0, api.ErrLeaseFull
 		}
 	}
 	switch old := s.live(e); {
-	case old == nil && (o.ignoreValue || o.ignoreLease):
+	case old == nil && (o.IgnoreValue || o.IgnoreLease):
 		return 0, rpctypes.ErrGRPCKeyNotFound
 	case old == nil && s.noSpace && s.rules >= 1:
-		return keyOverhead + int64(len(o.key)+len(o.value)), nil
+		return keyOverhead + int64(len(o.Key)+len(o.Value)), nil
 	case old == nil:
-		return int64(len(o.key) + len(o.value)), nil
-	case o.ignoreValue:
+		return int64(len(o.Key) + len(o.Value)), nil
+	case o.IgnoreValue:
 		return 0, nil
 	default:
-		return int64(len(o.value)) - old.size(), nil
+		return int64(len(o.Value)) - old.size(), nil
 	}
 }
 
-func (w *writer) checkedPut(o *operation) error {
-	e := w.find(o.key)
+func (w *writer) checkedPut(o *request.Operation) error {
+	e := w.find(o.Key)
 	cost := w.estimate()
 	cost.put(o, w.live(e))
 	if err := cost.err(); err != nil {
@@ -187,35 +188,35 @@ func (w *writer) checkedPut(o *operation) error {
 	return err
 }
 
-func (w *writer) put(o *operation, e ref) {
-	r, value := record{create: w.writeRev, version: 1, lease: o.lease}, o.value
+func (w *writer) put(o *request.Operation, e ref) {
+	r, value := record{create: w.writeRev, version: 1, lease: o.Lease}, o.Value
 	w.out = appendHeader(w.out, w.writeRev)
 	if old := w.live(e); old != nil {
 		r.create, r.version = old.create, old.version+1
-		if o.ignoreValue {
+		if o.IgnoreValue {
 			value = old.value()
 		}
-		if o.ignoreLease {
+		if o.IgnoreLease {
 			r.lease = old.lease
 		}
-		if o.prevKV && w.fits(nestedSize(w.kvSize(old, whole))) {
+		if o.PrevKV && w.fits(nestedSize(w.kvSize(old, whole))) {
 			w.out = w.appendKV(w.out, 2, old, whole)
 		}
 	}
 	if e == 0 {
-		e = w.addEntry(o.key)
+		e = w.addEntry(o.Key)
 	}
 	w.change(e, r, value)
 }
 
-func (w *writer) deleteRange(o *operation) {
+func (w *writer) deleteRange(o *request.Operation) {
 	s := w.Store
 	var victims []*record
 	victimBytes := 0 // in the response
 	s.batch = s.batch[:0]
-	s.eachLive(o.key, o.end, func(e ref) bool {
+	s.eachLive(o.Key, o.End, func(e ref) bool {
 		s.batch = append(s.batch, e)
-		if o.prevKV {
+		if o.PrevKV {
 			old := s.live(e)
 			victims = append(victims, old)
 			victimBytes += nestedSize(s.kvSize(old, whole))
@@ -247,8 +248,8 @@ func (s *Store) deleteEntries(entries []ref) {
 	}
 }
 
-func (w *writer) checkedTxn(t *txn) error {
-	if err := w.checkReach(&operation{txn: t}); err != nil {
+func (w *writer) checkedTxn(t *request.Txn) error {
+	if err := w.checkReach(&request.Operation{Txn: t}); err != nil {
 		return err
 	}
 	growth, err := w.decide(t, &w.meter)
@@ -273,48 +274,48 @@ func (w *writer) checkedTxn(t *txn) error {
 
 // decide picks the branches of a transaction and checks them. As in etcd, even nested
 // comparisons see the state from before the transaction. Its choices mean nothing if the meter runs out.
-func (s *Store) decide(t *txn, m *meter) (growth int64, err error) {
-	t.succeeded = true
-	for i := 0; i < len(t.compares) && t.succeeded; i++ {
-		t.succeeded = s.holds(&t.compares[i], m)
+func (s *Store) decide(t *request.Txn, m *meter) (growth int64, err error) {
+	t.Succeeded = true
+	for i := 0; i < len(t.Compares) && t.Succeeded; i++ {
+		t.Succeeded = s.holds(&t.Compares[i], m)
 	}
 	err = m.err()
-	ops := t.chosen()
+	ops := t.Chosen()
 	for i := 0; i < len(ops) && err == nil; i++ {
 		var n int64
-		switch o := &ops[i]; o.kind {
-		case opRange:
-			if o.rev != 0 {
-				err = s.checkRevision(o.rev)
+		switch o := &ops[i]; o.Kind {
+		case request.OpRange:
+			if o.Rev != 0 {
+				err = s.checkRevision(o.Rev)
 			}
-		case opPut:
-			n, err = s.checkPut(o, s.find(o.key))
-		case opTxn:
-			n, err = s.decide(o.txn, m)
+		case request.OpPut:
+			n, err = s.checkPut(o, s.find(o.Key))
+		case request.OpTxn:
+			n, err = s.decide(o.Txn, m)
 		}
 		growth += n
 	}
 	return growth, err
 }
 
-func (s *Store) holds(c *comparison, m *meter) bool {
-	if !m.charge(searchCost(c.key, c.end)) {
+func (s *Store) holds(c *request.Comparison, m *meter) bool {
+	if !m.charge(searchCost(c.Key, c.End)) {
 		return false
 	}
-	if c.result == api.UnchangedSince && s.rules >= 2 {
-		return s.unchangedSince(c.key, c.number)
+	if c.Result == api.UnchangedSince && s.rules >= 2 {
+		return s.unchangedSince(c.Key, c.Number)
 	}
-	if c.result == api.Withdrawable && s.rules >= withdrawableRules {
-		return s.isWithdrawable(c.key)
+	if c.Result == api.Withdrawable && s.rules >= withdrawableRules {
+		return s.isWithdrawable(c.Key)
 	}
 	found, holds := false, true
-	s.eachLive(c.key, c.end, func(e ref) bool {
+	s.eachLive(c.Key, c.End, func(e ref) bool {
 		found = true
-		holds = m.charge(visitCost+s.entry(e).size()+int64(len(c.value))) && c.holdsFor(s.live(e))
+		holds = m.charge(visitCost+s.entry(e).size()+int64(len(c.Value))) && holdsFor(c, s.live(e))
 		return holds
 	})
 	if !found {
-		return c.target != pb.Compare_VALUE && c.holdsFor(&absent)
+		return c.Target != pb.Compare_VALUE && holdsFor(c, &absent)
 	}
 	return holds
 }
@@ -335,21 +336,21 @@ func (s *Store) unchangedSince(key []byte, rev int64) bool {
 
 var absent record
 
-func (c *comparison) holdsFor(r *record) bool {
+func holdsFor(c *request.Comparison, r *record) bool {
 	var order int
-	switch c.target {
+	switch c.Target {
 	case pb.Compare_VERSION:
-		order = cmp.Compare(r.version, c.number)
+		order = cmp.Compare(r.version, c.Number)
 	case pb.Compare_CREATE:
-		order = cmp.Compare(r.create, c.number)
+		order = cmp.Compare(r.create, c.Number)
 	case pb.Compare_MOD:
-		order = cmp.Compare(r.rev, c.number)
+		order = cmp.Compare(r.rev, c.Number)
 	case pb.Compare_VALUE:
-		order = bytes.Compare(r.value(), c.value)
+		order = bytes.Compare(r.value(), c.Value)
 	case pb.Compare_LEASE:
-		order = cmp.Compare(r.lease, c.number)
+		order = cmp.Compare(r.lease, c.Number)
 	}
-	switch c.result {
+	switch c.Result {
 	case pb.Compare_EQUAL:
 		return order == 0
 	case pb.Compare_GREATER:
@@ -363,36 +364,36 @@ func (c *comparison) holdsFor(r *record) bool {
 }
 
 // txn runs a decided transaction and appends all of its response but the header.
-func (w *writer) txn(t *txn) {
-	w.out = appendInt(w.out, 2, boolInt(t.succeeded))
-	ops := t.chosen()
+func (w *writer) txn(t *request.Txn) {
+	w.out = appendInt(w.out, 2, boolInt(t.Succeeded))
+	ops := t.Chosen()
 	for i := range ops {
 		o := &ops[i]
 		outer := w.nesting.begin(w.out, 3)
-		inner := w.nesting.begin(w.out, o.kind)
-		switch o.kind {
-		case opRange:
+		inner := w.nesting.begin(w.out, o.Kind)
+		switch o.Kind {
+		case request.OpRange:
 			w.rangeNow(o)
-		case opPut:
-			w.put(o, w.find(o.key))
-		case opDelete:
+		case request.OpPut:
+			w.put(o, w.find(o.Key))
+		case request.OpDelete:
 			w.deleteRange(o)
-		case opTxn:
+		case request.OpTxn:
 			w.out = appendHeader(w.out, 0) // etcd leaves a nested header empty
-			w.txn(o.txn)
+			w.txn(o.Txn)
 		}
 		w.nesting.end(w.out, inner)
 		w.nesting.end(w.out, outer)
 	}
 }
 
-func (w *writer) rangeNow(o *operation) {
+func (w *writer) rangeNow(o *request.Operation) {
 	if w.overflow {
 		return
 	}
 	budget := unlimited
 	r := w.newRanging(o)
-	if w.rules < 3 && o.keysOnly && o.target != pb.RangeRequest_VALUE {
+	if w.rules < 3 && o.KeysOnly && o.Target != pb.RangeRequest_VALUE {
 		r.detail = withoutValueOrLease // The result is kept, and so is part of the state.
 	}
 	r.prepare(&budget)

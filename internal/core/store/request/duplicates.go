@@ -1,4 +1,4 @@
-package store
+package request
 
 import (
 	"bytes"
@@ -7,10 +7,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
-// checkDuplicates refuses a list that puts a key twice, or both puts and deletes it. It sorts the
+// CheckDuplicates refuses a list that puts a key twice, or both puts and deletes it. It sorts the
 // keys that are put, after which each put is one bit of a set and each deletion is a run of bits.
-func checkDuplicates(ops []operation) error {
-	if len(ops) == 0 || len(ops) == 1 && ops[0].kind != opTxn {
+func CheckDuplicates(ops []Operation) error {
+	if len(ops) == 0 || len(ops) == 1 && ops[0].Kind != OpTxn {
 		return nil
 	}
 	var few [8][]byte
@@ -26,13 +26,13 @@ func checkDuplicates(ops []operation) error {
 	return nil
 }
 
-func appendPutKeys(keys [][]byte, ops []operation) [][]byte {
+func appendPutKeys(keys [][]byte, ops []Operation) [][]byte {
 	for i := range ops {
-		switch o := &ops[i]; o.kind {
-		case opPut:
-			keys = append(keys, o.key)
-		case opTxn:
-			keys = appendPutKeys(appendPutKeys(keys, o.txn.success), o.txn.failure)
+		switch o := &ops[i]; o.Kind {
+		case OpPut:
+			keys = append(keys, o.Key)
+		case OpTxn:
+			keys = appendPutKeys(appendPutKeys(keys, o.Txn.Success), o.Txn.Failure)
 		}
 	}
 	return keys
@@ -65,22 +65,22 @@ func newWriteSet(keys int) writeSet {
 // blind spots as etcd: it overlooks a deletion that runs to the end of the keys, and one in a nested
 // transaction after the one with the put. So a key can change twice in one revision, and the rest of
 // the store allows for that.
-func (w *writeSet) collect(ops []operation, keys [][]byte) bool {
+func (w *writeSet) collect(ops []Operation, keys [][]byte) bool {
 	for i := range ops {
-		if o := &ops[i]; o.kind == opDelete {
+		if o := &ops[i]; o.Kind == OpDelete {
 			w.addDeletion(o, keys)
 		}
 	}
 	for i := range ops {
-		if o := &ops[i]; o.kind == opTxn && !w.addTxn(o.txn, keys) {
+		if o := &ops[i]; o.Kind == OpTxn && !w.addTxn(o.Txn, keys) {
 			return false
 		}
 	}
 	for i := range ops {
-		if ops[i].kind != opPut {
+		if ops[i].Kind != OpPut {
 			continue
 		}
-		place, _ := slices.BinarySearchFunc(keys, ops[i].key, bytes.Compare)
+		place, _ := slices.BinarySearchFunc(keys, ops[i].Key, bytes.Compare)
 		if w.put.has(place) || w.deleted.has(place) {
 			return false
 		}
@@ -89,10 +89,10 @@ func (w *writeSet) collect(ops []operation, keys [][]byte) bool {
 	return true
 }
 
-func (w *writeSet) addDeletion(o *operation, keys [][]byte) {
-	from, found := slices.BinarySearchFunc(keys, o.key, bytes.Compare)
-	if len(o.end) > 0 {
-		to, _ := slices.BinarySearchFunc(keys, o.end, bytes.Compare)
+func (w *writeSet) addDeletion(o *Operation, keys [][]byte) {
+	from, found := slices.BinarySearchFunc(keys, o.Key, bytes.Compare)
+	if len(o.End) > 0 {
+		to, _ := slices.BinarySearchFunc(keys, o.End, bytes.Compare)
 		w.deleted.addRun(from, to)
 	} else if found {
 		w.deleted.addRun(from, from+1)
@@ -100,9 +100,9 @@ func (w *writeSet) addDeletion(o *operation, keys [][]byte) {
 }
 
 // addTxn adds both branches. Only one of them runs, so they may write the same keys.
-func (w *writeSet) addTxn(t *txn, keys [][]byte) bool {
+func (w *writeSet) addTxn(t *Txn, keys [][]byte) bool {
 	success, failure := newWriteSet(len(keys)), newWriteSet(len(keys))
-	if !success.collect(t.success, keys) || !failure.collect(t.failure, keys) {
+	if !success.collect(t.Success, keys) || !failure.collect(t.Failure, keys) {
 		return false
 	}
 	for i := range w.put {
