@@ -213,7 +213,7 @@ func (p *permissionCheck) lookupCost(keyBytes int) int64 {
 
 // keyCost is the cost of looking for an entry's key in all of them.
 func (p *permissionCheck) keyCost(e ref) int64 {
-	return visitCost + int64(p.user.Roles())*p.lookupCost(len(p.entry(e).key()))
+	return visitCost + int64(p.user.Roles())*p.lookupCost(len(p.entry(e).Key()))
 }
 
 func (p *permissionCheck) operation(o *request.Operation) bool {
@@ -257,19 +257,19 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 	if index == nil {
 		// The order of the list differs between replicas, so the cost must not depend on where a refusal comes.
 		all, a := true, p.attached[id]
-		for e := a.first; e != 0; e = p.entry(e).leaseNext {
+		for e := a.first; e != 0; e = p.entry(e).LeaseNext {
 			p.charge(p.keyCost(e))
 		}
 		if p.err() != nil {
 			return false
 		}
-		for e := a.first; e != 0 && all; e = p.entry(e).leaseNext {
-			_, all = p.auth.AllowedUntil(p.user, access, p.entry(e).key())
+		for e := a.first; e != 0 && all; e = p.entry(e).LeaseNext {
+			_, all = p.auth.AllowedUntil(p.user, access, p.entry(e).Key())
 		}
 		return all
 	}
 	for e := index.first(nil); e != 0; {
-		end, allowed := p.auth.AllowedUntil(p.user, access, p.entry(e).key())
+		end, allowed := p.auth.AllowedUntil(p.user, access, p.entry(e).Key())
 		if !p.charge(2*seekCost+int64(len(end))+p.keyCost(e)) || !allowed {
 			return false
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -10,7 +11,7 @@ import (
 const (
 	// keyOverhead is the memory of a key beside its name and value: its record, its entry, and
 	// its places in three indexes.
-	keyOverhead = recordBytes + entryBytes + 64
+	keyOverhead = index.RecordBytes + index.EntryBytes + 64
 	// leaseOverhead is the same for a lease, which lives on the Go heap.
 	leaseOverhead = 160
 	// It may take a little more, and one that has keys, or an owner, is in more indexes. The first uncountedLeaseBytes of those, which
@@ -26,7 +27,7 @@ func (s *Store) Footprint() int64 {
 	for _, d := range s.deletions {
 		keys += d.keys // none of their memory can be freed until it is settled
 	}
-	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.leaves.longBounds + s.leasesFootprint()
+	return s.liveBytes + s.liveBytes/32 + keys*keyOverhead + s.byKey.LongBounds() + s.leasesFootprint()
 }
 
 func (s *Store) leasesFootprint() int64 {
@@ -98,7 +99,7 @@ func (s *Store) spend(key, end []byte, left *int64) bool {
 // cover: they all go in one revision when it ends. Old is the key's present version, or nil. A
 // transaction is checked before any of it runs, so its other puts can take the lease a little further.
 func (s *Store) leaseIsFull(lease int64, old *record) bool {
-	if s.maxKeys <= 0 || old != nil && old.lease == lease || s.attached[lease].keys < s.maxKeys {
+	if s.maxKeys <= 0 || old != nil && old.Lease == lease || s.attached[lease].keys < s.maxKeys {
 		return false
 	}
 	s.releaseHidden(lease)

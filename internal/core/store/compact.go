@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
@@ -15,7 +16,7 @@ const (
 	// wideRevision is how many records of one revision trim visits before it searches for the last.
 	wideRevision = 256
 	// markerOverhead is the memory of a deleted key, beside the key itself.
-	markerOverhead = recordBytes + entryBytes + 96
+	markerOverhead = index.RecordBytes + index.EntryBytes + 96
 	// minHeldBytes is the least that unfinished readings may hold back from Tidy.
 	minHeldBytes = 64 << 20
 )
@@ -61,8 +62,8 @@ func (s *Store) trim(written int) {
 		return
 	}
 	ahead := min(written, prefetch.Window)
-	s.bySeq.ascend(s.historySeq, func(_ uint64, at ref) bool {
-		s.prefetchRecord(at)
+	s.bySeq.Ascend(s.historySeq, func(_ uint64, at ref) bool {
+		index.PrefetchRecord(&s.arena, at)
 		ahead--
 		return ahead >= 0
 	})
@@ -71,15 +72,15 @@ func (s *Store) trim(written int) {
 	for wide := true; wide; {
 		wide = false
 		run := 0 // of records at one revision
-		s.bySeq.ascend(s.historySeq, func(seq uint64, at ref) bool {
+		s.bySeq.Ascend(s.historySeq, func(seq uint64, at ref) bool {
 			r := s.record(at)
-			if seq >= end || r.rev != s.compacted && (steps <= 0 || s.spent-s.compactedSpent <= s.historyLimit) {
+			if seq >= end || r.Rev != s.compacted && (steps <= 0 || s.spent-s.compactedSpent <= s.historyLimit) {
 				return false
 			}
-			if r.rev != s.compacted {
+			if r.Rev != s.compacted {
 				run = 0
 			}
-			s.compacted, s.historySeq, s.compactedSpent = r.rev, seq+1, r.spent
+			s.compacted, s.historySeq, s.compactedSpent = r.Rev, seq+1, r.Spent
 			steps--
 			run++
 			wide = run == wideRevision
@@ -156,9 +157,9 @@ func (s *Store) Tidy(budget int) (more bool) {
 	limit := s.tidyLimit()
 	s.batch = s.batch[:0]
 	if s.tidiedSeq < s.historySeq || s.partial {
-		s.bySeq.ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
+		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
 			r := s.record(at)
-			if r.rev > limit || r.rev == limit && r.prevRev == limit || r.seq == s.heldSeq {
+			if r.Rev > limit || r.Rev == limit && r.PrevRev == limit || r.Seq == s.heldSeq {
 				return false
 			}
 			if more = len(s.batch) == budget; !more {
@@ -168,10 +169,10 @@ func (s *Store) Tidy(budget int) (more bool) {
 		})
 	}
 	for _, at := range s.batch {
-		s.prefetchRecord(s.record(at).prev)
+		index.PrefetchRecord(&s.arena, s.record(at).Prev)
 	}
 	for _, at := range s.batch {
-		s.prefetchRemoval(s.record(at).prev)
+		s.prefetchRemoval(s.record(at).Prev)
 	}
 	for _, at := range s.batch {
 		s.settle(at)
@@ -183,7 +184,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 // TidyAfter is Tidy, with enough more budget to free as much memory as some entries have just taken,
 // even from the smallest records. The bytes are the growth of Added.
 func (s *Store) TidyAfter(bytes int64, budget int) (more bool) {
-	owed := bytes / recordBytes
+	owed := bytes / index.RecordBytes
 	if !s.Deleting() {
 		return s.Tidy(budget + int(owed))
 	}
@@ -218,9 +219,9 @@ func (s *Store) tidyLimit() int64 {
 			break
 		}
 		var held int64
-		s.bySeq.ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
-			if r := s.record(at); r.rev >= oldest.long.oldest { // else Tidy is merely behind
-				held = s.compactedAfter(r.seq, r.spent)
+		s.bySeq.Ascend(s.tidiedSeq, func(_ uint64, at ref) bool {
+			if r := s.record(at); r.Rev >= oldest.long.oldest { // else Tidy is merely behind
+				held = s.compactedAfter(r.Seq, r.Spent)
 			}
 			return false
 		})
@@ -236,23 +237,23 @@ func (s *Store) tidyLimit() int64 {
 // settle frees the record that a compacted one replaced.
 func (s *Store) settle(at ref) {
 	r := s.record(at)
-	if r.prev != 0 {
-		if old := s.record(r.prev); old.deleted() {
+	if r.Prev != 0 {
+		if old := s.record(r.Prev); old.Deleted() {
 			s.unlistMarker(old)
 		}
-		s.freeRecord(r.prev)
-		r.prev = 0
+		s.freeRecord(r.Prev)
+		r.Prev = 0
 	}
-	if r.deleted() && r.until == 0 {
-		s.markers.Load(r.seq, at)
-		s.markerBytes += markerOverhead + s.entry(r.entry).size()
+	if r.Deleted() && r.Until == 0 {
+		s.markers.Load(r.Seq, at)
+		s.markerBytes += markerOverhead + s.entry(r.Entry).Size()
 	}
-	s.tidiedSeq = r.seq + 1
+	s.tidiedSeq = r.Seq + 1
 }
 
 func (s *Store) unlistMarker(r *record) {
-	if _, listed := s.markers.Delete(r.seq); listed {
-		s.markerBytes -= markerOverhead + s.entry(r.entry).size()
+	if _, listed := s.markers.Delete(r.Seq); listed {
+		s.markerBytes -= markerOverhead + s.entry(r.Entry).Size()
 	}
 }
 
@@ -261,16 +262,16 @@ func (s *Store) forgetMarkers(budget int) (more bool) {
 	for ; s.markerBytes > limit; budget-- {
 		_, at, _ := s.markers.Min()
 		r := s.record(at)
-		if r.rev >= s.compacted {
+		if r.Rev >= s.compacted {
 			return false
 		}
 		if budget == 0 {
 			return true
 		}
 		s.unlistMarker(r)
-		if r.until == 0 { // else the key was created again, and settle will free the marker
-			s.raiseForgotten(position{rev: r.rev, seq: r.seq})
-			s.removeEntry(r.entry)
+		if r.Until == 0 { // else the key was created again, and settle will free the marker
+			s.raiseForgotten(position{rev: r.Rev, seq: r.Seq})
+			s.removeEntry(r.Entry)
 			s.freeRecord(at)
 		}
 	}

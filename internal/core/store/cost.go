@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -167,7 +168,7 @@ func (e *estimate) txn(t *request.Txn) {
 func (e *estimate) put(o *request.Operation, old *record) {
 	e.charge(writeCost + keyPasses*int64(len(o.Key)) + int64(len(o.Value)))
 	if old != nil {
-		e.charge((boolInt(o.IgnoreValue) + boolInt(o.PrevKV)) * old.size())
+		e.charge((boolInt(o.IgnoreValue) + boolInt(o.PrevKV)) * old.Size())
 	}
 }
 
@@ -178,7 +179,7 @@ func (e *estimate) deletion(o *request.Operation) {
 	e.removed += e.countLive(o.Key, o.End)
 	if o.PrevKV {
 		e.eachLive(o.Key, o.End, func(at ref) bool {
-			return e.charge(visitCost + e.entry(at).size() + e.live(at).size())
+			return e.charge(visitCost + e.entry(at).Size() + e.live(at).Size())
 		})
 	}
 }
@@ -250,8 +251,8 @@ func (e *estimate) presentRange(o *request.Operation, found *selection) {
 		enough = min(o.Limit, e.liveKeys) + e.removed + 1
 	}
 	e.eachLive(o.Key, o.End, func(at ref) bool {
-		found.add(e.entry(at).size(), e.live(at).size())
-		return e.charge(visitCost+e.entry(at).size()) && found.keys < enough
+		found.add(e.entry(at).Size(), e.live(at).Size())
+		return e.charge(visitCost+e.entry(at).Size()) && found.keys < enough
 	})
 	for _, put := range e.puts {
 		if !e.charge(orderCost + int64(min(len(put.Key), len(o.Key)+len(o.End)))) {
@@ -272,13 +273,13 @@ func (e *estimate) pastRange(o *request.Operation, found *selection) {
 		return
 	}
 	consider := func(at ref) bool {
-		e.charge(visitCost + e.entry(at).size())
-		version := e.entry(at).head
-		for version != 0 && e.record(version).rev > o.Rev && e.charge(visitCost) {
-			version = e.record(version).prev
+		e.charge(visitCost + e.entry(at).Size())
+		version := e.entry(at).Head
+		for version != 0 && e.record(version).Rev > o.Rev && e.charge(visitCost) {
+			version = e.record(version).Prev
 		}
-		if version != 0 && !e.record(version).deleted() && e.hiddenBy(e.record(version), o.Rev) == nil && e.err() == nil {
-			found.add(e.entry(at).size(), e.record(version).size())
+		if version != 0 && !e.record(version).Deleted() && e.hiddenBy(e.record(version), o.Rev) == nil && e.err() == nil {
+			found.add(e.entry(at).Size(), e.record(version).Size())
 			o.Candidates = append(o.Candidates, at)
 		}
 		return e.err() == nil
@@ -288,24 +289,24 @@ func (e *estimate) pastRange(o *request.Operation, found *selection) {
 		return
 	}
 	if len(o.End) == 0 {
-		if at := e.find(o.Key); at != 0 && e.live(at) == nil && e.record(e.entry(at).head).rev > o.Rev {
+		if at := e.find(o.Key); at != 0 && e.live(at) == nil && e.record(e.entry(at).Head).Rev > o.Rev {
 			consider(at)
 		}
 		return
 	}
 	live := len(o.Candidates)
-	e.bySeq.ascend(e.seqAfter(o.Rev), func(_ uint64, at ref) bool {
+	e.bySeq.Ascend(e.seqAfter(o.Rev), func(_ uint64, at ref) bool {
 		r := e.record(at)
-		if r.deleted() && e.entry(r.entry).head == at {
-			e.charge(e.entry(r.entry).size())
+		if r.Deleted() && e.entry(r.Entry).Head == at {
+			e.charge(e.entry(r.Entry).Size())
 			if inRange(e.keyOf(r), o.Key, o.End) {
-				consider(r.entry)
+				consider(r.Entry)
 			}
 		}
 		return e.charge(visitCost)
 	})
 	if len(o.Candidates) > live && e.charge(int64(bits.Len64(uint64(found.keys)))*(found.keys*orderCost+found.sortedBytes)) {
-		slices.SortFunc(o.Candidates, func(a, b ref) int { return bytes.Compare(e.entry(a).key(), e.entry(b).key()) })
+		slices.SortFunc(o.Candidates, func(a, b ref) int { return bytes.Compare(e.entry(a).Key(), e.entry(b).Key()) })
 	}
 }
 
@@ -314,5 +315,5 @@ func inRange(key, from, end []byte) bool {
 	if len(end) == 0 {
 		return bytes.Equal(key, from)
 	}
-	return bytes.Compare(from, key) <= 0 && (unbounded(end) || bytes.Compare(key, end) < 0)
+	return bytes.Compare(from, key) <= 0 && (index.Unbounded(end) || bytes.Compare(key, end) < 0)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -265,7 +266,7 @@ func TestAStrangersRequestIsNotDecoded(t *testing.T) {
 // plainWrites states the rule for duplicates directly, at a quadratic cost.
 func plainWrites(ops []request.Operation) (puts, deletes []request.Operation, ok bool) {
 	collides := func(put request.Operation) bool {
-		covers := func(o request.Operation) bool { return !unbounded(o.End) && inRange(put.Key, o.Key, o.End) }
+		covers := func(o request.Operation) bool { return !index.Unbounded(o.End) && inRange(put.Key, o.Key, o.End) }
 		return slices.ContainsFunc(puts, covers) || slices.ContainsFunc(deletes, covers)
 	}
 	for _, kind := range []request.OpKind{request.OpDelete, request.OpTxn, request.OpPut} {

@@ -186,9 +186,9 @@ func (s *Store) move(kind arena.Kind, at ref) (moved bool, visited int) {
 	case arena.EntrySlot:
 		return s.moveEntry(at)
 	case arena.CellsSlot:
-		return s.bySeq.moveBlock(at), 0
+		return s.bySeq.MoveBlock(at), 0
 	case arena.LeafSlot:
-		return s.byKey.moveLeaf(at), 0
+		return s.byKey.MoveLeaf(at), 0
 	default:
 		return false, 0
 	}
@@ -198,41 +198,41 @@ func (s *Store) move(kind arena.Kind, at ref) (moved bool, visited int) {
 // it will be freed anyway before more than the history's size has been written.
 func (s *Store) moveRecord(at ref) (moved bool) {
 	r := s.record(at)
-	e := s.entry(r.entry)
-	if e.head != at {
+	e := s.entry(r.Entry)
+	if e.Head != at {
 		return false
 	}
-	e.head = s.arena.Clone(at)
-	s.bySeq.cells(&s.bySeq.blocks[r.cell/blockCells])[r.cell%blockCells].record = e.head
-	if _, listed := s.markers.Get(r.seq); listed {
-		s.markers.Set(r.seq, e.head)
+	e.Head = s.arena.Clone(at)
+	s.bySeq.Replace(r, e.Head)
+	if _, listed := s.markers.Get(r.Seq); listed {
+		s.markers.Set(r.Seq, e.Head)
 	}
 	return true
 }
 
 func (s *Store) moveEntry(at ref) (moved bool, versions int) {
 	e := s.entry(at)
-	for r := e.head; r != 0; r = s.record(r).prev {
+	for r := e.Head; r != 0; r = s.record(r).Prev {
 		versions++
 		if versions > maxMovedVersions {
 			return false, versions
 		}
 	}
 	to := s.arena.Clone(at)
-	for r := e.head; r != 0; r = s.record(r).prev {
-		s.record(r).entry = to
+	for r := e.Head; r != 0; r = s.record(r).Prev {
+		s.record(r).Entry = to
 	}
-	s.byHash.replace(at, to)
-	s.byKey.replace(at, to)
-	if lease := s.record(e.head).lease; lease != 0 {
+	s.byHash.Replace(at, to)
+	s.byKey.Replace(at, to)
+	if lease := s.record(e.Head).Lease; lease != 0 {
 		if index := s.largeLeases[lease]; index != nil {
 			index.entries.Set(to) // in place of the entry with the same key
 		}
-		if e.leaseNext != 0 {
-			s.entry(e.leaseNext).leasePrev = to
+		if e.LeaseNext != 0 {
+			s.entry(e.LeaseNext).LeasePrev = to
 		}
-		if e.leasePrev != 0 {
-			s.entry(e.leasePrev).leaseNext = to
+		if e.LeasePrev != 0 {
+			s.entry(e.LeasePrev).LeaseNext = to
 		} else {
 			attached := s.attached[lease]
 			attached.first = to
@@ -240,33 +240,4 @@ func (s *Store) moveEntry(at ref) (moved bool, versions int) {
 		}
 	}
 	return true, 2 * versions
-}
-
-func (x *hashIndex) replace(old, with ref) {
-	link := x.bucket(arena.View[entry](x.arena, old).hash)
-	for *link != old {
-		link = &arena.View[entry](x.arena, *link).collision
-	}
-	*link = with
-}
-
-func (x *seqIndex) moveBlock(at ref) (moved bool) {
-	first := arena.View[[blockCells]cell](x.arena, at)[0].seq
-	b := &x.blocks[x.order[x.search(first)].number]
-	b.cells = x.arena.Clone(at)
-	return true
-}
-
-func (x *keyIndex) replace(old, with ref) {
-	p := x.locate(x.key(old))
-	x.leaf(p.leafPlace).entries[p.slot] = with
-}
-
-func (x *keyIndex) moveLeaf(at ref) (moved bool) {
-	l := arena.View[leaf](x.arena, at)
-	if l.len == 0 {
-		return false
-	}
-	x.leaves.link(x.leaves.find(x.key(l.entries[0]))).at = x.arena.Clone(at)
-	return true
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
@@ -51,19 +52,21 @@ type deletion struct {
 }
 
 func (d *deletion) covers(key []byte) bool {
-	return bytes.Compare(key, d.key) >= 0 && (unbounded(d.end) || bytes.Compare(key, d.end) < 0)
+	return bytes.Compare(key, d.key) >= 0 && (index.Unbounded(d.end) || bytes.Compare(key, d.end) < 0)
 }
 
 func (d *deletion) unwritten() int64 { return int64(d.max - d.next) }
 
 // spentThrough is the history cost up to and including one of its markers. The bytes of the keys
 // and values are added when it is settled.
-func (d *deletion) spentThrough(seq uint64) int64 { return d.spent + int64(seq+1-d.first)*recordBytes }
+func (d *deletion) spentThrough(seq uint64) int64 {
+	return d.spent + int64(seq+1-d.first)*index.RecordBytes
+}
 
 // hiddenBy returns the deletion that had ended a version by a revision, if its marker may be missing.
 func (t *table) hiddenBy(r *record, rev int64) *deletion {
 	for _, d := range t.writing {
-		if r.rev < d.rev && d.rev <= rev && !r.deleted() && d.covers(t.keyOf(r)) {
+		if r.Rev < d.rev && d.rev <= rev && !r.Deleted() && d.covers(t.keyOf(r)) {
 			return d
 		}
 	}
@@ -85,8 +88,8 @@ func (t *table) revisionOf(seq uint64) int64 {
 	if d := t.reserving(seq); d != nil {
 		return d.rev
 	}
-	if at, ok := t.bySeq.get(seq); ok {
-		return t.record(at).rev
+	if at, ok := t.bySeq.Get(seq); ok {
+		return t.record(at).Rev
 	}
 	return 0
 }
@@ -96,11 +99,11 @@ func (t *table) spentThrough(seq uint64) (spent int64, ok bool) {
 	if d := t.reserving(seq); d != nil {
 		return d.spentThrough(seq), true
 	}
-	at, ok := t.bySeq.get(seq)
+	at, ok := t.bySeq.Get(seq)
 	if !ok {
 		return 0, false
 	}
-	return t.record(at).spent, true
+	return t.record(at).Spent, true
 }
 
 // releaseHidden takes hidden keys off a lease's list, where they otherwise stay until their markers are
@@ -113,7 +116,7 @@ func (t *table) releaseHidden(lease int64) {
 		d.released[lease] = true
 		for _, e := range t.attachedWithin(lease, d) {
 			if t.live(e) == nil {
-				t.release(t.record(t.entry(e).head))
+				t.release(t.record(t.entry(e).Head))
 			}
 		}
 	}
@@ -123,13 +126,13 @@ func (t *table) releaseHidden(lease int64) {
 func (t *table) attachedWithin(lease int64, d *deletion) (entries []ref) {
 	index := t.largeLeases[lease]
 	if index == nil {
-		for e := t.attached[lease].first; e != 0; e = t.entry(e).leaseNext {
+		for e := t.attached[lease].first; e != 0; e = t.entry(e).LeaseNext {
 			entries = append(entries, e)
 		}
 	} else if first := index.first(d.key); first != 0 {
 		index.entries.Ascend(first, func(e ref) bool {
 			entries = append(entries, e)
-			return d.covers(t.entry(e).key())
+			return d.covers(t.entry(e).Key())
 		})
 	}
 	return entries
@@ -138,9 +141,9 @@ func (t *table) attachedWithin(lease int64, d *deletion) (entries []ref) {
 // release takes a hidden version, which is its key's newest record, off its lease's list. An entry
 // that is its own predecessor has been taken off already.
 func (t *table) release(r *record) {
-	if e := t.entry(r.entry); r.lease != 0 && e.leasePrev != r.entry {
-		t.detach(r.entry, r.lease)
-		e.leasePrev = r.entry
+	if e := t.entry(r.Entry); r.Lease != 0 && e.LeasePrev != r.Entry {
+		t.detach(r.Entry, r.Lease)
+		e.LeasePrev = r.Entry
 	}
 }
 
@@ -161,7 +164,7 @@ func (w *writer) deleteInSlices(o *request.Operation) (done bool) {
 	}
 	d.resume = d.key
 	w.deletions, w.writing = append(w.deletions, d), append(w.writing, d)
-	w.byKey.clearLive(o.Key, o.End)
+	w.byKey.ClearLive(o.Key, o.End)
 	w.withdrawable.removeRange(o.Key, o.End)
 	w.liveKeys -= count
 	w.rev, w.nextSeq, w.spent = d.rev, d.max, d.spentThrough(d.max-1)
@@ -203,26 +206,26 @@ func (t *table) writeMarkers(budget int) {
 	}
 	d := t.writing[0]
 	budget = int(min(int64(budget), d.slice))
-	var window [prefetch.Window]keyPlace
+	var window [prefetch.Window]index.KeyPlace
 	for budget > 0 && d.unwritten() > 0 {
-		places := t.byKey.appendHidden(window[:0:min(budget, len(window))], d.resume)
+		places := t.byKey.AppendHidden(window[:0:min(budget, len(window))], d.resume)
 		if len(places) == 0 {
 			panic("store: a range has fewer keys than its deletion counted")
 		}
 		t.scanned += int64(len(places))
 		for _, p := range places {
-			prefetchEntry(&t.arena, t.byKey.entryAt(p))
+			index.PrefetchEntry(&t.arena, t.byKey.EntryAt(p))
 		}
 		for _, p := range places {
-			t.prefetchRecord(t.entry(t.byKey.entryAt(p)).head)
+			index.PrefetchRecord(&t.arena, t.entry(t.byKey.EntryAt(p)).Head)
 		}
 		for i := 0; i < len(places) && d.unwritten() > 0; i++ {
-			visited, hiddenAgain := t.writeMarker(d, t.byKey.entryAt(places[i]))
+			visited, hiddenAgain := t.writeMarker(d, t.byKey.EntryAt(places[i]))
 			if budget -= visited; !hiddenAgain {
-				t.byKey.clearHidden(places[i])
+				t.byKey.ClearHidden(places[i])
 			}
 		}
-		d.resume = slices.Concat(t.entry(t.byKey.entryAt(places[len(places)-1])).key(), []byte{0})
+		d.resume = slices.Concat(t.entry(t.byKey.EntryAt(places[len(places)-1])).Key(), []byte{0})
 	}
 	if d.unwritten() == 0 {
 		t.writing = t.writing[1:]
@@ -233,28 +236,28 @@ func (t *table) writeMarkers(budget int) {
 // been written since, and then the marker goes between its records. It returns how many it looked at,
 // and whether a later deletion may have a marker to write for the key.
 func (t *table) writeMarker(d *deletion, e ref) (visited int, hiddenAgain bool) {
-	link, until := &t.entry(e).head, int64(0)
-	for visited = 1; *link != 0 && t.record(*link).rev > d.rev; visited++ {
+	link, until := &t.entry(e).Head, int64(0)
+	for visited = 1; *link != 0 && t.record(*link).Rev > d.rev; visited++ {
 		newer := t.record(*link)
-		link, until = &newer.prev, newer.rev
+		link, until = &newer.Prev, newer.Rev
 		hiddenAgain = hiddenAgain || t.hiddenBy(newer, latest) != nil
 	}
-	if *link == 0 || t.record(*link).deleted() {
+	if *link == 0 || t.record(*link).Deleted() {
 		return visited, hiddenAgain
 	}
 	old := t.record(*link)
 	if until == 0 {
 		t.release(old)
 	}
-	old.until = d.rev
-	d.bytes += t.entry(e).size() + old.size()
-	d.hash += old.hash
+	old.Until = d.rev
+	d.bytes += t.entry(e).Size() + old.Size()
+	d.hash += old.Hash
 	at := arena.Allocate[record](&t.arena, arena.RecordSlot, 0)
 	*t.record(at) = record{
-		rev: d.rev, until: until, prev: *link, entry: e, seq: d.next, spent: d.spentThrough(d.next), prevRev: old.rev,
+		Rev: d.rev, Until: until, Prev: *link, Entry: e, Seq: d.next, Spent: d.spentThrough(d.next), PrevRev: old.Rev,
 	}
 	*link = at
-	t.bySeq.insert(at)
+	t.bySeq.Insert(at)
 	d.next++
 	return visited, hiddenAgain
 }

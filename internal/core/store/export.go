@@ -98,7 +98,7 @@ func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next u
 		next = max(from, s.writing[0].next) // a cursor must never pass a missing marker
 	}
 	used, unfetched := 0, from
-	s.bySeq.ascend(from, func(seq uint64, at ref) bool {
+	s.bySeq.Ascend(from, func(seq uint64, at ref) bool {
 		if seq >= next {
 			return false
 		}
@@ -106,10 +106,10 @@ func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next u
 			unfetched = s.prefetchFrom(seq)
 		}
 		r := s.record(at)
-		skip := r.until != 0 && obsolete(r.rev, r.until, s.compacted)
+		skip := r.Until != 0 && obsolete(r.Rev, r.Until, s.compacted)
 		size := maxRecordPrefix // even if skipped, so that the work of one call is bounded
 		if !skip {
-			size += len(s.keyOf(r)) + int(r.size())
+			size += len(s.keyOf(r)) + int(r.Size())
 		}
 		if used > 0 && used+size > room {
 			next = seq
@@ -117,8 +117,8 @@ func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next u
 		}
 		if !skip {
 			before := len(b)
-			b = codec.AppendNumbers(b, int64(seq), r.rev, r.create, r.version, r.lease, r.spent, r.prevRev)
-			b = codec.AppendBlob(codec.AppendBlob(b, s.keyOf(r)), r.value())
+			b = codec.AppendNumbers(b, int64(seq), r.Rev, r.Create, r.Version, r.Lease, r.Spent, r.PrevRev)
+			b = codec.AppendBlob(codec.AppendBlob(b, s.keyOf(r)), r.Value())
 			size = len(b) - before
 			count++
 		}

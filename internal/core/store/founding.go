@@ -48,7 +48,7 @@ func (s *Store) LoadChange(kv *mvccpb.KeyValue) error {
 	if s.writeRev = kv.ModRevision; kv.Version == 0 {
 		s.change(e, record{}, nil)
 	} else {
-		s.change(e, record{create: kv.CreateRevision, version: kv.Version, lease: kv.Lease}, kv.Value)
+		s.change(e, record{Create: kv.CreateRevision, Version: kv.Version, Lease: kv.Lease}, kv.Value)
 	}
 	return nil
 }

@@ -42,13 +42,13 @@ func (s *Store) newUndoing(rev int64) *longRead {
 // undo takes the changes in any order, since the hash is a sum.
 func (r *Reading) undo(budget int) {
 	s, l, u := r.s, r.long, r.long.undoing
-	s.bySeq.ascend(u.next, func(seq uint64, at ref) bool {
+	s.bySeq.Ascend(u.next, func(seq uint64, at ref) bool {
 		if seq >= u.end {
 			return false
 		}
 		change := s.record(at)
-		if u.sum -= change.hash; change.prev != 0 { // a deletion's hash is 0
-			u.sum += s.record(change.prev).hash
+		if u.sum -= change.Hash; change.Prev != 0 { // a deletion's hash is 0
+			u.sum += s.record(change.Prev).Hash
 		}
 		u.next, budget = seq+1, budget-1
 		return budget > 0

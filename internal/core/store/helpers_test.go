@@ -171,15 +171,15 @@ func transfer(t failer, from, to *Store, at Cursor, chunkBytes int) Cursor {
 func audit(t failer, s *Store) {
 	t.Helper()
 	keys, records, listed := 0, 0, 0
-	s.bySeq.ascend(0, func(uint64, ref) bool { listed++; return true })
-	s.byKey.ascend(nil, func(e ref) bool {
+	s.bySeq.Ascend(0, func(uint64, ref) bool { listed++; return true })
+	s.byKey.Ascend(nil, func(e ref) bool {
 		keys++
-		if s.find(s.entry(e).key()) != e {
-			t.Fatalf("key %q is not found by its hash", s.entry(e).key())
+		if s.find(s.entry(e).Key()) != e {
+			t.Fatalf("key %q is not found by its hash", s.entry(e).Key())
 		}
-		for at := s.entry(e).head; at != 0; at = s.record(at).prev {
-			if got, _ := s.bySeq.get(s.record(at).seq); got != at {
-				t.Fatalf("record %d is not listed", s.record(at).seq)
+		for at := s.entry(e).Head; at != 0; at = s.record(at).Prev {
+			if got, _ := s.bySeq.Get(s.record(at).Seq); got != at {
+				t.Fatalf("record %d is not listed", s.record(at).Seq)
 			}
 			records++
 		}
@@ -190,13 +190,13 @@ func audit(t failer, s *Store) {
 		if (index != nil) != (a.keys > fewLeaseKeys) || index != nil && int64(index.entries.Len()) != a.keys {
 			t.Fatalf("lease %d has %d keys, and the wrong index", lease, a.keys)
 		}
-		for e := a.first; e != 0 && index != nil; e = s.entry(e).leaseNext {
-			if index.first(s.entry(e).key()) != e {
-				t.Fatalf("key %q is not in the index of its lease", s.entry(e).key())
+		for e := a.first; e != 0 && index != nil; e = s.entry(e).LeaseNext {
+			if index.first(s.entry(e).Key()) != e {
+				t.Fatalf("key %q is not in the index of its lease", s.entry(e).Key())
 			}
 		}
 	}
-	slots := -len(s.bySeq.order) - len(s.byHash.segments) - s.byKey.leaves.Len()
+	slots := -s.bySeq.Slots() - s.byHash.Slots() - s.byKey.Slots()
 	for number := range uint32(s.arena.Pages()) {
 		slots += int(s.arena.Page(number).Slots)
 	}

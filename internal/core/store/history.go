@@ -17,25 +17,25 @@ type Change struct {
 func (c Change) Key() []byte { return c.t.keyOf(c.r) }
 
 // Revision is when the change was made.
-func (c Change) Revision() int64 { return c.r.rev }
+func (c Change) Revision() int64 { return c.r.Rev }
 
 // Position is the change's place among all changes. Unlike the change itself it outlasts a Tidy.
-func (c Change) Position() uint64 { return c.r.seq }
+func (c Change) Position() uint64 { return c.r.Seq }
 
 // Deleted tells a deletion from a put.
-func (c Change) Deleted() bool { return c.r.deleted() }
+func (c Change) Deleted() bool { return c.r.Deleted() }
 
 // previous returns what the key held before this revision, unless this change created it.
 func (c Change) previous() *record {
-	if c.r.create == c.r.rev {
+	if c.r.Create == c.r.Rev {
 		return nil
 	}
 	first, r := c.r, c.r
-	for r.rev == c.r.rev && r.prev != 0 {
-		first, r = r, c.t.record(r.prev)
+	for r.Rev == c.r.Rev && r.Prev != 0 {
+		first, r = r, c.t.record(r.Prev)
 	}
 	// If the revision began by creating the key, r was deleted, though perhaps no marker says so yet.
-	if r.rev == c.r.rev || r.deleted() || first.create == first.rev {
+	if r.Rev == c.r.Rev || r.Deleted() || first.Create == first.Rev {
 		return nil
 	}
 	return r
@@ -81,8 +81,8 @@ func (s *Store) Tidied() uint64 { return s.tidiedSeq }
 // deletion takes no more memory while it is held than its keys did before.
 func (s *Store) Hold(position uint64) (granted bool) {
 	s.heldSeq = 0
-	if first, ok := s.bySeq.get(position); ok && position < s.historySeq {
-		last := s.seqAfter(s.record(first).rev) - 1
+	if first, ok := s.bySeq.Get(position); ok && position < s.historySeq {
+		last := s.seqAfter(s.record(first).Rev) - 1
 		spent, _ := s.spentThrough(last)
 		if s.compactedAfter(last, spent) > s.heldLimit() {
 			return false
@@ -97,7 +97,7 @@ func (s *Store) Release() { s.heldSeq = 0 }
 
 // ChangeAt returns the change at a position that is not yet Tidied.
 func (s *Store) ChangeAt(position uint64) Change {
-	at, _ := s.bySeq.get(position)
+	at, _ := s.bySeq.Get(position)
 	return Change{&s.table, s.record(at)}
 }
 
@@ -108,7 +108,7 @@ func (s *Store) PositionOf(rev int64) uint64 { return s.seqAfter(rev - 1) }
 // Changes yields the changes held, in order, from a position. It passes over any that are Unwritten.
 func (s *Store) Changes(from uint64) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		s.bySeq.ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.record(at)}) })
+		s.bySeq.Ascend(from, func(_ uint64, at ref) bool { return yield(Change{&s.table, s.record(at)}) })
 	}
 }
 
@@ -144,7 +144,7 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 	s := v.s
 	left := max(budget, 1)
 	if v.resume != 0 {
-		at, held := s.bySeq.get(v.resume)
+		at, held := s.bySeq.Get(v.resume)
 		if v.gap = v.gap || !held; held {
 			v.follow(at, &left)
 		}
@@ -154,11 +154,11 @@ func (v *Survey) Step(budget int) (visited int, done bool) {
 		known := false
 		s.each(v.key, v.end, func(e ref) bool {
 			if known && left <= 0 || v.resume != 0 {
-				v.key, v.scanned = bytes.Clone(s.entry(e).key()), false
+				v.key, v.scanned = bytes.Clone(s.entry(e).Key()), false
 				return false
 			}
 			known = true
-			v.follow(s.entry(e).head, &left)
+			v.follow(s.entry(e).Head, &left)
 			return !v.gap
 		})
 		// A key that was deleted and forgotten leaves no trace, so it could have been here.
@@ -176,21 +176,21 @@ func (v *Survey) follow(at ref, budget *int) {
 	for {
 		*budget--
 		r := v.s.record(at)
-		if r.rev < v.from {
+		if r.Rev < v.from {
 			return
 		}
-		if r.rev <= v.through {
-			v.collect(position{rev: r.rev, seq: r.seq})
+		if r.Rev <= v.through {
+			v.collect(position{rev: r.Rev, seq: r.Seq})
 		}
-		if r.prevRev < v.from {
+		if r.PrevRev < v.from {
 			return
 		}
-		if r.prev == 0 || v.s.record(r.prev).rev != r.prevRev || obsolete(r.prevRev, r.rev, v.s.compacted) {
+		if r.Prev == 0 || v.s.record(r.Prev).Rev != r.PrevRev || obsolete(r.PrevRev, r.Rev, v.s.compacted) {
 			v.gap = true
 			return
 		}
-		if at = r.prev; *budget <= 0 {
-			v.resume = v.s.record(at).seq
+		if at = r.Prev; *budget <= 0 {
+			v.resume = v.s.record(at).Seq
 			return
 		}
 	}
@@ -224,7 +224,7 @@ func (v *Survey) Result(dst []Change) (changes []Change, through int64, ok bool)
 	}
 	v.sort()
 	for _, p := range v.found {
-		at, held := v.s.bySeq.get(p.seq)
+		at, held := v.s.bySeq.Get(p.seq)
 		if !held {
 			return dst, 0, false
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
@@ -80,7 +81,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s.nextSeq = max(s.nextSeq, h.Next.Seq)
 	s.imported = cursor{Seq: s.nextSeq, Horizon: min(held.Horizon, h.Next.Horizon), Index: max(held.Index, h.Next.Index)}
 	// A chunk of large values must free as much as it brought, though small records be first in line.
-	s.Tidy(2*added + int(int64(h.RecordBytes)/recordBytes) + extraTrimPerApply)
+	s.Tidy(2*added + int(int64(h.RecordBytes)/index.RecordBytes) + extraTrimPerApply)
 	// A list that comes while another is being worked on can be dropped, since the lists go round.
 	if s.sweeping == nil && len(chunk.list) > 0 {
 		s.sweeping = newSweep(slices.Clone(chunk.list))
@@ -198,11 +199,11 @@ func (p *Parsed) Parse(data []byte) error {
 	}
 	for d := codec.NewDecoder(body[:h.RecordBytes]); len(d.Rest()) > 0; {
 		var r importedRecord
-		if !r.decode(&d) || r.seq >= h.Next.Seq {
+		if !r.decode(&d) || r.Seq >= h.Next.Seq {
 			return fmt.Errorf("%w: malformed record", ErrCorrupt)
 		}
-		if !r.deleted() {
-			r.hash = r.hashWith(r.key, r.value)
+		if !r.Deleted() {
+			r.Hash = r.HashWith(r.key, r.value)
 		}
 		p.records = append(p.records, r)
 	}
@@ -217,29 +218,29 @@ func (p *Parsed) forget() {
 func (s *Store) importRecords(records []importedRecord) (added int, err error) {
 	var hashes [prefetch.Window]uint32
 	s.batch = s.batch[:0] // the new keys
-	defer func() { s.byKey.addAll(s.batch) }()
+	defer func() { s.byKey.AddAll(s.batch) }()
 	for window := range slices.Chunk(records, prefetch.Window) {
 		for i := range window {
-			hashes[i] = s.prefetchBucket(window[i].key)
+			hashes[i] = s.byHash.PrefetchBucket(window[i].key)
 		}
-		s.prefetchKeys(hashes[:len(window)])
+		s.byHash.PrefetchKeys(hashes[:len(window)])
 		for i := range window {
 			r := &window[i]
 			if i+1 < len(window) {
 				prefetch.Slice(window[i+1].value, prefetchBodyBytes)
 			}
-			if r.seq < s.nextSeq {
+			if r.Seq < s.nextSeq {
 				continue
 			}
-			if r.rev < s.rev {
-				return added, fmt.Errorf("%w: revision %d after %d", ErrCorrupt, r.rev, s.rev)
+			if r.Rev < s.rev {
+				return added, fmt.Errorf("%w: revision %d after %d", ErrCorrupt, r.Rev, s.rev)
 			}
-			if r.entry = s.find(r.key); r.entry == 0 {
-				r.entry = s.addUnorderedEntry(r.key)
-				s.batch = append(s.batch, r.entry)
+			if r.Entry = s.find(r.key); r.Entry == 0 {
+				r.Entry = s.addUnorderedEntry(r.key)
+				s.batch = append(s.batch, r.Entry)
 			}
 			s.addRecord(&r.record, r.value)
-			s.rev, s.nextSeq = r.rev, r.seq+1
+			s.rev, s.nextSeq = r.Rev, r.Seq+1
 			added++
 		}
 	}
@@ -248,10 +249,10 @@ func (s *Store) importRecords(records []importedRecord) (added int, err error) {
 
 func (r *importedRecord) decode(d *codec.Decoder) (ok bool) {
 	r.record = record{
-		seq: d.Uint(), rev: d.Int(), create: d.Int(), version: d.Int(),
-		lease: d.Int(), spent: d.Int(), prevRev: d.Int(),
+		Seq: d.Uint(), Rev: d.Int(), Create: d.Int(), Version: d.Int(),
+		Lease: d.Int(), Spent: d.Int(), PrevRev: d.Int(),
 	}
 	r.key, r.value = d.Blob(), d.Blob()
 	return !d.Short() && len(r.key) != 0 && max(len(r.key), len(r.value)) <= service.MaxRequestBytes &&
-		(!r.deleted() || r.lease == 0)
+		(!r.Deleted() || r.Lease == 0)
 }

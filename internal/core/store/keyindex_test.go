@@ -23,9 +23,9 @@ func TestTheIndexKnowsWhichKeysAreLive(t *testing.T) {
 		for i := first; i < min(first+length, keys); i += 1 + round%2*random.IntN(3) {
 			switch e := s.find(name(i)); {
 			case action == 0 && e == 0:
-				s.change(s.addEntry(name(i)), record{version: 1}, nil)
+				s.change(s.addEntry(name(i)), record{Version: 1}, nil)
 			case action == 0:
-				s.change(e, record{version: 1}, nil)
+				s.change(e, record{Version: 1}, nil)
 			case action == 1 && s.live(e) != nil:
 				s.change(e, record{}, nil)
 			case action == 2 && e != 0:

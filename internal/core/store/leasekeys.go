@@ -24,7 +24,7 @@ func newLeaseKeys(a *arena.Arena) *leaseKeys {
 		if e == 0 {
 			return k.sought
 		}
-		return arena.View[entry](a, e).key()
+		return arena.View[entry](a, e).Key()
 	}
 	less := func(a, b ref) bool { return bytes.Compare(keyOf(a), keyOf(b)) < 0 }
 	k.entries = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
@@ -52,7 +52,7 @@ func (t *table) indexAttached(e ref, lease int64, a attachment) {
 		return
 	}
 	index := newLeaseKeys(&t.arena)
-	for e := a.first; e != 0; e = t.entry(e).leaseNext {
+	for e := a.first; e != 0; e = t.entry(e).LeaseNext {
 		index.entries.Set(e)
 	}
 	t.largeLeases[lease] = index

@@ -24,9 +24,9 @@ func splitMark(e *wire.Entry) (mark uint64, rest *wire.Entry) {
 func (s *Store) digest() uint64 {
 	s.writeAllMarkers()
 	sum := mix(s.Hash(), s.index)
-	s.bySeq.ascend(1, func(seq uint64, at ref) bool {
+	s.bySeq.Ascend(1, func(seq uint64, at ref) bool {
 		r := s.record(at)
-		sum = mix(sum, seq, r.hashWith(s.keyOf(r), r.value()))
+		sum = mix(sum, seq, r.HashWith(s.keyOf(r), r.Value()))
 		return true
 	})
 	return sum

@@ -41,9 +41,9 @@ func (s *Store) newKeyListing(id int64, withKeys bool) *longRead {
 		entryAt = func(i int) ref { return itemAt(entries, i) }
 	}
 	l.measure = func(i int) (size, visits int, err error) {
-		return nestedSize(int(s.entry(entryAt(i)).size())), 1, nil
+		return nestedSize(int(s.entry(entryAt(i)).Size())), 1, nil
 	}
-	l.encode = func(b []byte, i int) []byte { return appendBytes(b, 5, s.entry(entryAt(i)).key()) }
+	l.encode = func(b []byte, i int) []byte { return appendBytes(b, 5, s.entry(entryAt(i)).Key()) }
 	return &longRead{oldest: s.rev, present: true, out: head, listing: l}
 }
 

@@ -11,12 +11,13 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
 
 // heldBytes is the size of the keys and values of every record that has not been freed.
 func heldBytes(s *Store) (bytes int64) {
-	s.bySeq.ascend(0, func(_ uint64, at ref) bool {
-		bytes += recordBytes + s.record(at).size()
+	s.bySeq.Ascend(0, func(_ uint64, at ref) bool {
+		bytes += index.RecordBytes + s.record(at).Size()
 		return true
 	})
 	return bytes
@@ -97,18 +98,8 @@ func TestLoadingFreesOldValuesAsFastAsItReadsNewOnes(t *testing.T) {
 	}
 }
 
-func boundBytes(s *Store) (n int) {
-	for _, b := range s.byKey.leaves.branches {
-		for _, l := range b.leaves {
-			n += len(l.bound)
-		}
-		n += len(b.bound) - len(b.leaves[0].bound)
-	}
-	return n
-}
-
 func TestLongKeysLeaveNothingInTheIndex(t *testing.T) {
-	const half, long, rounds = leafEntries / 2, 20_000, 300
+	const half, long, rounds = index.LeafEntries / 2, 20_000, 300
 	s := newStore(t)
 	setLimits(s, 1000, 0)
 	var longKeys [][]byte
@@ -120,15 +111,15 @@ func TestLongKeysLeaveNothingInTheIndex(t *testing.T) {
 		}
 		must[proto.Message](t, s, putOf(key, 0))
 	}
-	if boundBytes(s) < rounds/2*long || s.Footprint() < s.Bytes()+int64(boundBytes(s)) {
-		t.Errorf("%d bytes of keys and %d of bounds have a footprint of %d", s.Bytes(), boundBytes(s), s.Footprint())
+	if s.byKey.BoundBytes() < rounds/2*long || s.Footprint() < s.Bytes()+int64(s.byKey.BoundBytes()) {
+		t.Errorf("%d bytes of keys and %d of bounds have a footprint of %d", s.Bytes(), s.byKey.BoundBytes(), s.Footprint())
 	}
 	for _, key := range longKeys {
 		must[proto.Message](t, s, &pb.DeleteRangeRequest{Key: key})
 	}
 	overwrite(s, 100)
-	if tidy(s); boundBytes(s) > long {
-		t.Errorf("the bounds still take %d bytes", boundBytes(s))
+	if tidy(s); s.byKey.BoundBytes() > long {
+		t.Errorf("the bounds still take %d bytes", s.byKey.BoundBytes())
 	}
 	audit(t, s)
 	for i := 1; i < rounds*half; i += half {

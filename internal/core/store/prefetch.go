@@ -3,7 +3,7 @@ package store
 import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
@@ -36,11 +36,11 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 	keys := make([]uint32, 0, prefetch.Window)
 	for _, c := range window[:n] {
 		if key := request.LikelyKey(c); key != nil {
-			keys = append(keys, s.prefetchBucket(key))
+			keys = append(keys, s.byHash.PrefetchBucket(key))
 		}
 	}
 	sessions.Sessions()
-	s.prefetchKeys(keys)
+	s.byHash.PrefetchKeys(keys)
 	sessions.Rings()
 	for _, c := range window[:n] {
 		prefetch.Slice(c.GetBody(), prefetchBodyBytes)
@@ -48,85 +48,27 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 	return n
 }
 
-// prefetchBucket begins what prefetchKeys finishes, and returns the key's hash.
-func (t *table) prefetchBucket(key []byte) uint32 {
-	hash := t.byHash.hash(key)
-	if t.byHash.entries > 0 {
-		prefetch.Value(t.byHash.bucket(hash))
-	}
-	return hash
-}
-
-// prefetchKeys brings into the cache the entries and present versions of a window of keys.
-func (t *table) prefetchKeys(hashes []uint32) {
-	if t.byHash.entries == 0 {
-		return
-	}
-	var entries [prefetch.Window]ref
-	for i, hash := range hashes {
-		entries[i] = *t.byHash.bucket(hash)
-		prefetchEntry(&t.arena, entries[i])
-	}
-	for more := true; more; {
-		more = false
-		for i, at := range entries[:len(hashes)] {
-			if at == 0 {
-				continue
-			}
-			if e := t.entry(at); e.hash == hashes[i] {
-				entries[i] = 0
-				t.prefetchRecord(e.head)
-			} else {
-				entries[i], more = e.collision, true
-				prefetchEntry(&t.arena, e.collision)
-			}
-		}
-	}
-}
-
 // prefetchFrom brings into the cache some records from seq on, and their keys. It returns
 // the position after them.
 func (t *table) prefetchFrom(seq uint64) (next uint64) {
 	var records [prefetch.Window]ref
 	n := 0
-	t.bySeq.ascend(seq, func(seq uint64, at ref) bool {
+	t.bySeq.Ascend(seq, func(seq uint64, at ref) bool {
 		records[n], next = at, seq+1
-		t.prefetchRecord(at)
+		index.PrefetchRecord(&t.arena, at)
 		n++
 		return n < len(records)
 	})
 	for _, at := range records[:n] {
-		prefetchEntry(&t.arena, t.record(at).entry)
+		index.PrefetchEntry(&t.arena, t.record(at).Entry)
 	}
 	return next
-}
-
-// prefetchRecord asks for a record's header.
-func (t *table) prefetchRecord(at ref) {
-	if at != 0 {
-		prefetch.Value(t.record(at))
-	}
-}
-
-// prefetchEntry asks for an entry and as much as most keys take.
-func prefetchEntry(a *arena.Arena, at ref) {
-	if at != 0 {
-		prefetch.Slice(a.At(at), int(entryBytes)+32)
-	}
 }
 
 // prefetchRemoval asks for what removing a record changes, given that its header is at hand.
 func (t *table) prefetchRemoval(at ref) {
 	if at != 0 {
 		t.arena.PrefetchFree(at)
-		prefetch.Value(&t.bySeq.blocks[t.record(at).cell/blockCells])
-	}
-}
-
-// prefetchSplits asks for the first two entries of buckets that will soon be split.
-func (x *hashIndex) prefetchSplits() {
-	prefetchEntry(x.arena, *x.bucket(x.buckets + 8))
-	if at := *x.bucket(x.buckets + 4); at != 0 {
-		prefetchEntry(x.arena, arena.View[entry](x.arena, at).collision)
+		t.bySeq.PrefetchRemoval(t.record(at))
 	}
 }

@@ -100,12 +100,12 @@ const (
 )
 
 func (t *table) kvSize(r *record, d detail) int {
-	n := nestedSize(int(t.entry(r.entry).size())) + intSize(r.create) + intSize(r.rev) + intSize(r.version)
-	if d == whole && r.size() > 0 {
-		n += nestedSize(int(r.size()))
+	n := nestedSize(int(t.entry(r.Entry).Size())) + intSize(r.Create) + intSize(r.Rev) + intSize(r.Version)
+	if d == whole && r.Size() > 0 {
+		n += nestedSize(int(r.Size()))
 	}
 	if d != withoutValueOrLease {
-		n += intSize(r.lease)
+		n += intSize(r.Lease)
 	}
 	return n
 }
@@ -113,14 +113,14 @@ func (t *table) kvSize(r *record, d detail) int {
 func (t *table) appendKV(b []byte, field byte, r *record, d detail) []byte {
 	b = appendNested(b, field, t.kvSize(r, d))
 	b = appendBytes(b, 1, t.keyOf(r))
-	b = appendInt(b, 2, r.create)
-	b = appendInt(b, 3, r.rev)
-	b = appendInt(b, 4, r.version)
-	if d == whole && r.size() > 0 {
-		b = appendBytes(b, 5, r.value())
+	b = appendInt(b, 2, r.Create)
+	b = appendInt(b, 3, r.Rev)
+	b = appendInt(b, 4, r.Version)
+	if d == whole && r.Size() > 0 {
+		b = appendBytes(b, 5, r.Value())
 	}
 	if d != withoutValueOrLease {
-		b = appendInt(b, 6, r.lease)
+		b = appendInt(b, 6, r.Lease)
 	}
 	return b
 }

@@ -102,21 +102,21 @@ func (r *ranging) scan(budget *int) (done bool) {
 			return false
 		}
 		if present && enough {
-			r.count += r.s.countLive(r.s.entry(e).key(), o.End)
+			r.count += r.s.countLive(r.s.entry(e).Key(), o.End)
 			*budget -= visitsPerCount
 			return false
 		}
 		if *budget <= 0 {
-			r.from, done = bytes.Clone(r.s.entry(e).key()), false
+			r.from, done = bytes.Clone(r.s.entry(e).Key()), false
 			return false
 		}
-		version, found := r.s.versionAt(cmp.Or(r.newer, r.s.entry(e).head), r.rev, budget)
+		version, found := r.s.versionAt(cmp.Or(r.newer, r.s.entry(e).Head), r.rev, budget)
 		if !found {
-			r.from, r.newer, done = bytes.Clone(r.s.entry(e).key()), version, false
+			r.from, r.newer, done = bytes.Clone(r.s.entry(e).Key()), version, false
 			return false
 		}
 		r.newer = 0
-		*budget -= int(r.s.entry(e).size()) / bytesPerVisit
+		*budget -= int(r.s.entry(e).Size()) / bytesPerVisit
 		if version == 0 {
 			return true
 		}
@@ -144,14 +144,14 @@ func (r *ranging) scan(budget *int) (done bool) {
 func (t *table) sortBytes(target pb.RangeRequest_SortTarget, at ref) int {
 	r := t.record(at)
 	if target == pb.RangeRequest_VALUE {
-		return len(t.keyOf(r)) + int(r.size())
+		return len(t.keyOf(r)) + int(r.Size())
 	}
 	return len(t.keyOf(r))
 }
 
 func admits(o *request.RangeOptions, r *record) bool {
-	return r.rev >= o.MinMod && (o.MaxMod == 0 || r.rev <= o.MaxMod) &&
-		r.create >= o.MinCreate && (o.MaxCreate == 0 || r.create <= o.MaxCreate)
+	return r.Rev >= o.MinMod && (o.MaxMod == 0 || r.Rev <= o.MaxMod) &&
+		r.Create >= o.MinCreate && (o.MaxCreate == 0 || r.Create <= o.MaxCreate)
 }
 
 func detailOf(o *request.RangeOptions) detail {
@@ -165,13 +165,13 @@ func (t *table) compareBy(target pb.RangeRequest_SortTarget, x, y ref) int {
 	a, b := t.record(x), t.record(y)
 	switch target {
 	case pb.RangeRequest_VERSION:
-		return cmp.Compare(a.version, b.version)
+		return cmp.Compare(a.Version, b.Version)
 	case pb.RangeRequest_CREATE:
-		return cmp.Compare(a.create, b.create)
+		return cmp.Compare(a.Create, b.Create)
 	case pb.RangeRequest_MOD:
-		return cmp.Compare(a.rev, b.rev)
+		return cmp.Compare(a.Rev, b.Rev)
 	case pb.RangeRequest_VALUE:
-		return bytes.Compare(a.value(), b.value())
+		return bytes.Compare(a.Value(), b.Value())
 	}
 	return bytes.Compare(t.keyOf(a), t.keyOf(b))
 }

@@ -81,8 +81,8 @@ func TestMemoryIsFlat(t *testing.T) {
 			pages = s.arena.Pages()
 		}
 	}
-	if s.arena.Pages() > pages+2 || len(s.bySeq.order) > 100 || s.byKey.leaves.Len() > 100 {
-		t.Errorf("grew from %d to %d pages, with %d blocks and %d leaves", pages, s.arena.Pages(), len(s.bySeq.order), s.byKey.leaves.Len())
+	if s.arena.Pages() > pages+2 || s.bySeq.Slots() > 100 || s.byKey.Slots() > 100 {
+		t.Errorf("grew from %d to %d pages, with %d blocks and %d leaves", pages, s.arena.Pages(), s.bySeq.Slots(), s.byKey.Slots())
 	}
 	audit(t, s)
 }

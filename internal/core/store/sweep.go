@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
@@ -39,13 +40,13 @@ type listWriter struct {
 }
 
 func (w *listWriter) needs(r *record) bool {
-	return r.until == 0 || !obsolete(r.rev, r.until, w.compacted)
+	return r.Until == 0 || !obsolete(r.Rev, r.Until, w.compacted)
 }
 
 // willFree must be called before a record is freed, if the list is made over several calls.
 func (w *listWriter) willFree(r *record) {
-	if w.last < r.seq && r.seq < w.end && w.needs(r) {
-		w.freed.Insert(r.seq)
+	if w.last < r.Seq && r.Seq < w.end && w.needs(r) {
+		w.freed.Insert(r.Seq)
 	}
 }
 
@@ -55,15 +56,20 @@ func (w *listWriter) appendItem(b []byte, seq uint64, needed bool) []byte {
 	return binary.AppendUvarint(b, 2*distance+uint64(boolInt(needed)))
 }
 
+type numberedRecord struct {
+	seq uint64
+	at  ref
+}
+
 // appendItems lists up to most records, and stops sooner if b reaches limit bytes or the list is done.
 func (w *listWriter) appendItems(t *table, b []byte, limit, most int) (_ []byte, done bool) {
-	var window [prefetch.Window]cell
+	var window [prefetch.Window]numberedRecord
 	for most > 0 && len(b) < limit {
 		held := window[:0]
-		t.bySeq.ascend(w.last+1, func(seq uint64, at ref) bool {
+		t.bySeq.Ascend(w.last+1, func(seq uint64, at ref) bool {
 			if seq < w.end {
-				t.prefetchRecord(at)
-				held = append(held, cell{seq, at})
+				index.PrefetchRecord(&t.arena, at)
+				held = append(held, numberedRecord{seq, at})
 			}
 			return seq < w.end && len(held) < len(window)
 		})
@@ -81,7 +87,7 @@ func (w *listWriter) appendItems(t *table, b []byte, limit, most int) (_ []byte,
 				w.freed.Delete(freed)
 				b = w.appendItem(b, freed, true)
 			} else {
-				b = w.appendItem(b, held[0].seq, w.needs(t.record(held[0].record)))
+				b = w.appendItem(b, held[0].seq, w.needs(t.record(held[0].at)))
 				held = held[1:]
 			}
 		}
@@ -160,7 +166,7 @@ func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
 	s.batch = s.batch[:0] // the records to be removed
 	var recreated []ref
 	exhausted := true
-	s.bySeq.ascend(w.next, func(seq uint64, at ref) bool {
+	s.bySeq.Ascend(w.next, func(seq uint64, at ref) bool {
 		for ; w.item < seq && !w.done && budget > 0; budget-- {
 			w.readItem()
 		}
@@ -173,7 +179,7 @@ func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
 			if s.missedDeletionBefore(s.record(at)) {
 				recreated = append(recreated, at)
 			}
-		case (seq < w.item || !w.needed) && s.record(at).until == 0:
+		case (seq < w.item || !w.needed) && s.record(at).Until == 0:
 			s.batch = append(s.batch, at)
 		}
 		w.next, budget = seq+1, budget-1
@@ -186,8 +192,8 @@ func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
 		s.removeKey(at)
 	}
 	for _, at := range recreated {
-		s.removeRecord(s.record(at).prev)
-		s.record(at).prev = 0
+		s.removeRecord(s.record(at).Prev)
+		s.record(at).Prev = 0
 	}
 	return w.done
 }
@@ -195,25 +201,25 @@ func (s *Store) sweepSome(w *sweep, budget int) (done bool) {
 // missedDeletionBefore reports whether r creates a key that seemed to exist still. The earlier
 // value must then go, or a read of the past would show it after its deletion.
 func (s *Store) missedDeletionBefore(r *record) bool {
-	if r.version != 1 || r.prev == 0 {
+	if r.Version != 1 || r.Prev == 0 {
 		return false
 	}
-	old := s.record(r.prev)
-	return !old.deleted() && old.seq < s.tidiedSeq
+	old := s.record(r.Prev)
+	return !old.Deleted() && old.Seq < s.tidiedSeq
 }
 
 // removeKey removes a key's only record, and so the key, without leaving a marker.
 func (s *Store) removeKey(at ref) {
 	r := s.record(at)
-	if r.deleted() {
+	if r.Deleted() {
 		s.unlistMarker(r)
 	} else {
 		s.swept++
 		s.liveKeys--
-		s.liveBytes -= s.entry(r.entry).size() + r.size()
-		s.liveHash -= r.hash
-		s.detach(r.entry, r.lease)
+		s.liveBytes -= s.entry(r.Entry).Size() + r.Size()
+		s.liveHash -= r.Hash
+		s.detach(r.Entry, r.Lease)
 	}
-	s.removeEntry(r.entry)
+	s.removeEntry(r.Entry)
 	s.removeRecord(at)
 }

@@ -2,75 +2,27 @@ package store
 
 import (
 	"bytes"
-	"hash/maphash"
 	"math"
 	"slices"
-	"unsafe"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 )
 
-type ref = arena.Ref
-
-// A record is one version of a key, or a marker of its deletion. It lives in the arena,
-// followed by its value. Only until, prev and cell change after it is written.
-type record struct {
-	rev     int64
-	until   int64 // revision of the record that replaced it, or 0
-	version int64 // 0 in a deletion marker
-	prev    ref   // the key's previous record, while that is held
-	entry   ref
-	seq     uint64 // counts all records ever written, so it is the same on every replica
-	length  uint32 // of the value
-	cell    uint32 // its place in the seqIndex
-	spent   int64  // history cost of all records up to and including this one
-	create  int64
-	lease   int64
-	hash    uint64
-	prevRev int64 // the key did not change after this revision until this record
-}
-
-func (r *record) deleted() bool { return r.version == 0 }
-
-func (r *record) size() int64 { return int64(r.length) }
-
-func (r *record) value() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordBytes+r.size())[recordBytes:]
-}
-
-func (r *record) hashWith(key, value []byte) uint64 {
-	return mix(xxhash.Sum64(key), xxhash.Sum64(value), uint64(r.rev), uint64(r.create), uint64(r.version), uint64(r.lease))
-}
-
-// An entry is a key that has at least one record. It lives in the arena, followed by the key.
-type entry struct {
-	head                 ref    // the newest record
-	collision            ref    // the next entry in its bucket of the hashIndex
-	leasePrev, leaseNext ref    // the other keys attached to head's lease
-	length, hash         uint32 // of the key
-}
-
-func (e *entry) size() int64 { return int64(e.length) }
-
-func (e *entry) key() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(e)), entryBytes+e.size())[entryBytes:]
-}
-
-const (
-	recordBytes = int64(unsafe.Sizeof(record{}))
-	entryBytes  = int64(unsafe.Sizeof(entry{}))
+type (
+	ref    = arena.Ref
+	record = index.Record
+	entry  = index.Entry
 )
 
 // A table holds the records and their indexes, none of which contains a pointer per key.
 type table struct {
 	arena    arena.Arena
-	byHash   hashIndex            // entries, for finding one key
-	byKey    keyIndex             // entries, for ranges; overwrites leave it alone
-	bySeq    seqIndex             // records, in the order written
+	byHash   index.ByHash         // entries, for finding one key
+	byKey    index.ByKey          // entries, for ranges; overwrites leave it alone
+	bySeq    index.BySeq          // records, in the order written
 	attached map[int64]attachment // by lease
 	leases   *lease.Table
 
@@ -97,9 +49,9 @@ func (t *table) resetTable() {
 	t.arena.Reset()
 	*t = table{
 		arena:    t.arena,
-		byHash:   hashIndex{arena: &t.arena, seed: maphash.MakeSeed()},
-		byKey:    keyIndex{arena: &t.arena},
-		bySeq:    seqIndex{arena: &t.arena},
+		byHash:   index.NewByHash(&t.arena),
+		byKey:    index.NewByKey(&t.arena),
+		bySeq:    index.NewBySeq(&t.arena),
 		attached: map[int64]attachment{},
 
 		largeLeases: map[int64]*leaseKeys{},
@@ -108,16 +60,16 @@ func (t *table) resetTable() {
 
 func (t *table) record(r ref) *record   { return arena.View[record](&t.arena, r) }
 func (t *table) entry(e ref) *entry     { return arena.View[entry](&t.arena, e) }
-func (t *table) keyOf(r *record) []byte { return t.entry(r.entry).key() }
-func (t *table) find(key []byte) ref    { return t.byHash.find(key) }
+func (t *table) keyOf(r *record) []byte { return t.entry(r.Entry).Key() }
+func (t *table) find(key []byte) ref    { return t.byHash.Find(key) }
 
 // live returns the present version of an entry, or nil if there is no such entry or the key
 // is deleted.
 func (t *table) live(e ref) *record {
-	if e == 0 || t.entry(e).head == 0 {
+	if e == 0 || t.entry(e).Head == 0 {
 		return nil
 	}
-	if r := t.record(t.entry(e).head); !r.deleted() && t.hiddenBy(r, latest) == nil {
+	if r := t.record(t.entry(e).Head); !r.Deleted() && t.hiddenBy(r, latest) == nil {
 		return r
 	}
 	return nil
@@ -133,11 +85,11 @@ func (t *table) versionAt(from ref, rev int64, budget *int) (_ ref, found bool) 
 		r := t.record(at)
 		*budget--
 		switch {
-		case r.rev > rev && *budget <= 0 && steps > 0:
+		case r.Rev > rev && *budget <= 0 && steps > 0:
 			return at, false
-		case r.rev > rev:
-			at = r.prev
-		case r.deleted(), t.hiddenBy(r, rev) != nil:
+		case r.Rev > rev:
+			at = r.Prev
+		case r.Deleted(), t.hiddenBy(r, rev) != nil:
 			return 0, true
 		default:
 			return at, true
@@ -154,9 +106,9 @@ func (t *table) each(key, end []byte, visit func(e ref) bool) {
 		}
 		return
 	}
-	t.byKey.ascend(key, func(e ref) bool {
+	t.byKey.Ascend(key, func(e ref) bool {
 		t.scanned++
-		return (unbounded(end) || bytes.Compare(t.entry(e).key(), end) < 0) && visit(e)
+		return (index.Unbounded(end) || bytes.Compare(t.entry(e).Key(), end) < 0) && visit(e)
 	})
 }
 
@@ -164,7 +116,7 @@ func (t *table) each(key, end []byte, visit func(e ref) bool) {
 // is much the same on every replica. Visit may delete the key that it is given.
 func (t *table) eachLive(key, end []byte, visit func(e ref) bool) {
 	if len(end) != 0 {
-		t.byKey.ascendLive(key, end, visit)
+		t.byKey.AscendLive(key, end, visit)
 	} else if e := t.find(key); t.live(e) != nil {
 		visit(e)
 	}
@@ -175,77 +127,72 @@ func (t *table) countLive(key, end []byte) int64 {
 	if len(end) == 0 {
 		return boolInt(t.live(t.find(key)) != nil)
 	}
-	return int64(t.byKey.countLive(key, end))
+	return int64(t.byKey.CountLive(key, end))
 }
 
 // addEntry indexes a new key, for which the caller must then add a record.
 func (t *table) addEntry(key []byte) ref {
 	e := t.addUnorderedEntry(key)
-	t.byKey.add(e)
+	t.byKey.Add(e)
 	return e
 }
 
 // addUnorderedEntry is addEntry, but leaves byKey to the caller.
 func (t *table) addUnorderedEntry(key []byte) ref {
-	e := arena.Allocate[entry](&t.arena, arena.EntrySlot, len(key))
-	*t.entry(e) = entry{length: uint32(len(key))}
-	copy(t.entry(e).key(), key)
-	t.byHash.add(e)
+	e := index.NewEntry(&t.arena, key)
+	t.byHash.Add(e)
 	return e
 }
 
 func (t *table) removeEntry(e ref) {
-	t.byKey.remove(e)
-	t.byHash.remove(e)
+	t.byKey.Remove(e)
+	t.byHash.Remove(e)
 	t.arena.Free(e)
 }
 
 // addRecord makes a copy of r the newest record of its entry and of the table.
 func (t *table) addRecord(r *record, value []byte) {
-	e := t.entry(r.entry)
-	r.prev, r.length = e.head, uint32(len(value))
+	e := t.entry(r.Entry)
+	r.Prev = e.Head
 	var oldLease int64
 	listedLive := true // as a new entry is
-	if e.head != 0 {
-		old := t.record(e.head)
+	if e.Head != 0 {
+		old := t.record(e.Head)
 		listedLive = false
 		if t.hiddenBy(old, latest) != nil {
 			t.release(old) // the rest is done when its marker is written
 		} else {
-			old.until, listedLive = r.rev, !old.deleted()
+			old.Until, listedLive = r.Rev, !old.Deleted()
 		}
 		if listedLive {
-			oldLease = old.lease
+			oldLease = old.Lease
 			t.liveKeys--
-			t.liveBytes -= e.size() + old.size()
-			t.liveHash -= old.hash
+			t.liveBytes -= e.Size() + old.Size()
+			t.liveHash -= old.Hash
 		}
 	}
-	if !r.deleted() {
-		if r.hash == 0 { // an import has worked it out already
-			r.hash = r.hashWith(e.key(), value)
+	if !r.Deleted() {
+		if r.Hash == 0 { // an import has worked it out already
+			r.Hash = r.HashWith(e.Key(), value)
 		}
 		t.liveKeys++
-		t.liveBytes += e.size() + r.size()
-		t.liveHash += r.hash
+		t.liveBytes += e.Size() + int64(len(value))
+		t.liveHash += r.Hash
 	}
-	if listedLive == r.deleted() {
-		t.byKey.setLive(r.entry, !r.deleted())
+	if listedLive == r.Deleted() {
+		t.byKey.SetLive(r.Entry, !r.Deleted())
 	}
-	if oldLease != r.lease {
-		t.detach(r.entry, oldLease)
-		t.attach(r.entry, r.lease)
+	if oldLease != r.Lease {
+		t.detach(r.Entry, oldLease)
+		t.attach(r.Entry, r.Lease)
 	}
-	e.head = arena.Allocate[record](&t.arena, arena.RecordSlot, len(value))
-	stored := t.record(e.head)
-	*stored = *r
-	copy(stored.value(), value)
-	t.bySeq.add(e.head)
-	t.arena.PrefetchNext(e.head, prefetchBodyBytes)
+	e.Head = index.NewRecord(&t.arena, r, value)
+	t.bySeq.Add(e.Head)
+	t.arena.PrefetchNext(e.Head, prefetchBodyBytes)
 }
 
 func (t *table) removeRecord(r ref) {
-	t.bySeq.remove(t.record(r))
+	t.bySeq.Remove(t.record(r))
 	t.arena.Free(r)
 }
 
@@ -254,9 +201,9 @@ func (t *table) attach(e ref, lease int64) {
 		return
 	}
 	a := t.attached[lease]
-	t.entry(e).leasePrev, t.entry(e).leaseNext = 0, a.first
+	t.entry(e).LeasePrev, t.entry(e).LeaseNext = 0, a.first
 	if a.first != 0 {
-		t.entry(a.first).leasePrev = e
+		t.entry(a.first).LeasePrev = e
 	}
 	a.first = e
 	if a.keys++; a.keys == 1 {
@@ -270,13 +217,13 @@ func (t *table) detach(e ref, lease int64) {
 	if lease == 0 {
 		return
 	}
-	prev, next := t.entry(e).leasePrev, t.entry(e).leaseNext
+	prev, next := t.entry(e).LeasePrev, t.entry(e).LeaseNext
 	if next != 0 {
-		t.entry(next).leasePrev = prev
+		t.entry(next).LeasePrev = prev
 	}
 	a := t.attached[lease]
 	if prev != 0 {
-		t.entry(prev).leaseNext = next
+		t.entry(prev).LeaseNext = next
 	} else {
 		a.first = next
 	}
@@ -296,10 +243,10 @@ func (t *table) attachedTo(lease int64) []ref {
 		return index.entries.Items()
 	}
 	var entries []ref
-	for e := t.attached[lease].first; e != 0; e = t.entry(e).leaseNext {
+	for e := t.attached[lease].first; e != 0; e = t.entry(e).LeaseNext {
 		entries = append(entries, e)
 	}
-	slices.SortFunc(entries, func(a, b ref) int { return bytes.Compare(t.entry(a).key(), t.entry(b).key()) })
+	slices.SortFunc(entries, func(a, b ref) int { return bytes.Compare(t.entry(a).Key(), t.entry(b).Key()) })
 	return entries
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -72,7 +73,7 @@ func (w *withdrawableSet) remove(c contender) {
 func (w *withdrawableSet) removeRange(key, end []byte) {
 	var within []contender
 	w.keys.Ascend(newContender(key, 0), func(c contender) bool {
-		if !unbounded(end) && bytes.Compare(c.prefix, end) >= 0 {
+		if !index.Unbounded(end) && bytes.Compare(c.prefix, end) >= 0 {
 			return false
 		}
 		within = append(within, c)
@@ -117,7 +118,7 @@ func restoreWithdrawableSet(d *codec.Decoder, format uint8) withdrawableSet {
 
 func (s *Store) isWithdrawable(key []byte) bool {
 	r := s.live(s.find(key))
-	return r != nil && s.withdrawable.has(newContender(key, r.create))
+	return r != nil && s.withdrawable.has(newContender(key, r.Create))
 }
 
 // updateWithdrawable is given each transaction that has just run.
@@ -127,13 +128,13 @@ func (s *Store) updateWithdrawable(t *request.Txn) {
 	case s.rules < withdrawableRules:
 	case i >= 0:
 		key := t.Compares[i].Key
-		if r := s.live(s.find(key)); r != nil && r.create == s.writeRev && r.lease != 0 {
-			s.withdrawable.add(newContender(key, r.create))
+		if r := s.live(s.find(key)); r != nil && r.Create == s.writeRev && r.Lease != 0 {
+			s.withdrawable.add(newContender(key, r.Create))
 		}
 	case s.withdrawable.keys.Len() > 0:
 		t.EachPut(func(key []byte) {
-			if r := s.live(s.find(key)); r != nil && r.lease != 0 {
-				s.withdrawable.remove(newContender(key, r.create))
+			if r := s.live(s.find(key)); r != nil && r.Lease != 0 {
+				s.withdrawable.remove(newContender(key, r.Create))
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
@@ -120,24 +121,24 @@ func (w *writer) checkedDelete(o *request.Operation) error {
 // change writes the next version of an entry; r.version is 0 to delete it.
 func (s *Store) change(e ref, r record, value []byte) {
 	s.rev = s.writeRev
-	r.entry, r.rev, r.seq, r.prevRev = e, s.rev, s.nextSeq, s.forgotten.rev
+	r.Entry, r.Rev, r.Seq, r.PrevRev = e, s.rev, s.nextSeq, s.forgotten.rev
 	cost := int64(len(value))
-	if head := s.entry(e).head; head != 0 {
+	if head := s.entry(e).Head; head != 0 {
 		old := s.record(head)
 		if d := s.hiddenBy(old, latest); d != nil {
-			r.prevRev = d.rev
+			r.PrevRev = d.rev
 		} else {
-			r.prevRev, cost = old.rev, max(cost, old.size())
+			r.PrevRev, cost = old.Rev, max(cost, old.Size())
 		}
-		if old.lease != 0 && old.lease != r.lease {
-			s.withdrawable.remove(newContender(s.keyOf(old), old.create))
+		if old.Lease != 0 && old.Lease != r.Lease {
+			s.withdrawable.remove(newContender(s.keyOf(old), old.Create))
 		}
 	}
 	s.nextSeq++
-	s.written += usualRecordPrefix + s.entry(e).size() + int64(len(value))
-	s.added += recordBytes + s.entry(e).size() + int64(len(value))
-	s.spent += recordBytes + s.entry(e).size() + cost
-	r.spent = s.spent
+	s.written += usualRecordPrefix + s.entry(e).Size() + int64(len(value))
+	s.added += index.RecordBytes + s.entry(e).Size() + int64(len(value))
+	s.spent += index.RecordBytes + s.entry(e).Size() + cost
+	r.Spent = s.spent
 	s.addRecord(&r, value)
 }
 
@@ -170,7 +171,7 @@ func (s *Store) checkPut(o *request.Operation, e ref) (growth int64, err error) 
 	case o.IgnoreValue:
 		return 0, nil
 	default:
-		return int64(len(o.Value)) - old.size(), nil
+		return int64(len(o.Value)) - old.Size(), nil
 	}
 }
 
@@ -189,15 +190,15 @@ func (w *writer) checkedPut(o *request.Operation) error {
 }
 
 func (w *writer) put(o *request.Operation, e ref) {
-	r, value := record{create: w.writeRev, version: 1, lease: o.Lease}, o.Value
+	r, value := record{Create: w.writeRev, Version: 1, Lease: o.Lease}, o.Value
 	w.out = appendHeader(w.out, w.writeRev)
 	if old := w.live(e); old != nil {
-		r.create, r.version = old.create, old.version+1
+		r.Create, r.Version = old.Create, old.Version+1
 		if o.IgnoreValue {
-			value = old.value()
+			value = old.Value()
 		}
 		if o.IgnoreLease {
-			r.lease = old.lease
+			r.Lease = old.Lease
 		}
 		if o.PrevKV && w.fits(nestedSize(w.kvSize(old, whole))) {
 			w.out = w.appendKV(w.out, 2, old, whole)
@@ -237,11 +238,11 @@ func (s *Store) deleteEntries(entries []ref) {
 	const ahead = 8
 	for i, e := range entries {
 		if i+3*ahead < len(entries) {
-			prefetchEntry(&s.arena, entries[i+3*ahead])
-			s.prefetchRecord(s.entry(entries[i+2*ahead]).head)
-			if soon := s.entry(entries[i+ahead]); s.record(soon.head).lease != 0 {
-				prefetchEntry(&s.arena, soon.leasePrev)
-				prefetchEntry(&s.arena, soon.leaseNext)
+			index.PrefetchEntry(&s.arena, entries[i+3*ahead])
+			index.PrefetchRecord(&s.arena, s.entry(entries[i+2*ahead]).Head)
+			if soon := s.entry(entries[i+ahead]); s.record(soon.Head).Lease != 0 {
+				index.PrefetchEntry(&s.arena, soon.LeasePrev)
+				index.PrefetchEntry(&s.arena, soon.LeaseNext)
 			}
 		}
 		s.change(e, record{}, nil)
@@ -311,7 +312,7 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 	found, holds := false, true
 	s.eachLive(c.Key, c.End, func(e ref) bool {
 		found = true
-		holds = m.charge(visitCost+s.entry(e).size()+int64(len(c.Value))) && holdsFor(c, s.live(e))
+		holds = m.charge(visitCost+s.entry(e).Size()+int64(len(c.Value))) && holdsFor(c, s.live(e))
 		return holds
 	})
 	if !found {
@@ -324,14 +325,14 @@ func (s *Store) holds(c *request.Comparison, m *meter) bool {
 // Replicas differ in the older deletions that they remember.
 func (s *Store) unchangedSince(key []byte, rev int64) bool {
 	e := s.find(key)
-	if rev < s.compacted || e == 0 || s.entry(e).head == 0 {
+	if rev < s.compacted || e == 0 || s.entry(e).Head == 0 {
 		return rev >= s.compacted
 	}
-	newest := s.record(s.entry(e).head)
+	newest := s.record(s.entry(e).Head)
 	if d := s.hiddenBy(newest, latest); d != nil {
 		return d.rev <= rev
 	}
-	return newest.rev <= rev
+	return newest.Rev <= rev
 }
 
 var absent record
@@ -340,15 +341,15 @@ func holdsFor(c *request.Comparison, r *record) bool {
 	var order int
 	switch c.Target {
 	case pb.Compare_VERSION:
-		order = cmp.Compare(r.version, c.Number)
+		order = cmp.Compare(r.Version, c.Number)
 	case pb.Compare_CREATE:
-		order = cmp.Compare(r.create, c.Number)
+		order = cmp.Compare(r.Create, c.Number)
 	case pb.Compare_MOD:
-		order = cmp.Compare(r.rev, c.Number)
+		order = cmp.Compare(r.Rev, c.Number)
 	case pb.Compare_VALUE:
-		order = bytes.Compare(r.value(), c.Value)
+		order = bytes.Compare(r.Value(), c.Value)
 	case pb.Compare_LEASE:
-		order = cmp.Compare(r.lease, c.Number)
+		order = cmp.Compare(r.Lease, c.Number)
 	}
 	switch c.Result {
 	case pb.Compare_EQUAL:

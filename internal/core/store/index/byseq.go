@@ -1,10 +1,11 @@
-package store
+package index
 
 import (
 	"slices"
 	"sort"
 
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 const (
@@ -13,18 +14,21 @@ const (
 	sparseBlock = 96
 )
 
-// A seqIndex lists the records in the order written. Each overwrite removes one from a
+// A BySeq lists the records in the order written. Each overwrite removes one from a
 // random place, which in a tree costs several cache misses; here a record knows its cell,
 // and clearing that is one store that nothing waits for.
-type seqIndex struct {
+type BySeq struct {
 	arena  *arena.Arena
 	blocks []block // by number
 	order  []blockStart
 	spare  []uint32 // numbers of unused blocks
 }
 
+// NewBySeq returns an empty index.
+func NewBySeq(a *arena.Arena) BySeq { return BySeq{arena: a} }
+
 type block struct {
-	cells      ref
+	cells      arena.Ref
 	first      uint64 // no cell in it is earlier, and none in the block before is as late
 	used, live int32
 }
@@ -36,25 +40,25 @@ type blockStart struct {
 
 type cell struct {
 	seq    uint64
-	record ref // 0 once removed
+	record arena.Ref // 0 once removed
 }
 
-func (x *seqIndex) cells(b *block) *[blockCells]cell {
+func (x *BySeq) cells(b *block) *[blockCells]cell {
 	return arena.View[[blockCells]cell](x.arena, b.cells)
 }
 
-// add lists a record that is newer than all the others.
-func (x *seqIndex) add(at ref) {
-	seq := arena.View[record](x.arena, at).seq
+// Add lists a record that is newer than all the others.
+func (x *BySeq) Add(at arena.Ref) {
+	seq := arena.View[Record](x.arena, at).Seq
 	if len(x.order) == 0 || x.blocks[x.order[len(x.order)-1].number].used == blockCells {
 		x.addBlock(len(x.order), seq)
 	}
 	x.place(x.order[len(x.order)-1].number, cell{seq, at})
 }
 
-// insert lists a record whose number was reserved. An earlier record must be listed.
-func (x *seqIndex) insert(at ref) {
-	seq := arena.View[record](x.arena, at).seq
+// Insert lists a record whose number was reserved. An earlier record must be listed.
+func (x *BySeq) Insert(at arena.Ref) {
+	seq := arena.View[Record](x.arena, at).Seq
 	i := x.search(seq)
 	number := x.order[i].number
 	b := &x.blocks[number]
@@ -76,7 +80,7 @@ func (x *seqIndex) insert(at ref) {
 }
 
 // addBlock puts an empty block at a place in the order.
-func (x *seqIndex) addBlock(i int, first uint64) (number uint32) {
+func (x *BySeq) addBlock(i int, first uint64) (number uint32) {
 	if len(x.spare) == 0 {
 		x.spare, x.blocks = append(x.spare, uint32(len(x.blocks))), append(x.blocks, block{})
 	}
@@ -87,15 +91,16 @@ func (x *seqIndex) addBlock(i int, first uint64) (number uint32) {
 	return number
 }
 
-func (x *seqIndex) place(number uint32, c cell) {
+func (x *BySeq) place(number uint32, c cell) {
 	b := &x.blocks[number]
 	x.cells(b)[b.used] = c
-	arena.View[record](x.arena, c.record).cell = number*blockCells + uint32(b.used)
+	arena.View[Record](x.arena, c.record).cell = number*blockCells + uint32(b.used)
 	b.used++
 	b.live++
 }
 
-func (x *seqIndex) remove(r *record) {
+// Remove forgets a record that is listed.
+func (x *BySeq) Remove(r *Record) {
 	b := &x.blocks[r.cell/blockCells]
 	x.cells(b)[r.cell%blockCells].record = 0
 	if b.live--; b.live > sparseBlock || b.live%16 != 0 {
@@ -116,7 +121,7 @@ func (x *seqIndex) remove(r *record) {
 }
 
 // merge packs the blocks at i and i+1 in the order into the first.
-func (x *seqIndex) merge(i int) {
+func (x *BySeq) merge(i int) {
 	into := x.order[i].number
 	sources := [2]block{x.blocks[into], x.blocks[x.order[i+1].number]}
 	x.blocks[into].used, x.blocks[into].live = 0, 0
@@ -130,19 +135,19 @@ func (x *seqIndex) merge(i int) {
 	x.drop(i + 1)
 }
 
-func (x *seqIndex) drop(i int) {
+func (x *BySeq) drop(i int) {
 	number := x.order[i].number
 	x.arena.Free(x.blocks[number].cells)
 	x.spare, x.order = append(x.spare, number), slices.Delete(x.order, i, i+1)
 }
 
 // search returns the place in the order of the block that would hold seq.
-func (x *seqIndex) search(seq uint64) int {
+func (x *BySeq) search(seq uint64) int {
 	return max(sort.Search(len(x.order), func(i int) bool { return x.order[i].first > seq })-1, 0)
 }
 
-// ascend visits the records from seq on. Visit must not add or remove any.
-func (x *seqIndex) ascend(seq uint64, visit func(seq uint64, at ref) bool) {
+// Ascend visits the records from seq on. Visit must not add or remove any.
+func (x *BySeq) Ascend(seq uint64, visit func(seq uint64, at arena.Ref) bool) {
 	for _, start := range x.order[x.search(seq):] {
 		b := &x.blocks[start.number]
 		cells := x.cells(b)[:b.used]
@@ -161,10 +166,30 @@ func (x *seqIndex) ascend(seq uint64, visit func(seq uint64, at ref) bool) {
 	}
 }
 
-func (x *seqIndex) get(seq uint64) (at ref, ok bool) {
-	x.ascend(seq, func(found uint64, r ref) bool {
+// Get finds a record by its number.
+func (x *BySeq) Get(seq uint64) (at arena.Ref, ok bool) {
+	x.Ascend(seq, func(found uint64, r arena.Ref) bool {
 		at, ok = r, found == seq
 		return false
 	})
 	return at, ok
 }
+
+// MoveBlock copies a slot of kind CellsSlot, and uses the copy from now on.
+func (x *BySeq) MoveBlock(at arena.Ref) (moved bool) {
+	first := arena.View[[blockCells]cell](x.arena, at)[0].seq
+	b := &x.blocks[x.order[x.search(first)].number]
+	b.cells = x.arena.Clone(at)
+	return true
+}
+
+// Replace lists a copy of a record in its place.
+func (x *BySeq) Replace(r *Record, with arena.Ref) {
+	x.cells(&x.blocks[r.cell/blockCells])[r.cell%blockCells].record = with
+}
+
+// PrefetchRemoval asks for what Remove reads.
+func (x *BySeq) PrefetchRemoval(r *Record) { prefetch.Value(&x.blocks[r.cell/blockCells]) }
+
+// Slots is how many of the arena's slots the index itself has.
+func (x *BySeq) Slots() int { return len(x.order) }

@@ -1,4 +1,4 @@
-package store
+package index
 
 import (
 	"bytes"
@@ -12,36 +12,39 @@ import (
 )
 
 const (
-	leafEntries = 126 // so that a leaf fits 2 KiB
+	LeafEntries = 126 // so that a leaf fits 2 KiB
 	// A leaf with no more entries than this is merged with a neighbour that has room.
 	sparseLeaf = 32
 	// shortBound is the length up to which a bound may outlive the keys that it was cut from.
 	shortBound = 256
 )
 
-// A keyIndex lists the entries in key order. A B-tree of bare refs would fetch a key from a
+// A ByKey lists the entries in key order. A B-tree of bare refs would fetch a key from a
 // cold part of memory for each comparison. So the directory, which is small enough to stay in the
 // cache, leads only to a leaf, and the leaf has the telling bytes of each of its keys.
 //
 // It also knows which keys are live, so that work on the present state never depends on how many
 // deleted keys this replica still remembers.
-type keyIndex struct {
+type ByKey struct {
 	arena  *arena.Arena
 	leaves directory
-	// recent is where setLive last was. Keys are often deleted in order, so it tries the next place first.
-	recent keyPlace
+	// recent is where SetLive last was. Keys are often deleted in order, so it tries the next place first.
+	recent KeyPlace
 }
+
+// NewByKey returns an empty index.
+func NewByKey(a *arena.Arena) ByKey { return ByKey{arena: a} }
 
 type leaf struct {
 	len     int
 	shared  int                 // length of the prefix common to the leaf's bounds, and so to its keys
 	live    slotSet             // the entries whose newest record is not a deletion
-	abbrevs [leafEntries]uint64 // the next eight bytes of each key
-	entries [leafEntries]ref
+	abbrevs [LeafEntries]uint64 // the next eight bytes of each key
+	entries [LeafEntries]arena.Ref
 }
 
-// A keyPlace locates an entry, or the end of a leaf, until an entry is added or removed.
-type keyPlace struct {
+// A KeyPlace locates an entry, or the end of a leaf, until an entry is added or removed.
+type KeyPlace struct {
 	leafPlace
 	slot int
 }
@@ -89,38 +92,39 @@ func (l *leaf) abbreviate(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-func (x *keyIndex) key(e ref) []byte { return arena.View[entry](x.arena, e).key() }
+func (x *ByKey) key(e arena.Ref) []byte { return arena.View[Entry](x.arena, e).Key() }
 
-func (x *keyIndex) leaf(p leafPlace) *leaf { return arena.View[leaf](x.arena, x.leaves.link(p).at) }
+func (x *ByKey) leaf(p leafPlace) *leaf { return arena.View[leaf](x.arena, x.leaves.link(p).at) }
 
-func (x *keyIndex) empty() bool { return len(x.leaves.branches) == 0 }
+func (x *ByKey) empty() bool { return len(x.leaves.branches) == 0 }
 
 // locate returns the first place in a key's leaf that is not before the key. The index must have a leaf.
-func (x *keyIndex) locate(key []byte) keyPlace {
+func (x *ByKey) locate(key []byte) KeyPlace {
 	p := x.leaves.find(key)
-	return keyPlace{p, x.search(x.leaf(p), key)}
+	return KeyPlace{p, x.search(x.leaf(p), key)}
 }
 
 // locateEnd is locate for the end of an etcd key range, where a single zero stands for no end.
-func (x *keyIndex) locateEnd(end []byte) keyPlace {
-	if !unbounded(end) {
+func (x *ByKey) locateEnd(end []byte) KeyPlace {
+	if !Unbounded(end) {
 		return x.locate(end)
 	}
 	last, _ := x.leaves.previous(leafPlace{branch: len(x.leaves.branches)})
-	return keyPlace{last, x.leaf(last).len}
+	return KeyPlace{last, x.leaf(last).len}
 }
 
-func unbounded(end []byte) bool { return len(end) == 1 && end[0] == 0 }
+// Unbounded reports whether the end of an etcd key range stands for no end.
+func Unbounded(end []byte) bool { return len(end) == 1 && end[0] == 0 }
 
-func (x *keyIndex) search(l *leaf, key []byte) int {
+func (x *ByKey) search(l *leaf, key []byte) int {
 	abbrev := l.abbreviate(key)
 	return sort.Search(l.len, func(i int) bool {
 		return l.abbrevs[i] > abbrev || l.abbrevs[i] == abbrev && bytes.Compare(x.key(l.entries[i]), key) >= 0
 	})
 }
 
-// ascend visits the entries from a key on. Visit must not add or remove any.
-func (x *keyIndex) ascend(from []byte, visit func(e ref) bool) {
+// Ascend visits the entries from a key on. Visit must not add or remove any.
+func (x *ByKey) Ascend(from []byte, visit func(e arena.Ref) bool) {
 	if x.empty() {
 		return
 	}
@@ -137,9 +141,9 @@ func (x *keyIndex) ascend(from []byte, visit func(e ref) bool) {
 	}
 }
 
-// ascendLive visits the live entries of a range. Visit may delete keys, but must not add or remove entries.
-func (x *keyIndex) ascendLive(from, end []byte, visit func(e ref) bool) {
-	if x.empty() || !unbounded(end) && bytes.Compare(from, end) >= 0 {
+// AscendLive visits the live entries of a range. Visit may delete keys, but must not add or remove entries.
+func (x *ByKey) AscendLive(from, end []byte, visit func(e arena.Ref) bool) {
+	if x.empty() || !Unbounded(end) && bytes.Compare(from, end) >= 0 {
 		return
 	}
 	start, stop := x.locate(from), x.locateEnd(end)
@@ -162,9 +166,9 @@ func (x *keyIndex) ascendLive(from, end []byte, visit func(e ref) bool) {
 	}
 }
 
-// countLive counts the live entries of a range without visiting them.
-func (x *keyIndex) countLive(from, end []byte) int {
-	if x.empty() || !unbounded(end) && bytes.Compare(from, end) >= 0 {
+// CountLive counts the live entries of a range without visiting them.
+func (x *ByKey) CountLive(from, end []byte) int {
+	if x.empty() || !Unbounded(end) && bytes.Compare(from, end) >= 0 {
 		return 0
 	}
 	start, stop := x.locate(from), x.locateEnd(end)
@@ -173,8 +177,8 @@ func (x *keyIndex) countLive(from, end []byte) int {
 		x.leaf(stop.leafPlace).live.before(stop.slot).count()
 }
 
-// clearLive notes that every key of a range, which has a live one, has been deleted, and lacks its marker.
-func (x *keyIndex) clearLive(from, end []byte) {
+// ClearLive notes that every key of a range, which has a live one, has been deleted, and lacks its marker.
+func (x *ByKey) ClearLive(from, end []byte) {
 	start, stop := x.locate(from), x.locateEnd(end)
 	for p, ok := start.leafPlace, true; ok && !stop.before(p); p, ok = x.leaves.nextLive(p) {
 		var kept slotSet
@@ -190,15 +194,15 @@ func (x *keyIndex) clearLive(from, end []byte) {
 	}
 }
 
-// appendHidden fills places with those that clearLive has noted, from a key on. It passes over the
+// AppendHidden fills places with those that ClearLive has noted, from a key on. It passes over the
 // keys that were deleted before, of which there may be any number.
-func (x *keyIndex) appendHidden(places []keyPlace, from []byte) []keyPlace {
+func (x *ByKey) AppendHidden(places []KeyPlace, from []byte) []KeyPlace {
 	start := x.locate(from)
 	skip := start.slot
 	for p, ok := start.leafPlace, true; ok; p, ok = x.leaves.next(p) {
 		hidden := x.leaves.link(p).hidden
-		for i := hidden.next(skip); i < leafEntries; i = hidden.next(i + 1) {
-			if places = append(places, keyPlace{p, i}); len(places) == cap(places) {
+		for i := hidden.next(skip); i < LeafEntries; i = hidden.next(i + 1) {
+			if places = append(places, KeyPlace{p, i}); len(places) == cap(places) {
 				return places
 			}
 		}
@@ -207,16 +211,17 @@ func (x *keyIndex) appendHidden(places []keyPlace, from []byte) []keyPlace {
 	return places
 }
 
-func (x *keyIndex) entryAt(p keyPlace) ref { return x.leaf(p.leafPlace).entries[p.slot] }
+// EntryAt returns the entry at a place.
+func (x *ByKey) EntryAt(p KeyPlace) arena.Ref { return x.leaf(p.leafPlace).entries[p.slot] }
 
-// clearHidden notes that a key lacks no marker.
-func (x *keyIndex) clearHidden(p keyPlace) {
+// ClearHidden notes that a key lacks no marker.
+func (x *ByKey) ClearHidden(p KeyPlace) {
 	link := x.leaves.link(p.leafPlace)
 	link.hidden = link.hidden.without(slotSet{low: 1}.up(p.slot))
 }
 
-// setLive notes that a key has been deleted, or created again. It ignores an entry that has yet to be added.
-func (x *keyIndex) setLive(e ref, live bool) {
+// SetLive notes that a key has been deleted, or created again. It ignores an entry that has yet to be added.
+func (x *ByKey) SetLive(e arena.Ref, live bool) {
 	p := x.recent
 	p.slot++
 	if !x.holds(p, e) {
@@ -238,7 +243,7 @@ func (x *keyIndex) setLive(e ref, live bool) {
 	}
 }
 
-func (x *keyIndex) holds(p keyPlace, e ref) bool {
+func (x *ByKey) holds(p KeyPlace, e arena.Ref) bool {
 	if !x.leaves.has(p.leafPlace) {
 		return false
 	}
@@ -247,25 +252,25 @@ func (x *keyIndex) holds(p keyPlace, e ref) bool {
 }
 
 // setSlots says which of a leaf's entries are live, and keeps the directory's counts in step.
-func (x *keyIndex) setSlots(p leafPlace, live slotSet) {
+func (x *ByKey) setSlots(p leafPlace, live slotSet) {
 	l := x.leaf(p)
 	x.leaves.addLive(p, live.count()-l.live.count())
 	l.live = live
 }
 
-// add lists an entry. One that has no record yet counts as live.
-func (x *keyIndex) add(e ref) {
+// Add lists an entry. One that has no record yet counts as live.
+func (x *ByKey) Add(e arena.Ref) {
 	x.ensureLeaf()
 	x.insert(x.leaves.find(x.key(e)), e)
 }
 
-// addAll is quicker than adding entries one by one. It sorts them, so that each search of the
+// AddAll is quicker than adding entries one by one. It sorts them, so that each search of the
 // directory follows much the same path as the last, and fetches each leaf during the next search.
-func (x *keyIndex) addAll(entries []ref) {
+func (x *ByKey) AddAll(entries []arena.Ref) {
 	if len(entries) == 0 {
 		return
 	}
-	slices.SortFunc(entries, func(a, b ref) int { return bytes.Compare(x.key(a), x.key(b)) })
+	slices.SortFunc(entries, func(a, b arena.Ref) int { return bytes.Compare(x.key(a), x.key(b)) })
 	x.ensureLeaf()
 	p := x.leaves.find(x.key(entries[0]))
 	for i, e := range entries[1:] {
@@ -282,14 +287,14 @@ func (x *keyIndex) addAll(entries []ref) {
 	x.insert(p, entries[len(entries)-1])
 }
 
-func (x *keyIndex) insert(p leafPlace, e ref) (split bool) {
+func (x *ByKey) insert(p leafPlace, e arena.Ref) (split bool) {
 	l, key := x.leaf(p), x.key(e)
 	i := x.search(l, key)
 	copy(l.abbrevs[i+1:], l.abbrevs[i:l.len])
 	copy(l.entries[i+1:], l.entries[i:l.len])
 	l.abbrevs[i], l.entries[i] = l.abbreviate(key), e
 	rest := l.live.down(i).up(1)
-	if head := arena.View[entry](x.arena, e).head; head == 0 || !arena.View[record](x.arena, head).deleted() {
+	if head := arena.View[Entry](x.arena, e).Head; head == 0 || !arena.View[Record](x.arena, head).Deleted() {
 		rest.low |= 1
 	}
 	x.setSlots(p, l.live.before(i).with(rest.up(i)))
@@ -298,19 +303,19 @@ func (x *keyIndex) insert(p leafPlace, e ref) (split bool) {
 	}
 	l.len++
 	x.shortenBound(p)
-	if l.len < leafEntries {
+	if l.len < LeafEntries {
 		return false
 	}
 	x.split(p)
 	return true
 }
 
-func (x *keyIndex) split(p leafPlace) {
+func (x *ByKey) split(p leafPlace) {
 	l := x.leaf(p)
 	for _, e := range l.entries {
-		prefetchEntry(x.arena, e)
+		PrefetchEntry(x.arena, e)
 	}
-	const half = leafEntries / 2
+	const half = LeafEntries / 2
 	middle := x.boundBetween(l.entries[half-1], l.entries[half])
 	at := x.newLeaf()
 	right := arena.View[leaf](x.arena, at)
@@ -324,13 +329,13 @@ func (x *keyIndex) split(p leafPlace) {
 }
 
 // boundBetween returns the shortest bound that parts two neighbours.
-func (x *keyIndex) boundBetween(last, first ref) string {
+func (x *ByKey) boundBetween(last, first arena.Ref) string {
 	return string(x.key(first)[:commonPrefix(x.key(last), x.key(first))+1])
 }
 
 // shortenBound keeps a leaf's bound no longer than its first key. Bounds are copies, so long ones
 // would otherwise stay in memory after their keys had gone.
-func (x *keyIndex) shortenBound(p leafPlace) {
+func (x *ByKey) shortenBound(p leafPlace) {
 	l, length := x.leaf(p), len(x.leaves.link(p).bound)
 	if length <= shortBound || l.len == 0 || length <= len(x.key(l.entries[0])) {
 		return
@@ -343,20 +348,21 @@ func (x *keyIndex) shortenBound(p leafPlace) {
 	x.refit(l, bound, x.upperBound(p))
 }
 
-func (x *keyIndex) ensureLeaf() {
+func (x *ByKey) ensureLeaf() {
 	if x.empty() {
 		x.leaves.branches = []indexBranch{{leaves: []leafLink{{at: x.newLeaf()}}}}
 	}
 }
 
-func (x *keyIndex) newLeaf() ref {
+func (x *ByKey) newLeaf() arena.Ref {
 	at := arena.Allocate[leaf](x.arena, arena.LeafSlot, 0)
 	l := arena.View[leaf](x.arena, at)
 	l.len, l.shared, l.live = 0, 0, slotSet{}
 	return at
 }
 
-func (x *keyIndex) remove(e ref) {
+// Remove forgets an entry that is listed.
+func (x *ByKey) Remove(e arena.Ref) {
 	found := x.locate(x.key(e))
 	p, i := found.leafPlace, found.slot
 	l := x.leaf(p)
@@ -371,7 +377,7 @@ func (x *keyIndex) remove(e ref) {
 	if l.len > sparseLeaf || l.len%8 != 0 {
 		return
 	}
-	fits := func(other leafPlace) bool { return l.len == 0 || l.len+x.leaf(other).len <= leafEntries*3/4 }
+	fits := func(other leafPlace) bool { return l.len == 0 || l.len+x.leaf(other).len <= LeafEntries*3/4 }
 	if left, ok := x.leaves.previous(p); ok && fits(left) {
 		x.merge(left, p)
 	} else if right, ok := x.leaves.next(p); ok && fits(right) {
@@ -379,7 +385,7 @@ func (x *keyIndex) remove(e ref) {
 	}
 }
 
-func (x *keyIndex) merge(into, from leafPlace) {
+func (x *ByKey) merge(into, from leafPlace) {
 	left, right := x.leaf(into), x.leaf(from)
 	x.setSlots(into, left.live.with(right.live.up(left.len)))
 	x.leaves.link(into).hidden = x.leaves.link(into).hidden.with(x.leaves.link(from).hidden.up(left.len))
@@ -390,7 +396,7 @@ func (x *keyIndex) merge(into, from leafPlace) {
 }
 
 // upperBound is the bound of the next leaf, or "" if there is none.
-func (x *keyIndex) upperBound(p leafPlace) string {
+func (x *ByKey) upperBound(p leafPlace) string {
 	next, ok := x.leaves.next(p)
 	if !ok {
 		return ""
@@ -399,7 +405,7 @@ func (x *keyIndex) upperBound(p leafPlace) string {
 }
 
 // refit abbreviates a leaf's keys again, after its bounds have changed.
-func (x *keyIndex) refit(l *leaf, lower, upper string) {
+func (x *ByKey) refit(l *leaf, lower, upper string) {
 	l.shared = commonPrefix(lower, upper)
 	for i, e := range l.entries[:l.len] {
 		l.abbrevs[i] = l.abbreviate(x.key(e))
@@ -409,6 +415,39 @@ func (x *keyIndex) refit(l *leaf, lower, upper string) {
 func commonPrefix[T string | []byte](a, b T) (n int) {
 	for n < len(a) && n < len(b) && a[n] == b[n] {
 		n++
+	}
+	return n
+}
+
+// Replace puts a copy of an entry in its place.
+func (x *ByKey) Replace(old, with arena.Ref) {
+	p := x.locate(x.key(old))
+	x.leaf(p.leafPlace).entries[p.slot] = with
+}
+
+// MoveLeaf copies a slot of kind LeafSlot, and uses the copy from now on.
+func (x *ByKey) MoveLeaf(at arena.Ref) (moved bool) {
+	l := arena.View[leaf](x.arena, at)
+	if l.len == 0 {
+		return false
+	}
+	x.leaves.link(x.leaves.find(x.key(l.entries[0]))).at = x.arena.Clone(at)
+	return true
+}
+
+// Slots is how many of the arena's slots the index itself has.
+func (x *ByKey) Slots() int { return x.leaves.Len() }
+
+// LongBounds is what unusually long keys add to the directory's size. It takes constant time.
+func (x *ByKey) LongBounds() int64 { return x.leaves.longBounds }
+
+// BoundBytes visits the whole directory, and adds up the keys that it has copied.
+func (x *ByKey) BoundBytes() (n int) {
+	for _, b := range x.leaves.branches {
+		for _, l := range b.leaves {
+			n += len(l.bound)
+		}
+		n += len(b.bound) - len(b.leaves[0].bound)
 	}
 	return n
 }

@@ -1,15 +1,17 @@
-package store
+package index
 
 import (
 	"slices"
 	"sort"
 	"unsafe"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 )
 
 // branchLeaves is the most leaves in a branch. Ten million keys then make about a thousand branches.
 const branchLeaves = 256
 
-// A directory lists the leaves of a keyIndex in order, and knows how many live keys each has. It
+// A directory lists the leaves of a ByKey in order, and knows how many live keys each has. It
 // has just two levels, so counting or skipping any number of keys takes a pass over the branches
 // and over two branches' leaves: a few microseconds for ten million keys.
 type directory struct {
@@ -25,7 +27,7 @@ type indexBranch struct {
 
 type leafLink struct {
 	bound  string // no key of the leaf is before it; the first leaf has ""
-	at     ref
+	at     arena.Ref
 	live   int
 	hidden slotSet // at least the entries that a range deletion has yet to write a marker for
 }
