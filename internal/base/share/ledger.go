@@ -24,21 +24,38 @@ const (
 // concurrent use; a Limit is.
 type Ledger struct {
 	limit, total int64
-	parties      map[Party]int64
-	clients      map[Holder]int64
+	parties      table[Party, partyBalance]   // open while any of its clients is
+	clients      table[Holder, clientBalance] // open while it holds anything, so the limit bounds the tables too
 }
 
-// NewLedger returns a ledger in which nobody holds anything.
-func NewLedger(limit int64) *Ledger {
-	return &Ledger{limit: limit, parties: map[Party]int64{}, clients: map[Holder]int64{}}
+type partyBalance struct {
+	held    int64
+	clients int
 }
+
+type clientBalance struct {
+	held  int64
+	party *row[Party, partyBalance]
+}
+
+// A Claim is something that a holder has taken from a Ledger. Giving it back needs no look-up.
+type Claim struct {
+	client *row[Holder, clientBalance]
+	amount int64
+}
+
+// Amount returns how much was taken.
+func (c Claim) Amount() int64 { return c.amount }
+
+// NewLedger returns a ledger in which nobody holds anything.
+func NewLedger(limit int64) *Ledger { return &Ledger{limit: limit} }
 
 // Admits reports whether h may take n more.
 func (l *Ledger) Admits(h Holder, n int64) bool {
 	if h.Party != Strangers && l.total+n <= l.limit/2 {
 		return true // No threshold is this low, and the usual case needs no look-up.
 	}
-	held, free := l.parties[h.Party], l.limit-l.total
+	held, free := l.parties.find(h.Party).held, l.limit-l.total
 	if n <= free && isSmall(held+n, l.limit) {
 		return true
 	}
@@ -46,13 +63,13 @@ func (l *Ledger) Admits(h Holder, n int64) bool {
 	if h.Party == Strangers {
 		room = min(room, l.limit/strangersPart-held)
 	}
-	own := l.clients[h]
+	own := l.clients.find(h).held
 	return room > 0 && (roomFor(own, room, held+room) > 0 || n <= room && isSmall(own+n, held+room))
 }
 
 // Room returns how much more h may take without passing its share. Admits lets the last item pass it.
 func (l *Ledger) Room(h Holder) int64 {
-	held, own, free := l.parties[h.Party], l.clients[h], l.limit-l.total
+	held, own, free := l.parties.find(h.Party).held, l.clients.find(h).held, l.limit-l.total
 	party := roomFor(held, free, l.limit)
 	if h.Party == Strangers {
 		party = min(party, l.limit/strangersPart-held)
@@ -77,8 +94,8 @@ func (l *Ledger) TakeUpTo(h Holder, n int64) int64 {
 // the causes: its party holds more than an equal part of that limit, and so does h.
 func (l *Ledger) OverShare(h Holder, limit int64) bool {
 	return l.total > limit &&
-		l.parties[h.Party] > limit/int64(max(len(l.parties), 1)) &&
-		l.clients[h] > limit/int64(max(len(l.clients), 1))
+		l.parties.find(h.Party).held > limit/int64(max(l.parties.opened, 1)) &&
+		l.clients.find(h).held > limit/int64(max(l.clients.opened, 1))
 }
 
 // roomFor returns how much more a holder could take before it reached its threshold.
@@ -98,21 +115,46 @@ func (l *Ledger) Take(h Holder, n int64) bool {
 }
 
 // Force counts n against h whatever it holds, for what cannot be refused any more.
-func (l *Ledger) Force(h Holder, n int64) {
-	l.total += n
-	add(l.parties, h.Party, n)
-	add(l.clients, h, n)
-}
+func (l *Ledger) Force(h Holder, n int64) { l.add(l.open(h), n) }
 
 // Release gives back n that h has taken.
 func (l *Ledger) Release(h Holder, n int64) { l.Force(h, -n) }
 
-// add keeps no entry for those who hold nothing, so the maps are bounded by the limit too.
-func add[K comparable](held map[K]int64, key K, n int64) {
-	if sum := held[key] + n; sum == 0 {
-		delete(held, key)
-	} else {
-		held[key] = sum
+// Claim is Take for a positive amount that is to be given back whole, by one call of Return.
+func (l *Ledger) Claim(h Holder, n int64) (c Claim, admitted bool) {
+	if !l.Admits(h, n) {
+		return Claim{}, false
+	}
+	c = Claim{client: l.open(h), amount: n}
+	l.add(c.client, n)
+	return c, true
+}
+
+// Return gives back what was claimed.
+func (l *Ledger) Return(c Claim) { l.add(c.client, -c.amount) }
+
+func (l *Ledger) open(h Holder) *row[Holder, clientBalance] {
+	client, isNew := l.clients.open(h)
+	if isNew {
+		party, _ := l.parties.open(h.Party)
+		party.value.clients++
+		client.value.party = party
+	}
+	return client
+}
+
+func (l *Ledger) add(client *row[Holder, clientBalance], n int64) {
+	party := client.value.party
+	l.total += n
+	party.value.held += n
+	client.value.held += n
+	if client.value.held != 0 {
+		return
+	}
+	l.clients.close(client)
+	party.value.clients--
+	if party.value.clients == 0 {
+		l.parties.close(party)
 	}
 }
 
@@ -120,7 +162,7 @@ func add[K comparable](held map[K]int64, key K, n int64) {
 func (l *Ledger) Total() int64 { return l.total }
 
 // Clients returns how many hold anything.
-func (l *Ledger) Clients() int { return len(l.clients) }
+func (l *Ledger) Clients() int { return l.clients.opened }
 
 // Capacity returns the limit.
 func (l *Ledger) Capacity() int64 { return l.limit }
@@ -180,8 +222,9 @@ func (l *Limit) TakeFirst(h Holder, n, clientsCeiling, partysCeiling int64) bool
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	total, little := l.ledger.total+n, n/multiple
-	admitted := h.Party != Strangers &&
-		(l.ledger.clients[h] <= little && total <= clientsCeiling || l.ledger.parties[h.Party] <= little && total <= partysCeiling)
+	forClient := l.ledger.clients.find(h).held <= little && total <= clientsCeiling
+	forParty := l.ledger.parties.find(h.Party).held <= little && total <= partysCeiling
+	admitted := h.Party != Strangers && (forClient || forParty)
 	if admitted {
 		l.ledger.Force(h, n)
 	}
@@ -192,7 +235,7 @@ func (l *Limit) TakeFirst(h Holder, n, clientsCeiling, partysCeiling int64) bool
 func (l *Limit) Held(h Holder) (party, client int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ledger.parties[h.Party], l.ledger.clients[h]
+	return l.ledger.parties.find(h.Party).held, l.ledger.clients.find(h).held
 }
 
 // Force is Ledger.Force.

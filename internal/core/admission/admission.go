@@ -88,18 +88,25 @@ func New(room Bytes, batchBytes int) *Controller {
 	return c
 }
 
-// Admit reports whether a call may be taken. If so it is counted against its holder until Release.
-func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Duration) bool {
+// A Ticket stands for an admitted call, until it is given to Release or Drop.
+type Ticket struct {
+	claim share.Claim
+	class Class
+}
+
+// Admit reports whether a call may be taken. If so its bytes are counted against its holder until Release or Drop.
+func (c *Controller) Admit(class Class, h share.Holder, bytes int, now time.Duration) (Ticket, bool) {
 	c.advance(now)
 	if class == Ordinary && c.shutsOut(h, bytes, now) {
 		c.turnedAway = true
-		return false
+		return Ticket{}, false
 	}
 	if class == Ordinary && c.overloaded && c.held[Ordinary].OverShare(h, c.limit) {
 		c.refused = true
-		return false
+		return Ticket{}, false
 	}
-	return c.held[class].Take(h, int64(bytes))
+	claim, admitted := c.held[class].Claim(h, int64(bytes))
+	return Ticket{claim, class}, admitted
 }
 
 // shutsOut reports whether an ordinary call is beyond what a swamped door takes.
@@ -119,21 +126,21 @@ func (c *Controller) shutsOut(h share.Holder, bytes int, now time.Duration) bool
 }
 
 // Release is told that an admitted call has been answered.
-func (c *Controller) Release(class Class, h share.Holder, bytes int, now time.Duration) {
+func (c *Controller) Release(t Ticket, now time.Duration) {
 	c.advance(now)
-	c.held[class].Release(h, int64(bytes))
-	if class == Ordinary {
-		c.released += int64(bytes)
+	c.held[t.class].Return(t.claim)
+	if t.class == Ordinary {
+		c.released += t.claim.Amount()
 	}
 }
 
 // Drop is told that an admitted call has ended without a result, as at its deadline. A queue that is
 // kept from growing in that way counts as growing.
-func (c *Controller) Drop(class Class, h share.Holder, bytes int, now time.Duration) {
+func (c *Controller) Drop(t Ticket, now time.Duration) {
 	c.advance(now)
-	c.held[class].Release(h, int64(bytes))
-	if class == Ordinary {
-		c.heldBefore -= int64(bytes)
+	c.held[t.class].Return(t.claim)
+	if t.class == Ordinary {
+		c.heldBefore -= t.claim.Amount()
 	}
 }
 

@@ -33,13 +33,13 @@ type cluster struct {
 
 type door struct {
 	*Controller
-	waiting []share.Holder
+	waiting []Ticket
 	next    uint64
 }
 
 type batch struct {
 	door   *door
-	calls  []share.Holder
+	calls  []Ticket
 	flight Flight
 	due    time.Duration
 }
@@ -73,17 +73,24 @@ func (c *cluster) run(length time.Duration, calls int) {
 }
 
 func (c *cluster) offer(d *door, h share.Holder) bool {
-	if !d.Admit(Ordinary, h, callBytes, c.now) {
+	ticket, admitted := d.Admit(Ordinary, h, callBytes, c.now)
+	if !admitted {
 		c.refused++
 		return false
 	}
-	d.waiting = append(d.waiting, h)
+	d.waiting = append(d.waiting, ticket)
 	return true
+}
+
+// takes admits a call that is never answered.
+func (c *Controller) takes(class Class, h share.Holder, bytes int, now time.Duration) bool {
+	_, admitted := c.Admit(class, h, bytes, now)
+	return admitted
 }
 
 func (c *cluster) expire(d *door) {
 	for c.timeout > 0 && len(d.waiting) > int(c.timeout/ms)*c.capacity/len(c.doors) {
-		d.Drop(Ordinary, d.waiting[0], callBytes, c.now)
+		d.Drop(d.waiting[0], c.now)
 		d.waiting = d.waiting[1:]
 	}
 }
@@ -115,8 +122,8 @@ func (c *cluster) pass() {
 		b := c.passed[0]
 		c.passed = c.passed[1:]
 		b.door.Applied(b.flight, c.now)
-		for _, h := range b.calls {
-			b.door.Release(Ordinary, h, callBytes, c.now)
+		for _, ticket := range b.calls {
+			b.door.Release(ticket, c.now)
 			c.answered++
 		}
 	}
@@ -248,7 +255,7 @@ func TestOverloadFallsOnThoseWhoCauseIt(t *testing.T) {
 			t.Fatal("another party was refused within its share")
 		}
 	}
-	if !d.Admit(Renewal, share.Holder{Party: flooder, Client: 1}, callBytes, c.now) || d.Room(Renewal) <= 0 {
+	if !d.takes(Renewal, share.Holder{Party: flooder, Client: 1}, callBytes, c.now) || d.Room(Renewal) <= 0 {
 		t.Error("a renewal was held up")
 	}
 }
@@ -309,7 +316,7 @@ func TestASwampedDoorTakesRenewalsAndLittleElse(t *testing.T) {
 	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
 	admitted := func(class Class, now time.Duration) (n int) {
 		for client := range uint64(100) {
-			if c.Admit(class, share.Holder{Client: client}, callBytes, now) {
+			if c.takes(class, share.Holder{Client: client}, callBytes, now) {
 				n++
 			}
 		}
@@ -330,8 +337,8 @@ func TestASwampedDoorTakesRenewalsAndLittleElse(t *testing.T) {
 // swamp has a crowd swamp a door at time zero, and then be answered.
 func swamp(c *Controller) {
 	for client := range uint64(crowd) {
-		c.Admit(Ordinary, share.Holder{Client: client}, callBytes, 0)
-		defer c.Release(Ordinary, share.Holder{Client: client}, callBytes, 0)
+		ticket, _ := c.Admit(Ordinary, share.Holder{Client: client}, callBytes, 0)
+		defer c.Release(ticket, 0)
 	}
 	c.Swamp(0)
 }
@@ -339,9 +346,9 @@ func swamp(c *Controller) {
 func TestAFewHeavyClientsDoNotSwampADoor(t *testing.T) {
 	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
 	for i := range uint64(600) {
-		c.Admit(Ordinary, share.Holder{Client: i % 3}, 16*callBytes, 0)
+		c.takes(Ordinary, share.Holder{Client: i % 3}, 16*callBytes, 0)
 	}
-	if c.Swamp(0); !c.Admit(Ordinary, share.Holder{Client: 3}, callBytes, 0) {
+	if c.Swamp(0); !c.takes(Ordinary, share.Holder{Client: 3}, callBytes, 0) {
 		t.Error("a client that held nothing was refused")
 	}
 }
@@ -351,7 +358,7 @@ func TestSwampingEndsWithTheLoadThoughRenewalsStayLate(t *testing.T) {
 	swamp(c)
 	const loadEnds = 10 * time.Second
 	for now := time.Second; now < 2*loadEnds; now += time.Second {
-		for now <= loadEnds && c.Admit(Ordinary, share.Holder{}, callBytes, now) {
+		for now <= loadEnds && c.takes(Ordinary, share.Holder{}, callBytes, now) {
 		}
 		if c.Swamp(now); c.Swamped(now) != (now < loadEnds+swampedLasts) {
 			t.Errorf("at %v, swamped is %v", now, c.Swamped(now))
@@ -363,12 +370,12 @@ func TestACrowdThatIsBeingAnsweredShutsOutNoLightClient(t *testing.T) {
 	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
 	for i := range uint64(1000) {
 		h := share.Holder{Client: i % 50}
-		if c.Admit(Ordinary, h, callBytes, 0); i >= 200 {
-			c.Release(Ordinary, h, callBytes, 0)
+		if ticket, _ := c.Admit(Ordinary, h, callBytes, 0); i >= 200 {
+			c.Release(ticket, 0)
 		}
 	}
 	var err error
-	if c.Swamp(interval); !c.Admit(Ordinary, share.Holder{Client: 50}, callBytes, interval) {
+	if c.Swamp(interval); !c.takes(Ordinary, share.Holder{Client: 50}, callBytes, interval) {
 		err = errors.New("one late renewal had a client that held nothing refused")
 	}
 	if err != nil {
@@ -380,15 +387,15 @@ func TestLightClientsGetOnlyATrickleFromASwampedDoor(t *testing.T) {
 	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
 	swamp(c)
 	for range 10_000 {
-		c.Admit(Ordinary, share.Holder{}, callBytes, 0)
+		c.takes(Ordinary, share.Holder{}, callBytes, 0)
 	}
 	for _, now := range []time.Duration{0, interval} {
-		if c.Admit(Ordinary, share.Holder{}, callBytes, now) {
+		if c.takes(Ordinary, share.Holder{}, callBytes, now) {
 			t.Error("the heavy client was let in")
 		}
 		held := c.Held(Ordinary)
 		for client := range uint64(100) {
-			c.Admit(Ordinary, share.Holder{Client: 1 + client}, callBytes, now)
+			c.takes(Ordinary, share.Holder{Client: 1 + client}, callBytes, now)
 		}
 		if taken := c.Held(Ordinary) - held; taken != batchBytes/swampedPart {
 			t.Errorf("at %v, light clients got %d bytes", now, taken)
@@ -401,10 +408,10 @@ func TestAProbeIsServedBesideACrowdThatStaysAway(t *testing.T) {
 	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
 	swamp(c)
 	for client := range uint64(500) {
-		c.Admit(Ordinary, share.Holder{Client: client}, 2*callBytes, 0)
+		c.takes(Ordinary, share.Holder{Client: client}, 2*callBytes, 0)
 	}
 	var err error
-	if !c.Admit(Ordinary, share.Holder{Client: 500}, callBytes, time.Second) {
+	if !c.takes(Ordinary, share.Holder{Client: 500}, callBytes, time.Second) {
 		err = errors.New("a client's one small call was refused")
 	}
 	knownbug.Expect(t, "B211", "was refused", err)

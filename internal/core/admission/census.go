@@ -20,24 +20,40 @@ type census struct {
 }
 
 type count struct {
-	bytes map[share.Holder]int
-	total int
+	clients map[share.Holder]*asked
+	total   int
 }
+
+// asked is the bytes of one client's calls in a count, and in the count before it.
+type asked struct{ bytes, before int }
 
 // note counts a call, and reports whether its client is light.
 func (c *census) note(h share.Holder, bytes int, now time.Duration) (light bool) {
 	if now >= c.endsAt {
-		if c.former = c.present; now >= c.endsAt+swampedLasts {
-			c.former = count{}
+		c.beginCount(now)
+	}
+	own := c.present.clients[h]
+	if own == nil {
+		if len(c.present.clients) == maxCounted {
+			return false
 		}
-		c.present, c.endsAt = count{bytes: map[share.Holder]int{}}, now+swampedLasts
+		own = new(asked)
+		if former := c.former.clients[h]; former != nil {
+			own.before = former.bytes
+		}
+		c.present.clients[h] = own
 	}
-	own, known := c.present.bytes[h]
-	if own += bytes; !known && len(c.present.bytes) == maxCounted {
-		return false
-	}
-	c.present.bytes[h] = own
+	own.bytes += bytes
 	c.present.total += bytes
-	clients := max(len(c.present.bytes), len(c.former.bytes))
-	return lightPart*(own+c.former.bytes[h]) <= (c.present.total+c.former.total)/clients
+	clients := max(len(c.present.clients), len(c.former.clients))
+	return lightPart*(own.bytes+own.before) <= (c.present.total+c.former.total)/clients
+}
+
+func (c *census) beginCount(now time.Duration) {
+	c.former = c.present
+	if now >= c.endsAt+swampedLasts {
+		c.former = count{}
+	}
+	c.present = count{clients: map[share.Holder]*asked{}}
+	c.endsAt = now + swampedLasts
 }

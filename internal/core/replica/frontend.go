@@ -80,6 +80,7 @@ type sentBatch struct {
 
 type call struct {
 	*service.Call // nil once answered
+	ticket        admission.Ticket
 	takenAt       time.Duration
 	deadline      time.Duration
 	write         bool
@@ -115,7 +116,8 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 
 // takeCall admits or refuses a call that came at the given time.
 func (r *Replica) takeCall(request *service.Call, kind store.Kind, now time.Duration) {
-	if refusal := r.admit(request); refusal != nil {
+	ticket, refusal := r.admit(request)
+	if refusal != nil {
 		r.tally.refused++
 		r.traffic.Refused++
 		a := r.frontend.admission
@@ -127,7 +129,7 @@ func (r *Replica) takeCall(request *service.Call, kind store.Kind, now time.Dura
 	if request.Timeout > 0 {
 		timeout = min(timeout, request.Timeout)
 	}
-	c := &call{Call: request, write: kind == store.Write, takenAt: now, deadline: now + timeout}
+	c := &call{Call: request, ticket: ticket, write: kind == store.Write, takenAt: now, deadline: now + timeout}
 	switch {
 	case classOf(request) == admission.Renewal:
 		r.frontend.takeRenewal(c)
@@ -151,14 +153,15 @@ func (d *frontend) heldBytes() int {
 }
 
 // admit counts a call against the limits until it is answered, or returns why it is refused.
-func (r *Replica) admit(c *service.Call) error {
+func (r *Replica) admit(c *service.Call) (admission.Ticket, error) {
 	if !r.serving {
-		return api.ErrNotServing
+		return admission.Ticket{}, api.ErrNotServing
 	}
-	if !r.frontend.admission.Admit(classOf(c), c.Holder(), callBytes(c), r.now) {
-		return rpctypes.ErrGRPCRequestTooManyRequests
+	ticket, admitted := r.frontend.admission.Admit(classOf(c), c.Holder(), callBytes(c), r.now)
+	if !admitted {
+		return admission.Ticket{}, rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	return nil
+	return ticket, nil
 }
 
 func (r *Replica) takeWrite(c *call) {
@@ -211,9 +214,9 @@ func (r *Replica) answerCopy(c *call, a service.Answer) {
 	request := c.Call
 	c.Call = nil
 	if a.Outcome == service.Final {
-		r.frontend.admission.Release(classOf(request), request.Holder(), callBytes(request), r.now)
+		r.frontend.admission.Release(c.ticket, r.now)
 	} else {
-		r.frontend.admission.Drop(classOf(request), request.Holder(), callBytes(request), r.now)
+		r.frontend.admission.Drop(c.ticket, r.now)
 	}
 	r.countAnswer(c, a.Outcome)
 	request.Done(a)
@@ -557,6 +560,7 @@ func (r *Replica) expireWrite(c *call) bool {
 	r.tally.timedOut++
 	if next := c.twin; next != nil {
 		r.answerCopy(c, unknown)
+		c.ticket = next.ticket
 		c.Call, c.takenAt, c.deadline, c.twin = next.Call, next.takenAt, next.deadline, next.twin
 		return false
 	}

@@ -15,9 +15,9 @@ func TestOneUserCannotFillTheDoor(t *testing.T) {
 		r := &Replica{serving: true, frontend: frontend{admission: admission.New(admission.Bytes{limit, limit}, limit)}}
 		for client := range uint64(10_000) {
 			c := &service.Call{Command: &api.Command{Op: op}, Party: share.User(1), Client: client}
-			_ = r.admit(c)
+			_, _ = r.admit(c)
 		}
-		err := r.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
+		_, err := r.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
 		if err != nil || r.frontend.heldBytes() < limit*4/5 || r.frontend.heldBytes() > limit {
 			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, r.frontend.heldBytes(), limit, err)
 		}
