@@ -9,6 +9,13 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
+// The loop takes so many calls at once, or so many bytes of them. That is some tens of microseconds
+// of work, for which a party that comes just afterwards must wait.
+const (
+	lotCalls = 64
+	lotBytes = 128 << 10
+)
+
 // A task is something that a client wants of the loop: a call, or else whatever do does.
 type task struct {
 	call *service.Call
@@ -16,9 +23,8 @@ type task struct {
 	at   time.Duration // when the call came
 	do   func(now time.Duration)
 
-	holder share.Holder
-	bytes  int64
-	room   *share.Ledger // that the bytes count against; nil if the task was forced
+	room  *share.Ledger // nil if the task was forced
+	claim share.Claim
 }
 
 // chargeWait takes the time that a call has spent in the backlog off the time that its client will wait.
@@ -32,6 +38,10 @@ func (t *task) chargeWait(now time.Duration) {
 // time for. It is apart from the inbox, so peers' messages wait neither behind them nor for their room.
 type backlog struct {
 	ready chan struct{} // yields a value when the backlog is no longer empty
+
+	// Only the goroutine that calls next uses these.
+	lot  [lotCalls]task
+	left []task // of lot
 
 	mu       sync.Mutex
 	tasks    share.Turns[task]
@@ -50,26 +60,30 @@ func newBacklog(ordinaryBytes, renewalBytes int) *backlog {
 
 // offer adds a task that holds so many bytes, unless its holder has had its share or the backlog is closed.
 func (b *backlog) offer(h share.Holder, t task, bytes int) bool {
-	t.holder, t.bytes, t.room = h, int64(bytes+eventOverhead), b.ordinary
+	t.room = b.ordinary
 	if t.call != nil && service.IsRenewal(t.call.Command) {
 		t.room = b.renewals
 	}
-	return b.add(t)
+	return b.add(h, t, bytes+eventOverhead)
 }
 
 // force adds a task whatever its holder has, for a caller that keeps a limit of its own.
-func (b *backlog) force(h share.Holder, t task) bool {
-	t.holder = h
-	return b.add(t)
-}
+func (b *backlog) force(h share.Holder, t task) bool { return b.add(h, t, 0) }
 
-func (b *backlog) add(t task) bool {
+func (b *backlog) add(h share.Holder, t task, bytes int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.closed || t.room != nil && !t.room.Take(t.holder, t.bytes) {
+	if b.closed {
 		return false
 	}
-	b.tasks.Push(t.holder, t)
+	if t.room != nil {
+		claim, admitted := t.room.Claim(h, int64(bytes))
+		if !admitted {
+			return false
+		}
+		t.claim = claim
+	}
+	b.tasks.Push(h, t)
 	if b.tasks.Len() == 1 {
 		select {
 		case b.ready <- struct{}{}:
@@ -79,18 +93,37 @@ func (b *backlog) add(t task) bool {
 	return true
 }
 
-// next removes the task whose turn it is, if there is any.
+// next removes the task whose turn it is, if there is any. Whoever stops before it reports false cannot wait for ready.
 func (b *backlog) next() (t task, ok bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.tasks.Len() == 0 {
+	if len(b.left) == 0 {
+		b.takeLot()
+	}
+	if len(b.left) == 0 {
 		return t, false
 	}
-	t = b.tasks.Pop()
-	if t.room != nil {
-		t.room.Release(t.holder, t.bytes)
-	}
+	t = b.left[0]
+	b.left[0] = task{}
+	b.left = b.left[1:]
 	return t, true
+}
+
+// takeLot takes the next tasks in their turns, for one use of the lock.
+func (b *backlog) takeLot() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.left = b.lot[:0]
+	var bytes int64
+	for b.tasks.Len() > 0 && len(b.left) < lotCalls && bytes < lotBytes {
+		t := b.tasks.Pop()
+		if t.room != nil {
+			t.room.Return(t.claim)
+		}
+		bytes += t.claim.Amount()
+		b.left = append(b.left, t)
+		if t.call == nil {
+			return // It may take long, and then the turns must be decided afresh.
+		}
+	}
 }
 
 // close refuses further tasks. Those already in the backlog can still be taken.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
@@ -30,6 +31,28 @@ func TestAStepTakesABoundedSliceOfClientsWorkInTurn(t *testing.T) {
 	more := n.runTasks(func() time.Duration { return now })
 	if !more || len(served) != 10 || slices.Index(served, share.User(2)) != 1 {
 		t.Errorf("one step served %v", served)
+	}
+}
+
+func TestALatecomerWaitsForOneLotOfCallsAtMost(t *testing.T) {
+	for bytes, most := range map[int]int{0: lotCalls, lotBytes: 1} {
+		b := newBacklog(1<<30, 1<<20)
+		offer := func(user uint32) {
+			call := &service.Call{Command: new(api.Command), Party: share.User(user)}
+			b.offer(call.Holder(), task{call: call}, bytes)
+		}
+		for range 1000 {
+			offer(1)
+		}
+		b.next()
+		offer(2)
+		var served []share.Party
+		for next, ok := b.next(); ok; next, ok = b.next() {
+			served = append(served, next.call.Party)
+		}
+		if place := slices.Index(served, share.User(2)); place > most || len(served) != 1000 || b.ordinary.Total() != 0 {
+			t.Errorf("calls of %d bytes: place %d of %d, and %d bytes are left", bytes, place, len(served), b.ordinary.Total())
+		}
 	}
 }
 
