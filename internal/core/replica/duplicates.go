@@ -2,9 +2,10 @@ package replica
 
 import (
 	"hash/crc32"
-	"time"
+	"math/bits"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/splitmix"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -13,56 +14,36 @@ import (
 // So the leader leaves out a write whose first copy that door has yet to apply. That copy answers both
 // doors. If it does not, the second sends its own again, as it does whatever was lost.
 
-const (
-	// writesKept is how long, at least, a write is remembered after it has been applied here. Another door's copy may be on its way.
-	writesKept = 50 * time.Millisecond
-	// reusedUpTo is the most writes for which a map is kept. Clearing one costs as much as it has ever held.
-	reusedUpTo = 1 << 14
-)
+// A leader remembers one write for so many bytes of its window.
+const windowBytesAWrite = 512
 
-// A writeKey is the same for two copies of a write that may share an answer.
-type writeKey struct {
-	identity
-	credential uint32 // a checksum
+// A duplicateFilter is a set-associative cache of the writes that a leader has lately taken. It only saves traffic:
+//
+//   - A write that it has forgotten is logged twice, and the store still runs it once.
+//   - A write that it mistakes for another is sent again, and is taken once its sender has applied the other's index.
+//
+// Its size is fixed, so a write costs one cache line however many sessions there are, and nothing ever sweeps it.
+type duplicateFilter struct {
+	seed uint64
+	sets [][4]takenWrite
 }
 
-// takenWrites is those that the leader has lately taken. It forgets a generation at a time.
-type takenWrites struct {
-	// young and old give, for each write, an index that is no later than its own.
-	young, old map[writeKey]uint64
-	last       uint64        // of the entries that may hold the old ones
-	since      time.Duration // when that was last seen unapplied, or else when they became old
+type takenWrite struct {
+	fingerprint uint64 // the same for two copies that may share an answer
+	index       uint64 // no later than the write's own
 }
 
-// age is given the leader's applied index, and that of its next entry. On a narrow link a large write can be in the log for seconds.
-func (t *takenWrites) age(now time.Duration, applied, next uint64) {
-	if len(t.old) > 0 && applied < t.last {
-		t.since = now
-	}
-	if t.young != nil && now-t.since < writesKept {
-		return
-	}
-	if t.old == nil || len(t.old) > reusedUpTo {
-		t.old = map[writeKey]uint64{}
-	}
-	clear(t.old)
-	t.young, t.old, t.last, t.since = t.old, t.young, next, now
+func newDuplicateFilter(writes int, seed uint64) *duplicateFilter {
+	return &duplicateFilter{seed: seed, sets: make([][4]takenWrite, writes/4+1)}
 }
 
-// dropDuplicates returns a door's batch without the writes that are on their way to it, and notes the rest.
-// The door had applied the given index when it sent the batch.
-func (r *Replica) dropDuplicates(b *wire.Batch, applied uint64) *wire.Batch {
-	t, next := &r.leaderState.taken, r.memLog.last().Index+1
-	t.age(r.now, r.applied(), next)
+// take returns a batch without the writes that are on their way to its sender, which had applied the
+// given index when it sent the batch. It notes that the rest will be logged at next, or later.
+func (f *duplicateFilter) take(b *wire.Batch, applied, next uint64) *wire.Batch {
 	var rest []*api.Command // nil until one is dropped
 	for i, c := range b.Commands {
-		duplicate := false
-		if c.Session != b.Boot { // or else only this door has it
-			key := writeKey{identity{c.Session, c.Sequence}, crc32.Checksum(c.Credential, castagnoli)}
-			if duplicate = max(t.young[key], t.old[key]) > applied; !duplicate {
-				t.young[key] = next
-			}
-		}
+		lent := c.Session == b.Boot // so no other replica has it
+		duplicate := !lent && !f.note(c, applied, next)
 		if duplicate && rest == nil {
 			rest = append(make([]*api.Command, 0, len(b.Commands)), b.Commands[:i]...)
 		} else if !duplicate && rest != nil {
@@ -73,4 +54,32 @@ func (r *Replica) dropDuplicates(b *wire.Batch, applied uint64) *wire.Batch {
 		return b
 	}
 	return withCommands(b, rest)
+}
+
+// note records a write, unless it has a copy after applied, and reports whether it did.
+func (f *duplicateFilter) note(c *api.Command, applied, next uint64) bool {
+	credential := crc32.Checksum(c.Credential, castagnoli)
+	fingerprint := splitmix.Hash(f.seed^c.Session, c.Sequence, uint64(credential))
+	place, _ := bits.Mul64(fingerprint, uint64(len(f.sets)))
+	set := &f.sets[place]
+	oldest := &set[0]
+	for i := range set {
+		if set[i].fingerprint == fingerprint && set[i].index > applied {
+			return false
+		}
+		if set[i].index < oldest.index {
+			oldest = &set[i]
+		}
+	}
+	*oldest = takenWrite{fingerprint, next}
+	return true
+}
+
+// dropDuplicates passes a batch through this term's filter.
+func (r *Replica) dropDuplicates(b *wire.Batch, applied uint64) *wire.Batch {
+	o := &r.leaderState
+	if o.duplicates == nil {
+		o.duplicates = newDuplicateFilter(r.limits.WindowBytes/windowBytesAWrite, r.boot)
+	}
+	return o.duplicates.take(b, applied, r.memLog.last().Index+1)
 }

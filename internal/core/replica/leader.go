@@ -38,9 +38,9 @@ type leaderState struct {
 	longWriteIndex uint64 // of the latest entry with one
 	longWriteUntil time.Duration
 
-	taken    takenWrites
-	holders  recent[holders]
-	supplies map[supplyRoute]supply
+	duplicates *duplicateFilter // nil until the first batch
+	holders    recent[holders]
+	supplies   map[supplyRoute]supply
 
 	electedAt   time.Duration
 	heartbeatAt time.Duration
