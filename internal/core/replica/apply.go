@@ -46,7 +46,7 @@ func (r *Replica) applied() uint64 {
 // replica then skips it alike.
 func decodeEntry(e *raftpb.Entry) *wire.Entry {
 	decoded := new(wire.Entry)
-	if len(e.Data) == 0 || decoded.UnmarshalVTUnsafe(e.Data) != nil {
+	if len(e.Data) == 0 || decoded.Decode(e.Data) != nil {
 		return nil
 	}
 	return decoded
