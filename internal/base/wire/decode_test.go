@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -41,6 +42,23 @@ func FuzzEntriesDecodeAsTheGeneratedCodeDoes(f *testing.F) {
 			t.Fatalf("got %v and %v, want %v", got, err, want)
 		}
 	})
+}
+
+func TestForwardedBatchesMakeTheSameEntry(t *testing.T) {
+	theirs, own := sampleBatch(3, 200), sampleBatch(2, 1)
+	frame, _ := (&Message{Boot: 7, Forward: theirs, Applied: 9, ForwardAsReceived: []byte("not believed")}).MarshalVT()
+	m := Received{new(Message)}
+	if err := m.UnmarshalVTUnsafe(frame); err != nil || m.Applied != 9 || !proto.Equal(m.Forward, theirs) {
+		t.Fatalf("got %v and %v", m, err)
+	}
+	if m.Forwarded().encoded == nil {
+		t.Error("the batch's bytes were not kept")
+	}
+	got := AppendEntry(nil, []SizedBatch{m.Forwarded(), Sized(own), Sized(new(Batch))}, &Entry{Rules: 3})
+	want, _ := (&Entry{Batches: []*Batch{theirs, own, {}}, Rules: 3}).MarshalVT()
+	if !bytes.Equal(got, want) {
+		t.Errorf("got %x, want %x", got, want)
+	}
 }
 
 func TestDecodingAllocatesByTheBatch(t *testing.T) {

@@ -310,31 +310,32 @@ func (x *Endorsement) GetSignature() []byte {
 // A Message goes from one replica to another, with one of its bodies set. Any message may
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
-	ToBoot        uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
-	Raft          *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
-	Forward       *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // may come with holders
-	ReadRequest   *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
-	ReadReply     *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
-	Report        *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
-	Echo          *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
-	Fetch         *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
-	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
-	Invitation    *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
-	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
-	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
-	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
-	Arriving      bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"` // made by the recipient's transport: more of a long message has come on the log lane
-	Padding       *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
-	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
-	Applied       uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
-	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
-	Floors        *Floors                `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's, with a vote or a piece
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Boot              uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
+	ToBoot            uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
+	Raft              *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
+	Forward           *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // may come with holders
+	ReadRequest       *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
+	ReadReply         *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
+	Report            *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
+	Echo              *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
+	Fetch             *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Piece             *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
+	Vitals            *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
+	Invitation        *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	Copy              *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
+	Want              *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
+	Detour            *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
+	Arriving          bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"` // made by the recipient's transport: more of a long message has come on the log lane
+	Padding           *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
+	Roster            *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`                                                   // for a recipient whose own is older; alone, or with a report
+	Holders           []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                        // the members that have been sent a copy of forward, and its sender
+	ForwardAsReceived []byte                 `protobuf:"bytes,290,opt,name=forward_as_received,json=forwardAsReceived,proto3" json:"forward_as_received,omitempty"` // never sent: the recipient's decoder notes here the bytes of forward
+	Applied           uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`                                                // with a forward: the last entry that the sender has applied
+	Lineage           *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                                 // of the sender's state and log; it comes with every body
+	Floors            *Floors                `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`                                                  // the sender's, with a vote or a piece
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -496,6 +497,13 @@ func (x *Message) GetRoster() *Roster {
 func (x *Message) GetHolders() []uint64 {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *Message) GetForwardAsReceived() []byte {
+	if x != nil {
+		return x.ForwardAsReceived
 	}
 	return nil
 }
@@ -1937,7 +1945,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd4\a\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x85\b\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -1961,7 +1969,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\barriving\x18e \x01(\bR\barriving\x122\n" +
 	"\apadding\x18i \x01(\v2\x18.steadyhand.wire.PaddingR\apadding\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
-	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
+	"\aholders\x18\r \x03(\x06R\aholders\x12/\n" +
+	"\x13forward_as_received\x18\xa2\x02 \x01(\fR\x11forwardAsReceived\x12\x18\n" +
 	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x120\n" +
 	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\x1d\n" +

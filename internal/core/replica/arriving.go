@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 )
@@ -25,9 +24,8 @@ const (
 
 // noteLongWrite is shown the batches that the leader is about to propose. The followers must hear of a long write
 // before they judge the delay that it causes, so the news leaves ahead of it.
-func (r *Replica) noteLongWrite(batches []*wire.Batch) {
-	long := func(c *api.Command) bool { return len(c.Body) >= longWriteBytes }
-	if !slices.ContainsFunc(batches, func(b *wire.Batch) bool { return slices.ContainsFunc(b.Commands, long) }) {
+func (r *Replica) noteLongWrite(batches []wire.SizedBatch) {
+	if !slices.ContainsFunc(batches, hasLongWrite) {
 		return
 	}
 	r.drainRaft()

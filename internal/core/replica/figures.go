@@ -52,7 +52,7 @@ func (r *Replica) queues() []service.Queue {
 	queues := []service.Queue{
 		service.Bytes("door", r.frontend.admission.Held(admission.Ordinary), l.DoorBytes),
 		service.Bytes("renewals", r.frontend.admission.Held(admission.Renewal), l.RenewalBytes),
-		service.Bytes("proposals", r.leaderState.batchBytes+r.memLog.bytesAfter(applied), l.WindowBytes),
+		service.Bytes("proposals", r.leaderState.proposals.takenBytes()+r.memLog.bytesAfter(applied), l.WindowBytes),
 		service.Bytes("unapplied", r.memLog.total(r.commit)-r.memLog.total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.walQueue.backlog, l.BacklogBytes),
 		service.Bytes("log_since_checkpoint", r.checkpoints.logBytes, overdueFactor*l.MaxLogBytes),

@@ -533,7 +533,7 @@ func (r *Replica) sendBatch(batch *wire.Batch, calls []*call, bytes admission.By
 	if p := r.peer(r.leader); p != nil {
 		r.send(p, wire.Log, &wire.Message{Forward: batch, Holders: r.spreadBatch(batch), Applied: r.applied()})
 	} else {
-		r.takeBatch(batch, r.cfg.ID, r.applied(), nil)
+		r.takeBatch(wire.Sized(batch), r.cfg.ID, r.applied(), nil)
 	}
 }
 

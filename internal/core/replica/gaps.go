@@ -61,9 +61,9 @@ func batchesIn(entry []byte) iter.Seq2[batchID, [2]int] {
 }
 
 // noteHolders is told who has copies of a batch that the leader has queued unchanged.
-func (r *Replica) noteHolders(b *wire.Batch, frontend uint64, ids []uint64) {
-	if len(ids) > 0 {
-		r.leaderState.holders.put(batchID{b.Boot, b.Number}, holders{frontend, ids, b.SizeVT()}, 8*len(ids))
+func (r *Replica) noteHolders(sized wire.SizedBatch, frontend uint64, ids []uint64) {
+	if b := sized.Batch(); len(ids) > 0 {
+		r.leaderState.holders.put(batchID{b.Boot, b.Number}, holders{frontend, ids, sized.Size()}, 8*len(ids))
 	}
 }
 

@@ -28,10 +28,8 @@ const (
 
 // A leaderState is what a replica does while it leads. It starts afresh with each term.
 type leaderState struct {
-	batches    []*wire.Batch // to be proposed
-	batchBytes int
+	proposals  proposals
 	proposedAt time.Duration
-	encoded    []byte
 
 	beyondBytes int // taken since the window last had room
 
@@ -73,13 +71,14 @@ func (r *Replica) resetLeaderState() {
 
 // takeBatch queues a front door's batch for the log. It drops what there is no room for, and
 // the door sends those commands again.
-func (r *Replica) takeBatch(b *wire.Batch, frontend, appliedThere uint64, holders []uint64) {
+func (r *Replica) takeBatch(sized wire.SizedBatch, frontend, appliedThere uint64, holders []uint64) {
 	o := &r.leaderState
+	b := sized.Batch()
 	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() {
 		return
 	}
 	switch {
-	case o.batchBytes+r.memLog.bytesAfter(r.applied()) < r.limits.WindowBytes:
+	case o.proposals.takenBytes()+r.memLog.bytesAfter(r.applied()) < r.limits.WindowBytes:
 		o.beyondBytes = 0
 	case o.beyondBytes < r.limits.WindowBytes/renewalPart: // Ticks go on, so renewals must.
 		b, holders = onlyRenewals(b), nil
@@ -93,8 +92,11 @@ func (r *Replica) takeBatch(b *wire.Batch, frontend, appliedThere uint64, holder
 	if len(holders) == 0 { // or else its bytes do not cross the leader's link
 		b = r.dropDuplicates(b, appliedThere)
 	}
-	r.noteHolders(b, frontend, holders)
-	o.batches, o.batchBytes = append(o.batches, b), o.batchBytes+b.SizeVT()+entryOverhead
+	if b != sized.Batch() {
+		sized = wire.Sized(b)
+	}
+	r.noteHolders(sized, frontend, holders)
+	o.proposals.push(sized)
 }
 
 // onlyRenewals returns a batch without its other commands. Even an empty one shows its door what was lost.
@@ -147,12 +149,12 @@ func (r *Replica) stepLeader() {
 
 	// Reads and writes leave together, so that they share system calls.
 	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()
-	if (len(o.batches) > 0 || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
+	if (o.proposals.waiting() || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
 		o.proposedAt = r.now
 		if canRead {
 			r.startReadRound()
 		}
-		for len(o.batches) > 0 {
+		for o.proposals.waiting() {
 			r.proposeBatches()
 		}
 	}
@@ -174,19 +176,14 @@ func (r *Replica) committedInTerm() bool {
 }
 
 func (r *Replica) proposeBatches() {
-	o := &r.leaderState
-	n := 0
-	for size := 0; n < len(o.batches) && size < batchesAnEntry*r.limits.BatchBytes; n++ {
-		size += o.batches[n].SizeVT()
-	}
-	r.noteLongWrite(o.batches[:n])
-	r.propose(&wire.Entry{Batches: o.batches[:n]})
-	if o.batches = slices.Delete(o.batches, 0, n); len(o.batches) == 0 {
-		o.batchBytes = 0
-	}
+	waiting := &r.leaderState.proposals
+	batches := waiting.peek(batchesAnEntry * r.limits.BatchBytes)
+	r.noteLongWrite(batches)
+	r.propose(new(wire.Entry), batches...)
+	waiting.drop(len(batches))
 }
 
-func (r *Replica) propose(e *wire.Entry) {
+func (r *Replica) propose(e *wire.Entry, batches ...wire.SizedBatch) {
 	o := &r.leaderState
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
 	e.NoSpace, e.NoPuts = e.NoSpace || o.diskLimit.noGrowth, o.diskLimit.noPuts
@@ -200,12 +197,7 @@ func (r *Replica) propose(e *wire.Entry) {
 	if e.Rejoins != nil || e.Change != nil {
 		e.Floors = r.record.floors.known
 	}
-	size := e.SizeVT()
-	o.encoded = slices.Grow(o.encoded[:0], size)[:size]
-	if _, err := e.MarshalToSizedBufferVT(o.encoded); err != nil {
-		panic(err)
-	}
-	_ = r.raft.Propose(o.encoded) // raft copies it; if it is dropped, whoever wants it asks again
+	_ = r.raft.Propose(o.proposals.encode(e, batches)) // raft copies it; if it is dropped, whoever wants it asks again
 }
 
 // proposeUpkeep logs the passing of time, and the return of restarted replicas.

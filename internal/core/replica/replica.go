@@ -167,7 +167,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.receiveReport(p, m)
 	case m.Forward != nil:
 		if !r.mayHaveHad(p, m) {
-			r.takeBatch(m.Forward, from, m.Applied, m.Holders)
+			r.takeBatch(m.Forwarded(), from, m.Applied, m.Holders)
 		}
 	case m.Copy != nil:
 		r.receiveCopy(m.Copy)

@@ -32,10 +32,11 @@ func FuzzPeerMessages(f *testing.F) {
 		c.tamper = func(m *wire.Message) {
 			if c.chance(odds) {
 				alter(c.rand, m.ProtoReflect())
+				m.ForwardAsReceived = nil // so that it is the altered batch that is logged
 			}
 		}
 		given := new(wire.Message)
-		if given.UnmarshalVTUnsafe(raw) == nil {
+		if (wire.Received{Message: given}).UnmarshalVTUnsafe(raw) == nil {
 			forge(c, given)
 		}
 		for range pick(c.rand, 0, 10, 100) {

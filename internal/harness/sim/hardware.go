@@ -300,7 +300,7 @@ func (p *process) sendMetered(to *Machine, lane wire.Lane, m *wire.Message) {
 	read := func() {
 		way.conn.Read(bytes)
 		received := new(wire.Message)
-		if err := received.UnmarshalVTUnsafe(data); err != nil {
+		if err := (wire.Received{Message: received}).UnmarshalVTUnsafe(data); err != nil {
 			panic(err)
 		}
 		if to.process != nil {

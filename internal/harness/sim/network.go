@@ -84,7 +84,7 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	deliver := func() {
 		if p := to.process; p != nil {
 			received := new(wire.Message)
-			if err := received.UnmarshalVTUnsafe(data); err != nil {
+			if err := (wire.Received{Message: received}).UnmarshalVTUnsafe(data); err != nil {
 				panic(err)
 			}
 			if c.overhear != nil {
