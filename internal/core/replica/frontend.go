@@ -28,6 +28,8 @@ const (
 	// an empty batch, whose arrival in the log shows that earlier ones were lost.
 	nudgeAfter = 100 * time.Millisecond
 	sweepEvery = 50 * time.Millisecond
+	// longestUnswept is how long the queues may keep the remains of writes that another replica's copy has answered.
+	longestUnswept = time.Second
 	// starvedRenewalWait is longer than the few periods of a CPU quota that a write needs when replicas are merely busy.
 	starvedRenewalWait = 3 * health.QuotaPeriod
 	// changePause is the time between two rounds of the changes of membership that the leader has dropped.
@@ -60,7 +62,8 @@ type frontend struct {
 	sentAt      time.Duration
 	renewalWait time.Duration // of the oldest renewal, at the last sweep
 	sweptAt     time.Duration
-	awaited     uint64 // unless zero, only empty batches go until this one or a later is applied
+	expiryAt    time.Duration // no unanswered write has an earlier deadline
+	awaited     uint64        // unless zero, only empty batches go until this one or a later is applied
 
 	paused   []*call // changes of membership, until resumeAt
 	resumeAt time.Duration
@@ -166,6 +169,7 @@ func (r *Replica) admit(c *service.Call) (admission.Ticket, error) {
 
 func (r *Replica) takeWrite(c *call) {
 	d := &r.frontend
+	d.noteDeadlines(c)
 	command := c.Command
 	if command.Session == 0 || command.Session == r.boot {
 		d.lend(c, r.boot, r.applied())
@@ -578,15 +582,37 @@ func (r *Replica) expireWrite(c *call) bool {
 	return true
 }
 
+// noteDeadlines is shown a write that has just come, or has outlived a sweep.
+func (d *frontend) noteDeadlines(c *call) {
+	for ; c != nil; c = c.twin {
+		d.expiryAt = min(d.expiryAt, c.deadline)
+	}
+}
+
+// expireWrites ends the writes that have timed out. It walks the long queues only if any can have,
+// or else an overload would take time in proportion to its own backlog.
 func (r *Replica) expireWrites() {
 	d := &r.frontend
-	for class := range d.waiting {
-		d.waiting[class].deleteFunc(r.expireWrite)
+	expire := func(c *call) bool {
+		if r.expireWrite(c) {
+			return true
+		}
+		d.noteDeadlines(c)
+		return false
 	}
-	d.paused = slices.DeleteFunc(d.paused, r.expireWrite)
-	d.costly.Sweep(r.now, func(c *call) bool { return c.write && r.expireWrite(c) })
-	// A batch keeps its place in the window when its callers have gone, since it is still ahead of the next.
-	for i := range d.sent {
-		d.sent[i].calls = slices.DeleteFunc(d.sent[i].calls, r.expireWrite)
+	due := r.now >= d.expiryAt
+	if due {
+		d.expiryAt = r.now + longestUnswept
+		for class := range d.waiting {
+			d.waiting[class].deleteFunc(expire)
+		}
+	}
+	d.paused = slices.DeleteFunc(d.paused, expire)
+	d.costly.Sweep(r.now, func(c *call) bool { return c.write && expire(c) })
+	if due {
+		// A batch keeps its place in the window when its callers have gone, since it is still ahead of the next.
+		for i := range d.sent {
+			d.sent[i].calls = slices.DeleteFunc(d.sent[i].calls, expire)
+		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 const renewedBytes = 26
 
 func (d *frontend) takeRenewal(c *call) {
+	d.noteDeadlines(c)
 	c.inSet = true
 	d.renewals = append(d.renewals, c)
 	d.waiting[admission.Renewal].push(c)
