@@ -76,7 +76,7 @@ func (r *Replica) requestFor(e *raftpb.Entry) *state.Apply {
 	request.Bytes = entryBytes(e)
 	noteAwaited := func(b *wire.Batch) {
 		for _, command := range b.GetCommands() {
-			if r.awaits(command) {
+			if r.frontend.Awaits(command) {
 				request.Awaited = append(request.Awaited, command)
 			}
 		}
@@ -131,7 +131,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	}
 	r.dropUntracedEntries()
 	r.background.Wrote(max(logBytes, written))
-	r.noteClockMoved(clock)
+	r.frontend.ClockMoved(clock, r.summary.Clock, r.now)
 	r.gossip.meter.Applied(commands, took, r.now)
 	r.replacement.policy.Applied(commands, r.now)
 	r.tally.applied += commands
@@ -158,11 +158,11 @@ func (r *Replica) answerEntry(e *state.Apply) {
 	for i := range e.Outcomes {
 		outcome := &e.Outcomes[i]
 		if outcome.Renewed != nil {
-			r.answerRenewals(outcome.Batch, outcome.Renewed)
+			r.frontend.AnswerRenewals(r.frontendView(), outcome.Batch, outcome.Renewed)
 			continue
 		}
 		r.summary.Auth = outcome.Auth // A refusal is judged by the users that it met.
-		r.answerWrite(outcome.Batch, outcome.Command, outcome.Result)
+		r.frontend.AnswerWrite(r.frontendView(), outcome.Batch, outcome.Command, outcome.Result)
 	}
 	r.summary.Auth = e.After.Auth
 }
@@ -192,8 +192,8 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 func (r *Replica) noteStateReplaced() {
 	r.applier.tickAt, r.applier.tickCameAt = r.now, r.now
 	r.adoptRoster(r.summary.Roster)
-	r.frontend.doubtCalls()
-	r.resendCalls()
+	r.frontend.DoubtCalls()
+	r.frontend.ResendWrites(r.frontendView())
 }
 
 func (r *Replica) markProgress() {

@@ -34,6 +34,8 @@ const (
 	tendEvery    = 20 * time.Millisecond
 )
 
+type identity struct{ session, sequence uint64 }
+
 // changes is the leader's part in membership. It logs one change at a time, and only once it
 // has applied an entry of its own term, so that each is decided on the roster before it.
 // A command that cannot be decided now is dropped, and its door sends it again. That takes two round trips,

@@ -267,11 +267,11 @@ func (r *Replica) leadershipChanged() {
 	r.statusChanged, r.gossip.urgent = true, true
 	r.resetElection()
 	r.resetLeaderState()
-	r.resendCalls()
-	r.resendReads()
+	r.frontend.ResendWrites(r.frontendView())
+	r.frontend.ResendReads()
 	r.again()
 	if r.leader != raft.None {
-		r.traffic.LeaderChanges++
+		r.leaderChanges++
 		r.log.Info("leader known", "leader", r.name(r.leader), "term", r.term)
 	}
 }

@@ -11,26 +11,14 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
-// countAnswer records the end of a call that was taken.
-func (r *Replica) countAnswer(c *call, outcome service.Outcome) {
-	switch t := &r.traffic; {
-	case outcome == service.Final && c.write:
-		t.Writes.Add(r.now - c.takenAt)
-	case outcome == service.Final:
-		t.Reads.Add(r.now - c.takenAt)
-	case c.write:
-		t.FailedWrites++
-	default:
-		t.FailedReads++
-	}
-}
-
 // Figures copies what the replica has counted, and measures its queues. Its cost does not
 // depend on how much they hold.
 func (r *Replica) Figures() *service.Figures {
+	traffic := r.frontend.Traffic()
+	traffic.LeaderChanges = r.leaderChanges
 	f := &service.Figures{
-		Traffic: r.traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
-		Pending: len(r.frontend.calls) + r.frontend.unansweredRenewals(), Compacted: r.summary.Compacted, Leases: r.summary.Leases,
+		Traffic: traffic, DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(),
+		Pending: r.frontend.PendingWrites(), Compacted: r.summary.Compacted, Leases: r.summary.Leases,
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
 		WatchStreams: r.handoff.gauges.WatchStreams, LaggingWatchers: r.handoff.gauges.LaggingWatchers,
 	}
@@ -50,8 +38,8 @@ func (r *Replica) queues() []service.Queue {
 		chunks.Limit = int64(2 * l.FetchBytes / l.BatchBytes)
 	}
 	queues := []service.Queue{
-		service.Bytes("door", r.frontend.admission.Held(admission.Ordinary), l.DoorBytes),
-		service.Bytes("renewals", r.frontend.admission.Held(admission.Renewal), l.RenewalBytes),
+		service.Bytes("door", r.frontend.Held(admission.Ordinary), l.DoorBytes),
+		service.Bytes("renewals", r.frontend.Held(admission.Renewal), l.RenewalBytes),
 		service.Bytes("proposals", r.leaderState.proposals.takenBytes()+r.memLog.bytesAfter(applied), l.WindowBytes),
 		service.Bytes("unapplied", r.memLog.total(r.commit)-r.memLog.total(applied), l.WindowBytes),
 		service.Bytes("unsynced_log", r.walQueue.backlog, l.BacklogBytes),

@@ -124,7 +124,7 @@ func (r *Replica) report() *wire.Report {
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
 		MemoryHolds: r.limits.StateBytes,
 		DiskHolds:   r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
-		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.renewalWait), AuthHash: users.Hash(),
+		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
 	}
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
 		report.AwaitsRest = r.term

@@ -31,7 +31,7 @@ func (r *Replica) assertStepped() {
 	invariant.Holds("only a confirmed replica with a whole store serves",
 		!r.serving || r.recovery.current() && r.summary.Whole)
 	invariant.Holds("a confirmed replica's disk is marked whole", !r.recovery.confirmed() || j.state.Whole)
-	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.heldBytes())
+	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.HeldBytes())
 
 	invariant.Holds("each unsynced record is counted", j.synced+uint64(len(j.unsynced)) == j.written)
 	invariant.Holds("the backlog is the unsynced records", (j.backlog == 0) == (len(j.unsynced) == 0))

@@ -261,5 +261,5 @@ func (r *Replica) finishReadRound(s raft.ReadState) {
 
 func (r *Replica) takeReadReply(reply *wire.ReadRound) {
 	r.handoff.expectClock(reply.ClockMs)
-	r.confirmReads(reply.Number, reply.Index)
+	r.frontend.ConfirmReads(reply.Number, reply.Index)
 }

@@ -223,13 +223,5 @@ func (r *Replica) leaving() bool { return r.now < r.leavingUntil }
 
 // drained reports whether a replica that is leaving owes no answer, but to the very request.
 func (r *Replica) drained() bool {
-	if !r.leaving() || r.serving || r.frontend.oldestRenewal() != nil {
-		return false
-	}
-	for _, c := range r.frontend.calls {
-		if !members.Changes(c.Command.Op) {
-			return false
-		}
-	}
-	return true
+	return r.leaving() && !r.serving && r.frontend.OwesOnlyChanges()
 }

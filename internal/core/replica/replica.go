@@ -17,14 +17,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
-	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/admission"
 	"github.com/quarrystone/steadyhand/internal/core/background"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
+	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
-	"github.com/quarrystone/steadyhand/internal/core/pace"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
@@ -65,10 +63,9 @@ type Replica struct {
 	election    election
 	replacement replacement
 	leaderState leaderState
-	frontend    frontend
+	frontend    *frontend.Frontend
 	fanout      fanout
 	held        held
-	reads       reads
 	applier     applier
 	timekeeper  lease.Timekeeper
 	gossip      gossip
@@ -77,7 +74,9 @@ type Replica struct {
 	checkpoints checkpoints
 	maintenance maintenance
 	tally       tally
-	traffic     service.Traffic
+
+	leaderChanges    uint64
+	hugeReadsResting bool
 
 	leftBehindAt time.Duration // or zero; see noteLeftBehind
 
@@ -111,12 +110,9 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
 	r.startStateLoop(st)
-	r.frontend.costly = pace.New[*call](r.costUnit())
 	// A donor earns by whole entries, of up to batchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
-	r.frontend.calls = map[identity]*call{}
-	room := admission.Bytes{admission.Ordinary: r.limits.DoorBytes, admission.Renewal: r.limits.RenewalBytes}
-	r.frontend.admission = admission.New(room, r.limits.BatchBytes)
+	r.startFrontend()
 	r.applier.tickAt, r.applier.tickCameAt, r.gossip.busyAt = now, now, longAgo
 	r.startWALQueue(from)
 	r.startCheckpoints(from)
@@ -207,7 +203,6 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepElection()
 	r.stepSpread()
 	r.stepFrontend()
-	r.stepReadRounds()
 	r.stepLeader()
 	r.drainRaft()
 
@@ -237,7 +232,7 @@ func (r *Replica) Stop() { r.stopping, r.gossip.urgent = true, true }
 
 // Idle reports whether the replica could now vanish unnoticed.
 func (r *Replica) Idle() bool {
-	return r.frontend.heldBytes() == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
+	return r.frontend.HeldBytes() == 0 && (r.quorum == 1 || r.role != raft.StateLeader)
 }
 
 // Close ends every call and watch. The replica must not be used afterwards. An owner that runs the
@@ -248,7 +243,7 @@ func (r *Replica) Close() {
 	r.updateServing()
 	r.postRequests()
 	r.now += r.limits.CallTimeout
-	r.expireWrites()
+	r.frontend.ExpireWrites(r.frontendView())
 }
 
 // advance moves the clock, and notes whether the loop has been kept waiting.

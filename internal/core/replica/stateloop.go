@@ -29,7 +29,7 @@ func (r *Replica) StoreBytes() int64 { return r.handoff.gauges.ResidentBytes }
 // postRequests sends the state loop what has been gathered for it, and reports whether there was anything.
 func (r *Replica) postRequests() (posted bool) {
 	conditions := state.Conditions{
-		Term: r.term, Serving: r.serving, Importing: r.fetcher.importing(), HugeReadsRest: r.reads.hugeOnesRest,
+		Term: r.term, Serving: r.serving, Importing: r.fetcher.importing(), HugeReadsRest: r.hugeReadsResting,
 	}
 	batch, posted := r.handoff.seal(conditions)
 	switch {
@@ -71,10 +71,10 @@ func (r *Replica) takeResults(results state.Results) {
 	}
 	r.summary = results.Summary
 	for _, read := range results.Reads {
-		r.takeReadResult(read)
+		r.frontend.TakeReadResult(r.frontendView(), read)
 	}
 	for _, lookup := range results.Lookups {
-		r.takeLookup(lookup)
+		r.frontend.TakeLookup(r.frontendView(), lookup)
 	}
 	for _, barrier := range results.Barriers {
 		r.passBarrier(barrier)

@@ -1,4 +1,4 @@
-package replica
+package frontend
 
 import (
 	"testing"
@@ -12,14 +12,15 @@ import (
 func TestOneUserCannotFillTheDoor(t *testing.T) {
 	const limit = 1 << 20
 	for _, op := range []api.Op{api.Op_OP_PUT, api.Op_OP_LEASE_RENEW} {
-		r := &Replica{serving: true, frontend: frontend{admission: admission.New(admission.Bytes{limit, limit}, limit)}}
+		f := New(Config{Room: admission.Bytes{limit, limit}, BatchBytes: limit})
+		f.view.Serving = true
 		for client := range uint64(10_000) {
 			c := &service.Call{Command: &api.Command{Op: op}, Party: share.User(1), Client: client}
-			_, _ = r.admit(c)
+			_, _ = f.admit(c)
 		}
-		_, err := r.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
-		if err != nil || r.frontend.heldBytes() < limit*4/5 || r.frontend.heldBytes() > limit {
-			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, r.frontend.heldBytes(), limit, err)
+		_, err := f.admit(&service.Call{Command: &api.Command{Op: op}, Party: share.User(2)})
+		if err != nil || f.HeldBytes() < limit*4/5 || f.HeldBytes() > limit {
+			t.Errorf("%v: one user holds %d of %d, and another gets %v", op, f.HeldBytes(), limit, err)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package frontend
 
 import (
 	"slices"
@@ -6,7 +6,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
-// A writeQueue holds the writes that wait at the door for a batch. Those to be sent again come first, and
+// A writeQueue holds the writes that wait at the frontend for a batch. Those to be sent again come first, and
 // then parties take turns, and within a party its clients.
 type writeQueue struct {
 	again []*call

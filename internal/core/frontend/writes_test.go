@@ -1,4 +1,4 @@
-package replica
+package frontend
 
 import (
 	"testing"
@@ -16,8 +16,8 @@ func TestABadTokenIsNoRefusalOnceACopyMayHaveRunUnseen(t *testing.T) {
 	if a := c.answerFor(refused); a.Outcome != service.Final || a.Err != refused.Err {
 		t.Errorf("with every copy seen, the answer is %+v", a)
 	}
-	d := frontend{calls: map[identity]*call{{1, 1}: c}}
-	d.doubtCalls()
+	d := Frontend{calls: map[identity]*call{{1, 1}: c}}
+	d.DoubtCalls()
 	if a := c.answerFor(refused); a.Outcome != service.Unknown || a.Err == refused.Err {
 		t.Errorf("after a jump, the answer is %+v", a)
 	}
@@ -27,7 +27,7 @@ func TestABadTokenIsNoRefusalOnceACopyMayHaveRunUnseen(t *testing.T) {
 }
 
 func TestResultsHeldBackByASlowWriteAreReleasedGradually(t *testing.T) {
-	var d frontend
+	var d Frontend
 	write := func() *call {
 		c := &call{Call: &service.Call{Command: new(api.Command)}}
 		d.lend(c, 1, 0)
@@ -52,13 +52,13 @@ func TestResultsHeldBackByASlowWriteAreReleasedGradually(t *testing.T) {
 }
 
 func TestALentWriteIsNotAnsweredByAClientsNamesake(t *testing.T) {
-	r := &Replica{boot: 7}
-	lent := &call{Call: &service.Call{Command: &api.Command{Session: r.boot, Sequence: 1}}}
-	r.frontend.calls = map[identity]*call{{r.boot, 1}: lent}
-	if r.callFor(&wire.Batch{Boot: 9}, lent.Command) != nil {
+	f := New(Config{Boot: 7})
+	lent := &call{Call: &service.Call{Command: &api.Command{Session: f.cfg.Boot, Sequence: 1}}}
+	f.calls = map[identity]*call{{f.cfg.Boot, 1}: lent}
+	if f.callFor(&wire.Batch{Boot: 9}, lent.Command) != nil {
 		t.Error("a command from another door answers it")
 	}
-	if r.callFor(&wire.Batch{Boot: r.boot}, lent.Command) != lent {
+	if f.callFor(&wire.Batch{Boot: f.cfg.Boot}, lent.Command) != lent {
 		t.Error("its own copy does not answer it")
 	}
 }

@@ -1,0 +1,161 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/members"
+	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// reads takes each linearizable read through three queues: it waits for a round to start,
+// for the leader to name an index, and for that entry to go to the state loop, which it then follows.
+// A read never joins a round that has started, but a later round's index is good for an earlier one's
+// reads, so a lost round is made up for by the next.
+type reads struct {
+	waiting []*call
+	rounds  []readRound
+	number  uint64
+	askedAt time.Duration
+	askNow  bool
+}
+
+type readRound struct {
+	number    uint64
+	confirmed bool
+	index     uint64
+	calls     []*call
+}
+
+func (f *Frontend) takeRead(c *call, kind store.Kind) {
+	if kind == store.StaleRead {
+		c.stale = true
+		f.startRead(c, 0)
+	} else {
+		f.reads.waiting = append(f.reads.waiting, c)
+	}
+}
+
+// ResendReads asks again at once for the rounds that are unconfirmed.
+func (f *Frontend) ResendReads() { f.reads.askNow = true }
+
+// StepReadRounds asks the leader for an index, if reads wait for one.
+func (f *Frontend) StepReadRounds(v View) {
+	f.view = v
+	q := &f.reads
+	unconfirmed := len(q.rounds) > 0 && !q.rounds[len(q.rounds)-1].confirmed
+	switch {
+	case !f.view.HasLeader:
+		return
+	case len(q.waiting) > 0:
+		// A round goes with a batch if there is one, to share its system call.
+		if f.sentAt != f.view.Now && !f.due(max(q.askedAt, f.sentAt)+f.cfg.BatchSpacing) {
+			return
+		}
+	case !unconfirmed || !q.askNow && !f.due(q.askedAt+NudgeAfter):
+		return
+	}
+	q.number, q.askedAt, q.askNow = q.number+1, f.view.Now, false
+	if len(q.waiting) > 0 {
+		q.rounds, q.waiting = append(q.rounds, readRound{number: q.number, calls: q.waiting}), nil
+	}
+	f.cfg.Effects.AskIndex(q.number)
+}
+
+// ConfirmReads takes the leader's index for the rounds up to a number.
+func (f *Frontend) ConfirmReads(number, index uint64) {
+	for i := range f.reads.rounds {
+		round := &f.reads.rounds[i]
+		if round.number > number {
+			break
+		}
+		if !round.confirmed {
+			round.confirmed, round.index = true, index
+		}
+	}
+	f.again()
+}
+
+// StartReads starts the confirmed reads whose entries, up to the given index, have gone to the state loop.
+func (f *Frontend) StartReads(v View, handed uint64) {
+	f.view = v
+	q := &f.reads
+	for len(q.rounds) > 0 && q.rounds[0].confirmed && q.rounds[0].index <= handed {
+		for _, c := range q.rounds[0].calls {
+			f.startRead(c, q.rounds[0].index)
+		}
+		q.rounds[0] = readRound{}
+		q.rounds = q.rounds[1:]
+	}
+}
+
+// startRead gives a read to the state loop. Only its result can end it then, since that loop is using its command.
+func (f *Frontend) startRead(c *call, after uint64) {
+	f.cfg.Effects.Read(state.Read{
+		Caller: c, Command: c.Command, Holder: c.Holder(), After: after, Deadline: c.deadline, Allowance: f.readAllowance(c),
+	})
+}
+
+// TakeReadResult answers a read, or makes it wait again.
+func (f *Frontend) TakeReadResult(v View, result state.ReadResult) {
+	f.view = v
+	c := result.Caller.(*call)
+	f.noteCost(c, result.Excess)
+	denied := c.stale && service.IsDenial(result.Err)
+	// The lack of a credential needs no quorum: that is how probes come.
+	mayLackRight := denied && result.Err != rpctypes.ErrGRPCUserEmpty
+	mayLackRevision := c.stale && result.Err == rpctypes.ErrGRPCFutureRev
+	switch {
+	case result.Refused:
+		f.answer(c, service.Answer{Err: result.Err, Outcome: service.Refused})
+	case !f.view.Serving || f.view.Diverged:
+		f.answer(c, service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
+	case result.Err == store.ErrDeferred:
+		f.deferCall(c)
+	case denied && f.view.CutOff && service.IsBadToken(c.Command.Credential): // whose expiry needs no quorum
+		f.answer(c, service.Answer{Err: result.Err})
+	case denied && f.view.CutOff:
+		f.answer(c, service.Answer{Err: result.Err, Outcome: service.Refused})
+	case mayLackRight || mayLackRevision:
+		// The client may have had the revision, or the right, from another replica, by way of the same
+		// relay or connection pool. So only a current state says that it does not exist yet.
+		c.stale = false
+		f.reads.waiting = append(f.reads.waiting, c)
+		f.again()
+	case c.Command.Op == api.Op_OP_MEMBER_LIST && result.Err == nil:
+		f.answer(c, service.Answer{Body: members.ListResponse(f.view.Roster)})
+	default:
+		f.answer(c, service.Answer{Body: result.Body, Err: result.Err})
+	}
+}
+
+func (f *Frontend) expireReads() {
+	f.dropReads(rpctypes.ErrGRPCTimeout, func(c *call) bool { return f.view.Now >= c.deadline })
+}
+
+// RefuseReads sends every read that has not started elsewhere, which costs a read nothing.
+func (f *Frontend) RefuseReads(v View) {
+	f.view = v
+	f.dropReads(api.ErrNotServing, func(*call) bool { return true })
+}
+
+func (f *Frontend) dropReads(err error, unwanted func(*call) bool) {
+	q := &f.reads
+	drop := func(c *call) bool {
+		if unwanted(c) {
+			f.answer(c, service.Answer{Err: err, Outcome: service.Refused})
+		}
+		return answered(c)
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, drop)
+	for i := range q.rounds {
+		q.rounds[i].calls = slices.DeleteFunc(q.rounds[i].calls, drop)
+	}
+	q.rounds = slices.DeleteFunc(q.rounds, func(round readRound) bool { return len(round.calls) == 0 })
+	f.costly.Sweep(f.view.Now, func(c *call) bool { return !c.write && drop(c) })
+}

@@ -1,0 +1,87 @@
+package frontend
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// A renewal crosses the log as a lease ID in one of its batch's sets. It has no session and no duplicates, and only the
+// batch that carried it answers it. In all else it is a write: it is admitted, queued, sent again and timed out alike.
+
+// renewedBytes is what each lease counts as in the window of renewals: the most that it takes in a set.
+const renewedBytes = 26
+
+func (f *Frontend) takeRenewal(c *call) {
+	f.noteDeadlines(c)
+	c.inSet = true
+	f.renewals = append(f.renewals, c)
+	f.waiting[admission.Renewal].push(c)
+}
+
+// oldestRenewal returns the unanswered renewal that has waited longest, or nil. One that has had to
+// become a command waits by its sender's own doing, and does not count.
+func (f *Frontend) oldestRenewal() *call {
+	for len(f.renewals) > 0 {
+		if c := f.renewals[0]; c.inSet && !answered(c) {
+			return c
+		}
+		f.renewals[0], f.renewals = nil, f.renewals[1:]
+	}
+	return nil
+}
+
+func (f *Frontend) unansweredRenewals() (n int) {
+	for _, c := range f.renewals {
+		if c.inSet && !answered(c) {
+			n++
+		}
+	}
+	return n
+}
+
+// timeRenewals notes how long renewals have waited, and lets go of those that have been answered out of turn.
+func (f *Frontend) timeRenewals(now time.Duration) {
+	f.renewals = slices.DeleteFunc(f.renewals, answered)
+	f.renewalWait = 0
+	if c := f.oldestRenewal(); c != nil {
+		f.renewalWait = now - c.takenAt
+	}
+}
+
+// AnswerRenewals is called for every batch with renewals, whichever replica it came from.
+func (f *Frontend) AnswerRenewals(v View, b *wire.Batch, sets []store.Renewed) {
+	f.view = v
+	if b.Boot != f.cfg.Boot || f.view.Diverged {
+		return
+	}
+	sent := f.sent
+	i, awaited := slices.BinarySearchFunc(sent, b.Number, func(s sentBatch, number uint64) int { return cmp.Compare(s.number, number) })
+	if !awaited {
+		return // They have been sent again.
+	}
+	sent[i].calls = slices.DeleteFunc(sent[i].calls, func(c *call) bool {
+		if !c.inSet || answered(c) {
+			return false
+		}
+		f.answerRenewal(c, b.Renewals[c.span.Set].Leases[c.span.From], sets[c.span.Set])
+		return true
+	})
+}
+
+func (f *Frontend) answerRenewal(c *call, lease int64, set store.Renewed) {
+	switch {
+	case set.Err != nil:
+		f.answer(c, service.Answer{Err: set.Err})
+	case set.TTLs[c.span.From] == service.RenewAlone:
+		c.inSet, c.forwarded = false, false
+		f.takeWrite(c)
+	default:
+		f.answer(c, service.Answer{Body: service.RenewalResponse(set.Revision, lease, set.TTLs[c.span.From:c.span.To])})
+	}
+}
