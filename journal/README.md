@@ -7,6 +7,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 ## Consensus
 
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
+- [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
 - [resume](resume.md): a restarted process votes by a record in its machine's memory, once a quorum knows of no later run (B307).
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
