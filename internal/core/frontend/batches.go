@@ -64,7 +64,8 @@ func (f *Frontend) forward() {
 				continue
 			}
 			if c.inSet {
-				c.span, c.forwarded = renewals.Add(c.Command), true
+				c.span = renewals.Add(c.Command)
+				c.forwarded = true
 				calls = append(calls, c)
 				bytes[class] += (c.span.To-c.span.From)*renewedBytes + len(c.Command.Credential)
 				continue
@@ -73,7 +74,8 @@ func (f *Frontend) forward() {
 				c.Command.Born = born
 			}
 			first := !c.forwarded
-			if c.forwarded = true; first && !f.reserveOrdinary(c) {
+			c.forwarded = true
+			if first && !f.reserveOrdinary(c) {
 				f.deferCall(c)
 				continue
 			}

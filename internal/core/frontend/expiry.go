@@ -83,14 +83,18 @@ func (f *Frontend) expireWrite(c *call) bool {
 		f.answerCopy(duplicate, unknown)
 		f.tally.TimedOut++
 	}
-	if f.view.Now < c.deadline || c.Lasting && c.forwarded && !f.view.Stopping && f.view.Now < c.takenAt+c.Timeout {
+	awaitsOutcome := c.Lasting && c.forwarded && !f.view.Stopping && f.view.Now < c.takenAt+c.Timeout
+	if f.view.Now < c.deadline || awaitsOutcome {
 		return false
 	}
 	f.tally.TimedOut++
 	if next := c.duplicate; next != nil {
 		f.answerCopy(c, unknown)
+		c.Call = next.Call
 		c.ticket = next.ticket
-		c.Call, c.takenAt, c.deadline, c.duplicate = next.Call, next.takenAt, next.deadline, next.duplicate
+		c.takenAt = next.takenAt
+		c.deadline = next.deadline
+		c.duplicate = next.duplicate
 		return false
 	}
 	if !c.inSet {

@@ -122,11 +122,7 @@ func (f *Frontend) Submit(v View, request *service.Call, kind store.Kind, cameAt
 func (f *Frontend) takeCall(request *service.Call, kind store.Kind, now time.Duration) {
 	ticket, refusal := f.admit(request)
 	if refusal != nil {
-		f.tally.Refused++
-		f.traffic.Refused++
-		a := f.admission
-		full, away := f.view.Serving && !a.Overloaded(f.view.Now) && !a.Swamped(f.view.Now), a.StayAway(classOf(request), f.view.Now)
-		request.Done(service.Answer{Err: refusal, Outcome: service.Refused, RetryAfter: away, Full: full, Index: f.view.Applied})
+		f.refuse(request, refusal)
 		return
 	}
 	timeout := f.cfg.CallTimeout
@@ -142,6 +138,15 @@ func (f *Frontend) takeCall(request *service.Call, kind store.Kind, now time.Dur
 	default:
 		f.takeRead(c, kind)
 	}
+}
+
+func (f *Frontend) refuse(request *service.Call, why error) {
+	f.tally.Refused++
+	f.traffic.Refused++
+	now := f.view.Now
+	full := f.view.Serving && !f.Overloaded(now) && !f.Swamped(now)
+	stayAway := f.admission.StayAway(classOf(request), now)
+	request.Done(service.Answer{Err: why, Outcome: service.Refused, RetryAfter: stayAway, Full: full, Index: f.view.Applied})
 }
 
 // admit counts a call against the limits until it is answered, or returns why it is refused.

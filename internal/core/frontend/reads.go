@@ -57,12 +57,17 @@ func (f *Frontend) StepReadRounds(v View) {
 		if f.sentAt != f.view.Now && !f.due(max(q.askedAt, f.sentAt)+f.cfg.BatchSpacing) {
 			return
 		}
-	case !unconfirmed || !q.askNow && !f.due(q.askedAt+NudgeAfter):
+	case !unconfirmed:
+		return
+	case !q.askNow && !f.due(q.askedAt+NudgeAfter):
 		return
 	}
-	q.number, q.askedAt, q.askNow = q.number+1, f.view.Now, false
+	q.number++
+	q.askedAt = f.view.Now
+	q.askNow = false
 	if len(q.waiting) > 0 {
-		q.rounds, q.waiting = append(q.rounds, readRound{number: q.number, calls: q.waiting}), nil
+		q.rounds = append(q.rounds, readRound{number: q.number, calls: q.waiting})
+		q.waiting = nil
 	}
 	f.cfg.Effects.AskIndex(q.number)
 }

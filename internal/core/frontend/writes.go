@@ -64,7 +64,8 @@ func (f *Frontend) Awaits(command *api.Command) bool {
 // session on a command at another frontend, but that is no copy of anything that was lent here.
 func (f *Frontend) callFor(b *wire.Batch, command *api.Command) *call {
 	c := f.calls[identity{command.Session, command.Sequence}]
-	if c == nil || !sameSender(c.Command, command) || command.Session == f.cfg.Boot && b.Boot != f.cfg.Boot {
+	namesake := command.Session == f.cfg.Boot && b.Boot != f.cfg.Boot
+	if c == nil || namesake || !sameSender(c.Command, command) {
 		return nil
 	}
 	return c
@@ -90,8 +91,10 @@ func (f *Frontend) AnswerWrite(v View, b *wire.Batch, i int, result store.Result
 	default:
 		delete(f.calls, identity{c.Command.Session, c.Command.Sequence})
 		a := c.answerFor(result)
+		tooOld := result.Err == api.ErrForgotten && f.sawNoCopyRun(c, b.Commands[i])
 		// A later copy would run if the session's owner had been deleted by then.
-		a.NotRun = result.Err == api.ErrForgotten && f.sawNoCopyRun(c, b.Commands[i]) || result.Err == api.ErrNotOwner && !c.doubted
+		notOwner := result.Err == api.ErrNotOwner && !c.doubted
+		a.NotRun = tooOld || notOwner
 		f.answer(c, a)
 	}
 }
