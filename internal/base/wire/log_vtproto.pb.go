@@ -904,6 +904,13 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.HistoryName != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryName))
@@ -1542,6 +1549,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.HistoryName != 0 {
 		n += 9
+	}
+	if m.UnreadMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3987,6 +3997,25 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryName = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 245:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadMs", wireType)
+			}
+			m.UnreadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1132,6 +1132,7 @@ type Report struct {
 	NoRoomForBase bool    `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
 	RefusingPuts  bool    `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
+	UnreadWait    int64   `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
 	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                // its copy of state needs the entries after this one; zero if there is none
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
@@ -1505,6 +1506,13 @@ func (x *Report) GetRefusingPuts() bool {
 func (x *Report) GetRenewalWait() int64 {
 	if x != nil {
 		return x.RenewalWait
+	}
+	return 0
+}
+
+func (x *Report) GetUnreadWait() int64 {
+	if x != nil {
+		return x.UnreadWait
 	}
 	return 0
 }
@@ -2014,7 +2022,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\x94\x0e\n" +
+	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xb6\x0e\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2074,7 +2082,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\fmemory_holds\x18\x8f\x02 \x01(\x03R\vmemoryHolds\x12'\n" +
 	"\x10no_room_for_base\x18R \x01(\bR\rnoRoomForBase\x12#\n" +
 	"\rrefusing_puts\x18S \x01(\bR\frefusingPuts\x12!\n" +
-	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1e\n" +
+	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12 \n" +
+	"\vunread_wait\x18\xf6\x01 \x01(\x03R\n" +
+	"unreadWait\x12\x1e\n" +
 	"\n" +
 	"keep_after\x18\xc3\x01 \x01(\x04R\tkeepAfter\x12\x1d\n" +
 	"\n" +

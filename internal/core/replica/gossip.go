@@ -125,6 +125,7 @@ func (r *Replica) report() *wire.Report {
 		MemoryHolds: r.limits.StateBytes,
 		DiskHolds:   r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
+		UnreadWait: int64(r.cfg.Unread()),
 	}
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
 		report.AwaitsRest = r.term
@@ -292,6 +293,7 @@ func (r *Replica) assessHealth() {
 	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
 	own.DiskBacklogged = r.diskBacklogged()
 	accusations, changed := r.health.Update(own, r.now)
+	r.watchUnread()
 	r.background.SetLeeway(r.health.Leeway())
 	g.urgent = g.urgent || accusations || len(changed) > 0
 	for _, id := range changed {

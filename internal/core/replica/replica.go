@@ -68,6 +68,7 @@ type Replica struct {
 	held        held
 	applier     applier
 	timekeeper  lease.Timekeeper
+	horizon     lease.Horizon
 	gossip      gossip
 	fetcher     fetcher
 	donor       donor
@@ -99,6 +100,9 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	if cfg.Uplink == nil {
 		cfg.Uplink = func() uplink.Sample { return uplink.Sample{} }
+	}
+	if cfg.Unread == nil {
+		cfg.Unread = func() time.Duration { return 0 }
 	}
 	if cfg.Stopwatch == nil {
 		cfg.Stopwatch = func() time.Duration { return 0 }

@@ -53,7 +53,8 @@ func (r *Replica) nextTick() *wire.Tick {
 	o.tickedAt = r.now - counted%time.Millisecond
 	o.tickedTo = r.summary.Clock + counted.Milliseconds()
 	tick := &wire.Tick{
-		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), RenewalWaitMs: r.expiryLag(), CommitMs: commit.Milliseconds(),
+		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
+		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
 		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
 	}
 	if !r.summary.Lineage.Named() {
@@ -72,7 +73,7 @@ func (r *Replica) lastCommitTook() time.Duration {
 }
 
 func (r *Replica) tickInterval() time.Duration {
-	lag := r.expiryLag()
+	lag := max(r.expiryLag(), r.horizon.Lag(r.now).Milliseconds())
 	switch {
 	case lag < tickEvery.Milliseconds() && r.summary.Expiries.Behind:
 		return time.Millisecond
@@ -87,7 +88,7 @@ func (r *Replica) tickInterval() time.Duration {
 
 // expiryLag is how many milliseconds behind the clock leases should end, since renewals from that time may still be on their way.
 func (r *Replica) expiryLag() int64 {
-	if r.health.MostSaturated() { // They may then wait unread in their sockets, where no replica can time them.
+	if r.health.MostSaturated() { // They may then wait where the horizon does not see them, as in a new connection.
 		return store.MaxRenewalWaitMillis
 	}
 	return min(max(r.renewalWait(), r.timekeeper.Grace(r.now)).Milliseconds(), store.MaxRenewalWaitMillis)
@@ -103,7 +104,8 @@ func (r *Replica) proposeExpiries(after *wire.Tick) {
 	commit := r.health.UsualReply(r.now) - r.health.UsualQueueing(r.now) + r.quorumSyncTime()
 	needed := min(backlog*max(commit, tickEvery/10)/expiryTarget, backlog)
 	for range min(needed, promptExpiryTicks+commit/expiryTickTakes) {
-		r.propose(&wire.Entry{Tick: &wire.Tick{FromMs: after.FromMs + after.ElapsedMs, RenewalWaitMs: after.RenewalWaitMs}})
+		tick := &wire.Tick{FromMs: after.FromMs + after.ElapsedMs, RenewalWaitMs: after.RenewalWaitMs, UnreadMs: after.UnreadMs}
+		r.propose(&wire.Entry{Tick: tick})
 	}
 }
 

@@ -46,7 +46,7 @@ type applier struct {
 	stopwatch func() time.Duration
 
 	queue        []*Apply // the first is the one being applied
-	sparedMillis int64    // the RenewalWaitMs of the last tick
+	sparedMillis int64    // the store.ExpiryLag of the last tick
 }
 
 func (a *applier) canApply() bool { return len(a.queue) > 0 && !a.outbox.full() }
@@ -81,7 +81,7 @@ func (a *applier) applyNext() *Apply {
 		e.Outcomes = append(e.Outcomes, Outcome{Batch: b, Command: i, Result: result, Auth: a.store.Auth()})
 	})
 	if tick := e.Entry.GetTick(); tick != nil {
-		a.sparedMillis = tick.RenewalWaitMs
+		a.sparedMillis = store.ExpiryLag(tick)
 		e.Hash = a.store.Hash()
 	}
 	e.Written = a.store.Written() - written

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -53,7 +54,7 @@ type Expiries struct {
 	idleFrom int64 // the fewest milliseconds that a tick must spare to have no work
 }
 
-// OverdueAfter is the store's, for up to store.MaxRenewalWaitMillis.
+// OverdueAfter is the store's, for up to lease.LongestUnreadMillis.
 func (e Expiries) OverdueAfter(spared int64) bool { return spared < e.idleFrom }
 
 // Summary describes the store as it is now.
@@ -84,6 +85,6 @@ func expiriesOf(s *store.Store, sparedMillis int64) Expiries {
 	if !s.Whole() || !s.OverdueAfter(0) {
 		return Expiries{}
 	}
-	idleFrom := sort.Search(store.MaxRenewalWaitMillis+1, func(spared int) bool { return !s.OverdueAfter(int64(spared)) })
+	idleFrom := sort.Search(lease.LongestUnreadMillis+1, func(spared int) bool { return !s.OverdueAfter(int64(spared)) })
 	return Expiries{Behind: s.Behind(), Due: s.LeasesDue(sparedMillis), idleFrom: int64(idleFrom)}
 }

@@ -264,6 +264,11 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 	return s.writeOnce(c, lent, user, refusal)
 }
 
+// ExpiryLag is for how many milliseconds a tick spares the leases that have run out.
+func ExpiryLag(t *wire.Tick) int64 {
+	return max(min(t.RenewalWaitMs, MaxRenewalWaitMillis), min(t.UnreadMs, lease.LongestUnreadMillis), 0)
+}
+
 func (s *Store) tick(t *wire.Tick) {
 	s.advanceClock(t.ElapsedMs)
 	if t.HistoryBytes > 0 {
@@ -273,7 +278,7 @@ func (s *Store) tick(t *wire.Tick) {
 		s.quotaLimit = t.QuotaBytes
 	}
 	s.advanceDeletions()
-	s.expireLeases(s.clock - min(max(t.RenewalWaitMs, 0), MaxRenewalWaitMillis))
+	s.expireLeases(s.clock - ExpiryLag(t))
 	s.noteRoom()
 	s.sessions.Expire(s.clock)
 	s.expireSmallExports(s.clock)

@@ -3,8 +3,6 @@ package scenario
 import (
 	"fmt"
 	"testing"
-
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 // allStarved gives every replica a tenth of a core. That is enough for the renewals, and for few writes.
@@ -48,14 +46,12 @@ func TestAnOverloadOfStarvedReplicasCostsNoLease(t *testing.T) {
 	})
 }
 
-// What is sent in the first second, before any client can know, takes longer to read than a lease and its lag last.
+// What is sent in the first second, before any client can know, takes longer to read than a TTL and 5 s.
 func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
 	t.Parallel()
 	play(t, allStarved(150_000), func(t *testing.T, r *Result) {
-		var err error
 		if r.LeasesLost > 0 {
-			err = fmt.Errorf("%d leases were lost", r.LeasesLost)
+			t.Errorf("%d leases were lost", r.LeasesLost)
 		}
-		knownbug.Expect(t, "B57", "leases were lost", err)
 	})
 }
