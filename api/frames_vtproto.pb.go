@@ -50,6 +50,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayWaitMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.ResultBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultBytes))
 		i--
@@ -1000,6 +1007,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ResultBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResultBytes))
 	}
+	if m.RelayWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayWaitMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1604,6 +1614,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResultBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 247:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayWaitMs", wireType)
+			}
+			m.RelayWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayWaitMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -61,6 +61,7 @@ type call struct {
 	route           routing.Call[*voter]
 	lookAt          time.Duration // when to route it again
 	takenAt         time.Time
+	gatheredOver    time.Duration // how long before takenAt the oldest renewal of its set came
 	lane            laneKind
 	isWrite, isRead bool // known only of a command without an identity
 	returnsKeys     bool // it began in resultLane
@@ -306,6 +307,9 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	}
 	if c.mayRun || hedge {
 		r.request.Command = r.furtherCopy(c)
+	}
+	if c.lane == renewalLane {
+		r.request.RelayWaitMs = uint32((r.now.Sub(c.takenAt) + c.gatheredOver).Milliseconds())
 	}
 	if !c.anyAmount {
 		r.request.ResultBytes = uint32(c.resultBytes)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -98,14 +99,17 @@ func (d *frontend) queue(c *call) {
 func (r *Relay) gather(first *call) *call {
 	request := *first.Call
 	set := r.renewals.take(first)
+	latest := set.members[len(set.members)-1].takenAt
+	var over time.Duration
 	for _, m := range set.members {
+		over = max(over, latest.Sub(m.takenAt))
 		request.Timeout = max(request.Timeout, cmp.Or(m.Timeout, againFor))
 	}
 	command := service.RenewalOf(set.leases...)
 	command.Credential = request.Command.Credential
 	request.Command = command
 	request.Done = func(a service.Answer) { r.answerSet(set, a) }
-	return &call{Call: &request, lane: renewalLane, isWrite: true, isSet: true, takenAt: set.members[len(set.members)-1].takenAt}
+	return &call{Call: &request, lane: renewalLane, isWrite: true, isSet: true, takenAt: latest, gatheredOver: over}
 }
 
 func (r *Relay) answerSet(set *renewalSet, a service.Answer) {

@@ -3,6 +3,8 @@ package relay
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -44,4 +46,19 @@ func TestTheRenewalsOfAFleetTakeOneRoundTrip(t *testing.T) {
 	if roundTrip(); answered != workers || len(r.renewals) > 0 {
 		t.Errorf("%d were answered after the one that had to go alone, and %d lists are left", answered, len(r.renewals))
 	}
+}
+
+func TestASetSaysHowLongItsOldestRenewalHasWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := linked(t)
+		for id := range int64(2) {
+			r.Submit(&service.Call{Command: service.RenewalOf(id + 1), Done: func(service.Answer) {}})
+			r.handle(nil)
+			time.Sleep(700 * time.Millisecond)
+		}
+		r.handle(nil)
+		if r.dispatch(); r.lastID != 1 || r.request.RelayWaitMs != 1400 {
+			t.Errorf("%d calls were sent, and the last had waited %d ms", r.lastID, r.request.RelayWaitMs)
+		}
+	})
 }

@@ -74,6 +74,8 @@ type Call struct {
 	// Timeout is how long the client will wait. Zero, or more than the replica's own
 	// limit, means that limit.
 	Timeout time.Duration
+	// RelayWait is how long a renewal waited in a relay before it was sent here.
+	RelayWait time.Duration
 	// Room, unless nil, is asked before a write runs that may have a large result.
 	Room ResultRoom
 	// ResultBytes, unless zero, is all the room that the result has beyond that, at a relay.

@@ -1133,6 +1133,7 @@ type Report struct {
 	RefusingPuts  bool    `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
 	UnreadWait    int64   `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
+	RelayWait     int64   `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
 	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                // its copy of state needs the entries after this one; zero if there is none
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
@@ -1513,6 +1514,13 @@ func (x *Report) GetRenewalWait() int64 {
 func (x *Report) GetUnreadWait() int64 {
 	if x != nil {
 		return x.UnreadWait
+	}
+	return 0
+}
+
+func (x *Report) GetRelayWait() int64 {
+	if x != nil {
+		return x.RelayWait
 	}
 	return 0
 }
@@ -2022,7 +2030,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xb6\x0e\n" +
+	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xd6\x0e\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2085,6 +2093,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12 \n" +
 	"\vunread_wait\x18\xf6\x01 \x01(\x03R\n" +
 	"unreadWait\x12\x1e\n" +
+	"\n" +
+	"relay_wait\x18\xf7\x01 \x01(\x03R\trelayWait\x12\x1e\n" +
 	"\n" +
 	"keep_after\x18\xc3\x01 \x01(\x04R\tkeepAfter\x12\x1d\n" +
 	"\n" +

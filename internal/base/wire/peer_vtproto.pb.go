@@ -1020,6 +1020,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.RelayWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayWait))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.UnreadWait != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadWait))
 		i--
@@ -2293,6 +2300,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.UnreadWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadWait))
+	}
+	if m.RelayWait != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayWait))
 	}
 	if m.Claim != nil {
 		l = m.Claim.SizeVT()
@@ -5871,6 +5881,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnreadWait |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 247:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayWait", wireType)
+			}
+			m.RelayWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

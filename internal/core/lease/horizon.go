@@ -7,14 +7,14 @@ const LongestUnreadMillis = 30_000
 
 const longestUnread = LongestUnreadMillis * time.Millisecond
 
-// A Horizon says how far expiry must lag so that it passes no renewal that waits unread at a replica.
+// A Horizon says how far expiry must lag so that it passes no renewal that waits unread at a replica, or in a relay.
 // Times are offsets on this replica's monotonic clock. The zero value is ready.
 //
-// Input counts only if it has waited since a time when most replicas were saturated. At any other time
+// Unread input counts only if it has waited since a time when most replicas were saturated. At any other time
 // a holder has a better replica to turn to, and a slow minority must not keep dead holders' locks.
 type Horizon struct {
-	overloadedAt time.Duration // zero if never
-	wait         peak
+	overloadedAt  time.Duration // zero if never
+	wait, relayed peak
 }
 
 // Overloaded is told that most replicas are saturated.
@@ -31,3 +31,13 @@ func (h *Horizon) Unread(wait, now time.Duration) {
 
 // Lag is twice the longest wait, since behind a full socket as much again may wait in its sender.
 func (h *Horizon) Lag(now time.Duration) time.Duration { return min(2*h.wait.at(now), longestUnread) }
+
+// Relayed is told how long a renewal that has just come had waited in a relay. Others may wait there still.
+func (h *Horizon) Relayed(wait, now time.Duration) {
+	if wait >= h.relayed.at(now) {
+		h.relayed.note(wait, now+returnWithin)
+	}
+}
+
+// RelayWait is the longest such wait of late.
+func (h *Horizon) RelayWait(now time.Duration) time.Duration { return h.relayed.at(now) }

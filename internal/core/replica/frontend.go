@@ -49,6 +49,9 @@ func (r *Replica) frontendView() frontend.View {
 func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Duration) {
 	r.advance(now)
 	r.gossip.busyAt = now
+	if request.RelayWait > 0 {
+		r.horizon.Relayed(request.RelayWait, r.now)
+	}
 	r.frontend.Submit(r.frontendView(), request, kind, now)
 }
 

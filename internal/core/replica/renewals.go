@@ -30,13 +30,15 @@ func (r *Replica) renewalsAreStarved() bool {
 
 // renewalWait is how long renewals have waited at a majority of the replicas, or at any that keeps up with the log. Expiry
 // lags by that much, so a lease outlasts a renewal that reached such a replica in time. A slow minority cannot delay it.
+// The wait at a replica includes that in the relays that send to it.
 func (r *Replica) renewalWait() time.Duration {
-	waits, inStep := []time.Duration{r.frontend.RenewalWait()}, r.frontend.RenewalWait()
+	own := r.frontend.RenewalWait() + r.horizon.RelayWait(r.now)
+	waits, inStep := []time.Duration{own}, own
 	for _, p := range r.peers {
 		if !p.attends(r.now) {
 			continue
 		}
-		wait := time.Duration(p.report.RenewalWait)
+		wait := time.Duration(p.report.RenewalWait + p.report.RelayWait)
 		waits = append(waits, wait)
 		if r.lagOf(p.report.Applied) < r.timekeeper.Longest(r.now) {
 			inStep = max(inStep, wait)

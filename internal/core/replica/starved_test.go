@@ -91,3 +91,25 @@ func TestExpiryWaitsForWhatAFollowerHasNotRead(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiryWaitsForRenewalsInARelay(t *testing.T) {
+	const lasts = 3 * time.Second
+	for waited, lag := range map[time.Duration]time.Duration{0: 0, 2 * time.Second: 2 * time.Second, time.Hour: 5 * time.Second} {
+		s := newScript(t)
+		s.play(t, "cluster size=3")
+		s.asRoot(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: 1, TTL: 2})
+		follower := s.node("r3")
+		grantedAt := follower.now
+		expired := func() bool { return s.node("r1").store.Leases() == 0 }
+		for range 10 {
+			renewal := &service.Call{Command: service.RenewalOf(2), RelayWait: waited, Done: func(service.Answer) {}}
+			follower.replica.Submit(renewal, store.Write, follower.now)
+			if s.runUntil(time.Second, expired) {
+				break
+			}
+		}
+		if lasted := follower.now - grantedAt; (lasted - lasts - lag).Abs() > 600*time.Millisecond {
+			t.Errorf("while renewals waited %v in a relay, an abandoned lease lasted %v", waited, lasted)
+		}
+	}
+}

@@ -325,6 +325,9 @@ func (c *conn) submit(message []byte, w waiting) error {
 		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
 		Done:    call.done,
 	}
+	if c.relay {
+		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
+	}
 	if call.command.Op == api.Op_OP_LEASE_RENEW && c.keeps(call.command.Credential) {
 		call.Scope = api.ScopeOfRenewals()
 	}

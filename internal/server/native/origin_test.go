@@ -33,10 +33,13 @@ func TestOnlyARelayCountsAsManyClients(t *testing.T) {
 			synctest.Wait()
 			p := peer{r, near, api.NewFrameReader(near, api.MaxServerFrameBytes)}
 			for origin := range uint32(2) {
-				p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Origin: origin + 1}))
+				p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Origin: origin + 1, RelayWaitMs: 7}))
 			}
 			if many := r.calls[0].Client != r.calls[1].Client; many != test.many {
 				r.Errorf("%s: two origins count as two clients: %v", name, many)
+			}
+			if believed := r.calls[0].RelayWait.Milliseconds() == 7; believed != test.many {
+				r.Errorf("%s: a wait in a relay is believed: %v", name, believed)
 			}
 		})
 	}
