@@ -31,7 +31,7 @@ var layers = []string{
 	"frontend",
 	"state",
 	"h2 watch datadir health failover snapshot etcdimport",
-	"store wal checkpoint",
+	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue pace admission background",
 	"routing api latency chart version invariant knownbug share splitmix uplink cgroup",

@@ -76,8 +76,10 @@ type Load struct {
 }
 
 type lease struct {
-	renewal []byte
-	lost    bool
+	renewal    []byte
+	lost       bool
+	answeredAt time.Duration // since the load began
+	neglected  bool          // it once went a whole TTL without an answer
 }
 
 // New connects the clients, and grants the leases. It lets time pass until that is done.
@@ -172,7 +174,13 @@ func (l *Load) command(due time.Duration) {
 		l.nextLease++
 		l.submit(api.Op_OP_LEASE_RENEW, next.renewal, func(a *service.Answer) {
 			record(a)
-			next.lost = next.lost || a != nil && hasExpired(a)
+			if a == nil {
+				return
+			}
+			now := l.cluster.Now() - l.began
+			next.lost = next.lost || hasExpired(a)
+			next.neglected = next.neglected || now-next.answeredAt > l.cfg.LeaseTTL
+			next.answeredAt = now
 		})
 	default:
 		l.submit(api.Op_OP_PUT, l.puts[l.rand.IntN(keys)], record)
@@ -194,9 +202,16 @@ func (l *Load) submit(op api.Op, body []byte, done func(*service.Answer)) {
 }
 
 // LeasesLost counts the real leases that expired, although their holders never stopped renewing them.
-func (l *Load) LeasesLost() (n int) {
+func (l *Load) LeasesLost() int { return l.countLeases(func(each lease) bool { return each.lost }) }
+
+// LeasesNeglected counts those that went a whole TTL between two answers, after which KeepAlive would have given up.
+func (l *Load) LeasesNeglected() int {
+	return l.countLeases(func(each lease) bool { return each.neglected })
+}
+
+func (l *Load) countLeases(counts func(lease) bool) (n int) {
 	for _, each := range l.leases {
-		if each.lost {
+		if counts(each) {
 			n += l.scale
 		}
 	}

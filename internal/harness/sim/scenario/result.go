@@ -23,6 +23,8 @@ type Result struct {
 	Changes    []Change
 	Victims    []int // of each fault
 	LeasesLost int
+	// LeasesNeglected went a whole TTL with no renewal answered.
+	LeasesNeglected int
 }
 
 // A Second is what the machines did in one.

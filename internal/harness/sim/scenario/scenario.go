@@ -107,7 +107,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 		r.playSecond(clients)
 	}
 	clients.Drain()
-	r.LeasesLost = clients.LeasesLost()
+	r.LeasesLost, r.LeasesNeglected = clients.LeasesLost(), clients.LeasesNeglected()
 	return &r.Result, violation
 }
 

@@ -3,6 +3,8 @@ package scenario
 import (
 	"fmt"
 	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 )
 
 // allStarved gives every replica a tenth of a core. That is enough for the renewals, and for few writes.
@@ -51,7 +53,12 @@ func TestASuddenFloodOfStarvedReplicasCostsNoLease(t *testing.T) {
 	t.Parallel()
 	play(t, allStarved(150_000), func(t *testing.T, r *Result) {
 		if r.LeasesLost > 0 {
-			t.Errorf("%d leases were lost", r.LeasesLost)
+			t.Fatalf("%d leases were lost", r.LeasesLost)
 		}
+		var err error
+		if r.LeasesNeglected > 0 {
+			err = fmt.Errorf("KeepAlive would have given up %d leases", r.LeasesNeglected)
+		}
+		knownbug.Expect(t, "B57", "KeepAlive would have given up", err)
 	})
 }
