@@ -97,14 +97,13 @@ func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next u
 	if s.Deleting() {
 		next = max(from, s.writing[0].next) // a cursor must never pass a missing marker
 	}
-	used, unfetched := 0, from
+	used := 0
+	var ahead readAhead
 	s.bySeq.Ascend(from, func(seq uint64, at ref) bool {
 		if seq >= next {
 			return false
 		}
-		if seq >= unfetched {
-			unfetched = s.prefetchFrom(seq)
-		}
+		ahead.reach(&s.table, seq)
 		r := s.record(at)
 		skip := r.Until != 0 && obsolete(r.Rev, r.Until, s.compacted)
 		size := maxRecordPrefix // even if skipped, so that the work of one call is bounded

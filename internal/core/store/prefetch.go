@@ -48,21 +48,39 @@ func (s *Store) prefetchCommands(batches []*wire.Batch, skip int) int {
 	return n
 }
 
-// prefetchFrom brings into the cache some records from seq on, and their keys. It returns
-// the position after them.
-func (t *table) prefetchFrom(seq uint64) (next uint64) {
-	var records [prefetch.Window]ref
-	n := 0
-	t.bySeq.Ascend(seq, func(seq uint64, at ref) bool {
-		records[n], next = at, seq+1
+// A readAhead brings records into the cache for a reader that copies them in the order written.
+type readAhead struct {
+	records [prefetch.Window]ref
+	count   int
+	next    int // the one that the reader comes to next
+}
+
+// reach must be called for each record in turn, before it is read.
+func (r *readAhead) reach(t *table, seq uint64) {
+	if r.next == r.count {
+		r.refill(t, seq)
+	}
+	// A whole window's values are more than the processor can wait for at once.
+	const valuesAhead = 2
+	if i := r.next + valuesAhead; i < r.count {
+		prefetch.Slice(t.record(r.records[i]).Value(), prefetchBodyBytes)
+	}
+	r.next++
+}
+
+// refill asks for the headers and keys of a window of records, from seq on.
+func (r *readAhead) refill(t *table, seq uint64) {
+	r.count = 0
+	r.next = 0
+	t.bySeq.Ascend(seq, func(_ uint64, at ref) bool {
 		index.PrefetchRecord(&t.arena, at)
-		n++
-		return n < len(records)
+		r.records[r.count] = at
+		r.count++
+		return r.count < len(r.records)
 	})
-	for _, at := range records[:n] {
+	for _, at := range r.records[:r.count] {
 		index.PrefetchEntry(&t.arena, t.record(at).Entry)
 	}
-	return next
 }
 
 // prefetchRemoval asks for what removing a record changes, given that its header is at hand.
