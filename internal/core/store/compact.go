@@ -168,12 +168,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 			return !more
 		})
 	}
-	for _, at := range s.batch {
-		index.PrefetchRecord(&s.arena, s.record(at).Prev)
-	}
-	for _, at := range s.batch {
-		s.prefetchRemoval(s.record(at).Prev)
-	}
+	s.prefetchReplaced(s.batch)
 	for _, at := range s.batch {
 		s.settle(at)
 	}

@@ -83,10 +83,20 @@ func (r *readAhead) refill(t *table, seq uint64) {
 	}
 }
 
-// prefetchRemoval asks for what removing a record changes, given that its header is at hand.
-func (t *table) prefetchRemoval(at ref) {
-	if at != 0 {
-		t.arena.PrefetchFree(at)
-		t.bySeq.PrefetchRemoval(t.record(at))
+// prefetchReplaced asks for what is changed by freeing the records that some others replaced.
+func (t *table) prefetchReplaced(records []ref) {
+	for _, at := range records {
+		index.PrefetchRecord(&t.arena, t.record(at).Prev)
+	}
+	for _, at := range records {
+		if old := t.record(at).Prev; old != 0 {
+			t.arena.PrefetchFree(old)
+			t.bySeq.PrefetchBlock(t.record(old))
+		}
+	}
+	for _, at := range records {
+		if old := t.record(at).Prev; old != 0 {
+			t.bySeq.PrefetchCell(t.record(old))
+		}
 	}
 }

@@ -185,11 +185,18 @@ func (x *BySeq) MoveBlock(at arena.Ref) (moved bool) {
 
 // Replace lists a copy of a record in its place.
 func (x *BySeq) Replace(r *Record, with arena.Ref) {
-	x.cells(&x.blocks[r.cell/blockCells])[r.cell%blockCells].record = with
+	x.cellOf(r).record = with
 }
 
-// PrefetchRemoval asks for what Remove reads.
-func (x *BySeq) PrefetchRemoval(r *Record) { prefetch.Value(&x.blocks[r.cell/blockCells]) }
+// PrefetchBlock asks for what Remove reads.
+func (x *BySeq) PrefetchBlock(r *Record) { prefetch.Value(&x.blocks[r.cell/blockCells]) }
+
+// PrefetchCell asks for what Remove writes. It reads what PrefetchBlock asked for.
+func (x *BySeq) PrefetchCell(r *Record) { prefetch.Value(x.cellOf(r)) }
+
+func (x *BySeq) cellOf(r *Record) *cell {
+	return &x.cells(&x.blocks[r.cell/blockCells])[r.cell%blockCells]
+}
 
 // Slots is how many of the arena's slots the index itself has.
 func (x *BySeq) Slots() int { return len(x.order) }
