@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 func growingSessions() *Cache {
 	ss := new(Cache)
 	ss.Reset()
-	ss.rings.mayGrow = true
+	ss.BeginEntry(&wire.Entry{Rules: version.Rules, DivideSessions: true})
 	return ss
 }
 
