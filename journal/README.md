@@ -41,6 +41,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [client-connections](client-connections.md): one poller and one flusher serve every connection, and the program paces its own collections.
 - [relays](relays.md): stateless relays hold a large fleet's connections, and not replicas without a vote.
 - [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
+- [store-per-command](store-per-command.md): a ring of results for each session, faster exports, prefetching that lost, and the store's split.
 - [session-shares](session-shares.md): whoever exhausts sessions or kept results loses only their own; a command that kills replicas is named and skipped.
 
 ## State and disks

@@ -4,7 +4,7 @@
 routine. Each must run once and give its first result, with bounded state, and without a round trip
 to open a session. The options were reasoned about, and measured only where numbers are given.
 
-[session-shares.md](session-shares.md) has since divided the limits below by user.
+[session-shares.md](session-shares.md) has since divided the limits below by user, and [store-per-command.md](store-per-command.md) has given each session a ring.
 
 **Forgetting safely.** Whenever state is dropped, something coarser takes over that refuses:
 
