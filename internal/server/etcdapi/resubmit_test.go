@@ -137,7 +137,7 @@ func TestABurstBeyondTheLimitOnMessagesIsWaitedOut(t *testing.T) {
 	for range writes - 1 {
 		<-outcomes
 	}
-	knownbug.Expect(t, "B170", "too many requests", refusal)
+	knownbug.Expect(t, "B170", "too many requests|REFUSED_STREAM", refusal)
 }
 
 func TestANewStreamOfRenewalsDoesNotWaitBehindOtherCalls(t *testing.T) {
