@@ -212,7 +212,7 @@ func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
 func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	report := m.Report
 	if report.Probe {
-		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
+		r.echo(p, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
 	}
 	packets := Packets{Sent: report.PacketsSent, Lost: report.PacketsLost}
 	if m.Boot != p.boot {
@@ -275,6 +275,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 func (r *Replica) noteLoopDelay(late, now time.Duration) {
 	r.gossip.meter.Late(late, now)
 	r.health.Paused(late, now)
+	r.handoff.excuse(late)
 }
 
 func (r *Replica) loopDelay() time.Duration { return r.gossip.meter.Worst(r.now) }

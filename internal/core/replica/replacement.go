@@ -282,5 +282,5 @@ func (r *Replica) seniority(id uint64) int {
 
 // unfit reports whether this replica knows that it should not lead.
 func (r *Replica) unfit() bool {
-	return r.stopping || r.leaving() || r.gossip.diverged || r.fetcher.importing() || r.diskOverwhelmed()
+	return r.stopping || r.leaving() || r.gossip.diverged || r.fetcher.importing() || r.diskOverwhelmed() || r.stateLoopStuck()
 }

@@ -20,8 +20,14 @@ func (r *Replica) startStateLoop(st *store.Store) {
 	r.summary = r.stateLoop.Summary()
 }
 
-// StateLoop returns the state loop, which has the watches. See Config.PostRequests for who runs it.
+// StateLoop returns the state loop, for an owner that runs it. See Config.PostRequests.
 func (r *Replica) StateLoop() *state.Loop { return r.stateLoop }
+
+// OnStateLoop has a task that holds so many bytes run where the watches are. It is an event like any other.
+func (r *Replica) OnStateLoop(task state.Task, bytes int) { r.handoff.task(task, bytes) }
+
+// HasRoomForTasks is false while the state loop is behind with them. The owner must then leave its clients' work waiting.
+func (r *Replica) HasRoomForTasks() bool { return r.handoff.hasRoomForTasks() }
 
 // StoreBytes is the most memory that the store lately had outside the Go heap.
 func (r *Replica) StoreBytes() int64 { return r.handoff.gauges.ResidentBytes }
@@ -31,7 +37,7 @@ func (r *Replica) postRequests() (posted bool) {
 	conditions := state.Conditions{
 		Term: r.term, Serving: r.serving, Importing: r.fetcher.importing(), HugeReadsRest: r.hugeReadsResting,
 	}
-	batch, posted := r.handoff.seal(conditions)
+	batch, posted := r.handoff.seal(conditions, r.now)
 	switch {
 	case !posted:
 	case r.cfg.PostRequests != nil:
@@ -65,6 +71,7 @@ func (r *Replica) TakeResults(results state.Results, now time.Duration) {
 
 func (r *Replica) takeResults(results state.Results) {
 	r.handoff.took(&results)
+	r.releaseEchoes()
 	r.takeApplied(results.Applied)
 	for _, job := range results.Jobs {
 		r.takeJob(job)

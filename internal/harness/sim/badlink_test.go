@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
 // eventCounter is a watch sink that counts the responses with events.
@@ -32,12 +33,12 @@ func watchKey(m *Machine, key []byte) *eventCounter {
 	counter := new(eventCounter)
 	p := m.process
 	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key}}
-	p.post(input{do: func(time.Duration) {
-		stream := p.replica.StateLoop().OpenWatch(counter)
+	p.onStateLoop(func(loop *state.Loop) {
+		stream := loop.OpenWatch(counter)
 		if stream != nil {
 			stream.Request(&pb.WatchRequest{RequestUnion: create})
 		}
-	}})
+	})
 	return counter
 }
 

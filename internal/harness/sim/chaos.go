@@ -65,6 +65,9 @@ func newChaos(c *Cluster) *chaos {
 	if c.cfg.Records {
 		x.kinds = append(x.kinds, recordFaults[c.rand.IntN(len(recordFaults)+1):]...)
 	}
+	if c.cfg.StateDelay > 0 && c.chance(0.5) {
+		x.kinds = append(x.kinds, stateStall)
+	}
 	return x
 }
 

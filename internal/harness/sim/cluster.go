@@ -37,6 +37,8 @@ type Config struct {
 
 	// Latency is one way, between any two machines. Both it and Fsync vary by a quarter.
 	Latency, Fsync time.Duration
+	// StateDelay, if not zero, runs the state loop apart, and is the longest that a batch takes between the loops. It excludes Hardware.
+	StateDelay time.Duration
 	// Drift is the most by which a clock runs fast or slow, as a fraction.
 	Drift float64
 	Noise Noise

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 )
@@ -71,15 +72,17 @@ func (m *Machine) recollect(from, upTo int64) *recollection {
 			})
 		}
 		a.backUp(p, store.New(), nil)
-		a.stream = p.replica.StateLoop().OpenWatch(a)
+	}})
+	p.onStateLoop(func(loop *state.Loop) {
+		a.stream = loop.OpenWatch(a)
 		if a.stream != nil {
 			create := &pb.WatchCreateRequest{Key: everyKey, RangeEnd: everyKey, StartRevision: from}
 			a.stream.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 		}
-	}})
+	})
 	m.c.After(auditTime, func() {
 		if a.stream != nil && p.alive() {
-			p.post(input{do: func(time.Duration) { a.stream.Close() }})
+			p.onStateLoop(func(*state.Loop) { a.stream.Close() })
 		}
 	})
 	return a

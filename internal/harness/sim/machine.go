@@ -51,7 +51,7 @@ type Machine struct {
 	process *process     // nil while it is down
 	starts  int          // a planned start is off if this has moved
 
-	pausedUntil, logHungUntil, filesHungUntil time.Duration
+	pausedUntil, stalledUntil, logHungUntil, filesHungUntil time.Duration
 
 	record   []byte // in its memory
 	promises promises
@@ -116,8 +116,8 @@ func (m *Machine) start(trustDisk bool) {
 		ClusterID: 1, ID: m.id, Name: m.name, Roster: m.firstRoster(recovered), Limits: c.cfg.Limits, TrustDisk: trustDisk,
 		Record: m.record, KeepRecord: m.keepRecord,
 		Processor: p.Usage, Uplink: p.Uplink, Unread: p.unread, Stopwatch: p.Elapsed, TimeOfDay: c.timeOfDay,
-		WatchProgressEvery: 300 * time.Millisecond,
-		Rand:               rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
+		WatchProgressEvery: 300 * time.Millisecond, PostRequests: p.startStateThread(),
+		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(logTap{m}), Effects: p,
 	}, m.store, recovered, p.clock())
 	if err != nil {
 		panic(err)

@@ -42,6 +42,8 @@ type process struct {
 
 	startedAt, jumped, statusAt time.Duration
 
+	stateThread *stateThread // nil if the replica steps its own state loop
+
 	inbox     []input
 	turnAt    time.Duration // when the loop next runs
 	turnDue   bool
@@ -162,6 +164,9 @@ func (p *process) startAgainIfStranded() bool {
 }
 
 func (p *process) close() {
+	if p.stateThread != nil {
+		p.stateThread.drain()
+	}
 	if p.replica.Close(); p.calls != 0 {
 		p.c.fail("one answer to each call", "%s closed with %d calls unanswered", p.name, p.calls)
 	}

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
 )
@@ -71,14 +72,14 @@ func (w *watcher) tend() {
 	if us := w.cs.users; us != nil {
 		s.as, presented = us.watchAs(p.Machine)
 	}
-	p.post(input{do: func(time.Duration) {
-		if s.stream = p.replica.StateLoop().OpenWatch(s); s.stream != nil {
+	p.onStateLoop(func(loop *state.Loop) {
+		if s.stream = loop.OpenWatch(s); s.stream != nil {
 			c.Reached["watch resumed"]++
 			s.stream.As(presented).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 				Key: keyBytes(w.from), RangeEnd: keyBytes(w.to), StartRevision: w.next, ProgressNotify: true,
 				PrevKv: w.ranged != nil}}})
 		}
-	}})
+	})
 }
 
 func (w *watcher) leave() {
@@ -89,11 +90,11 @@ func (w *watcher) leave() {
 }
 
 func (s *sink) onLoop(f func(*watch.Stream)) {
-	s.p.post(input{do: func(time.Duration) {
+	s.p.onStateLoop(func(*state.Loop) {
 		if s.stream != nil {
 			f(s.stream)
 		}
-	}})
+	})
 }
 
 // Send implements service.WatchSink.

@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func staged() Config {
+	cfg := busy()
+	cfg.Replicas = 5
+	cfg.StateDelay = 50 * time.Microsecond
+	return cfg
+}
+
+// Its consensus loop still acknowledges, heartbeats and reports at once.
+func TestAReplicaWithAStuckStateLoopIsFoundSlow(t *testing.T) {
+	for name, seat := range map[string]int{"leader": 0, "follower": 1} {
+		for how, stall := range map[string]time.Duration{"stuck": time.Minute, "stuttering": 90 * ms} {
+			t.Run(name+" "+how, func(t *testing.T) {
+				c, healthy := warm(t, staged())
+				m := seats(c)[seat]
+				for i := range 100 {
+					c.After(time.Duration(i)*100*ms, func() { m.StallState(stall) })
+				}
+				shunned := func() bool { return convicted(c, m) != "" && c.Leader() != nil && c.Leader() != m }
+				began := c.Now()
+				if c.RunUntil(time.Second, shunned); !shunned() {
+					t.Fatalf("%s still passes for healthy, or leads%s", m.name, c.describe())
+				}
+				t.Logf("found slow (%s) after %v", convicted(c, m), c.Now()-began)
+				requireRecovery(t, c, healthy)
+			})
+		}
+	}
+}
