@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
@@ -133,19 +134,27 @@ func (n *node) OpenWatch(sink service.WatchSink, credential []byte, holder share
 	w := &watchStream{node: n, sink: sink, holder: holder}
 	credential, err := n.logins.Resolve(credential)
 	credential = bytes.Clone(credential) // It may be part of something much larger.
-	open := func(time.Duration) {
-		if w.stream = n.replica.StateLoop().OpenWatch(sink); w.stream != nil {
+	open := func(loop *state.Loop) {
+		if w.stream = loop.OpenWatch(sink); w.stream != nil {
 			w.stream.As(credential).For(holder)
 		}
 	}
-	if err != nil || !n.status.Load().Serving || !n.backlog.offer(holder, task{do: open}, streamOverhead) {
+	if err != nil || !n.status.Load().Serving || !n.backlog.offer(holder, n.stateTask(open, streamOverhead), streamOverhead) {
 		w.refused = true
 		sink.End(api.ErrNotServing)
 	}
 	return w
 }
 
-// A watchStream carries a client's side of a watch stream to the loop. Resuming and closing
+// stateTask returns a task that waits its turn with clients' calls, and is then passed on to the state loop.
+func (n *node) stateTask(do state.Task, bytes int) task {
+	return task{do: func(time.Duration) {
+		n.replica.OnStateLoop(do, bytes+eventOverhead)
+		n.stateLoopFull = !n.replica.HasRoomForTasks()
+	}}
+}
+
+// A watchStream carries a client's side of a watch stream to the state loop. Resuming and closing
 // always get through: a stream has at most one task for each, which its opening pays for.
 type watchStream struct {
 	node              *node
@@ -153,24 +162,25 @@ type watchStream struct {
 	holder            share.Holder
 	refused           bool          // it never reached the loop
 	overrun, resuming atomic.Bool   // a task to end it, or to resume it, has been forced
-	stream            *watch.Stream // the loop's; nil unless it is open
+	stream            *watch.Stream // the state loop's; nil unless it is open
 }
 
-func (w *watchStream) whileOpen(do func()) task {
-	return task{do: func(time.Duration) {
+func (w *watchStream) whileOpen(bytes int, do func()) task {
+	return w.node.stateTask(func(*state.Loop) {
 		if w.stream != nil {
 			do()
 		}
-	}}
+	}, bytes)
 }
 
 func (w *watchStream) Request(request *pb.WatchRequest) {
 	if w.refused || w.overrun.Load() {
 		return
 	}
-	run := w.whileOpen(func() { w.stream.Request(request) })
-	if !w.node.backlog.offer(w.holder, run, service.WatchRequestBytes(request)) && !w.overrun.Swap(true) {
-		w.node.backlog.force(w.holder, w.whileOpen(func() {
+	size := service.WatchRequestBytes(request)
+	run := w.whileOpen(size, func() { w.stream.Request(request) })
+	if !w.node.backlog.offer(w.holder, run, size) && !w.overrun.Swap(true) {
+		w.node.backlog.force(w.holder, w.whileOpen(0, func() {
 			w.close()
 			w.sink.End(api.ErrNotServing) // the client resumes, here or elsewhere
 		}))
@@ -181,7 +191,7 @@ func (w *watchStream) Resume() {
 	if w.refused || w.resuming.Swap(true) {
 		return
 	}
-	w.node.backlog.force(w.holder, w.whileOpen(func() {
+	w.node.backlog.force(w.holder, w.whileOpen(0, func() {
 		w.resuming.Store(false)
 		w.stream.Resume()
 	}))
@@ -190,13 +200,13 @@ func (w *watchStream) Resume() {
 // Written comes at most once for each time that the sink is filled.
 func (w *watchStream) Written() {
 	if !w.refused {
-		w.node.backlog.force(w.holder, w.whileOpen(func() { w.stream.Written() }))
+		w.node.backlog.force(w.holder, w.whileOpen(0, func() { w.stream.Written() }))
 	}
 }
 
 func (w *watchStream) Close() {
 	if !w.refused {
-		w.node.backlog.force(w.holder, w.whileOpen(w.close))
+		w.node.backlog.force(w.holder, w.whileOpen(0, w.close))
 	}
 }
 

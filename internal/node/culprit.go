@@ -146,11 +146,16 @@ func mapZeros(path string, size int) ([]byte, error) {
 	return mapped, errors.Join(err, file.Close())
 }
 
-// close must be deferred, so that it runs during a panic too.
-func (t *culpritTracker) close() {
+// reportEnd must be deferred by the goroutine that applies, so that it runs during a panic.
+func (t *culpritTracker) reportEnd() {
 	if t.current.Place.Index != 0 {
 		fmt.Fprintf(t.out, "steadyhand: this run is ending while applying %v\n", t.current)
 	}
+}
+
+// close includes reportEnd.
+func (t *culpritTracker) close() {
+	t.reportEnd()
 	if t.mapped != nil {
 		_ = syscall.Munmap(t.mapped) // It fails only for memory that is not mapped.
 	}

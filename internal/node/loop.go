@@ -51,6 +51,8 @@ func (n *node) loop(ctx context.Context) error {
 		n.makeWay()
 		events = n.inbox.Take(events)
 		now := n.now()
+		n.stateRunner.passResults(n.replica, now)
+		n.stateLoopFull = !n.replica.HasRoomForTasks()
 		for i := range events {
 			if e := &events[i]; e.message != nil {
 				n.replica.Receive(e.from, e.message, now)
@@ -88,6 +90,7 @@ func (n *node) loop(ctx context.Context) error {
 		select {
 		case <-n.backlog.ready:
 		case <-n.inbox.Ready():
+		case <-n.stateRunner.results.Ready():
 		case <-timer.C:
 		case err := <-n.writer.failed:
 			return err
@@ -110,6 +113,9 @@ func (n *node) runTasks(clock func() time.Duration) (more bool) {
 	n.tasksLeftAt = 0
 	now := began
 	for ; now-began < slice; now = clock() {
+		if n.stateLoopFull {
+			return false // The state loop's next results will wake this one.
+		}
 		t, ok := n.backlog.next()
 		switch {
 		case !ok:
@@ -138,5 +144,6 @@ func (n *node) refuseRemaining() {
 			t.call.Done(service.Answer{Err: api.ErrNotServing, Outcome: service.Refused})
 		}
 	}
+	n.stateRunner.stop(n.replica)
 	n.replica.Close()
 }

@@ -90,6 +90,8 @@ type node struct {
 
 	// The loop's alone.
 	replica       *replica.Replica
+	stateRunner   *stateRunner
+	stateLoopFull bool            // of tasks, so that the backlog must wait
 	statusWaiters []chan struct{} // see FreshStatus
 	foundDamage   bool            // in the data folder, which may then hold more than was recovered
 }
@@ -230,10 +232,11 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	others.Go(func() { processor.Run(running) })
 	keeper, record := n.openRecord()
 	defer keeper.close()
+	n.stateRunner = newStateRunner(n.now)
 	n.replica, err = replica.New(replica.Config{
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
 		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
-		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now,
+		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
 		TrustDisk: n.cfg.TrustDisk, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
@@ -269,6 +272,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		}
 		stopServing()
 	})()
+	go n.stateRunner.run(n.replica.StateLoop(), culprit) // The loop stops it.
 	return keeper.afterLoop(n.loop(serving))
 }
 

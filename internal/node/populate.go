@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node/heap"
 )
@@ -108,7 +109,7 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 	st.OrderBuffers(func(order *store.Order) {
 		running.Go(func() {
 			if order.Oversized && !n.awaitHeapFor(order.Bytes) {
-				n.inbox.Force(event{do: func(time.Duration) { order.Deliver(nil) }})
+				n.deliver(order, nil)
 				return
 			}
 			buffer := unclearedBuffer(order.Bytes)
@@ -117,9 +118,14 @@ func (n *node) supplyResponses(st *store.Store, running *sync.WaitGroup) {
 				store.Populate(piece) // a system call, during which other goroutines get the processor
 				<-turn
 			}
-			n.inbox.Force(event{do: func(time.Duration) { order.Deliver(buffer) }})
+			n.deliver(order, buffer)
 		})
 	})
+}
+
+func (n *node) deliver(order *store.Order, buffer []byte) {
+	deliver := func(*state.Loop) { order.Deliver(buffer) }
+	n.inbox.Force(event{do: func(time.Duration) { n.replica.OnStateLoop(deliver, 0) }})
 }
 
 // awaitHeapFor reports whether an oversized response can borrow what the queues are not using. The heap itself is measured,
