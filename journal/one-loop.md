@@ -21,3 +21,5 @@ write that touches very many keys (a huge range deleted, a lease with a million 
 - *Admission* (`replica/admission.go`) refuses only when answers flow but a queue stands, since refusing in a burst or a stall turns late
   answers into errors. It has unit tests and runs in the simulator, but no real run has yet saturated the replicas before the load generator.
   Its first version allowed for only 10 ms of network, took three 40 ms links for a standing queue, and refused writes; the simulator caught that.
+
+The loop was later cut in two: see [state-loop](state-loop.md).

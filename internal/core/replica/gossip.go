@@ -65,7 +65,7 @@ func (p *peer) noteRoundTrip(took time.Duration) {
 }
 
 // gossip sends every peer a report many times a second. Reports double as probes, and go
-// the way of real requests: through both loops and the log's connection.
+// the way of real requests: through the log's connection, and the loops at both ends.
 type gossip struct {
 	probedAt   time.Duration
 	reportedAt time.Duration // makes the times on reports distinct

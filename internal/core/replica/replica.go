@@ -5,6 +5,8 @@
 // calling its methods from one goroutine, calls Step after each lot of them, and carries
 // out the Effects. So the same code runs in a server and in the simulator, and nothing in
 // it can wait for a disk or a peer. Times are offsets on any monotonic clock.
+//
+// This is the consensus loop. The store and the watches belong to package state: see stateloop.go.
 package replica
 
 import (
