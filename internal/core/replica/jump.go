@@ -5,8 +5,6 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
-const jumpReason = "beginning a new history: waiting for its first entry to be committed"
-
 // awaitsJump reports whether this replica is in a new history whose jump in the revision it has not applied.
 // It serves nothing meanwhile, which also ends the watches of the old history.
 func (r *Replica) awaitsJump() bool {

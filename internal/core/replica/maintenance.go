@@ -56,7 +56,7 @@ func (r *Replica) stepExports() {
 	e := m.exports[0]
 	m.exports[0], m.exports = Export{}, m.exports[1:]
 	r.again()
-	if r.whyNotServing() != "" {
+	if r.lifecycle() != lifeServing {
 		e.Done(store.Chunk{}, api.ErrNotServing)
 		return
 	}

@@ -17,46 +17,8 @@ const stalledAfter = 5 * time.Second
 // Its clients need the rest of their leases' time to renew them elsewhere.
 const leftBehindAfter = 1500 * time.Millisecond
 
-const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
-
-// These reasons for not serving pass by themselves.
-const (
-	copyingReason = "catching up: copying state from a peer"
-	behindReason  = "catching up: too far behind the leader"
-	diskReason    = "catching up: the disk is too slow, or too short of room, to take more of the log"
-)
-
 // longestPause is how long watches wait for their replica to catch up.
 const longestPause = time.Minute
-
-// whyNotServing returns what keeps the replica from answering, if anything does.
-func (r *Replica) whyNotServing() string {
-	switch leader := r.reportedLeader(); {
-	case r.stopping:
-		return "stopping"
-	case r.removed:
-		return removedAdvice
-	case r.self == nil:
-		return "joining: waiting to hear from the members"
-	case r.leaving():
-		return "leaving: this replica is about to be removed"
-	case r.gossip.diverged:
-		return divergedAdvice
-	case r.mayBeAbandoned():
-		return r.describeConflict()
-	case r.fetcher.importing():
-		return copyingReason
-	case !r.recovery.current() || !r.summary.Lineage.Named():
-		return "restarted: waiting to catch up and be confirmed by the others"
-	case r.awaitsJump():
-		return jumpReason
-	case leader != nil && leader.report.FirstIndex > r.memLog.last().Index+1:
-		return behindReason
-	case r.leftBehindAt != 0 && r.now-r.leftBehindAt >= leftBehindAfter:
-		return diskReason
-	}
-	return ""
-}
 
 // noteLeftBehind times how long this replica has taken no entries because of its disk, while a quorum goes on without it.
 // That it could take some does not end this, since that is so for a moment whenever a checkpoint fills the disk.
@@ -90,8 +52,8 @@ func (r *Replica) updateServing() {
 		r.cutOff, r.statusChanged = cutOff, true
 	}
 	r.noteLeftBehind()
-	why := r.whyNotServing()
-	serving, catchingUp := why == "", why == copyingReason || why == behindReason || why == diskReason
+	stage := r.lifecycle()
+	serving := stage == lifeServing
 	changed := serving != r.serving
 	r.serving, r.statusChanged = serving, r.statusChanged || changed
 	if r.watchesPaused {
@@ -100,7 +62,7 @@ func (r *Replica) updateServing() {
 		case serving && r.summary.Lineage.ID() == r.pausedIn:
 			r.controlWatches(state.UnpauseWatches{})
 			r.again()
-		case !catchingUp || r.now-r.pausedAt > longestPause:
+		case !stage.catchingUp() || r.now-r.pausedAt > longestPause:
 			r.controlWatches(state.EndWatches{})
 			r.statusChanged = true
 		}
@@ -109,7 +71,8 @@ func (r *Replica) updateServing() {
 		return
 	}
 	// Writes stay: only their results can tell a client what became of them.
-	if r.refuseReads(); catchingUp {
+	r.refuseReads()
+	if stage.catchingUp() {
 		r.pausedIn, r.pausedAt = r.summary.Lineage.ID(), r.now
 		r.controlWatches(state.PauseWatches{})
 	} else {

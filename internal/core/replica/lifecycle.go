@@ -1,0 +1,78 @@
+package replica
+
+// A lifecycle says whether a replica answers clients, or else the weightiest reason why it does not.
+// It follows from the state of the parts, so it is worked out and never stored.
+type lifecycle uint8
+
+const (
+	lifeServing lifecycle = iota
+
+	lifeStopping
+	lifeRemoved
+	lifeJoining
+	lifeLeaving
+	lifeDiverged
+	lifeAbandoned // the cluster may have gone on in another history
+	lifeCopying
+	lifeUnconfirmed
+	lifeAwaitingJump
+	lifeBehindLeader
+	lifeBehindDisk
+)
+
+func (r *Replica) lifecycle() lifecycle {
+	switch leader := r.reportedLeader(); {
+	case r.stopping:
+		return lifeStopping
+	case r.removed:
+		return lifeRemoved
+	case r.self == nil:
+		return lifeJoining
+	case r.leaving():
+		return lifeLeaving
+	case r.gossip.diverged:
+		return lifeDiverged
+	case r.mayBeAbandoned():
+		return lifeAbandoned
+	case r.fetcher.importing():
+		return lifeCopying
+	case !r.recovery.current() || !r.summary.Lineage.Named():
+		return lifeUnconfirmed
+	case r.awaitsJump():
+		return lifeAwaitingJump
+	case leader != nil && leader.report.FirstIndex > r.memLog.last().Index+1:
+		return lifeBehindLeader
+	case r.leftBehindAt != 0 && r.now-r.leftBehindAt >= leftBehindAfter:
+		return lifeBehindDisk
+	}
+	return lifeServing
+}
+
+// catchingUp reports whether the stage passes by itself, so that watches may wait for its end.
+func (l lifecycle) catchingUp() bool {
+	return l == lifeCopying || l == lifeBehindLeader || l == lifeBehindDisk
+}
+
+const divergedAdvice = "this replica's state differs from the majority's: stop it, empty its data folder and start it again"
+
+var lifecycleReasons = [...]string{
+	lifeStopping:     "stopping",
+	lifeRemoved:      removedAdvice,
+	lifeJoining:      "joining: waiting to hear from the members",
+	lifeLeaving:      "leaving: this replica is about to be removed",
+	lifeDiverged:     divergedAdvice,
+	lifeCopying:      "catching up: copying state from a peer",
+	lifeUnconfirmed:  "restarted: waiting to catch up and be confirmed by the others",
+	lifeAwaitingJump: "beginning a new history: waiting for its first entry to be committed",
+	lifeBehindLeader: "catching up: too far behind the leader",
+	lifeBehindDisk:   "catching up: the disk is too slow, or too short of room, to take more of the log",
+}
+
+// whyNotServing puts the lifecycle in words for an operator. It is empty while the replica serves.
+func (r *Replica) whyNotServing() string {
+	stage := r.lifecycle()
+	if stage == lifeAbandoned {
+		return r.describeConflict()
+	}
+	return lifecycleReasons[stage]
+}
