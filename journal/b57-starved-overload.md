@@ -33,7 +33,7 @@ The first version lost none in three more runs there, so those fixes may have co
 With etcd's clients, in eight pairs of runs side by side on a crowded machine, 3 to 268 of 300 leases were lost in six runs before, and none in any after. The longest wait between two answers to one holder was 7.6 s,
 so the margin is small. In the simulator, at 60,000 writes a second, 1,490 of 1,500 were lost before, 20 to 80 with all but the last change, and none with it. The last two causes were seen only there.
 
-**Still open.** What clients send before any can know of the overload must all be read. At 150,000 writes a second that takes the simulated replicas longer than the TTL and the lag, and 890 leases are lost.
+**What that left.** What clients send before any can know of the overload must all be read. At 150,000 writes a second that takes the simulated replicas longer than the TTL and the lag, and 890 leases are lost.
 A longer lag would let any client keep a dead holder's lock. Nor does a lag help a holder that uses `KeepAlive`, which gives up after a TTL without an answer.
 
 **Cost.** A client that makes no calls, or gets no prompt answer, can move four times and then once in 30 s. If all its replicas are silent or leaderless it dials every 5 s.
@@ -44,9 +44,9 @@ Doors are swamped for more of an overload, and those runs had 6,600 writes answe
 **Test.** `routing.TestAnOverloadOfAllCausesNoStormOfDials`, `scenario.TestStarvedReplicasGoOnAnsweringUnderOverload`, `admission.TestASwampedDoorTakesRenewalsAndLittleElse`, `poll.TestASlowPollerTakesLessFromEachSocket`,
 `health.TestOnlyRecentWordCountsTowardsASaturatedQuorum`, and two cases in `TestTheRemedyFitsTheTrouble`.
 For the second fix, `health.TestAQuorumStaysSaturatedThroughALowSample`, `replica.TestLateRenewalsAtOneDoorSwampAnother`, `TestExpiryLagsWhileMostReplicasAreSaturated`, `routing.TestAWindowLapsesOnlyOnceAnswersArePrompt`
-and `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease`. `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` shows the rest, and is expected to fail.
+and `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease`. `scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` showed the rest.
 
-## Attempts on what is left
+## Attempts within a lag of 5 s
 
 None was kept.
 
@@ -82,3 +82,38 @@ In the last row, each lease that was lost is matched by a `KeepAlive` that had g
 **60,000 writes a second is already at the edge.** Of 18 seeds of `scenario.TestAnOverloadOfStarvedReplicasCostsNoLease`, three lost 20 to 50 leases before [renewals became sets](lease-sets.md), and two lost 20 and 130 some commits after.
 The test's own seed is one of those two. In both, the sampled ticks were under 500 ms and expiry lagged by the whole 5 s, while no renewal had waited in a replica for over half a second. So the lost ones had not been read.
 Holding ticks to 500 ms while most replicas are saturated changed no outcome, and was not kept.
+
+## Third fix: expiry waits for what is unread
+
+The argument above holds only while the lag is at most 5 s. Ending a live holder's lease is worse than keeping a dead one's, so that limit now gives way, but only on evidence.
+Each replica reports how long clients' input has waited. If that input came while most replicas were saturated, expiry lags by twice the longest wait, up to 30 s.
+A fixed longer lag would cost as much on every busy cluster. This costs nothing until input waits for 2.5 s, and a slow minority alone never causes it.
+The factor of two and the 30 s are judgements, and no others were tried.
+
+Timing the poller's rounds was considered first. But a native connection leaves the poller when a read ends amid a frame, which is just when it has a backlog, and a socket that is
+always full would look unread for ever. So package `unread` asks the kernel: twice a second it marks how much 16 random sockets have received, and sees when all but two have been read that far.
+The simulator has no sockets, and uses the true age of its queue.
+
+| Simulated writes a second | Seeds that lost leases before | After |
+|---|---|---|
+| 60,000 | 2 of 18 | 0 of 40 |
+| 150,000 | 2 of 2 | 0 of 40 |
+
+Those runs last 20 s, so a lag could merely hide losses. Four seeds each of 60 s, at 60,000, 150,000 and 300,000, lost none either.
+
+Three real replicas of 0.05 core had 300 of etcd's clients as writers, set to 16,000 writes a second, on a machine with a load average of about 90. The three programs ran side by side, three times.
+
+| Leases lost of 300 | e153f93 | With sets and true ticks | With this fix |
+|---|---|---|---|
+| The writers renew on their own connections, and never give up | 125, 276, 209 | 249, 294, 280 | 0, 0, 0 |
+| Other clients use `KeepAlive` | 217, 84, 266 | 62, 288, 156 | 91, 135, 147 |
+
+So the first case had become worse since e153f93, probably because slow commits no longer slow the clock.
+
+**Cost.** Clients that can saturate a majority, and keep a fifth or so of one replica's connections unread, can keep a dead holder's lock for 30 s, where it was 5 s.
+In the first row the three programs answered 187 to 7,129, 12 to 4,734 and 834 to 3,139 writes, which is too noisy to show a cost.
+
+**Still open.** The second row, where every lost lease is matched by a holder that gave up. `KeepAlive` gives up after a TTL with no answer, and no lag helps a holder that has stopped. That needs renewals to be *answered* sooner.
+`scenario.TestASuddenFloodOfStarvedReplicasCostsNoLease` now requires that no lease expires, and expects to find such gaps between answers: 1,490 of its 1,500 leases have one.
+
+**Test.** Also `replica.TestExpiryWaitsForWhatAFollowerHasNotRead`, and those of package `unread`.

@@ -49,6 +49,10 @@ Wrong guesses:
 - The lag after a long tick first lasted as long as it was large. Three seeds then found leases overstaying with a healthy quorum. It now ends within 2.5 s.
 - A limit of four commits lost time at each change of leader with syncs of 700 ms. With eight, and the leader moved as often as it allows, the clock lost 8.6 s at the onset and under a second in the next minute.
 - With such syncs, a leader that was moved every 3 s regardless logged no time for 37 s. A move used to wait only until the first tick was proposed, and now waits until it is applied.
+- That was not enough. A first tick that counts a slow election ends no lease, and the second was committed only by the next leader, up to 8 s later. Three of 40 timings of
+  `sim.TestChangesOfLeaderDuringSlowCommitsDoNotSlowTheLeaseClock` were late. After a long tick a move now waits for the second too, and none is.
+  Four then failed that test's other check, that the lease is alive when as much time has passed as the clock lacked at 20 s. That check was wrong: the clock then
+  has yet to count the election under way. It now requires 61 s both of true and of logged time. The limit on lateness is unchanged.
 
 On three real replicas with round trips of 1 s, an abandoned lease of 20 s lasted 22.5 and 22.6 s, where it had lasted over 40.
 
@@ -69,5 +73,5 @@ The loads differ, so that shows little more than that bystanders are not stalled
 ## Still open
 
 - The loop's speed bounds expiry. A lock amid more than about 750,000 leases with keys of the same user can still be over 5 s late.
-- Relays do not report how long renewals wait in them, so expiry does not wait for those.
+- A relay reports a wait only with a renewal that it sends, so expiry does not wait for one that gets none through.
 - This module's client sends a call for each lease, which a relay does not join, and a connection has 1,024 calls to a commit.

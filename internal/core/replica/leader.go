@@ -46,6 +46,7 @@ type leaderState struct {
 	tickedAt    time.Duration
 	tickedTo    int64 // the clock, once that has been applied
 	firstTickAt time.Duration
+	ticks       int // how many have been proposed that count time
 	rejoinsAt   time.Duration
 	changes     changes
 

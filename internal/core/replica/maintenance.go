@@ -74,7 +74,10 @@ func (r *Replica) stepExports() {
 func (r *Replica) NewInOffice(now time.Duration) bool {
 	o := &r.leaderState
 	hasTicked := o.tickIndex != 0 && r.applier.tickAt >= o.firstTickAt && now >= o.firstTickAt+tickEvery
-	return r.role == raft.StateLeader && !r.unfit() && !hasTicked
+	// A first tick that counts a slow election spares leases for twice as long, so only the second ends any.
+	hasTickedTwice := o.ticks > 2 || o.ticks == 2 && r.applied() >= o.tickIndex
+	isSparing := !hasTickedTwice && r.timekeeper.Grace(now) > 0
+	return r.role == raft.StateLeader && !r.unfit() && (!hasTicked || isSparing)
 }
 
 // MoveLeader makes one attempt to hand over to another member. Raft's own way stops all writes

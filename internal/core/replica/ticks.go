@@ -51,6 +51,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	counted := r.timekeeper.Count(from, r.now)
 	r.timekeeper.Ticked(counted, r.now)
 	o.tickedAt = r.now - counted%time.Millisecond
+	o.ticks++
 	o.tickedTo = r.summary.Clock + counted.Milliseconds()
 	tick := &wire.Tick{
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 func hangLogs(c *Cluster, d time.Duration) {
@@ -150,7 +151,7 @@ func TestChangesOfLeaderDuringSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
 	c := founded(t, Config{})
 	grant(t, c, 60)
 	slowDisks(c, 700*ms)
-	elections := c.Elections()
+	granted, elections := c.Now(), c.Elections()
 	repeat(c, 100*ms, func() {
 		if leader := c.Leader(); leader != nil && !leader.process.replica.NewInOffice(leader.process.clock()) { // as a server waits
 			_ = moveLeader(c, followers(c)[0])
@@ -158,10 +159,14 @@ func TestChangesOfLeaderDuringSlowCommitsDoNotSlowTheLeaseClock(t *testing.T) {
 	})
 	c.Run(20 * time.Second) // The first long wait is an outage, which does not count.
 	left := 60*time.Second - time.Duration(c.ledger.store.Clock())*ms
-	if c.Run(left); leases(c) == 0 || c.Elections() < elections+8 {
-		t.Fatalf("%d leases are left after %d elections", leases(c), c.Elections()-elections)
+	expired := func() bool { return leases(c) == 0 }
+	c.RunUntil(left, expired) // It may end sooner, since the clock has yet to count an election that is under way.
+	lasted, counted := c.Now()-granted, time.Duration(c.ledger.store.Clock())*ms
+	early := expired() && min(lasted, counted) < 60*time.Second+lease.SlackMillis*ms
+	if early || c.Elections() < elections+8 {
+		t.Fatalf("%d leases are left after %v and %d elections, and the clock reads %v", leases(c), lasted, c.Elections()-elections, counted)
 	}
-	within(t, c, 12*time.Second, "the expiry", func() bool { return leases(c) == 0 })
+	within(t, c, 12*time.Second, "the expiry", expired)
 }
 
 // The tick that follows the renewal is mostly for time before it.
