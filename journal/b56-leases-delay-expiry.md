@@ -13,7 +13,7 @@ A user who may write could still give every lease a key, or keep a large delete 
 When more have run out than a tick can end, or one has waited a second, the usual order takes turns with each such user's latest lease, and with the latest of all. A crowd therefore delays no other user.
 Nor does it delay a lease of the same user, or of nobody while authentication is off, that runs out after it.
 
-**Left open** until [expiry ceased to wait for commits](lease-sets.md#mass-expiry). A lease with keys that runs out amid a crowd of such leases still waits with it, if both have one user or authentication is off. Nothing in the log tells them apart.
+**Left open.** A lease with keys that runs out amid a crowd of such leases still waits with it, if both have one user or authentication is off. Nothing in the log tells them apart.
 
 **An attempt on that, not kept.** Since the lock may be any of the crowd, all must end in time. So a tick was let end a quarter of the leases that had run out, if that is over 750. That passes the test, which counts ticks.
 But each lease is a revision with an event, and a tick holds the loop of every replica at once. On three real replicas, on a crowded machine, with one key to a lease, in two runs each:
@@ -29,4 +29,7 @@ at [2.4 µs a lease](lease-clock.md), a loop that did nothing else would end two
 **Cost.** A renewal updates up to three trees, where it updated one, and a lease has 8 more bytes in each. In a backlog, leases do not end in the order of their deadlines. It changes what a logged command does, so keys come first only in entries
 of edition 1 (`version.Rules`), and turns only in edition 2. The state's format is 9.
 
-**Test.** `store.TestLeasesWithoutKeysDoNotDelayTheEndOfALock`, `TestLeasesWithKeysDoNotDelayTheEndOfALock` and `TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock`. All fail without the fix. `sim.TestALockAmidLeasesWithKeysEndsInTime` replaced a test of the store that counted ticks, which only a tick of unbounded length could pass.
+**Test.** `store.TestLeasesWithoutKeysDoNotDelayTheEndOfALock`, `TestLeasesWithKeysDoNotDelayTheEndOfALock` and `TestOneUsersLeasesDoNotDelayTheEndOfAnothersLock`. All fail without the fix.
+
+**Closed too soon.** When [expiry ceased to wait for commits](lease-sets.md#mass-expiry), the open part was called fixed. Its test gave way to `sim.TestALockAmidLeasesWithKeysEndsInTime`, which only bounds the delay for 60,000 leases.
+But the delay still grows: the last of 752,000 ended 5.9 s after its TTL. So `store.TestALockAmidLeasesWithKeysEndsInTime` is back, with its old crowds and limit, as an expected failure: 9 ticks amid 7,500 leases, and 39 amid 30,000.

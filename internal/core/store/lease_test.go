@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
@@ -53,6 +55,26 @@ func TestLeasesWithKeysDoNotDelayTheEndOfALock(t *testing.T) {
 	if few, many := ticksToFreeALock(t, 10*maxExpiriesPerTick, true), ticksToFreeALock(t, 40*maxExpiriesPerTick, true); many > 2*few {
 		t.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
 	}
+}
+
+// With authentication off, the lock is in the middle of a crowd that looks just like it.
+func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
+	ticksAmid := func(crowd int) (ticks int) {
+		s := newStore(t)
+		for i := range crowd {
+			apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: int64(1 + i), TTL: 2})))
+			apply(s, entryOf(command(&pb.PutRequest{Key: keyName(i), Lease: int64(1 + i)})))
+		}
+		for elapse(s, 2000+lease.SlackMillis); s.live(s.find(keyName(crowd/2))) != nil; ticks++ {
+			instantTick(s)
+		}
+		return ticks
+	}
+	var err error
+	if few, many := ticksAmid(10*maxExpiriesPerTick), ticksAmid(40*maxExpiriesPerTick); many > 2*few {
+		err = fmt.Errorf("the lock's delay grows with the crowd, from %d ticks to %d", few, many)
+	}
+	knownbug.Expect(t, "B56", "grows with the crowd", err)
 }
 
 // The crowd runs out both before the lock and after it.
