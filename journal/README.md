@@ -168,7 +168,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B53](b53-config-context.md): the end of `Config.Context` closed the client.
 - [B54](b54-slow-renewals.md): KeepAlive gave up on a live lease once a commit took 2 s.
 - [B55](b55-receipts.md): Through a relay, waits and watches died with their token.
-- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock.
+- [B56](b56-leases-delay-expiry.md): a crowd of leases kept an abandoned lock (open for a lock of the same user).
 - [B57](b57-starved-overload.md): an overload of starved replicas costs leases (partly open).
 - [B58](b58-slow-reader.md): one slow reader stopped all other native answers over 4 KB.
 - [B59](b59-idle-watchers.md): idle watchers slowed every write.
@@ -352,7 +352,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B370](b370-upgraded-roster.md): a cluster that grew before the upgrade did not stop a fork.
 - [B371, B372](b371-donor-refutes-claims.md): catching up from a restarted peer kept restarted processes from resuming (B372 is open).
 - [B380](b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
-- [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slow the lease clock (open).
+- [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slowed the lease clock.
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.

@@ -15,7 +15,7 @@ A watch recorded each lease's end. A run had 33,000 to 79,000 answers. The first
 | The same | A cut-off leader, a wiped replica, and restarts of the leader, the relay and all | Only leases of 3 s were lost, whose one endpoint was cut off for 4 s. |
 | An outage prolongs leases | A majority paused or killed, or the network down, for 8 to 12 s | After a kill or a loss of all packets, etcd's client loses leases of 3 and 5 s as it reconnects. It loses such leases with `e153f93` too. |
 | The same | After slow commits | **[B380](b380-outage-after-slow-commit.md)**, fixed |
-| Stalls that recur count | All links frozen for 0.9 s in 2 | **[B381](b381-stall-then-new-leader.md)**, open |
+| Stalls that recur count | All links frozen for 0.9 s in 2 | **[B381](b381-stall-then-new-leader.md)**, since fixed |
 | Permissions hold in sets | 2,000 leases at once: the user's own with 1 or 60 keys, another's, and absent ones | No wrong answer, and the other user's expired. Many calls of etcd's client time out at the relay, as with `e153f93`. |
 | Mass expiry | 150,000 leases, with a follower wiped meanwhile | 200 bystanders kept theirs, and the hashes agreed. |
 
@@ -36,7 +36,7 @@ A watch recorded each lease's end. A run had 33,000 to 79,000 answers. The first
 
 ## Changed tests
 
-The changes to existing tests were read. The one for B56 moved to the simulator, and now bounds the delay for 60,000 leases, where it forbade any growth with the crowd. The README states that limit.
+The changes to existing tests were read. The one for B56 moved to the simulator, and now bounds the delay for 60,000 leases, where it forbade any growth with the crowd. The old test has since been restored.
 The tests of queued and flooding renewals still fail if expiry waits for none, and the second if it may wait a minute.
 
 **Not tried:** slow disks, five replicas, tokens across `accept-risk`, readmission and receipts, JWTs with public keys, cgroup limits, and readers that leave large answers unread.

@@ -1119,22 +1119,25 @@ type Report struct {
 	Convicts    []uint64      `protobuf:"fixed64,30,rep,packed,name=convicts,proto3" json:"convicts,omitempty"`
 	Interval    int64         `protobuf:"varint,63,opt,name=interval,proto3" json:"interval,omitempty"` // it will send something more within this time
 	// Its health.Capacity.
-	CpuLimit      uint32  `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
-	CpuUsed       uint32  `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
-	CpuCores      uint32  `protobuf:"varint,94,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"` // in whole cores
-	Cost          int64   `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
-	LinkRecent    int64   `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these four are its uplink.Figures
-	LinkBest      int64   `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
-	LinkLimit     int64   `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
-	LinkFull      int64   `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
-	DiskHolds     int64   `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
-	MemoryHolds   int64   `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
-	NoRoomForBase bool    `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
-	RefusingPuts  bool    `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
-	RenewalWait   int64   `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
-	UnreadWait    int64   `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
-	RelayWait     int64   `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
-	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"`                // its copy of state needs the entries after this one; zero if there is none
+	CpuLimit      uint32 `protobuf:"varint,64,opt,name=cpu_limit,json=cpuLimit,proto3" json:"cpu_limit,omitempty"` // in thousandths of a core
+	CpuUsed       uint32 `protobuf:"varint,65,opt,name=cpu_used,json=cpuUsed,proto3" json:"cpu_used,omitempty"`
+	CpuCores      uint32 `protobuf:"varint,94,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"` // in whole cores
+	Cost          int64  `protobuf:"varint,67,opt,name=cost,proto3" json:"cost,omitempty"`
+	LinkRecent    int64  `protobuf:"varint,90,opt,name=link_recent,json=linkRecent,proto3" json:"link_recent,omitempty"` // these four are its uplink.Figures
+	LinkBest      int64  `protobuf:"varint,91,opt,name=link_best,json=linkBest,proto3" json:"link_best,omitempty"`
+	LinkLimit     int64  `protobuf:"varint,92,opt,name=link_limit,json=linkLimit,proto3" json:"link_limit,omitempty"`
+	LinkFull      int64  `protobuf:"varint,93,opt,name=link_full,json=linkFull,proto3" json:"link_full,omitempty"`
+	DiskHolds     int64  `protobuf:"varint,81,opt,name=disk_holds,json=diskHolds,proto3" json:"disk_holds,omitempty"`                 // the largest checkpoint that its disk can go on replacing; zero if the state is far smaller
+	MemoryHolds   int64  `protobuf:"varint,271,opt,name=memory_holds,json=memoryHolds,proto3" json:"memory_holds,omitempty"`          // from the leader: the footprint at which its entries have no_space
+	NoRoomForBase bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
+	RefusingPuts  bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
+	RenewalWait   int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
+	UnreadWait    int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
+	RelayWait     int64  `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
+	// The last tick that the sender proposed, if the next is overdue, and how long ago that was at least.
+	Tick          *Mark   `protobuf:"bytes,300,opt,name=tick,proto3" json:"tick,omitempty"`
+	TickAge       int64   `protobuf:"varint,301,opt,name=tick_age,json=tickAge,proto3" json:"tick_age,omitempty"`
+	KeepAfter     uint64  `protobuf:"varint,195,opt,name=keep_after,json=keepAfter,proto3" json:"keep_after,omitempty"` // its copy of state needs the entries after this one; zero if there is none
 	HashIndex     uint64  `protobuf:"varint,21,opt,name=hash_index,json=hashIndex,proto3" json:"hash_index,omitempty"`
 	Hash          uint64  `protobuf:"fixed64,22,opt,name=hash,proto3" json:"hash,omitempty"` // of its state at hash_index
 	RosterVersion uint64  `protobuf:"varint,50,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -1521,6 +1524,20 @@ func (x *Report) GetUnreadWait() int64 {
 func (x *Report) GetRelayWait() int64 {
 	if x != nil {
 		return x.RelayWait
+	}
+	return 0
+}
+
+func (x *Report) GetTick() *Mark {
+	if x != nil {
+		return x.Tick
+	}
+	return nil
+}
+
+func (x *Report) GetTickAge() int64 {
+	if x != nil {
+		return x.TickAge
 	}
 	return 0
 }
@@ -2030,7 +2047,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xd6\x0e\n" +
+	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\x9e\x0f\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2094,7 +2111,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vunread_wait\x18\xf6\x01 \x01(\x03R\n" +
 	"unreadWait\x12\x1e\n" +
 	"\n" +
-	"relay_wait\x18\xf7\x01 \x01(\x03R\trelayWait\x12\x1e\n" +
+	"relay_wait\x18\xf7\x01 \x01(\x03R\trelayWait\x12*\n" +
+	"\x04tick\x18\xac\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x04tick\x12\x1a\n" +
+	"\btick_age\x18\xad\x02 \x01(\x03R\atickAge\x12\x1e\n" +
 	"\n" +
 	"keep_after\x18\xc3\x01 \x01(\x04R\tkeepAfter\x12\x1d\n" +
 	"\n" +
@@ -2220,14 +2239,15 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	24, // 24: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
 	23, // 25: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
 	14, // 26: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	25, // 27: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 28: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 29: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	24, // 27: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	25, // 28: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 29: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 30: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }

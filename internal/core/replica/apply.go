@@ -22,11 +22,10 @@ const (
 // An applier hands committed entries to the state loop, and acts on their results. An entry
 // counts as applied only once those are back.
 type applier struct {
-	tickAt     time.Duration  // when the logged clock last moved
-	tickCameAt time.Duration  // when that tick entered the log here, which is no earlier than it was measured
-	pending    int            // entries with the state loop
-	spare      []*state.Apply // some that have come back, for their memory
-	marks      []mark         // recent progress, by which others' lag is measured
+	tickAt  time.Duration  // when the logged clock last moved
+	pending int            // entries with the state loop
+	spare   []*state.Apply // some that have come back, for their memory
+	marks   []mark         // recent progress, by which others' lag is measured
 }
 
 type mark struct {
@@ -178,7 +177,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 	}
 	if tick := e.Entry.GetTick(); tick != nil {
 		if e.Index > r.memLog.recovered { // or else it ended before this run began
-			r.noteTickApplied(e.Index, tick)
+			r.noteTickApplied(e.Term, e.Index, tick)
 		}
 		r.noteHash(e.Index, e.Hash)
 		r.again() // the leader may owe the next
@@ -190,7 +189,7 @@ func (r *Replica) noteEntryApplied(e *state.Apply) (commands int) {
 // noteStateReplaced is told that the store has jumped ahead, perhaps past ticks and past
 // this door's own writes.
 func (r *Replica) noteStateReplaced() {
-	r.applier.tickAt, r.applier.tickCameAt = r.now, r.now
+	r.restartTicks(r.now)
 	r.adoptRoster(r.summary.Roster)
 	r.frontend.DoubtCalls()
 	r.frontend.ResendWrites(r.frontendView())

@@ -130,6 +130,7 @@ func (r *Replica) report() *wire.Report {
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
 		report.AwaitsRest = r.term
 	}
+	r.reportTickAge(report)
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
 	if r.fenced(r.term) {
 		report.Fenced = r.term
@@ -230,6 +231,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	p.report, p.heardAt, p.knowsMe = report, r.now, m.ToBoot == r.boot
 	r.countPackets(p, &p.packetsIn, packets)
 	r.routes.Reported(p.ID, report.Unheard, r.now)
+	r.noteTickAge(report)
 
 	testimony := health.Testimony{
 		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
 const (
@@ -228,6 +229,7 @@ func (r *Replica) proposeUpkeep() {
 			o.firstTickAt = r.now
 		}
 		o.tickIndex = r.memLog.last().Index
+		r.tickOrigin.Proposed(lease.TickID{Term: r.term, Index: o.tickIndex}, r.now)
 	}
 }
 

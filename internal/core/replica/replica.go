@@ -71,6 +71,7 @@ type Replica struct {
 	held        held
 	applier     applier
 	timekeeper  lease.Timekeeper
+	tickOrigin  lease.Origin
 	horizon     lease.Horizon
 	gossip      gossip
 	fetcher     fetcher
@@ -120,7 +121,8 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	// A donor earns by whole entries, of up to batchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()
-	r.applier.tickAt, r.applier.tickCameAt, r.gossip.busyAt = now, now, longAgo
+	r.restartTicks(now)
+	r.gossip.busyAt = longAgo
 	r.startWALQueue(from)
 	r.startCheckpoints(from)
 	if err := r.startConsensus(from); err != nil {

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -23,11 +25,12 @@ const (
 	expiryTarget = time.Second
 )
 
-// tickFrom is when this leader proposed its last tick, or else received its predecessor's. So a tick
+// tickFrom is when this leader proposed its last tick, or else when its predecessor did, at the latest. So a tick
 // counts no more than has really passed, and next to nothing is lost to a change of leader.
 func (r *Replica) tickFrom() time.Duration {
 	if r.leaderState.tickIndex == 0 {
-		return r.applier.tickCameAt
+		from, _ := r.tickOrigin.At()
+		return from
 	}
 	return r.leaderState.tickedAt
 }
@@ -67,10 +70,14 @@ func (r *Replica) nextTick() *wire.Tick {
 // lastCommitTook is for a tick that is due. See wire.Tick.
 func (r *Replica) lastCommitTook() time.Duration {
 	o := &r.leaderState
-	if o.tickIndex == 0 {
-		return r.timekeeper.Witnessed(o.electedAt, r.now)
+	if o.tickIndex != 0 {
+		return r.timekeeper.Witnessed(o.tickedAt, r.applier.tickAt)
 	}
-	return r.timekeeper.Witnessed(o.tickedAt, r.applier.tickAt)
+	took := r.timekeeper.Witnessed(o.electedAt, r.now)
+	if from, heldUp := r.tickOrigin.At(); heldUp { // as its proposer would have said, had it stayed
+		took = max(took, r.timekeeper.Witnessed(from, r.applier.tickAt))
+	}
+	return took
 }
 
 func (r *Replica) tickInterval() time.Duration {
@@ -111,8 +118,32 @@ func (r *Replica) proposeExpiries(after *wire.Tick) {
 }
 
 // noteTickApplied is given a tick that was logged during this run.
-func (r *Replica) noteTickApplied(index uint64, tick *wire.Tick) {
+func (r *Replica) noteTickApplied(term, index uint64, tick *wire.Tick) {
 	r.timekeeper.Paced(time.Duration(tick.CommitMs)*time.Millisecond, r.now)
 	r.timekeeper.Ticked(time.Duration(tick.ElapsedMs)*time.Millisecond, r.now)
-	r.applier.tickAt, r.applier.tickCameAt = r.now, r.memLog.held(index).cameAt
+	r.applier.tickAt = r.now
+	r.tickOrigin.Applied(lease.TickID{Term: term, Index: index}, r.memLog.held(index).cameAt)
+}
+
+// restartTicks is for a state whose last tick this run has not seen.
+func (r *Replica) restartTicks(now time.Duration) {
+	r.applier.tickAt = now
+	r.tickOrigin.Applied(lease.TickID{}, now)
+}
+
+// reportTickAge tells a successor when this replica's last tick was proposed, if leases are waiting for the next.
+func (r *Replica) reportTickAge(report *wire.Report) {
+	id, at, current := r.tickOrigin.Own()
+	age := r.timekeeper.Witnessed(at, r.now)
+	overdue := r.summary.Leases > 0 && age > tickEvery
+	if current && overdue {
+		report.Tick, report.TickAge = &wire.Mark{Term: id.Term, Index: id.Index}, int64(age)
+	}
+}
+
+// noteTickAge ignores what a leader hears. It may have answered reads with countedClock, which must not leap ahead of those.
+func (r *Replica) noteTickAge(report *wire.Report) {
+	if tick := report.Tick; tick != nil && r.role != raft.StateLeader {
+		r.tickOrigin.Reported(lease.TickID{Term: tick.Term, Index: tick.Index}, time.Duration(report.TickAge), r.now)
+	}
 }
