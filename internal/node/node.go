@@ -226,8 +226,6 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	n.foundDamage, n.restored = len(recovered.Damage) > 0, st.Lineage().JustRestored()
 	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
 	n.writer = newWriter(files, n)
-	var seed [32]byte
-	_, _ = crand.Read(seed[:])
 	processor := new(cpuquota.Watcher)
 	others.Go(func() { processor.Run(running) })
 	keeper, record := n.openRecord()
@@ -240,7 +238,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
 		TrustDisk: n.cfg.TrustDisk, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
-		Rand: rand.New(rand.NewChaCha8(seed)), Log: n.log, Effects: effects{n.transport, n.writer, n},
+		Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},
 	}, st, recovered, n.now())
 	if err != nil {
 		return errors.Join(err, files.Close())
@@ -274,6 +272,12 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	})()
 	go n.stateRunner.run(n.replica.StateLoop(), culprit) // The loop stops it.
 	return keeper.afterLoop(n.loop(serving))
+}
+
+func freshRand() *rand.Rand {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:])
+	return rand.New(rand.NewChaCha8(seed))
 }
 
 // recoverState loads the data folder into st, waiting for room if the disk is full.
