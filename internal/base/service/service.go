@@ -226,6 +226,8 @@ type Status struct {
 	Troubles []string
 	// Stalled says that there is a leader, and yet no write has completed for seconds. It is among the troubles.
 	Stalled bool
+	// Stuck says that its state loop has stood still for so long that a restart is the remedy.
+	Stuck bool
 	// Swamped says that it refuses nearly all but renewals for want of processor time, and that its peers are no better off.
 	Swamped bool
 	// WatchesPaused says that it is catching up, and keeps the streams of PausingSinks meanwhile.

@@ -15,6 +15,8 @@ const (
 	promptState = time.Millisecond
 	// stateDelayInterval is how often the delay is measured while there is one.
 	stateDelayInterval = 10 * time.Millisecond
+	// hopelessStateDelay fails the liveness probe. It is long, since one job of a copy can take seconds.
+	hopelessStateDelay = 20 * time.Second
 	// maxHeldEchoes is how many answers may wait. Further probes get none.
 	maxHeldEchoes = 1024
 )

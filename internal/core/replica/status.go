@@ -127,6 +127,7 @@ func (r *Replica) Status() *service.Status {
 		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.watchesPaused,
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
+	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay
 	s.Lesser = r.health.Lesser(r.cfg.ID)
 	if r.serving {
 		s.HistoryID, s.Ancestry = r.summary.Lineage.ID(), r.summary.Lineage.Ancestry()

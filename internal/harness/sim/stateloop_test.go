@@ -33,3 +33,19 @@ func TestAReplicaWithAStuckStateLoopIsFoundSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaSaysThatItIsStuckUntilItsStateLoopRunsAgain(t *testing.T) {
+	c, _ := warm(t, staged())
+	m := seats(c)[1]
+	m.StallState(22 * time.Second)
+	stuck := func() bool { return m.Status().Stuck }
+	if c.RunUntil(15*time.Second, stuck); stuck() {
+		t.Fatal("it asks for a restart too soon")
+	}
+	if c.RunUntil(6*time.Second, stuck); !stuck() {
+		t.Fatalf("%s passes for alive%s", m.name, c.describe())
+	}
+	if c.RunUntil(2*time.Second, func() bool { return !stuck() }); stuck() {
+		t.Error("it runs again, and still asks for a restart")
+	}
+}

@@ -222,6 +222,13 @@ func TestProbes(t *testing.T) {
 	f.expect(ok, "ok", "/livez", "")
 }
 
+func TestAStuckReplicaIsNotAliveThoughItDoesNotServe(t *testing.T) {
+	f := start(t, Config{})
+	f.status.Store(&service.Status{Waiting: "catching up", Stuck: true})
+	f.expect(http.StatusServiceUnavailable, "stuck", "/livez", "")
+	f.expect(http.StatusServiceUnavailable, "stuck", "/health?serializable=true", "")
+}
+
 func TestALongRangeIsEncodedWithoutRegrowing(t *testing.T) {
 	const most = math.MaxInt64
 	want := &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 7}, More: true, Count: 5000}

@@ -139,9 +139,12 @@ func (p prober) alarm(exclude ...string) error {
 	return nil
 }
 
-// alive fails only if the replica's loop is stuck. One that is catching up, or refusing calls
+// alive fails only if one of the replica's loops is stuck. A replica that is catching up, or refusing calls
 // under overload, would be set back by a restart.
 func (p prober) alive(ctx context.Context) error {
+	if st, _ := p.Status(); st.Stuck { // It may have stopped serving, and then no read would wait.
+		return errors.New("the state loop is stuck")
+	}
 	if err := p.read(ctx, true); errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
