@@ -354,7 +354,6 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B380](b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
 - [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slowed the lease clock.
 - [B415](b415-stuck-state-loop-looks-alive.md): a replica whose state loop was stuck passed `/livez`.
-- [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slow the lease clock (open).
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
