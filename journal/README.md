@@ -88,6 +88,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [check-of-new-histories](check-of-new-histories.md): an attempt to break the revision's jump, `init`, the initial settings and the locks.
 - [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
+- [check-of-the-stages](check-of-the-stages.md): an attempt to break the state loop, the rings, the shares and the shards, and two late leases (B416).
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
