@@ -20,7 +20,7 @@ A soak is 90 s of recorded load and random faults, whose every answer is replaye
 At `f75e14b`, with three replicas at their quota, an abandoned lease of 3 s was still listed 6.4 s after its grant. The checker allows 2.5 s beyond the TTL.
 Just after the grant, a follower was unplugged for 1.3 s and then copied state, and a relay was paused for 0.6 s. The leader had been replaced 6 s earlier.
 
-At `c8ae876`, with the same set-up and another seed, one of 4 s was there after 10.8 s, of which 2 s were an outage.
+At `c8ae876`, with the same set-up and another seed, one of 4 s was there after 10.8 s, of which 2 s were a power cut of every replica. It was already 2.6 s late when that began.
 
 Both are within the 5 s by which [expiry may lag](../docs/guarantees.md#6-leases), but nothing logs the lag, so it is not known whether any of its stated conditions held.
 Four shorter runs that logged it did not fail. They showed lags of 3.9 s from renewals waiting at one follower, and of 5 s after a long tick. The first guess, the relays' waits, was in none of the lines sampled.
