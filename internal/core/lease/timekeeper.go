@@ -92,8 +92,8 @@ func (k *Timekeeper) Ticked(counted, now time.Duration) {
 	}
 }
 
-// Longest is the most that a tick may count, if it is measured from a time.
-func (k *Timekeeper) Longest(from time.Duration) time.Duration {
+// longest is the most that a tick may count, if it is measured from a time.
+func (k *Timekeeper) longest(from time.Duration) time.Duration {
 	if from < k.outageAt {
 		return usualTick
 	}
@@ -102,7 +102,7 @@ func (k *Timekeeper) Longest(from time.Duration) time.Duration {
 
 // Count returns how much of the time from the last tick until now is to be logged. It is never more than has passed.
 func (k *Timekeeper) Count(from, now time.Duration) time.Duration {
-	return min(k.Witnessed(from, now), k.Longest(from))
+	return min(k.Witnessed(from, now), k.longest(from))
 }
 
 // Grace is how far expiry should lag behind the clock after a long tick. A holder may wait for the answer to one renewal

@@ -34,13 +34,15 @@ func (r *Replica) renewalsAreStarved() bool {
 func (r *Replica) renewalWait() time.Duration {
 	own := r.frontend.RenewalWait() + r.horizon.RelayWait(r.now)
 	waits, inStep := []time.Duration{own}, own
+	// Entries are applied from memory, so only the links keep a replica that is in step behind the leader.
+	inStepWithin := idleTickEvery + 2*r.health.UsualReply(r.now)
 	for _, p := range r.peers {
 		if !p.attends(r.now) {
 			continue
 		}
 		wait := time.Duration(p.report.RenewalWait + p.report.RelayWait)
 		waits = append(waits, wait)
-		if r.lagOf(p.report.Applied) < r.timekeeper.Longest(r.now) {
+		if r.lagOf(p.report.Applied) < inStepWithin {
 			inStep = max(inStep, wait)
 		}
 	}
