@@ -1,6 +1,17 @@
 package local
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// stillRuns reports whether a child has yet to stop or exit. Its threads go on for a moment after a signal to stop.
+func stillRuns(pid int) bool {
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+	return err == nil && info.Signo == 0
+}
 
 // childAttributes ties a replica's life to its parent's, and keeps the terminal's Ctrl-C
 // from it, so that the parent decides how it ends.

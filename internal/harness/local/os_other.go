@@ -7,6 +7,9 @@ import (
 	"syscall"
 )
 
+// stillRuns cannot tell here, and takes a signal to stop to act at once.
+func stillRuns(int) bool { return false }
+
 // childAttributes leaves a replica in its parent's process group. Only Linux can tie a child's
 // life to its parent's; this way at least Ctrl-C and a closed terminal reach both.
 func childAttributes() *syscall.SysProcAttr { return nil }

@@ -102,6 +102,9 @@ func (r *replica) signal(sig syscall.Signal) error {
 		return fmt.Errorf("signalling %s: %w", r.name, err)
 	}
 	p.paused.Store(sig == pauseSignal)
+	for sig == pauseSignal && p.paused.Load() && stillRuns(p.cmd.Process.Pid) {
+		time.Sleep(100 * time.Microsecond)
+	}
 	return nil
 }
 
