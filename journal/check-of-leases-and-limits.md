@@ -40,3 +40,26 @@ The changes to existing tests were read. The one for B56 moved to the simulator,
 The tests of queued and flooding renewals still fail if expiry waits for none, and the second if it may wait a minute.
 
 **Not tried:** slow disks, five replicas, tokens across `accept-risk`, readmission and receipts, JWTs with public keys, cgroup limits, and readers that leave large answers unread.
+
+## After the fixes for B381 and B57
+
+Real replicas ran for 70 s for each check in the first three rows, with two writers. Leases of 3 to 8 s were abandoned, and every replica was asked `TimeToLive` until they ended.
+
+| Promise | Check | Result |
+|---|---|---|
+| No lease ends before an answered TTL | All peers' packets dropped for 0.5 to 1.3 s, a second apart, with three and five replicas | None of 226 was early, over 23 terms. The latest was seen gone 7.6 s after its TTL. |
+| The same | Pauses of one or two, each followed by a cut | None of 112, over 16 terms. The latest: 4.3 s. |
+| One client cannot hold back expiry for long | 120 JSON streams that flood renewals and read nothing, with puts of 500 KB | All 97 ended, the latest 5.5 s after its TTL. The term rose by 7, on a crowded machine. |
+| `TimeToLive` is true | A leader is paused amid slow syncs, answers, and dies | **[B425](b425-successor-counts-more.md)**, fixed |
+
+| Test | Finding |
+|---|---|
+| `TestSilencesThatRecurDoNotSlowTheLeaseClock` | Stricter. Three of its five cases fail without the report of a tick's age. |
+| `TestChangesOfLeaderDuringSlowCommitsDoNotSlowTheLeaseClock` | The limit on lateness is the same, and the new check of earliness is the promise itself. But it passes without the wait for a second tick, as do 31 lengths of sync from 660 to 720 ms. The fix for B381 may have made that wait needless. |
+| `TestASuddenFloodOfStarvedReplicasCostsNoLease` | Stricter: a lost lease now fails it. |
+| Package `share` | As strict, with the new test of memory. They fail if a party's row stays open, or a closed row stays in the map. |
+| `TestRequestsOfAClientThatHasHungUpAreDropped` | Read only. It asserts the same, and one shard keeps its premise. |
+| B170's symptom | Read only. It accepts a second kind of refusal, and still fails if there is none. |
+| The pinned seeds of B227 and B228 | Neither reaches its case now, and 431 other seeds of each kind gave no substitute. `TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole` and the two `elected-amid-copy` scripts fail without those fixes. |
+
+**Not tried:** replicas with a CPU quota, and so the lag of 30 s, and relays.

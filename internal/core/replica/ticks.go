@@ -35,9 +35,13 @@ func (r *Replica) tickFrom() time.Duration {
 	return r.leaderState.tickedAt
 }
 
-// countedClock is what the logged clock would read if this leader's ticks up to now had all been applied.
+// countedClock is what the logged clock would read if the time up to now had been logged. A successor may do that,
+// with or without the tick that is on its way, and may count time that this leader would leave out.
 func (r *Replica) countedClock() int64 {
-	return max(r.summary.Clock, r.leaderState.tickedTo) + r.timekeeper.Count(r.tickFrom(), r.now).Milliseconds()
+	appliedFrom, _ := r.tickOrigin.At()
+	without := r.summary.Clock + r.timekeeper.Countable(appliedFrom, r.now).Milliseconds()
+	with := max(r.summary.Clock, r.leaderState.tickedTo) + r.timekeeper.Countable(r.tickFrom(), r.now).Milliseconds()
+	return max(with, without)
 }
 
 // nextTick returns a tick if one is due.

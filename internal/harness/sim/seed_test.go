@@ -78,7 +78,7 @@ func seedsToRun(perCore uint64) uint64 {
 
 func TestSeeds(t *testing.T) { testSeeds(t, Seed, seedsToRun(150), rarePaths) }
 
-// In this seed an entry has a batch both whole and cut down to its renewals, and a follower asks for it.
+// This seed found B227, but does not reach that case. replica.TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole does.
 func TestAGapIsFilledWithTheWholeBatch(t *testing.T) {
 	if v := Seed(199931689778156, nil, false).Violation; v != nil {
 		t.Fatal(v)

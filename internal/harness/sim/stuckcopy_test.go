@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// In this seed a replica is copying the state when its donor loses its disk, and is then elected.
+// This seed found B228, but does not reach that case. The replica's script elected-amid-copy does.
 func TestALeaderThatIsCopyingTheStateDoesNotWaitForEver(t *testing.T) {
 	var err error
 	if v := SeedWithRanges(218430840988272, nil, false).Violation; v != nil {
