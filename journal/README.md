@@ -355,6 +355,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B380](b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
 - [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slowed the lease clock.
 - [B430](b430-laggard-holds-expiry.md): after one slow commit, a renewal at a laggard held back every expiry.
+- [B432](b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
 - [B425](b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.
 - [B415](b415-stuck-state-loop-looks-alive.md): a replica whose state loop was stuck passed `/livez`.
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.

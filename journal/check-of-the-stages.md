@@ -15,7 +15,7 @@ A soak is 90 s of recorded load and random faults, whose every answer is replaye
 | A stuck stage is noticed | One state loop of three blocked for 25 s, as leader and as follower | Convicted and replaced, but `/livez` passed: [B415](b415-stuck-state-loop-looks-alive.md), fixed |
 | [Only ended streams are taken back](b304-readmit-only-what-ended.md) | etcd's client with an expired token, three cuts of 4 s, and then a new password | The watch and renewals outlived each cut. A second stream and a reopened one were refused. The new password ended the watch. |
 
-## B416 (open): two leases ended late
+## B416: two leases ended late
 
 At `f75e14b`, with three replicas at their quota, an abandoned lease of 3 s was still listed 6.4 s after its grant. The checker allows 2.5 s beyond the TTL.
 Just after the grant, a follower was unplugged for 1.3 s and then copied state, and a relay was paused for 0.6 s. The leader had been replaced 6 s earlier.
@@ -25,6 +25,8 @@ At `c8ae876`, with the same set-up and another seed, one of 4 s was there after 
 Both are within the 5 s by which [expiry may lag](../docs/guarantees.md#6-leases), but nothing logs the lag, so it is not known whether any of its stated conditions held.
 Four shorter runs that logged it did not fail. They showed lags of 3.9 s from renewals waiting at one follower, and of 5 s after a long tick. The first guess, the relays' waits, was in none of the lines sampled.
 The next guess: after one slow commit, `renewalWait` takes a follower that is eight such commits behind for one that keeps up. There is no test, since it cannot be reproduced at will.
+
+That guess is [B430](b430-laggard-holds-expiry.md). With it fixed, both seeds and a new one were clean in that set-up, in 386,000 requests. A soak does not repeat exactly, so the cause is likely and not proved.
 
 ## Left as it is
 

@@ -37,9 +37,21 @@ type Lease struct {
 // the stamp keeps a copy that was held up from prolonging a lease that has been abandoned since.
 type Stamp struct{ Sender, Sequence uint64 }
 
+// userMask is the part of a Sender that names its user, or is zero while authentication is off. The rest is of its session.
+const userMask = 1<<24 - 1
+
+// NewStamp makes the user part of the sender, so that nobody can make another's renewals pass for old copies.
+func NewStamp(session, sequence uint64, user uint32) Stamp {
+	const spread = 0x9e3779b97f4a7c15 // carries a session's low bits upwards
+	return Stamp{Sender: session*spread&^userMask | uint64(user)&userMask, Sequence: sequence}
+}
+
 // Covers reports whether a renewal with this stamp was made no sooner than one with the other.
 func (s Stamp) Covers(other Stamp) bool {
-	return other != Stamp{} && s.Sender == other.Sender && s.Sequence >= other.Sequence
+	sameSession := s.Sender&^userMask == other.Sender&^userMask
+	// Authentication may be switched on or off between two copies.
+	sameUser := s.Sender == other.Sender || s.Sender&userMask == 0 || other.Sender&userMask == 0
+	return s != Stamp{} && other != Stamp{} && sameSession && sameUser && s.Sequence >= other.Sequence
 }
 
 // span is the time from a renewal to the deadline.

@@ -138,14 +138,9 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 		if i < min(len(set.Sessions), len(set.Sequences)) {
 			session, sequence = set.Sessions[i], set.Sequences[i]
 		}
-		ttls[i] = s.leases.Renew(id, stampOf(user, session, sequence), true)
+		ttls[i] = s.leases.Renew(id, lease.NewStamp(session, sequence, user.ID()), true)
 	}
 	return Renewed{Revision: s.rev, TTLs: ttls}
-}
-
-// stampOf makes the user part of the sender, so that nobody can make another's renewals pass for old copies.
-func stampOf(user *auth.User, session, sequence uint64) lease.Stamp {
-	return lease.Stamp{Sender: mix(session, uint64(user.ID())), Sequence: sequence}
 }
 
 // ResultOfRenewal is ResultOf for a renewal, which has run if the stamps of all its leases cover it.
@@ -158,7 +153,7 @@ func (s *Store) ResultOfRenewal(c *api.Command) (_ Result, ran bool) {
 	ttls := make([]int64, len(ids))
 	for i, id := range ids {
 		l, _ := s.leases.Get(id)
-		if !l.Renewal.Covers(stampOf(user, c.Session, c.Sequence)) {
+		if !l.Renewal.Covers(lease.NewStamp(c.Session, c.Sequence, user.ID())) {
 			return Result{}, false
 		}
 		ttls[i] = l.TTL
