@@ -421,3 +421,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B312, B316, B317](b312-probes.md): probes that pass on etcd failed, the boot waited for peers, and failed dials were not logged.
 - [B314](b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
 - [B319](b319-lock-on-nfs.md): the data folder's lock did not cross hosts.
+- [B431](b431-noisy-vms.md): the test on noisy machines blamed a fault for a stop of all five.

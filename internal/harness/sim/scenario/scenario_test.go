@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
+	"github.com/quarrystone/steadyhand/internal/harness/sim/score"
 )
 
 var (
@@ -206,11 +207,43 @@ func TestNoisyVMs(t *testing.T) {
 		{At: 13 * second, For: 6 * second, Kind: Quota, Amount: 0.05},
 		{At: 22 * second, For: 6 * second, Kind: Loss, Amount: 10},
 	}
-	for _, s := range []Scenario{calm, faulty} {
+	unstopped := faulty
+	unstopped.Name = "vms-unstopped"
+	unstopped.Machines.SharedPauses.Share = 1e-7 // Zero would give the other pauses different seeds.
+	for _, s := range []Scenario{calm, unstopped} {
 		play(t, s, func(t *testing.T, r *Result) {
 			recovers(5*second)(t, r)
 			atMostUnprovoked(t, r, 1)
 		})
+	}
+	play(t, faulty, func(t *testing.T, r *Result) {
+		clean(t, r)
+		recoversLikeItsTwin(t, r, 5*second)
+		atMostUnprovoked(t, r, 1)
+	})
+}
+
+// recoversLikeItsTwin is as recovers, except that a span's p99 may also be as high as in the same run without
+// faults. That has the same stops of all machines at once, which no fault is to blame for.
+func recoversLikeItsTwin(t *testing.T, r *Result, limit time.Duration) {
+	t.Helper()
+	faultless := r.Scenario
+	faultless.Faults = nil
+	twin, err := faultless.Run(nil, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	normal := func(from, to time.Duration) bool {
+		return r.Sheet.P99(from, to) <= max(2*r.Healthy(0.99), twin.Sheet.P99(from, to))
+	}
+	for _, f := range r.Faults {
+		recovered, end := false, f.At+f.For
+		for at := f.At; !recovered && at <= min(f.At+limit, end-second); at += score.Window {
+			recovered = normal(at, at+second) && normal(at, end)
+		}
+		if !recovered {
+			t.Errorf("%v: no recovery within %v", f, limit)
+		}
 	}
 }
 
