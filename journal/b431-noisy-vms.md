@@ -30,10 +30,10 @@ The link carries 0.2% more of its 160 MB/s. No measure moved enough to bisect on
 **Tried: fewer rounds.** [This patch](data/b431-round-spacing.patch) spaces the leader's rounds by half a round trip, up to 1.6 ms. Its Raft messages fall from 13,000 a second to 6,100, and the healthy p50
 from 16.2 ms to 15.0. Of seeds 1 to 24 only 24 fails. But that is luck: a backlog is bytes, and the p99 after a pause stays at 125 ms. It also fails `TestHedgesDoNotProlongAChangeOfLeader`. It was left out.
 
-**The test now.** `vms-faults` keeps its load, faults, seed and limit of 5 s. A span's p99 may be twice the healthy one, as before, or that of the same span in the same run without faults.
+**The test now.** `vms-faults` keeps its load, faults, seed and limit of 5 s. A span's p99 may be twice the healthy one, as before, or that of the same span in the same run without faults, up to three times the healthy one.
 That alone would excuse what harms both runs, so `vms-unstopped` plays the faults without the stops of all machines, with the old scoring.
 Both fail if leaders are never replaced, and if only the last replacement is held back for over 5 s. Commands time out in those runs too.
 
-**Cost.** Two more runs of 30 simulated seconds. A change that makes a stop of all machines dearer, with and without faults alike, no longer fails this test.
+**Cost.** Two more runs of 30 simulated seconds. A change that makes a stop of all machines dearer, with and without faults alike, fails this test only beyond that factor of three, which a review of the change added.
 
 **Still open.** Seed 2 still fails. The slow clearing of a backlog is B86, whose only known remedy is spreading.

@@ -224,7 +224,7 @@ func TestNoisyVMs(t *testing.T) {
 }
 
 // recoversLikeItsTwin is as recovers, except that a span's p99 may also be as high as in the same run without
-// faults. That has the same stops of all machines at once, which no fault is to blame for.
+// faults, up to three times the healthy one. That run has the same stops of all machines, which no fault is to blame for.
 func recoversLikeItsTwin(t *testing.T, r *Result, limit time.Duration) {
 	t.Helper()
 	faultless := r.Scenario
@@ -234,7 +234,8 @@ func recoversLikeItsTwin(t *testing.T, r *Result, limit time.Duration) {
 		t.Fatal(err)
 	}
 	normal := func(from, to time.Duration) bool {
-		return r.Sheet.P99(from, to) <= max(2*r.Healthy(0.99), twin.Sheet.P99(from, to))
+		excused := min(twin.Sheet.P99(from, to), 3*r.Healthy(0.99))
+		return r.Sheet.P99(from, to) <= max(2*r.Healthy(0.99), excused)
 	}
 	for _, f := range r.Faults {
 		recovered, end := false, f.At+f.For
