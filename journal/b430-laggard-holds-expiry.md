@@ -10,3 +10,6 @@ After a commit of 0.8 s, a replica whose copy of the state hung for 4 s still pa
 **Fix.** Entries are applied from memory, so a slow commit is no reason to be behind. The limit is now 500 ms and two of the quorum's round trips.
 
 **Test.** `sim.TestARenewalAtALaggardDelaysNoExpiryAfterASlowCommit`, which fails without the fix. The seed passes with the fix applied to its commit.
+
+**A second case** (`TestSeeds`, 910010410, at `2d7e67c`). A replica with a slow disk made one short copy of the state after another. It was never 500 ms behind, but forwarded nothing for 2 s.
+One that is copying, or has a verdict, no longer counts by itself. That seed passes now, but this case has no scripted test.

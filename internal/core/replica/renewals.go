@@ -42,7 +42,8 @@ func (r *Replica) renewalWait() time.Duration {
 		}
 		wait := time.Duration(p.report.RenewalWait + p.report.RelayWait)
 		waits = append(waits, wait)
-		if r.lagOf(p.report.Applied) < inStepWithin {
+		copiesState := p.report.KeepAfter != 0 // and so forwards nothing
+		if !copiesState && !r.health.Slow(p.ID) && r.lagOf(p.report.Applied) < inStepWithin {
 			inStep = max(inStep, wait)
 		}
 	}
