@@ -355,7 +355,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B380](b380-outage-after-slow-commit.md): an outage soon after a slow commit used up leases.
 - [B381](b381-stall-then-new-leader.md): stalls that each end with a new leader slowed the lease clock.
 - [B430](b430-laggard-holds-expiry.md): after one slow commit, a renewal at a laggard held back every expiry.
+- [B431](b431-noisy-vms.md): `TestNoisyVMs` blamed a fault for a stop of all machines.
 - [B432](b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
+- [B433](b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
 - [B425](b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.
 - [B415](b415-stuck-state-loop-looks-alive.md): a replica whose state loop was stuck passed `/livez`.
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
@@ -421,4 +423,3 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B312, B316, B317](b312-probes.md): probes that pass on etcd failed, the boot waited for peers, and failed dials were not logged.
 - [B314](b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
 - [B319](b319-lock-on-nfs.md): the data folder's lock did not cross hosts.
-- [B431](b431-noisy-vms.md): the test on noisy machines blamed a fault for a stop of all five.

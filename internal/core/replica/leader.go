@@ -148,6 +148,9 @@ func (r *Replica) stepLeader() {
 	}
 	r.proposeUpkeep()
 	r.tendRoster()
+	if r.awaitsStateLoop() {
+		return
+	}
 
 	// Reads and writes leave together, so that they share system calls.
 	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()

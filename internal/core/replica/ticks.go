@@ -71,6 +71,12 @@ func (r *Replica) nextTick() *wire.Tick {
 	return tick
 }
 
+// awaitsStateLoop reports whether clients' batches must wait, since this leader's state loop is late and no tick can be made.
+// Among three voters or more, a verdict replaces such a leader instead.
+func (r *Replica) awaitsStateLoop() bool {
+	return len(r.voters) <= 2 && r.handoff.delay(r.now) > tickEvery
+}
+
 // lastCommitTook is for a tick that is due. See wire.Tick.
 func (r *Replica) lastCommitTook() time.Duration {
 	o := &r.leaderState
