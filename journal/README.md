@@ -7,6 +7,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 ## Consensus
 
 - [state-loop](state-loop.md): the store and the watches get a loop of their own, which exchanges batches with the consensus loop.
+- [staged-core-measured](staged-core-measured.md): the first stages timed beside the single loop, and what fresh seeds found.
 - [one-loop](one-loop.md): one goroutine owns the protocol, the store and the watches, and long work is sliced.
 - [frontend-batches](frontend-batches.md): many small maps lost the throughput; rows for holders, a cache for duplicates, and the frontend as a part.
 - [rejoin](rejoin.md): a restarted replica is unconfirmed until it has caught up, and an election needs a confirmed majority or every member.
