@@ -17,6 +17,15 @@ Those two rows did not alternate with each other, and the changes within each we
 **The aim, a clean run with a p99 of 25, was met once in three.** The two misses had one and three changes of leader with no fault, and the run that met it had none. That is the first thing to look into.
 The next is the clients, which used 10 of their 12 cores. The replicas used 3 of 4.
 
+The state loop's goroutine by itself (`81b0850`), in turn with its parent:
+
+| | Answered each second | p50 | p99 | Changes of leader | Cores for each replica |
+|---|---|---|---|---|---|
+| Without | 148,051; 179,944; 170,473 | 1,310; 21; 749 | failures; 580; failures | 0; 0; 0 | 3.0; 2.5; 2.4 |
+| With | 176,385; 179,944; 179,944 | 404; 13; 10 | failures; 115; 27 | 1; 2; 1 | 2.9; 3.0; 3.0 |
+
+So it gains, and it seems to be what brings the needless changes of leader. A busy state loop may be taken for a slow one.
+
 ## 60,000 mixed commands a second, with faults
 
 All twelve runs were clean.
@@ -32,8 +41,8 @@ Every "never" is in a run with over 200 s of such waiting, so these say little a
 
 ## Fresh seeds
 
-They ran in lots of 2,500 of each of the five kinds, from 910000001, each lot on the newest commit. Four failures were late leases: [B430](b430-laggard-holds-expiry.md) twice, [B432](b432-stamp-across-auth.md) and
-[B433](b433-clock-behind-state-loop.md). Two more, at `2d7e67c`, are **not mended**. Neither loses data or answers wrongly.
+They ran in lots of 2,500 of each of the five kinds, from 910000001, each lot on the newest commit. Of 112,500, nine failed. Seven were late leases: [B430](b430-laggard-holds-expiry.md) twice, [B432](b432-stamp-across-auth.md), and
+[B433](b433-clock-behind-state-loop.md) four times. The timings above are from before B433's fix. Two more, at `2d7e67c`, are **not mended**. Neither loses data or answers wrongly.
 
 - `TestSeedsWithChangingMembers`, 910009322. Nine members went on changing leader for 30 s after the faults had ended, 60 times, and the members never settled. The cause is not known.
 - `TestSeedsWithRanges`, 910010343. Several flipped bits ruined the identity file and the start of every log file on one disk. The replica refuses that folder by design, and the simulator allows no operator.

@@ -72,9 +72,9 @@ func (r *Replica) nextTick() *wire.Tick {
 }
 
 // awaitsStateLoop reports whether clients' batches must wait, since this leader's state loop is late and no tick can be made.
-// Among three voters or more, a verdict replaces such a leader instead.
+// Until it is replaced, the cluster would otherwise serve while its lease clock stood still.
 func (r *Replica) awaitsStateLoop() bool {
-	return len(r.voters) <= 2 && r.handoff.delay(r.now) > tickEvery
+	return r.handoff.delay(r.now) > tickEvery
 }
 
 // lastCommitTook is for a tick that is due. See wire.Tick.
