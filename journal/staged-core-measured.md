@@ -46,3 +46,5 @@ They ran in lots of 2,500 of each of the five kinds, from 910000001, each lot on
 
 - `TestSeedsWithChangingMembers`, 910009322. Nine members went on changing leader for 30 s after the faults had ended, 60 times, and the members never settled. The cause is not known.
 - `TestSeedsWithRanges`, 910010343. Several flipped bits ruined the identity file and the start of every log file on one disk. The replica refuses that folder by design, and the simulator allows no operator.
+
+After the last fix, at `34fb7ff`, one of 10,000 more failed, and is **not mended**: `TestSeedsWithRanges`, 920001262. Five replicas kept changing leader, and a write through one of them got no answer in 30 s. The cause is not known.
