@@ -8,9 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -43,8 +43,11 @@ var build = sync.OnceValues(func() (string, error) {
 	binary := filepath.Join(buildDir, "steadyhand")
 	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", racing()), "-o", binary, "./cmd/steadyhand")
 	// Build in the main module, even for another module's tests, to get its own dependencies.
-	_, thisFile, _, _ := runtime.Caller(0)
-	cmd.Dir = filepath.Join(filepath.Dir(thisFile), "..", "..", "..", "..")
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/quarrystone/steadyhand").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the main module: %w", err)
+	}
+	cmd.Dir = strings.TrimSpace(string(root))
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building steadyhand: %w\n%s", err, out)
 	}
