@@ -21,7 +21,7 @@ func (m *Machine) checkDamage(damage []string) {
 	m.c.Reached["damage found"]++
 	elsewhere := slices.ContainsFunc(damage, func(report string) bool { return !strings.Contains(report, "checkpoint") })
 	discarded := slices.Contains(m.chainless, m.Disk) && !elsewhere
-	if !m.flipped && !discarded {
+	if m.flips == 0 && !discarded {
 		m.c.fail(damageCheck, "%s: %q", m.name, damage)
 	}
 }

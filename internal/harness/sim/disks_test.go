@@ -490,7 +490,7 @@ func TestDamagedDisksAreLeftAloneWhileTheyWaitForAnOperator(t *testing.T) {
 		const name = "log-000000000004"
 		hit := c.Machines[:replicas/2+1]
 		for _, m := range hit {
-			if m.lost, m.flipped = true, true; m.Disk.Rename(name, "elsewhere") != nil {
+			if m.lost, m.flips = true, 1; m.Disk.Rename(name, "elsewhere") != nil {
 				t.Fatal("the log is too short")
 			}
 		}

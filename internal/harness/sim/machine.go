@@ -57,7 +57,7 @@ type Machine struct {
 	promises promises
 
 	lost    bool // its disk has lost something, and it has not been confirmed since
-	flipped bool // its disk may hold a flipped bit
+	flips   int  // how many flipped bits its disk may hold
 	tainted bool // its state may rightly differ from the others'
 
 	chainless []*vfs.Mem // those of its disks, old copies too, whose checkpoints were discarded and not replaced
@@ -156,8 +156,11 @@ func (m *Machine) exit(err error) {
 			m.process.close()
 		}
 		m.Kill()
-	case errors.Is(err, datadir.ErrUnowned) && m.flipped && m.Member() == nil:
+	case errors.Is(err, datadir.ErrUnowned) && m.flips > 1 && m.Member() == nil:
 		return // Nobody repairs a removed member's folder, so flipped bits add up there, and nobody needs it.
+	case errors.Is(err, datadir.ErrUnowned) && m.flips > 1:
+		// Every file that names the folder's owner is ruined, which no one bit can do. The operator does as the error says.
+		m.Replace(vfs.NewMem())
 	default:
 		m.c.fail("no operator", "%s cannot go on: %v", m.name, err)
 	}
@@ -204,7 +207,8 @@ func (m *Machine) Replace(with *vfs.Mem) {
 func (m *Machine) FlipBit() {
 	m.PowerOff()
 	m.c.trace(m.name, "has a bit flipped in %s", m.Disk.FlipBit(m.c.rand))
-	m.lost, m.flipped = true, true
+	m.lost = true
+	m.flips++
 }
 
 // Pause freezes the process.
