@@ -960,9 +960,14 @@ type WatchControl struct {
 	// which follows need not wait among strangers.
 	Credential []byte `protobuf:"bytes,7,opt,name=credential,proto3" json:"credential,omitempty"`
 	// See Receipt. These concern the credential.
-	WantReceipt   bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
-	Receipt       []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	WantedScope   []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
+	WantReceipt bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
+	Receipt     []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	WantedScope []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
+	// With open: the stream carries the watches of several users, so it counts against the connection, and not against one of them.
+	Shared bool `protobuf:"varint,330,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The request is judged by this frame's credential, and not by the stream's. A watch that it creates is checked
+	// for as long as it lasts: once its permission is revoked, the stream sends nothing more, and ends.
+	OwnCredential bool `protobuf:"varint,331,opt,name=own_credential,json=ownCredential,proto3" json:"own_credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1063,20 @@ func (x *WatchControl) GetWantedScope() []byte {
 		return x.WantedScope
 	}
 	return nil
+}
+
+func (x *WatchControl) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *WatchControl) GetOwnCredential() bool {
+	if x != nil {
+		return x.OwnCredential
+	}
+	return false
 }
 
 // A Receipt shows that a replica saw a token before it expired, and is sent when a frame with such a token asks
@@ -1254,7 +1273,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\breceived\x18+ \x01(\x04R\breceived\x12\x19\n" +
 	"\alineage\x18\xc8\x01 \x01(\fR\alineage\x12$\n" +
 	"\rother_history\x18\xc9\x01 \x01(\bR\fotherHistory\x12\x1a\n" +
-	"\bdata_dir\x18\xca\x01 \x01(\tR\adataDir\"\x83\x02\n" +
+	"\bdata_dir\x18\xca\x01 \x01(\tR\adataDir\"\xc4\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
@@ -1266,7 +1285,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"credential\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
-	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\"#\n" +
+	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\x17\n" +
+	"\x06shared\x18\xca\x02 \x01(\bR\x06shared\x12&\n" +
+	"\x0eown_credential\x18\xcb\x02 \x01(\bR\rownCredential\"#\n" +
 	"\aReceipt\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\"j\n" +
 	"\tWatchData\x12\x16\n" +

@@ -174,12 +174,30 @@ func (w *watchStream) whileOpen(bytes int, do func()) task {
 }
 
 func (w *watchStream) Request(request *pb.WatchRequest) {
+	w.offer(service.WatchRequestBytes(request), func() { w.stream.Request(request) })
+}
+
+func (w *watchStream) RequestAs(credential []byte, request *pb.WatchRequest) {
+	credential, err := w.node.logins.Resolve(credential)
+	if err != nil {
+		w.giveUp()
+		return
+	}
+	credential = bytes.Clone(credential)
+	w.offer(service.WatchRequestBytes(request)+len(credential), func() { w.stream.RequestAs(credential, request) })
+}
+
+func (w *watchStream) offer(bytes int, do func()) {
 	if w.refused || w.overrun.Load() {
 		return
 	}
-	size := service.WatchRequestBytes(request)
-	run := w.whileOpen(size, func() { w.stream.Request(request) })
-	if !w.node.backlog.offer(w.holder, run, size) && !w.overrun.Swap(true) {
+	if !w.node.backlog.offer(w.holder, w.whileOpen(bytes, do), bytes) {
+		w.giveUp()
+	}
+}
+
+func (w *watchStream) giveUp() {
+	if !w.refused && !w.overrun.Swap(true) {
 		w.node.backlog.force(w.holder, w.whileOpen(0, func() {
 			w.close()
 			w.sink.End(api.ErrNotServing) // the client resumes, here or elsewhere

@@ -192,6 +192,15 @@ type WatchStream interface {
 	Close()
 }
 
+// A SharedStream is a WatchStream that can carry the watches of many clients, as a relay's does.
+type SharedStream interface {
+	WatchStream
+	// RequestAs is Request, but a watch that it creates is judged by the given credential, in place of the stream's:
+	// at its creation, and for as long as it lasts. Once any watch's permission is revoked, the stream sends nothing more,
+	// and ends. The credential is as in a command, and is not kept.
+	RequestAs(credential []byte, r *pb.WatchRequest)
+}
+
 // A ChargedStream is a WatchStream that counts the response which filled its sink against a limit, until Resume.
 type ChargedStream interface {
 	WatchStream

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
 
 // errAccessChanged ends a stream that has a watcher which it could no longer create. It has the
@@ -21,26 +22,55 @@ func (st *Stream) As(credential []byte) *Stream {
 	return st
 }
 
+// A request is a client's, with the credential by which it is judged.
+type request struct {
+	*pb.WatchRequest
+	credential []byte
+	own        bool // the credential came with it, and is not the stream's
+}
+
+// RequestAs is Request for one of the many clients that share a relay's stream; see service.SharedStream.
+func (st *Stream) RequestAs(credential []byte, r *pb.WatchRequest) {
+	st.request(request{r, credential, true}, st.hub.CatchUp == nil)
+}
+
+// isGuard reports whether a watcher can never be sent anything, so that only its permission matters.
+func (w *watcher) isGuard() bool {
+	return w.ownCredential && w.view&noPut != 0 && w.view&noDelete != 0 && !w.progress && w.start == 0
+}
+
 // allowed reports whether every watcher is still permitted. Once one is not, the stream sends
 // nothing more, so it has no gap, and reviewAccess ends it.
 func (st *Stream) allowed() bool {
 	state := st.hub.store.Auth()
 	if state != st.checked && !st.revoked {
 		st.checked = state
-		user, err := state.Identify(st.credential)
-		st.revoked = err != nil && st.watchers.Len() > 0
-		st.watchers.Scan(func(_ int64, w *watcher) bool {
-			st.revoked = st.revoked || !state.MayRead(user, []byte(w.key), []byte(w.end))
-			return !st.revoked && !user.Unlimited()
-		})
+		st.revoked = !st.permittedBy(state)
 	}
 	return !st.revoked
+}
+
+func (st *Stream) permittedBy(state *auth.State) bool {
+	owner, ownerErr := state.Identify(st.credential)
+	if ownerErr == nil && owner.Unlimited() && !st.shared {
+		return true
+	}
+	permitted := true
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		user, err := owner, ownerErr
+		if w.ownCredential {
+			user, err = state.Identify(w.credential)
+		}
+		permitted = err == nil && state.MayRead(user, []byte(w.key), []byte(w.end))
+		return permitted
+	})
+	return permitted
 }
 
 // accessRefusal is worded as etcd's, with the code in the text.
 func (st *Stream) accessRefusal(w *watcher) (reason string) {
 	state := st.hub.store.Auth()
-	user, err := state.Identify(st.credential)
+	user, err := state.Identify(w.credential)
 	if err == nil && !state.MayRead(user, []byte(w.key), []byte(w.end)) {
 		err = rpctypes.ErrGRPCPermissionDenied
 	}
@@ -52,7 +82,7 @@ func (st *Stream) accessRefusal(w *watcher) (reason string) {
 
 // postpone keeps a request until the store has caught up. Clients take the denial of a watch as final, and the
 // token or the permission may be newer than this replica's users.
-func (st *Stream) postpone(r *pb.WatchRequest) {
+func (st *Stream) postpone(r request) {
 	h := st.hub
 	if len(st.doubted) >= maxWaiting || !h.waitingBytes.Admits(st.holder, doubtedBytes(r)) {
 		st.end(api.ErrNotServing)
@@ -82,7 +112,7 @@ func (st *Stream) awaitUsers() {
 	})
 }
 
-func (st *Stream) takeDoubted() (requests []*pb.WatchRequest) {
+func (st *Stream) takeDoubted() (requests []request) {
 	requests, st.doubted = st.doubted, nil
 	for _, r := range requests {
 		st.hub.waitingBytes.Release(st.holder, doubtedBytes(r))
@@ -90,9 +120,9 @@ func (st *Stream) takeDoubted() (requests []*pb.WatchRequest) {
 	return requests
 }
 
-func doubtedBytes(r *pb.WatchRequest) int64 {
+func doubtedBytes(r request) int64 {
 	const decodedOverhead = 256
-	return int64(service.WatchRequestBytes(r) + decodedOverhead)
+	return int64(service.WatchRequestBytes(r.WatchRequest) + len(r.credential) + decodedOverhead)
 }
 
 // reviewAccess goes through the streams, a slice at a time, after users or roles have changed.

@@ -132,7 +132,13 @@ func (h *Hub) endUnread() {
 	}
 }
 
-func (w *watcher) bytes() int64 { return int64(watcherOverhead + len(w.key) + len(w.end)) }
+func (w *watcher) bytes() int64 {
+	bytes := watcherOverhead + len(w.key) + len(w.end)
+	if w.ownCredential {
+		bytes += len(w.credential)
+	}
+	return int64(bytes)
+}
 
 // For says whom the stream counts against. It must come before the first request.
 func (st *Stream) For(holder share.Holder) *Stream {

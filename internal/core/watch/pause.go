@@ -52,7 +52,7 @@ func (h *Hub) Unpause() {
 		})
 		st.reviewProgress()
 		for _, r := range st.takeDoubted() {
-			st.Request(r)
+			st.request(r, h.CatchUp == nil)
 		}
 	}
 }

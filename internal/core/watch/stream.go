@@ -59,7 +59,8 @@ type Stream struct {
 	credential []byte
 	checked    *auth.State // the last against which its watchers were
 	revoked    bool
-	doubted    []*pb.WatchRequest // a creation that waits for current users, and all that came behind it
+	shared     bool      // a watcher has had a credential of its own
+	doubted    []request // a creation that waits for current users, and all that came behind it
 	catchingUp bool
 
 	ending  bool // by EndAll
@@ -93,6 +94,9 @@ type watcher struct {
 	sent   int64 // the revision of its last event
 	view   view
 
+	credential    []byte
+	ownCredential bool // it is not the stream's
+
 	fragment, progress bool
 	resumed            bool // see api.MarkResumed
 	paused             bool
@@ -104,9 +108,11 @@ type watcher struct {
 }
 
 // Request handles a client's request. Unknown ones are ignored, as in etcd.
-func (st *Stream) Request(r *pb.WatchRequest) { st.request(r, st.hub.CatchUp == nil) }
+func (st *Stream) Request(r *pb.WatchRequest) {
+	st.request(request{r, st.credential, false}, st.hub.CatchUp == nil)
+}
 
-func (st *Stream) request(r *pb.WatchRequest, usersAreCurrent bool) {
+func (st *Stream) request(r request, usersAreCurrent bool) {
 	h := st.hub
 	switch {
 	case st.inStreams == nil:
@@ -126,7 +132,7 @@ func (st *Stream) request(r *pb.WatchRequest, usersAreCurrent bool) {
 	}
 	switch {
 	case r.GetCreateRequest() != nil:
-		if !st.create(r.GetCreateRequest(), usersAreCurrent) {
+		if !st.create(r, usersAreCurrent) {
 			st.postpone(r)
 		}
 	case r.GetCancelRequest() != nil:
@@ -245,9 +251,11 @@ func (w *watcher) send(b *batch, fragment bool) {
 }
 
 // create reports false, and does nothing, if only users that may be old are in the way.
-func (st *Stream) create(r *pb.WatchCreateRequest, usersAreCurrent bool) (answered bool) {
+func (st *Stream) create(r request, usersAreCurrent bool) (answered bool) {
 	h := st.hub
-	w, revision := newWatcher(st, r), h.store.Revision()
+	w, revision := newWatcher(st, r.GetCreateRequest()), h.store.Revision()
+	w.credential, w.ownCredential = r.credential, r.own
+	st.shared = st.shared || r.own
 	if reason := st.refusal(w); reason != "" {
 		if !usersAreCurrent && reason == st.accessRefusal(w) {
 			return false
@@ -268,6 +276,9 @@ func (st *Stream) create(r *pb.WatchCreateRequest, usersAreCurrent bool) (answer
 		st.progressDue, st.inPeriodic = h.now+h.ProgressEvery, h.periodic.PushBack(st)
 	}
 	st.reply(head{rev: revision, id: w.id, created: true})
+	if w.isGuard() {
+		return true
+	}
 
 	if w.start == 0 {
 		w.next = revision + 1

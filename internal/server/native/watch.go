@@ -16,6 +16,7 @@ import (
 
 var (
 	errTooManyStreams = status.Error(codes.ResourceExhausted, "steadyhand: too many watches")
+	errNotShared      = status.Error(codes.Unimplemented, "steadyhand: a watch cannot have its own credential here")
 	errStreamEnded    = status.Error(codes.Unavailable, "steadyhand: the watch stream ended")
 )
 
@@ -55,6 +56,9 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	if control.Open {
 		// The stream keeps its credential, which must not keep the frame.
 		holder := share.Holder{Party: party, Client: c.number}
+		if control.Shared && party != share.Strangers {
+			holder = c.holder()
+		}
 		if err := c.openStream(control.Stream, bytes.Clone(credential), holder); err != nil {
 			return err
 		}
@@ -78,12 +82,22 @@ func (c *conn) controlWatch(message []byte, w waiting) error {
 	if control.Close {
 		s.source.Close()
 	} else if !ended {
-		if len(control.Request) > 0 {
+		if control.OwnCredential {
+			s.requestAs(credential, request)
+		} else if len(control.Request) > 0 {
 			s.source.Request(request)
 		}
 		s.resume()
 	}
 	return nil
+}
+
+func (s *stream) requestAs(credential []byte, request *pb.WatchRequest) {
+	if source, ok := s.source.(service.SharedStream); ok {
+		source.RequestAs(credential, request)
+	} else {
+		s.End(errNotShared)
+	}
 }
 
 func (c *conn) openStream(id uint64, credential []byte, holder share.Holder) error {
