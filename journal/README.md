@@ -360,6 +360,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B432](b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
 - [B433](b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
 - [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
+- [B440](b440-successors-disagree.md): `TimeToLive` overstated at a leader that had committed no tick.
+- [B441](b441-late-renewal-counts-again.md): a late copy of a renewal counted again after another sender's.
 - [B425](b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.
 - [B415](b415-stuck-state-loop-looks-alive.md): a replica whose state loop was stuck passed `/livez`.
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.

@@ -18,6 +18,6 @@ Always allowing for the longest tick was only considered. After any outage, answ
 
 **Cost.** After a pause or an outage amid slow commits, answers can be too low by up to eight commits, at most 10 s, until the clock has caught up.
 
-**Left as it was.** Two successors may still have different origins for one tick, or know of different slow commits. No run has shown a wrong answer from either, and neither was staged.
+**Left as it was.** Two successors may still have different origins for one tick, or know of different slow commits. No run has shown a wrong answer from either, and neither was staged. Both later were: see [B440](b440-successors-disagree.md).
 
 **Test.** `sim.TestTimeToLiveAllowsForTimeThatOnlyASuccessorCounts`. Without the fix it is told 28 s, and the lease lasts 26.3 s.

@@ -1018,7 +1018,7 @@ type ReadRound struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// In a reply: the logged clock, with the time that the leader has counted but not yet committed.
+	// In a reply: the most that the logged clock can read once the time up to now is logged, or -1 if that is unknown.
 	ClockMs       int64 `protobuf:"varint,240,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

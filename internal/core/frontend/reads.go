@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -26,10 +27,11 @@ type reads struct {
 }
 
 type readRound struct {
-	number    uint64
-	confirmed bool
-	index     uint64
-	calls     []*call
+	number       uint64
+	confirmed    bool
+	index        uint64
+	clockCeiling int64
+	calls        []*call
 }
 
 func (f *Frontend) takeRead(c *call, kind store.Kind) {
@@ -72,8 +74,8 @@ func (f *Frontend) StepReadRounds(v View) {
 	f.cfg.Effects.AskIndex(q.number)
 }
 
-// ConfirmReads takes the leader's index for the rounds up to a number.
-func (f *Frontend) ConfirmReads(number, index uint64) {
+// ConfirmReads takes the leader's index, and its lease.Ceiling, for the rounds up to a number.
+func (f *Frontend) ConfirmReads(number, index uint64, clockCeiling int64) {
 	for i := range f.reads.rounds {
 		round := &f.reads.rounds[i]
 		if round.number > number {
@@ -81,6 +83,7 @@ func (f *Frontend) ConfirmReads(number, index uint64) {
 		}
 		if !round.confirmed {
 			round.confirmed, round.index = true, index
+			round.clockCeiling = clockCeiling
 		}
 	}
 	f.again()
@@ -92,17 +95,29 @@ func (f *Frontend) StartReads(v View, handed uint64) {
 	q := &f.reads
 	for len(q.rounds) > 0 && q.rounds[0].confirmed && q.rounds[0].index <= handed {
 		for _, c := range q.rounds[0].calls {
-			f.startRead(c, q.rounds[0].index)
+			f.startConfirmed(c, &q.rounds[0])
 		}
 		q.rounds[0] = readRound{}
 		q.rounds = q.rounds[1:]
 	}
 }
 
+// startConfirmed starts a read, unless it needs the time left to a lease and the leader is too new to bound that.
+func (f *Frontend) startConfirmed(c *call, round *readRound) {
+	if c.Command.Op == api.Op_OP_LEASE_TIME_TO_LIVE && round.clockCeiling == lease.UnknownCeiling {
+		f.reads.waiting = append(f.reads.waiting, c)
+		f.again()
+		return
+	}
+	c.clockCeiling = round.clockCeiling
+	f.startRead(c, round.index)
+}
+
 // startRead gives a read to the state loop. Only its result can end it then, since that loop is using its command.
 func (f *Frontend) startRead(c *call, after uint64) {
 	f.cfg.Effects.Read(state.Read{
 		Caller: c, Command: c.Command, Holder: c.Holder(), After: after, Deadline: c.deadline, Allowance: f.readAllowance(c),
+		ClockCeiling: c.clockCeiling,
 	})
 }
 

@@ -31,6 +31,8 @@ type Lease struct {
 	Owner    uint32 // the user who granted it, or 0
 	// Scaled says that the deadline's allowance for a fast clock grows with the TTL, as it does from edition 3 of the rules.
 	Scaled bool
+	// Chosen says that a client chose the ID, which may therefore be granted again.
+	Chosen bool
 }
 
 // A Stamp places a renewal among those of its sender. A renewal is hedged and sent again like any command, and

@@ -55,14 +55,28 @@ func (r *records) snapshot() Snapshot {
 	for n := range r.shared {
 		r.shared[n] = true
 	}
-	return Snapshot{records{pages: slices.Clone(r.pages), len: r.len}}
+	return Snapshot{records: records{pages: slices.Clone(r.pages), len: r.len}}
 }
 
 // A Snapshot is the leases as they were at one moment, in an order that differs between replicas.
-type Snapshot struct{ records records }
+type Snapshot struct {
+	records      records
+	older, newer []Displaced
+}
 
 // Len is the number of leases.
 func (s *Snapshot) Len() int { return int(s.records.len) }
 
 // At returns one of them.
 func (s *Snapshot) At(i int) Lease { return s.records.at(int32(i)).Lease }
+
+// Displaced is the number of displaced stamps.
+func (s *Snapshot) Displaced() int { return len(s.older) + len(s.newer) }
+
+// DisplacedAt returns one of them, counting from the oldest.
+func (s *Snapshot) DisplacedAt(i int) Displaced {
+	if i < len(s.older) {
+		return s.older[i]
+	}
+	return s.newer[i-len(s.older)]
+}

@@ -26,10 +26,11 @@ const (
 //   - Where a lease is filed differs between replicas. Nothing that a method returns depends on it, but for Sift.
 //   - Every lease that was renewed at the present clock is in recent.
 type Table struct {
-	clock   int64
-	slots   map[int64]int32 // by ID
-	records records
-	recent  []int64
+	clock     int64
+	slots     map[int64]int32 // by ID
+	records   records
+	recent    []int64
+	displaced displacedStamps
 
 	wheel map[int64][]int32 // slots, by bucket
 	next  int64             // the first bucket that has not been sifted
@@ -55,13 +56,23 @@ func (t *Table) Keyed() int { return t.keyed }
 func (t *Table) Owned() int { return t.owned }
 
 // Hash summarises the leases.
-func (t *Table) Hash() uint64 { return t.hash }
+func (t *Table) Hash() uint64 { return t.hash + t.displaced.hash() }
 
 // GrantHash summarises only their IDs and TTLs.
 func (t *Table) GrantHash() uint64 { return t.grantHash }
 
 // Snapshot copies no lease. Pages of them are copied as they change.
-func (t *Table) Snapshot() Snapshot { return t.records.snapshot() }
+func (t *Table) Snapshot() Snapshot {
+	s := t.records.snapshot()
+	s.older, s.newer = t.displaced.older.list, t.displaced.newer.list
+	return s
+}
+
+// Displaced is the number of displaced stamps that are remembered.
+func (t *Table) Displaced() int { return t.displaced.len() }
+
+// AddDisplaced takes those of a snapshot, oldest first.
+func (t *Table) AddDisplaced(d Displaced) { t.displaced.add(d) }
 
 // Has reports whether a lease exists.
 func (t *Table) Has(id int64) bool {
@@ -98,6 +109,9 @@ func (t *Table) Add(l Lease, keyed bool) {
 // Remove removes a lease, which must exist. The last record takes its slot.
 func (t *Table) Remove(id int64) {
 	slot := t.slots[id]
+	if r := t.records.at(slot); r.Chosen {
+		t.displaced.add(Displaced{id, r.Renewal})
+	}
 	t.unfile(slot)
 	t.count(t.records.at(slot), -1)
 	delete(t.slots, id)
@@ -162,6 +176,12 @@ func (t *Table) Renew(id int64, stamp Stamp, scaled bool) (ttl int64) {
 	l := t.records.at(slot).Lease
 	if l.Renewal.Covers(stamp) {
 		return l.TTL
+	}
+	if l.Renewal.Sender != stamp.Sender {
+		if t.displaced.covers(Displaced{id, stamp}) {
+			return l.TTL
+		}
+		t.displaced.add(Displaced{id, l.Renewal})
 	}
 	if l.renewedAt() != t.clock {
 		t.recent = append(t.recent, id)

@@ -48,7 +48,11 @@ func TestHowLeasesAreFiledChangesNoOutcome(t *testing.T) {
 			if !maps.Equal(contents(snapshot), then) {
 				t.Fatal("a snapshot changed")
 			}
-			then, busy = contents(busy.Snapshot()), NewTable(busy.clock)
+			source := busy.Snapshot()
+			then, busy = contents(source), NewTable(busy.clock)
+			for i := range source.Displaced() {
+				busy.AddDisplaced(source.DisplacedAt(i))
+			}
 			for _, l := range then {
 				busy.Add(l, keyed[l.ID])
 			}

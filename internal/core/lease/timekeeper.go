@@ -97,16 +97,7 @@ func (k *Timekeeper) longest(from time.Duration) time.Duration {
 	if from < k.outageAt {
 		return usualTick
 	}
-	return k.longestAtPace(from)
-}
-
-func (k *Timekeeper) longestAtPace(from time.Duration) time.Duration {
 	return min(max(usualTick, commitsATick*k.pace.at(from)), longestTick)
-}
-
-// Countable is what Count would return at a replica that had run throughout and seen no outage, as the next leader may have.
-func (k *Timekeeper) Countable(from, now time.Duration) time.Duration {
-	return min(now-from, k.longestAtPace(from))
 }
 
 // Count returns how much of the time from the last tick until now is to be logged. It is never more than has passed.

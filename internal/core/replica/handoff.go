@@ -47,9 +47,6 @@ func (h *handoff) task(t state.Task, bytes int) {
 
 func (h *handoff) hasRoomForTasks() bool { return h.taskBytes-h.takenTaskBytes < maxTaskBytes }
 
-// expectClock matters only to reads, so it waits for a batch that has a reason to go.
-func (h *handoff) expectClock(millis int64) { h.next.ExpectedClock = max(h.next.ExpectedClock, millis) }
-
 // seal returns the batch and begins another, unless there is no reason to wake the state loop.
 func (h *handoff) seal(conditions state.Conditions, now time.Duration) (batch state.Requests, sealed bool) {
 	mayBeHeldUp := h.next.FreedBytes >= state.MaxResultBytes/2

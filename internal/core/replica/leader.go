@@ -45,7 +45,7 @@ type leaderState struct {
 	heartbeatAt time.Duration
 	tickIndex   uint64 // of the latest tick proposed
 	tickedAt    time.Duration
-	tickedTo    int64 // the clock, once that has been applied
+	ceiling     lease.Ceiling
 	firstTickAt time.Duration
 	ticks       int // how many have been proposed that count time
 	rejoinsAt   time.Duration
@@ -232,6 +232,7 @@ func (r *Replica) proposeUpkeep() {
 			o.firstTickAt = r.now
 		}
 		o.tickIndex = r.memLog.last().Index
+		o.ceiling.Proposed(o.tickIndex, e.Tick.FromMs+e.Tick.ElapsedMs, o.tickedAt)
 		r.tickOrigin.Proposed(lease.TickID{Term: r.term, Index: o.tickIndex}, r.now)
 	}
 }
@@ -254,7 +255,7 @@ func (r *Replica) finishReadRound(s raft.ReadState) {
 	o := &r.leaderState
 	for number := binary.BigEndian.Uint64(s.RequestCtx); len(o.readRounds) > 0 && o.readRounds[0].number <= number; {
 		for _, q := range o.readRounds[0].requests {
-			reply := &wire.ReadRound{Number: q.number, Index: s.Index, ClockMs: r.countedClock()}
+			reply := &wire.ReadRound{Number: q.number, Index: s.Index, ClockMs: o.ceiling.At(r.commit, r.now)}
 			if p := r.peer(q.from); p != nil {
 				r.send(p, wire.Log, &wire.Message{ToBoot: q.boot, ReadReply: reply})
 			} else if q.from == r.cfg.ID {
@@ -266,6 +267,5 @@ func (r *Replica) finishReadRound(s raft.ReadState) {
 }
 
 func (r *Replica) takeReadReply(reply *wire.ReadRound) {
-	r.handoff.expectClock(reply.ClockMs)
-	r.frontend.ConfirmReads(reply.Number, reply.Index)
+	r.frontend.ConfirmReads(reply.Number, reply.Index, reply.ClockMs)
 }

@@ -3,8 +3,6 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -35,15 +33,6 @@ func (r *Replica) tickFrom() time.Duration {
 	return r.leaderState.tickedAt
 }
 
-// countedClock is what the logged clock would read if the time up to now had been logged. A successor may do that,
-// with or without the tick that is on its way, and may count time that this leader would leave out.
-func (r *Replica) countedClock() int64 {
-	appliedFrom, _ := r.tickOrigin.At()
-	without := r.summary.Clock + r.timekeeper.Countable(appliedFrom, r.now).Milliseconds()
-	with := max(r.summary.Clock, r.leaderState.tickedTo) + r.timekeeper.Countable(r.tickFrom(), r.now).Milliseconds()
-	return max(with, without)
-}
-
 // nextTick returns a tick if one is due.
 func (r *Replica) nextTick() *wire.Tick {
 	o := &r.leaderState
@@ -59,7 +48,6 @@ func (r *Replica) nextTick() *wire.Tick {
 	r.timekeeper.Ticked(counted, r.now)
 	o.tickedAt = r.now - counted%time.Millisecond
 	o.ticks++
-	o.tickedTo = r.summary.Clock + counted.Milliseconds()
 	tick := &wire.Tick{
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
 		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
@@ -151,9 +139,8 @@ func (r *Replica) reportTickAge(report *wire.Report) {
 	}
 }
 
-// noteTickAge ignores what a leader hears. It may have answered reads with countedClock, which must not leap ahead of those.
 func (r *Replica) noteTickAge(report *wire.Report) {
-	if tick := report.Tick; tick != nil && r.role != raft.StateLeader {
+	if tick := report.Tick; tick != nil {
 		r.tickOrigin.Reported(lease.TickID{Term: tick.Term, Index: tick.Index}, time.Duration(report.TickAge), r.now)
 	}
 }

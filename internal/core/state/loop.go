@@ -103,7 +103,6 @@ func (l *Loop) Take(batch Requests, deliver func(Results)) {
 	l.conditions = batch.Conditions
 	l.outbox.taken = batch.Number
 	l.outbox.bytes -= batch.FreedBytes
-	l.store.ExpectClock(batch.ExpectedClock)
 
 	l.applier.queue = append(l.applier.queue, batch.Entries...)
 	l.jobs = append(l.jobs, batch.Jobs...)

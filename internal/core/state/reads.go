@@ -41,7 +41,8 @@ type Read struct {
 	After    uint64 // an entry that has been requested, and must be applied first
 	Deadline time.Duration
 	// Allowance is as for store.Reading's Within. Unless it is math.MaxInt64, it lapses while much has just been spent.
-	Allowance int64
+	Allowance    int64
+	ClockCeiling int64 // see store.Reading's Expecting
 }
 
 // A ReadResult ends a Read.
@@ -173,7 +174,7 @@ func (q *reader) begin(r *running, now time.Duration) {
 	if allowance != math.MaxInt64 && !q.spending.Idle(now) {
 		allowance = 0
 	}
-	r.reading = q.store.Read(r.Command.Op, r.Command.Body).As(r.Command.Credential).Within(allowance)
+	r.reading = q.store.Read(r.Command.Op, r.Command.Body).As(r.Command.Credential).Within(allowance).Expecting(r.ClockCeiling)
 }
 
 func (q *reader) advance(r *running, budget int, now time.Duration) (done bool) {

@@ -12,8 +12,6 @@ type Requests struct {
 	Conditions
 	// FreedBytes adds up the Bytes of the Results that have been taken since the last batch.
 	FreedBytes int
-	// ExpectedClock is as for store.ExpectClock.
-	ExpectedClock int64
 
 	Entries  []*Apply
 	Reads    []Read

@@ -48,7 +48,7 @@ func (s *Store) ExportBytes() int64 {
 // smallStateBytes is the same for the leases, sessions and kept results, which end an export.
 func (s *Store) smallStateBytes() int64 {
 	const leaseBytes = 40
-	return int64(s.Leases()*leaseBytes + s.sessions.ExportBytes())
+	return int64(s.leaseRecords()*leaseBytes + s.sessions.ExportBytes())
 }
 
 // HistoryLimit is how much history is kept.

@@ -24,9 +24,11 @@ const (
 	// setCheckCost is the most that the check of permissions may cost for a lease in a set: about a dozen keys' worth.
 	setCheckCost = 4096
 
-	// An export puts a lease's owner above the ttlBits of its TTL, and then scaledBit, where older formats have zeros.
-	ttlBits   = 34
-	scaledBit = 58
+	// An export puts a lease's owner above the ttlBits of its TTL, and then flags, where older formats have zeros.
+	ttlBits      = 34
+	scaledBit    = 58
+	chosenBit    = 59
+	displacedBit = 60 // the record is only a stamp
 	// stampsFormat is the first format of the state that has each lease's latest renewal.
 	stampsFormat = 10
 )
@@ -64,8 +66,11 @@ func (s *Store) SiftLeases(budget int) (more bool) { return s.leases.Sift(budget
 // ReportRenewals has the store tell the outcome of each batch's sets, before it runs the batch's commands.
 func (s *Store) ReportRenewals(report func(*wire.Batch, []Renewed)) { s.renewed = report }
 
-// ExpectClock is told how far a leader's ticks, logged or not, had counted when it confirmed a read.
-func (s *Store) ExpectClock(millis int64) { s.expectedClock = max(s.expectedClock, millis) }
+// Expecting gives a reading the lease.Ceiling of the leader that confirmed it.
+func (r *Reading) Expecting(ceiling int64) *Reading {
+	r.ceiling = ceiling
+	return r
+}
 
 func (s *Store) startLease(l lease.Lease) { s.leases.Grant(l, s.attached[l.ID].keys > 0) }
 
@@ -79,6 +84,7 @@ func (w *writer) grant(owner uint32, id, ttl int64) error {
 	if err := w.checkQuota(int64(w.Leases()+1) * leaseBytes); err != nil {
 		return err
 	}
+	chosen := id != 0
 	for draw := uint64(0); id == 0 || w.leases.Has(id); draw++ {
 		w.grants++
 		id = w.drawLeaseID(draw)
@@ -87,7 +93,7 @@ func (w *writer) grant(owner uint32, id, ttl int64) error {
 	if w.rules < 2 {
 		owner = 0
 	}
-	w.startLease(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.rules >= 3})
+	w.startLease(lease.Lease{ID: id, TTL: ttl, Owner: owner, Scaled: w.rules >= 3, Chosen: chosen && w.rules >= 3})
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
 	return nil
 }
@@ -102,8 +108,13 @@ func (s *Store) drawLeaseID(draw uint64) int64 {
 }
 
 // renew runs a renewal that is logged as a command. Of several leases, it renews only the first.
-func (w *writer) renew(id int64) {
-	ttl := w.leases.Renew(id, lease.Stamp{}, w.rules >= 3)
+func (w *writer) renew(user uint32, id int64) {
+	var stamp lease.Stamp
+	// A door's own stamps number its batches, and so cannot be compared with the sequence numbers that it lends.
+	if c := w.running; w.rules >= 3 && !w.lent && c.GetSession() != 0 {
+		stamp = lease.NewStamp(c.Session, c.Sequence, user)
+	}
+	ttl := w.leases.Renew(id, stamp, w.rules >= 3)
 	w.out = appendInt(appendInt(appendHeader(w.out, w.rev), 2, id), 3, ttl)
 }
 
@@ -219,27 +230,34 @@ func (s *Store) expireLeases(by int64) {
 }
 
 // timeToLive returns the response without the lease's keys, and whether there is such a lease.
-func (s *Store) timeToLive(id int64) (_ []byte, found bool) {
+func (s *Store) timeToLive(id, ceiling int64) (_ []byte, found bool) {
 	b := appendInt(appendHeader(nil, s.rev), 2, id)
 	l, found := s.leases.Get(id)
 	if !found {
 		return appendInt(b, 3, -1), false
 	}
 	// The slack covers one usual tick that is still to come.
-	b = appendInt(b, 3, l.SecondsLeft(max(s.clock, s.expectedClock-lease.UsualTickMillis)))
+	b = appendInt(b, 3, l.SecondsLeft(max(s.clock, ceiling-lease.UsualTickMillis)))
 	return appendInt(b, 4, l.TTL), true
 }
 
-// leasesStage encodes the leases for an export.
+// leaseRecords is how many records leasesStage encodes.
+func (s *Store) leaseRecords() int { return s.leases.Len() + s.leases.Displaced() }
+
+// leasesStage encodes the leases for an export, and then the displaced stamps.
 func leasesStage(leases lease.Snapshot) func([]byte, int) ([]byte, bool) {
-	next := 0
+	next, records := 0, leases.Len()+leases.Displaced()
 	return func(b []byte, limit int) (_ []byte, done bool) {
 		for ; next < leases.Len() && len(b) < limit; next++ {
 			l := leases.At(next)
-			packed := boolInt(l.Scaled)<<scaledBit | int64(l.Owner)<<ttlBits | l.TTL
+			packed := boolInt(l.Chosen)<<chosenBit | boolInt(l.Scaled)<<scaledBit | int64(l.Owner)<<ttlBits | l.TTL
 			b = codec.AppendNumbers(b, l.ID, packed, l.Deadline, int64(l.Renewal.Sender), int64(l.Renewal.Sequence))
 		}
-		return b, next == leases.Len()
+		for ; next < records && len(b) < limit; next++ {
+			d := leases.DisplacedAt(next - leases.Len())
+			b = codec.AppendNumbers(b, d.Lease, 1<<displacedBit, 0, int64(d.Sender), int64(d.Sequence))
+		}
+		return b, next == records
 	}
 }
 
@@ -250,15 +268,20 @@ func (s *Store) importLeases(d *codec.Decoder, format uint8) (ok bool) {
 		id, packed, deadline := d.Int(), d.Int(), d.Int()
 		l := lease.Lease{
 			ID: id, TTL: packed & (1<<ttlBits - 1), Deadline: deadline,
-			Owner: uint32(packed>>ttlBits) & session.OwnerMask, Scaled: packed>>scaledBit&1 != 0,
+			Owner:  uint32(packed>>ttlBits) & session.OwnerMask,
+			Scaled: packed>>scaledBit&1 != 0, Chosen: packed>>chosenBit&1 != 0,
 		}
 		if format >= stampsFormat {
 			l.Renewal = lease.Stamp{Sender: d.Uint(), Sequence: d.Uint()}
 		}
-		if d.Short() || s.leases.Has(id) {
+		switch {
+		case packed>>displacedBit&1 != 0:
+			s.leases.AddDisplaced(lease.Displaced{Lease: id, Stamp: l.Renewal})
+		case d.Short() || s.leases.Has(id):
 			return false
+		default:
+			s.leases.Add(l, s.attached[id].keys > 0)
 		}
-		s.leases.Add(l, s.attached[id].keys > 0)
 	}
 	return true
 }

@@ -174,3 +174,25 @@ func TestALowLimitOnRequestsRefusesNoRenewals(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACopyForgetsDisplacedStampsWhenItsSourceDoes(t *testing.T) {
+	s := newStore(t)
+	apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: 1, TTL: 10})))
+	session := uint64(0)
+	for range 4 {
+		copied, set := newStore(t), new(wire.Renewals)
+		transfer(t, s, copied, nil, 0)
+		for range 25_000 {
+			session++
+			set.Leases = append(set.Leases, 1)
+			set.Sessions = append(set.Sessions, session)
+			set.Sequences = append(set.Sequences, 1)
+		}
+		entry := &wire.Entry{Batches: []*wire.Batch{{Boot: 1, Number: session, Renewals: []*wire.Renewals{set}}}}
+		apply(s, entry)
+		apply(copied, entry)
+		if kept := s.leases.Displaced(); s.Hash() != copied.Hash() || kept > 1<<16 || kept < min(int(session)-1, 1<<15) {
+			t.Fatalf("after %d senders %d stamps are kept, and %d in the copy", session, kept, copied.leases.Displaced())
+		}
+	}
+}

@@ -22,8 +22,8 @@ type listing struct {
 }
 
 // newKeyListing begins a LeaseTimeToLive. The keys stay in memory for as long as any reading of this revision.
-func (s *Store) newKeyListing(id int64, withKeys bool) *longRead {
-	head, found := s.timeToLive(id)
+func (s *Store) newKeyListing(id int64, withKeys bool, ceiling int64) *longRead {
+	head, found := s.timeToLive(id, ceiling)
 	if withKeys {
 		s.releaseHidden(id)
 	}

@@ -29,6 +29,7 @@ type Reading struct {
 
 	credential []byte
 	allowance  int64
+	ceiling    int64 // see Expecting
 	meter      meter // of the first step's work that cannot be sliced
 
 	started, done bool
@@ -188,7 +189,7 @@ func (r *Reading) start() {
 	case err != nil:
 		r.finish(Result{Err: err})
 	case r.op == api.Op_OP_LEASE_TIME_TO_LIVE:
-		r.long = s.newKeyListing(req.First, req.Second != 0)
+		r.long = s.newKeyListing(req.First, req.Second != 0, r.ceiling)
 	case r.op == api.Op_OP_MEMBER_LIST:
 		r.finish(Result{}) // the replica fills it in: it knows the founders before they are logged
 	case r.op == api.Op_OP_LEASE_LIST:

@@ -43,7 +43,7 @@ func (p progress) after(part []byte) progress {
 func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 	e := &smallExport{header: h, sessions: s.sessions.BeginExport()}
 	head := codec.AppendNumbers(nil, int64(s.Hash()), int64(s.index), int64(s.term),
-		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.Leases()))
+		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.leaseRecords()))
 	rest := s.alarms.export(s.exportRoster(s.exportDeletions(s.exportFloorsAndSkips(s.exportLineage(nil)))))
 	if s.auth != nil {
 		rest = codec.AppendNumbers(codec.AppendBlob(rest, s.auth.Encode()), int64(s.auth.History()), 0)

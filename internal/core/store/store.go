@@ -89,11 +89,10 @@ type Store struct {
 	awaited   func(*api.Command) bool
 	renewed   func(*wire.Batch, []Renewed)
 
-	expectedClock int64 // see ExpectClock
-
 	rules   uint32 // of the entry being applied; see version.Rules
 	ration  ration
 	running *api.Command
+	lent    bool  // its identity is from a door
 	meter   meter // of the running command
 	nested  []nestedField
 
@@ -232,6 +231,7 @@ func (s *Store) Apply(index, term uint64, e *wire.Entry, done func(b *wire.Batch
 // runCommand runs one command within what its batch and its entry have left.
 func (s *Store) runCommand(c *api.Command, lent bool) Result {
 	s.running = c
+	s.lent = lent
 	s.meter = newMeter(len(c.GetBody()), s.ration.allowance(), s.ration.maxCost)
 	firstSeq := s.nextSeq
 	result := s.run(c, lent)

@@ -59,7 +59,7 @@ func (s *Store) write(user uint32, op api.Op, r *request.Request) Result {
 		err = s.revoke(r.First)
 		w.out = appendHeader(w.out, s.rev)
 	case api.Op_OP_LEASE_RENEW:
-		w.renew(r.First)
+		w.renew(user, r.First)
 	case api.Op_OP_MEMBER_ADD, api.Op_OP_MEMBER_REMOVE, api.Op_OP_MEMBER_UPDATE, api.Op_OP_MEMBER_PROMOTE:
 		return s.changeMembers()
 	case api.Op_OP_ALARM:

@@ -210,6 +210,38 @@ func TestALateCopyOfARenewalDoesNotProlongItsLease(t *testing.T) {
 	within(t, c, 2300*ms, "the expiry", func() bool { return leases(c) == 0 })
 }
 
+func TestALateCopyOfARenewalIsKnownWhateverCameBetween(t *testing.T) {
+	renewalBy := func(session uint64) *api.Command {
+		renewal := service.RenewalOf(1)
+		renewal.Session, renewal.Sequence = session, 1
+		return renewal
+	}
+	for name, between := range map[string][]*api.Command{
+		"other senders": {renewalBy(8), service.RenewalOf(1), renewalBy(9)},
+		"a new lease with the same ID": {
+			command(api.Op_OP_LEASE_REVOKE, &pb.LeaseRevokeRequest{ID: 1}),
+			command(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{ID: 1, TTL: 5}),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := founded(t, Config{})
+			grant(t, c, 5)
+			send := func(commands ...*api.Command) {
+				for _, command := range commands {
+					if err := settle(t, c, followers(c)[0], command); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			send(renewalBy(7))
+			send(between...)
+			c.Run(4 * time.Second)
+			send(renewalBy(7))
+			within(t, c, 2300*ms, "the expiry", func() bool { return leases(c) == 0 })
+		})
+	}
+}
+
 // With authentication off, a lock may be any one of a crowd that looks just like it. So all must end in time.
 func TestALockAmidLeasesWithKeysEndsInTime(t *testing.T) {
 	const crowd, ttl = 60_000, 5
