@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
@@ -47,7 +48,7 @@ func TestTheLoaderKeepsTheFilesBeforeOneThatDoesNotFit(t *testing.T) {
 			if cursor, final = chunk.Next, chunk.Final; file == 2 && n == 5 {
 				continue // the file's sums will be sound, but the store will find the gap
 			}
-			write := replica.Chunk{Begin: n == 0, Base: file == 0, Data: chunk.Data}
+			write := checkpointer.Chunk{Begin: n == 0, Base: file == 0, Data: chunk.Data}
 			if final {
 				write.Commit = &checkpoint.Meta{Index: (file + 1) * 3000, Term: 1, Cursor: cursor}
 			}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
-	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
@@ -28,7 +28,7 @@ type writer struct {
 	node     *node
 	files    *datadir.Storage
 	records  *queue.Queue[logWork]
-	chunks   *queue.Queue[replica.Chunk]
+	chunks   *queue.Queue[checkpointer.Chunk]
 	room     atomic.Int64
 	capacity atomic.Int64
 	release  atomic.Uint64 // kept apart from the records, which may be waiting for the room that it frees
@@ -41,7 +41,7 @@ type logWork struct {
 }
 
 func newWriter(files *datadir.Storage, n *node) *writer {
-	w := &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[replica.Chunk](0), failed: make(chan error, 1)}
+	w := &writer{node: n, files: files, records: queue.New[logWork](0), chunks: queue.New[checkpointer.Chunk](0), failed: make(chan error, 1)}
 	w.room.Store(files.Log.Room())
 	w.capacity.Store(files.Capacity())
 	return w
@@ -54,9 +54,9 @@ func (w *writer) ReleaseLog(index uint64) {
 	w.release.Store(index)
 	w.records.Force(logWork{})
 }
-func (w *writer) WriteChunk(c replica.Chunk) { w.chunks.Force(c) }
-func (w *writer) DiskRoom() int64            { return w.room.Load() }
-func (w *writer) DiskCapacity() int64        { return w.capacity.Load() }
+func (w *writer) WriteChunk(c checkpointer.Chunk) { w.chunks.Force(c) }
+func (w *writer) DiskRoom() int64                 { return w.room.Load() }
+func (w *writer) DiskCapacity() int64             { return w.capacity.Load() }
 
 // run works until ctx ends, and then closes the files.
 func (w *writer) run(ctx context.Context) {
@@ -169,7 +169,7 @@ func (w *writer) measureCapacity(ctx context.Context) {
 
 // writeCheckpoints writes and frees in small steps, since the log's next sync may have to wait for a whole one.
 func (w *writer) writeCheckpoints(ctx context.Context) {
-	var chunks []replica.Chunk
+	var chunks []checkpointer.Chunk
 	var steps flushSteps
 	chain := w.files.Checkpoints
 	for {

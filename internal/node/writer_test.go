@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
@@ -31,8 +32,8 @@ func TestAnIdleWriterFreesAReplacedChainInSteps(t *testing.T) {
 		go w.writeCheckpoints(ctx)
 
 		const oldBytes = 8 << 20
-		w.WriteChunk(replica.Chunk{Begin: true, Base: true, Data: make([]byte, oldBytes), Commit: &checkpoint.Meta{Index: 1}})
-		w.WriteChunk(replica.Chunk{Begin: true, Base: true, Data: []byte("new"), Commit: &checkpoint.Meta{Index: 2}})
+		w.WriteChunk(checkpointer.Chunk{Begin: true, Base: true, Data: make([]byte, oldBytes), Commit: &checkpoint.Meta{Index: 1}})
+		w.WriteChunk(checkpointer.Chunk{Begin: true, Base: true, Data: []byte("new"), Commit: &checkpoint.Meta{Index: 2}})
 		time.Sleep(sweepEvery)
 		synctest.Wait()
 		if used := mem.Used(); used < oldBytes/2 || used > oldBytes {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
@@ -70,7 +71,7 @@ type node struct {
 
 	records    []wal.Record // not yet synced
 	lastRecord uint64
-	chunks     []replica.Chunk
+	chunks     []checkpointer.Chunk
 }
 
 // A packet is an encoded message on its way.
@@ -338,12 +339,12 @@ func (n *node) WriteLog(number uint64, r wal.Record) {
 	n.records, n.lastRecord = append(n.records, r), number
 }
 
-func (n *node) WriteChunk(chunk replica.Chunk) { n.chunks = append(n.chunks, chunk) }
-func (n *node) SetRoster(r *wire.Roster)       { n.roster = r }
-func (*node) Packets(uint64) replica.Packets   { return replica.Packets{} }
-func (*node) ReleaseLog(uint64)                {}
-func (*node) DiskCapacity() int64              { return 1 << 40 }
-func (*node) DiskRoom() int64                  { return 1 << 40 }
+func (n *node) WriteChunk(chunk checkpointer.Chunk) { n.chunks = append(n.chunks, chunk) }
+func (n *node) SetRoster(r *wire.Roster)            { n.roster = r }
+func (*node) Packets(uint64) replica.Packets        { return replica.Packets{} }
+func (*node) ReleaseLog(uint64)                     {}
+func (*node) DiskCapacity() int64                   { return 1 << 40 }
+func (*node) DiskRoom() int64                       { return 1 << 40 }
 
 // safety checks Raft's own properties after every step of every script, and reports each kind of breach once.
 type safety struct {

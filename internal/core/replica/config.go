@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
-	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
 
@@ -78,51 +78,12 @@ type Effects interface {
 	// WriteLog queues a record for the write-ahead log. Records are numbered from 1, are
 	// written in order, and are reported to LogSynced once durable.
 	WriteLog(number uint64, r wal.Record)
-	// ReleaseLog says that a durable checkpoint covers the entries up to index.
-	ReleaseLog(index uint64)
-	// WriteChunk queues part of a checkpoint. Chunks are written in order, and each is
-	// reported to ChunkWritten.
-	WriteChunk(Chunk)
-	// DiskRoom returns the latest measure of the space that the log and the checkpoints could still take.
-	DiskRoom() int64
-	// DiskCapacity is the same with what they have taken already. It may be a second old.
-	DiskCapacity() int64
+	// Disk reports each chunk to ChunkWritten.
+	checkpointer.Disk
 }
 
 // Packets counts those sent, and those of them that had to be sent again.
 type Packets = struct{ Sent, Lost uint64 }
-
-// A Chunk is one step in writing a checkpoint file.
-type Chunk struct {
-	Begin, Base bool // it starts a file; that file needs no earlier one
-	Discard     bool // the earlier files go before it, to make room
-	Data        []byte
-	Commit      *checkpoint.Meta // it ends the file
-	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
-	Urgent bool
-	// LoopDelay is how long the replica has lately waited for a processor. A flush may wait as long on an idle disk.
-	LoopDelay time.Duration
-}
-
-// WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
-func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
-	if c.Discard {
-		chain.Discard()
-	}
-	if c.Begin {
-		if err := chain.Begin(c.Base); err != nil {
-			return err
-		}
-	}
-	if err := chain.Append(c.Data); err != nil || c.Commit == nil {
-		return err
-	}
-	err := chain.Commit(*c.Commit)
-	if c.Urgent {
-		chain.SweepAll() // the room may be needed at once
-	}
-	return err
-}
 
 // Limits bounds every queue of a replica, and sets its pace.
 type Limits struct {

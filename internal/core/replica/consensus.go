@@ -49,7 +49,7 @@ type link struct {
 }
 
 func (r *Replica) startConsensus(from datadir.Recovered) (err error) {
-	state := r.walQueue.state
+	state := r.walQueue.State()
 	r.term, r.commit = state.Term, state.Commit
 	r.memLog = memLog{
 		base:    from.Base,
@@ -145,12 +145,11 @@ func (r *Replica) hasRoom() bool {
 // diskBacklogged reports whether what waits for the disk has nearly filled the leader's window. The rest of
 // the window is the time that clients have to leave, before this replica gets its entries late.
 func (r *Replica) diskBacklogged() bool {
-	j := &r.walQueue
-	return j.backlog > r.limits.WindowBytes/4*3 || len(j.unsynced) > windowAppends/4*3
+	return r.walQueue.BacklogBytes() > r.limits.WindowBytes/4*3 || r.walQueue.BacklogRecords() > windowAppends/4*3
 }
 
 func (r *Replica) diskOverwhelmed() bool {
-	return r.walQueue.backlog >= r.limits.BacklogBytes || r.checkpointOverdue()
+	return r.walQueue.BacklogBytes() >= r.limits.BacklogBytes || r.checkpoints.Overdue(r.applied())
 }
 
 func (r *Replica) stepRaft(m *raftpb.Message) {
@@ -214,7 +213,7 @@ func (r *Replica) drainRaft() {
 // that they are stored, so that applying them waits for a quorum's disks and not for this
 // one. Only the messages that vouch for this disk wait for it.
 func (r *Replica) storeAppend(m *raftpb.Message) {
-	record, state := wal.Record{Entries: m.Entries}, r.walQueue.state
+	record, state := wal.Record{Entries: m.Entries}, r.walQueue.State()
 	if meta := m.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
 		record.Reset = &wal.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
 		r.memLog.reset(*record.Reset)
@@ -257,7 +256,7 @@ func (r *Replica) answerAppend(m *raftpb.Message) {
 		return
 	}
 	p.link.enter(m.GetTerm())
-	durable := min(m.GetIndex(), r.walQueue.syncedCommit)
+	durable := min(m.GetIndex(), r.walQueue.SyncedCommit())
 	if p.link.ackedAt == longAgo && durable > 0 {
 		r.sendRaft(&raftpb.Message{Type: m.Type, To: m.To, Term: m.Term, Index: &durable}, 0)
 	}

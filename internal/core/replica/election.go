@@ -77,7 +77,7 @@ func (r *Replica) stepElection() {
 	if !r.due(e.retryAt) || !r.due(e.retryAt+r.patienceForVotes()) {
 		return
 	}
-	if r.walQueue.written == r.walQueue.synced && r.rosterIsRecent() { // a campaign cannot start before the disk is free
+	if r.walQueue.Idle() && r.rosterIsRecent() { // a campaign cannot start before the disk is free
 		if voters, obstacle := r.unanimousVoters(); voters != nil && obstacle == "" {
 			r.campaignUnanimously(voters)
 		} else if r.recovery.confirmed() && !r.stopping && !r.gossip.diverged {

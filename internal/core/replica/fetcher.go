@@ -135,18 +135,18 @@ func (r *Replica) keepAfter() uint64 {
 func (r *Replica) stepFetcher() {
 	p := &r.fetcher
 	r.reviewCopyAsLeader()
-	if p.phase > awaitingDisk && r.checkpoints.failed {
+	if p.phase > awaitingDisk && r.checkpoints.Failed() {
 		r.restartFile()
 	}
 	if p.phase > awaitingDisk && r.copyIsOutdated() {
 		r.log.Info("the leader is in another era; copying everything")
 		r.restartImport(true)
 	}
-	if p.phase == copyingState && r.checkpoints.file.bytes > hopelessFactor*(r.summary.Footprint+r.summary.HistoryLimit)+r.limits.MaxLogBytes {
-		r.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", r.checkpoints.file.bytes)
+	if p.phase == copyingState && r.checkpoints.FileBytes() > hopelessFactor*(r.summary.Footprint+r.summary.HistoryLimit)+r.limits.MaxLogBytes {
+		r.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", r.checkpoints.FileBytes())
 		r.restartFile()
 	}
-	if p.phase == copyingState && !r.checkpoints.file.base && r.roomBesideBase() < 0 {
+	if p.phase == copyingState && !r.checkpoints.FileIsBase() && r.checkpoints.RoomBesideBase() < 0 {
 		r.log.Warn("the disk is short of room; copying everything, which replaces the checkpoints")
 		r.restartFile()
 	}
@@ -171,16 +171,16 @@ func (r *Replica) stepFetcher() {
 			r.fetch()
 		}
 	case finishingCheckpoint:
-		if !r.checkpointWorthAwaiting() {
+		if !r.checkpoints.WorthAwaiting(r.checkpointView()) {
 			p.phase = awaitingDisk
 			r.again()
 		}
 	case awaitingDisk:
-		if r.checkpointsIdle() {
+		if r.checkpoints.Idle() {
 			r.startCopying()
 		}
 	case copyingState:
-		if len(r.checkpoints.queued)*r.limits.BatchBytes <= r.limits.FetchBytes {
+		if r.checkpoints.Queued()*r.limits.BatchBytes <= r.limits.FetchBytes {
 			r.fetch()
 		} else if !p.fetching {
 			p.course.diskWait += r.now - p.course.steppedAt
@@ -189,7 +189,7 @@ func (r *Replica) stepFetcher() {
 	case sweepingState:
 		r.startImportJob(new(state.Sweep))
 	case savingState:
-		if len(r.checkpoints.queued) == 0 {
+		if r.checkpoints.Queued() == 0 {
 			r.installState()
 		}
 	}
@@ -200,8 +200,8 @@ func (r *Replica) startCopying() {
 	if p.afresh {
 		r.forgetCopiedHistory()
 	}
-	p.cursor = r.beginFile(p.afresh || p.rebase)
-	if r.checkpoints.file.base {
+	p.cursor = r.checkpoints.BeginFile(p.afresh || p.rebase, r.now)
+	if r.checkpoints.FileIsBase() {
 		r.startImportJob(&state.Rewind{Empty: p.afresh})
 	}
 	p.phase = copyingState
@@ -210,7 +210,7 @@ func (r *Replica) startCopying() {
 	if !p.afresh {
 		p.course.sweptBefore = r.summary.Swept
 	}
-	r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", r.checkpoints.file.base)
+	r.log.Info("copying state from a peer", "applied", p.leftAt, "everything", r.checkpoints.FileIsBase())
 	r.again()
 }
 
@@ -227,7 +227,7 @@ func (r *Replica) reviewCopyAsLeader() {
 	couldGive := func(donor *peer) bool {
 		return donor.present(r.now) && !donor.report.Importing && donor.report.Applied >= max(p.leftAt, r.summary.Imported)
 	}
-	if !leads || p.jobs > 0 || p.phase == sweepingState || len(r.checkpoints.queued) > 0 || slices.ContainsFunc(r.peers, couldGive) {
+	if !leads || p.jobs > 0 || p.phase == sweepingState || r.checkpoints.Queued() > 0 || slices.ContainsFunc(r.peers, couldGive) {
 		p.hopefulAt = r.now
 	}
 }
@@ -237,7 +237,7 @@ func (r *Replica) reviewCopyAsLeader() {
 // this one is confirmed, since the disk has had no chance to go back.
 func (r *Replica) Stranded() (stranded, confirmed bool) {
 	p := &r.fetcher
-	return p.importing() && r.now-p.hopefulAt > strandedAfter && !r.stopping && !r.checkpoints.discarded, r.recovery.confirmed()
+	return p.importing() && r.now-p.hopefulAt > strandedAfter && !r.stopping && !r.checkpoints.Discarded(), r.recovery.confirmed()
 }
 
 // fetch asks for the next window, unless one is on its way.
@@ -377,7 +377,7 @@ func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 func (r *Replica) beginCopy() {
 	r.fetcher.leftAt, r.histories.copied = r.applied(), r.lineage()
 	r.restartImport(false)
-	r.dropLongBase()
+	r.checkpoints.DropLongBase()
 	r.fetcher.phase = finishingCheckpoint
 	r.updateServing()
 }
@@ -544,7 +544,7 @@ func (r *Replica) installState() {
 	r.fetcher.copied = true
 	r.noteStateReplaced()
 	course := r.fetcher.course
-	r.log.Info("state copied", "index", index, "bytes", r.checkpoints.file.bytes, "took", (r.now - course.began).Round(time.Millisecond),
+	r.log.Info("state copied", "index", index, "bytes", r.checkpoints.FileBytes(), "took", (r.now - course.began).Round(time.Millisecond),
 		"waited_for_disk", course.diskWait.Round(time.Millisecond), "fetches", course.fetches, "abandoned", course.abandoned)
 	r.again()
 }

@@ -8,7 +8,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/core/walqueue"
 )
 
 // Figures copies what the replica has counted, and measures its queues. Its cost does not
@@ -23,7 +25,7 @@ func (r *Replica) Figures() *service.Figures {
 		WatchStreams: r.handoff.gauges.WatchStreams, LaggingWatchers: r.handoff.gauges.LaggingWatchers,
 	}
 	if r.fetcher.phase == copyingState || r.fetcher.phase == savingState {
-		f.CopiedBytes = r.checkpoints.file.bytes
+		f.CopiedBytes = r.checkpoints.FileBytes()
 	}
 	for _, p := range r.peers {
 		f.Peers = append(f.Peers, service.PeerFigures{ID: p.ID, RoundTrips: p.roundTrips})
@@ -33,7 +35,7 @@ func (r *Replica) Figures() *service.Figures {
 
 func (r *Replica) queues() []service.Queue {
 	l, applied := &r.limits, r.applied()
-	chunks := service.Items("checkpoint_chunks", len(r.checkpoints.queued), chunksInFlight)
+	chunks := service.Items("checkpoint_chunks", r.checkpoints.Queued(), checkpointer.ChunksInFlight)
 	if r.fetcher.importing() {
 		chunks.Limit = int64(2 * l.FetchBytes / l.BatchBytes)
 	}
@@ -42,11 +44,11 @@ func (r *Replica) queues() []service.Queue {
 		service.Bytes("renewals", r.frontend.Held(admission.Renewal), l.RenewalBytes),
 		service.Bytes("proposals", r.leaderState.proposals.takenBytes()+r.memLog.bytesAfter(applied), l.WindowBytes),
 		service.Bytes("unapplied", r.memLog.total(r.commit)-r.memLog.total(applied), l.WindowBytes),
-		service.Bytes("unsynced_log", r.walQueue.backlog, l.BacklogBytes),
-		service.Bytes("log_since_checkpoint", r.checkpoints.logBytes, overdueFactor*l.MaxLogBytes),
+		service.Bytes("unsynced_log", r.walQueue.BacklogBytes(), l.BacklogBytes),
+		service.Bytes("log_since_checkpoint", r.checkpoints.LogBytes(), r.checkpoints.LogLimit()),
 		service.Bytes("tail", r.memLog.total(applied)-r.memLog.start, l.TailBytes).Retaining(),
 		service.Bytes("held_appends", r.held.bytes, l.WindowBytes),
-		service.Items("held_messages", len(r.walQueue.held), maxHeld),
+		service.Items("held_messages", r.walQueue.Held(), walqueue.MaxHeld),
 		service.Items("read_rounds", len(r.leaderState.readRounds), maxReadRounds),
 		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),
 		chunks,

@@ -78,7 +78,7 @@ func (r *Replica) noteElder(theirs *wire.Roster) {
 		r.adoptTerm(r.term + 1)
 	}
 	if !r.refounded() { // Its next run must not go on by itself either.
-		state := r.walQueue.state
+		state := r.walQueue.State()
 		r.recovery, state.Whole = recovery{}, false
 		r.queueRecord(wal.Record{}, state)
 	}

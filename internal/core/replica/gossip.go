@@ -112,7 +112,7 @@ func (r *Replica) report() *wire.Report {
 	report := &wire.Report{
 		Term: r.term, Leading: r.role == raft.StateLeader, Electors: r.electors(),
 		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
-		Standing: r.recovery.level, Whole: r.walQueue.state.Whole, Existing: r.cfg.Existing,
+		Standing: r.recovery.level, Whole: r.walQueue.State().Whole, Existing: r.cfg.Existing,
 		Claim: r.claim(), Resumed: r.recovery.resumed,
 		Importing: r.fetcher.importing(), KeepAfter: r.keepAfter(), Unfit: r.unfit(),
 		WantsChange: r.replacement.wantsIn,
@@ -123,7 +123,7 @@ func (r *Replica) report() *wire.Report {
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
 		MemoryHolds: r.limits.StateBytes,
-		DiskHolds:   r.diskHolds(), NoRoomForBase: r.noRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
+		DiskHolds:   r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
 		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)),
 	}

@@ -12,13 +12,13 @@ import (
 
 // assertStepped checks what is true at the end of every Step.
 func (r *Replica) assertStepped() {
-	last, j, status := r.memLog.last(), &r.walQueue, r.raft.BasicStatus()
+	last, onDisk, status := r.memLog.last(), r.walQueue.State(), r.raft.BasicStatus()
 	invariant.Ordered("tail's base <= applied <= commit <= last index",
 		r.memLog.base.Index, r.applied(), r.commit, last.Index)
 	invariant.Ordered("last entry's term <= term", last.Term, r.term)
 	invariant.Holds("the term, commit index, role and leader are Raft's", r.term == status.GetTerm() &&
 		r.commit == status.GetCommit() && r.role == status.RaftState && r.leader == status.Lead)
-	invariant.Holds("the term and vote are logged", j.state.Term == r.term && j.state.Vote == status.GetVote())
+	invariant.Holds("the term and vote are logged", onDisk.Term == r.term && onDisk.Vote == status.GetVote())
 
 	if index, term := r.summary.Index, r.summary.Term; !r.fetcher.importing() {
 		logged, _ := r.memLog.Term(index)
@@ -30,20 +30,14 @@ func (r *Replica) assertStepped() {
 	}
 	invariant.Holds("only a confirmed replica with a whole store serves",
 		!r.serving || r.recovery.current() && r.summary.Whole)
-	invariant.Holds("a confirmed replica's disk is marked whole", !r.recovery.confirmed() || j.state.Whole)
+	invariant.Holds("a confirmed replica's disk is marked whole", !r.recovery.confirmed() || onDisk.Whole)
 	invariant.Ordered("0 <= bytes of unanswered calls", 0, r.frontend.HeldBytes())
-
-	invariant.Holds("each unsynced record is counted", j.synced+uint64(len(j.unsynced)) == j.written)
-	invariant.Holds("the backlog is the unsynced records", (j.backlog == 0) == (len(j.unsynced) == 0))
-	if n := len(j.held); n > 0 {
-		invariant.Ordered("held messages wait for unsynced records",
-			j.synced+1, j.held[0].after, j.held[n-1].after, j.written)
-	}
+	r.walQueue.AssertInvariants()
 }
 
 // assertLoggable checks a record, and the state that goes with it, against all that were logged before.
 func (r *Replica) assertLoggable(record wal.Record, state wal.State) {
-	before := r.walQueue.state
+	before := r.walQueue.State()
 	invariant.Ordered("the term never falls", before.Term, state.Term)
 	invariant.Ordered("the commit index never falls", before.Commit, state.Commit)
 	invariant.Holds("a term has one vote",

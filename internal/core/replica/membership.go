@@ -71,7 +71,7 @@ func (r *Replica) name(id uint64) string {
 func (r *Replica) noteChangeApplied() {
 	voters := r.voters
 	if r.adoptRoster(r.summary.Roster); !slices.Equal(voters, r.voters) {
-		r.queueRecord(wal.Record{}, r.walQueue.state)
+		r.queueRecord(wal.Record{}, r.walQueue.State())
 	}
 }
 

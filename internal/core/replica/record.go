@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
 )
@@ -23,20 +24,14 @@ type runRecord struct {
 	reached *wire.Mark
 	floors  floors
 	// The disk is somewhere between these two.
-	synced, queued diskState
-}
-
-// A diskState is all that votes and acknowledgements vouch for.
-type diskState struct {
-	term, vote uint64
-	last       wal.Position
+	synced, queued walqueue.DiskState
 }
 
 // openRecord compares a disk, which holds some history and version of the roster, with the record that the machine had, if any.
 func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage, roster uint64) runRecord {
-	disk := diskState{from.State.Term, from.State.Vote, from.Base}
+	disk := walqueue.DiskState{Term: from.State.Term, Vote: from.State.Vote, Last: from.Base}
 	if n := len(from.Entries); n > 0 {
-		disk.last = wal.PositionOf(from.Entries[n-1])
+		disk.Last = wal.PositionOf(from.Entries[n-1])
 	}
 	record := runRecord{floors: floors{new(wire.Floors)}, synced: disk, queued: disk}
 
@@ -49,13 +44,13 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 		return record
 	}
 	if recorded := lineage.Decode(found.Lineage); lineage.Compare(history, recorded) != lineage.None {
-		record.wentBack = history.Named() && history.ID() == recorded.ID() && disk.term < found.Term // too far to trace
+		record.wentBack = history.Named() && history.ID() == recorded.ID() && disk.Term < found.Term // too far to trace
 		return record
 	}
 	// Such a disk was used elsewhere, where it may have learnt of floors that this record lacks, and no quorum need show.
-	wentOn := disk.term > found.QueuedTerm || disk.last.Term > found.QueuedLastTerm || roster > found.RosterVersion+1
+	wentOn := disk.Term > found.QueuedTerm || disk.Last.Term > found.QueuedLastTerm || roster > found.RosterVersion+1
 	// The process ended just after a new leader's entries had replaced the end of the log.
-	overwritten := disk.last.Term == found.QueuedTerm && disk.last.Term > found.Last.GetTerm()
+	overwritten := disk.Last.Term == found.QueuedTerm && disk.Last.Term > found.Last.GetTerm()
 	switch {
 	case !holdsBallot(disk, found) || !holdsEntry(from, found.Last) && !overwritten:
 		record.wentBack = true
@@ -66,9 +61,9 @@ func openRecord(encoded []byte, from datadir.Recovered, history lineage.Lineage,
 	return record
 }
 
-func holdsBallot(disk diskState, found *wire.RunRecord) bool {
-	sameVote := found.Vote == raft.None || found.Vote == disk.vote
-	return disk.term > found.Term || disk.term == found.Term && sameVote
+func holdsBallot(disk walqueue.DiskState, found *wire.RunRecord) bool {
+	sameVote := found.Vote == raft.None || found.Vote == disk.Vote
+	return disk.Term > found.Term || disk.Term == found.Term && sameVote
 }
 
 // holdsEntry reports whether the log has an entry, or a committed one in its place.
@@ -81,8 +76,8 @@ func holdsEntry(from datadir.Recovered, at *wire.Mark) bool {
 }
 
 // queue notes a write to the log, and reports whether the record must be stored before that is made.
-func (k *runRecord) queue(next diskState) (due bool) {
-	due = next.term != k.queued.term || next.last.Term != k.queued.last.Term
+func (k *runRecord) queue(next walqueue.DiskState) (due bool) {
+	due = next.Term != k.queued.Term || next.Last.Term != k.queued.Last.Term
 	k.queued = next
 	return due
 }
@@ -90,7 +85,7 @@ func (k *runRecord) queue(next diskState) (due bool) {
 // confirm notes that the run is confirmed, with the disk as it is.
 func (k *runRecord) confirm() {
 	k.kept, k.wentBack = true, false
-	if last := markOf(k.synced.last); precedes(k.reached, last) {
+	if last := markOf(k.synced.Last); precedes(k.reached, last) {
 		k.reached = last
 	}
 }
@@ -99,8 +94,8 @@ func (k *runRecord) encode(history lineage.Lineage, roster *wire.Roster) []byte 
 	encoded, err := (&wire.RunRecord{
 		Lineage: history.Encode(), RosterVersion: roster.Version, HadPeers: len(roster.Members) > 1,
 		Reached: k.reached, Floors: k.floors.known,
-		Term: k.synced.term, Vote: k.synced.vote, Last: markOf(k.synced.last),
-		QueuedTerm: k.queued.term, QueuedLastTerm: max(k.queued.last.Term, k.synced.last.Term),
+		Term: k.synced.Term, Vote: k.synced.Vote, Last: markOf(k.synced.Last),
+		QueuedTerm: k.queued.Term, QueuedLastTerm: max(k.queued.Last.Term, k.synced.Last.Term),
 	}).MarshalVT()
 	if err != nil {
 		panic(err)

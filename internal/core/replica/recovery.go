@@ -93,7 +93,7 @@ func (r *Replica) noteApplied(term uint64, e *wire.Entry) {
 	proposed := s.resumed && r.role == raft.StateLeader && term == r.term
 	if elected || proposed || slices.Contains(e.GetRejoins(), r.boot) {
 		r.markWhole(false)
-		s.caughtUp, s.durableAt = true, r.walQueue.written
+		s.caughtUp, s.durableAt = true, r.walQueue.Written()
 	}
 }
 
@@ -106,7 +106,7 @@ func (r *Replica) stepResumption() {
 }
 
 func (r *Replica) stepRecovery() {
-	if s := &r.recovery; !s.current() && s.caughtUp && r.walQueue.synced >= s.durableAt {
+	if s := &r.recovery; !s.current() && s.caughtUp && r.walQueue.Synced() >= s.durableAt {
 		s.resumed = false
 		r.confirm()
 		r.log.Info("confirmed by the cluster", "index", r.applied())

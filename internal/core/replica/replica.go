@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
@@ -28,6 +29,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
+	"github.com/quarrystone/steadyhand/internal/core/walqueue"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 )
 
@@ -58,7 +60,7 @@ type Replica struct {
 
 	consensus
 	membership
-	walQueue    walQueue
+	walQueue    *walqueue.Queue
 	recovery    recovery
 	record      runRecord
 	histories   histories
@@ -76,7 +78,7 @@ type Replica struct {
 	gossip      gossip
 	fetcher     fetcher
 	donor       donor
-	checkpoints checkpoints
+	checkpoints *checkpointer.Checkpointer
 	maintenance maintenance
 	tally       tally
 
@@ -85,6 +87,7 @@ type Replica struct {
 
 	leftBehindAt time.Duration // or zero; see noteLeftBehind
 
+	foundDamage   bool // in the folder, when this run began
 	stopping      bool
 	serving       bool
 	watchesPaused bool

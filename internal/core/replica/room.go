@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 )
 
 // This file keeps the state within what the disks can hold. Only a base frees a disk, and it has to fit
@@ -14,87 +15,18 @@ import (
 // says what its own disk holds. The leader goes by a quorum's, and puts what it decides in its entries.
 
 const (
-	// shortageLasts is how long a loss of room must last to be acted on. Until then calls wait, as for a disk that hangs.
-	shortageLasts    = 15 * time.Second
-	shortageMeasures = int(shortageLasts / measureEvery)
 	// absenceLasts is how long puts wait for a voter with room, before the quorum makes do with one that has none.
 	absenceLasts = time.Second
 	// hangLasts is how long a sync takes before its disk counts as hung. Until then puts are slow, but are served.
 	hangLasts = 3 * time.Second
-	// leastCapacity is less than any disk has, unless something else has filled it.
-	leastCapacity    = 1 << 20
-	measureEvery     = 100 * time.Millisecond
+
 	warnOfDisksEvery = time.Minute
 )
-
-// A diskMeasure is what a replica knows of its own disk. It counts measurements and not time, so that a pause proves nothing.
-type diskMeasure struct {
-	measuredAt time.Duration
-	capacity   int64 // it rises at once, and falls to the highest of many measurements
-	highest    int64
-	lower      int // the measurements since it was last reached
-
-	baseMayFit bool
-	ranOut     bool // a file has failed for want of room, none has been written since, and room is still short
-	tight      int  // the measurements since there was room for a base
-}
 
 // A diskLimit is what the leader has decided.
 type diskLimit struct {
 	noGrowth, noPuts bool
 	historyBytes     int64
-}
-
-// minLogBytes is the least log between two checkpoints. It must be small beside the disk.
-func (r *Replica) minLogBytes() int64 {
-	return min(r.limits.MinLogBytes, max(r.checkpoints.disk.capacity/16, int64(r.limits.BatchBytes)))
-}
-
-// diskHolds returns the largest base of which this disk can hold two and a short log, or zero if the state is far from it.
-func (r *Replica) diskHolds() int64 {
-	capacity := r.checkpoints.disk.capacity
-	// A window of entries may be taken after the log has become too long, and the state may grow by as much.
-	holds := (capacity - r.minLogBytes() - min(2*int64(r.limits.WindowBytes), capacity/8)) / 2
-	if holds/4 > r.summary.ExportBytes+r.limits.HistoryBytes+int64(r.limits.WindowBytes) {
-		return 0
-	}
-	return max(holds, 1)
-}
-
-// startMeasuringDisk doubts a disk that is nearly full, as it would a fall.
-func (r *Replica) startMeasuringDisk() {
-	d := &r.checkpoints.disk
-	d.capacity, d.measuredAt = r.cfg.Effects.DiskCapacity(), r.now
-	if r.cfg.Effects.DiskRoom() < d.capacity/3 || d.capacity < leastCapacity {
-		d.capacity = math.MaxInt64
-	}
-}
-
-func (r *Replica) measureDisk() {
-	c, d := &r.checkpoints, &r.checkpoints.disk
-	needed := r.summary.Bytes
-	if c.exporting || len(c.queued) > 0 {
-		needed -= c.file.bytes
-	}
-	d.ranOut = d.ranOut && r.roomShort() // With ample room, puts need not wait for a long file to prove it.
-	if d.baseMayFit = r.cfg.Effects.DiskRoom() >= needed; d.baseMayFit && !d.ranOut {
-		d.tight = 0
-	}
-	if r.now/measureEvery == d.measuredAt/measureEvery {
-		return
-	}
-	d.measuredAt, d.tight, d.lower = r.now, d.tight+1, d.lower+1
-	if d.highest = max(d.highest, r.cfg.Effects.DiskCapacity()); d.highest >= d.capacity || d.lower > shortageMeasures {
-		d.capacity, d.highest, d.lower = d.highest, 0, 0
-	}
-}
-
-// noRoomForBase reports whether the state has outgrown the disk all the same, as when another program has taken its space.
-func (r *Replica) noRoomForBase() bool { return r.checkpoints.disk.tight > shortageMeasures }
-
-// awaitsRoom reports whether checkpoints should wait. Increments would use up the room for a delete while puts are still taken.
-func (r *Replica) awaitsRoom() bool {
-	return !r.checkpoints.disk.baseMayFit && !r.noRoomForBase() && r.cfg.Effects.DiskRoom() > 2*r.minLogBytes()
 }
 
 // surveyDisks returns the largest base that a quorum's disks hold, or zero if no quorum is heard; how many
@@ -109,7 +41,7 @@ func (r *Replica) surveyDisks(everyone bool) (most int64, withRoom int, short bo
 			withRoom++
 		}
 	}
-	count(r.diskHolds(), r.noRoomForBase(), true)
+	count(r.checkpoints.DiskHolds(), r.checkpoints.NoRoomForBase(), true)
 	for _, p := range r.peers {
 		if p.attends(r.now) || everyone && !p.Learner {
 			count(p.report.DiskHolds, p.report.NoRoomForBase, p.acknowledges())
@@ -165,7 +97,7 @@ func (r *Replica) commitsAwaitShortDisk() bool {
 			logging++
 		}
 	}
-	count(r.diskDelay(), r.noRoomForBase(), r.unfit())
+	count(r.diskDelay(), r.checkpoints.NoRoomForBase(), r.unfit())
 	for _, p := range r.peers {
 		if p.attends(r.now) && p.acknowledges() {
 			count(time.Duration(p.report.DiskDelay), p.report.NoRoomForBase, p.report.Unfit)
@@ -187,7 +119,7 @@ func (r *Replica) decideDiskLimit() diskLimit {
 	switch lasted := r.now - o.fewerDisksSince; {
 	case lasted < absenceLasts:
 		return all
-	case lasted < shortageLasts:
+	case lasted < checkpointer.ShortageLasts:
 		limit.historyBytes = all.historyBytes
 	}
 	return limit
@@ -238,16 +170,5 @@ func (r *Replica) othersHaveItAll() bool {
 // stuckForRoom reports whether only a copy can help. This replica takes no entries until it has written a base
 // that does not fit, so it would never hear of a delete.
 func (r *Replica) stuckForRoom() bool {
-	return r.noRoomForBase() && r.logCrowdsCheckpoint() && r.othersHaveItAll() && r.chainTakesTheRoom()
-}
-
-// chainTakesTheRoom is false for a disk with next to no room. Something else has filled that, which may pass.
-func (r *Replica) chainTakesTheRoom() bool {
-	room, needed := r.cfg.Effects.DiskRoom(), r.summary.Bytes
-	return r.checkpoints.chainBytes > 0 && room > needed/4 && room > needed-r.checkpoints.chainBytes
-}
-
-// shouldDiscardChain reports whether a copy needs the room of this replica's own checkpoints, and may have it.
-func (r *Replica) shouldDiscardChain() bool {
-	return r.checkpoints.disk.ranOut && r.noRoomForBase() && r.chainTakesTheRoom() && r.othersHaveItAll()
+	return r.checkpoints.StuckForRoom() && r.othersHaveItAll()
 }

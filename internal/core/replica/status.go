@@ -95,10 +95,10 @@ func (r *Replica) troubles() (troubles []string) {
 	if r.stalled() {
 		troubles = append(troubles, "no write has completed for several seconds")
 	}
-	if j := &r.walQueue; j.written != j.synced && r.now-j.syncStarted >= stalledAfter {
+	if r.walQueue.Syncing(r.now) >= stalledAfter {
 		troubles = append(troubles, "the disk is full or hung")
 	}
-	if r.checkpoints.failures >= troublingFailures && r.checkpointDue() {
+	if r.checkpoints.KeepsFailing(r.checkpointView()) {
 		troubles = append(troubles, "checkpoints cannot be written, so the log only grows")
 	}
 	for _, a := range r.summary.Alarms {

@@ -14,7 +14,7 @@ func (r *Replica) stepTally() {
 		calls := r.frontend.TakeTally()
 		r.log.Debug("traffic", "received", calls.Received, "refused", calls.Refused, "twins", calls.Duplicates, "resent", calls.Resent,
 			"timed_out", calls.TimedOut, "applied", t.applied, "gaps_filled", t.filled, "gaps_missed", t.missed,
-			"door_bytes", r.frontend.HeldBytes(), "backlog_bytes", r.walQueue.backlog,
+			"door_bytes", r.frontend.HeldBytes(), "backlog_bytes", r.walQueue.BacklogBytes(),
 			"unapplied_bytes", r.memLog.bytesAfter(r.applied()), "loop_delay", r.loopDelay(),
 			"overloaded", r.frontend.Overloaded(r.now), "window_bytes", r.frontend.Window())
 		*t = tally{since: r.now}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
@@ -27,7 +27,7 @@ func (m *Machine) checkDamage(damage []string) {
 }
 
 // noteChunk is told of each attempt to write part of a checkpoint.
-func (m *Machine) noteChunk(chunk replica.Chunk, err error) {
+func (m *Machine) noteChunk(chunk checkpointer.Chunk, err error) {
 	if chunk.Discard {
 		m.c.Reached["checkpoints discarded"]++
 		m.chainless = append(m.chainless, m.Disk)

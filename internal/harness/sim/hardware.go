@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
-	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/cpu"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/nic"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
@@ -258,7 +258,7 @@ func (p *process) chargeLogging(record wal.Record) {
 }
 
 // chargeChunk pays for exporting or importing part of a checkpoint, and for writing it.
-func (p *process) chargeChunk(chunk replica.Chunk) {
+func (p *process) chargeChunk(chunk checkpointer.Chunk) {
 	bytes := len(chunk.Data) * p.c.rack.Scale
 	p.spend(copyWork(bytes))
 	p.threads.background.Spend(copyWork(bytes))

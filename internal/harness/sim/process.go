@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -56,7 +57,7 @@ type process struct {
 	lastRecord uint64
 	release    uint64
 	logging    bool
-	chunks     []replica.Chunk
+	chunks     []checkpointer.Chunk
 
 	calls, callBytes, renewalBytes int // taken and not answered
 
@@ -208,7 +209,7 @@ func (p *process) ReleaseLog(index uint64) {
 }
 
 // WriteChunk implements replica.Effects.
-func (p *process) WriteChunk(chunk replica.Chunk) {
+func (p *process) WriteChunk(chunk checkpointer.Chunk) {
 	if p.threads != nil {
 		p.chargeChunk(chunk)
 	}

@@ -1,9 +1,8 @@
-package replica
+package checkpointer
 
 import (
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -12,9 +11,8 @@ import (
 func TestAnUrgentBaseFreesTheOldChainAtOnce(t *testing.T) {
 	const fileBytes = 5 << 20
 	for urgent, wantFiles := range map[bool]int64{false: 2, true: 1} {
-		folder, st := vfs.NewMem(), store.New()
-		defer st.Close()
-		chain, _, err := checkpoint.Load(folder, Machine(st))
+		folder := vfs.NewMem()
+		chain, _, err := checkpoint.Load(folder, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,290 @@
+// Package checkpointer copies a replica's store to its disk, a chunk at a time between applies. A file
+// holds what changed since the one before, until the chain is long enough to start again with a base.
+// It also saves the state that is copied from a peer, and measures the room that all this needs.
+//
+// Invariants:
+//   - One file is written at a time, and the next begins only when the disk has reported every chunk.
+//   - The log is released only up to a file that is durably in the chain.
+//   - The log and the increments leave room for a base, since only a base frees the disk.
+package checkpointer
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
+	"github.com/quarrystone/steadyhand/internal/storage/datadir"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
+)
+
+const (
+	// ChunksInFlight is how many chunks of its own state a replica queues for the disk.
+	ChunksInFlight = 4
+	// retryBackoff is the pause after a checkpoint has failed, as on a full disk.
+	retryBackoff = time.Second
+	// troublingFailures is how many checkpoints must fail in a row for an operator to be told.
+	troublingFailures = 5
+)
+
+// Limits are the replica's of the same names. A chunk is as large as a batch.
+type Limits struct {
+	ChunkBytes                int
+	WindowBytes, BacklogBytes int64
+	MinLogBytes, MaxLogBytes  int64
+	HistoryBytes              int64
+}
+
+// Hooks ask the replica what is seldom needed.
+type Hooks struct {
+	// Due reports whether a time has come, and otherwise asks for a Step when it does.
+	Due func(at time.Duration) bool
+	// LoopDelay is how long the replica has lately waited for a processor.
+	LoopDelay func() time.Duration
+	// PutsRefused reports whether the leader is logging nothing that adds to the state.
+	PutsRefused func() bool
+	// OthersHaveItAll reports whether a quorum without this replica has every write that it has.
+	OthersHaveItAll func() bool
+}
+
+// Config is what a Checkpointer needs for good.
+type Config struct {
+	Limits
+	Hooks
+	Disk   Disk
+	Store  *state.Summary // the replica keeps it current
+	Budget *background.Budget
+	Log    *slog.Logger
+}
+
+// A View is what the replica knows at the time of a call.
+type View struct {
+	Now           time.Duration
+	Applied       uint64
+	Rank, Members int  // this replica's place among the members, and their number
+	Copying       bool // state is being copied from a peer, or is about to be
+	CopyWaits     bool // that copy lets a checkpoint end first
+	Diverged      bool // the store is known to be wrong
+	FolderSpared  bool // the folder is damaged, and must not be altered yet
+}
+
+func (v View) barsExport() bool { return (v.Copying && !v.CopyWaits) || v.Diverged || v.FolderSpared }
+
+// A Checkpointer belongs to the consensus loop.
+type Checkpointer struct {
+	cfg Config
+
+	latest     checkpoint.Meta
+	chainBytes int64
+	logBytes   int64 // of log written since latest
+	disk       diskMeasure
+	discarded  bool // the chain was given up for a copy, which has yet to replace it
+	failures   int  // of files, since the last that was written
+
+	file    file
+	queued  []Chunk // with the disk
+	failed  bool    // the file has been abandoned
+	retryAt time.Duration
+
+	exporting bool
+	awaited   bool // the state loop is making a chunk,
+	paced     bool // which is charged to the budget
+	cursor    store.Cursor
+	spare     [][]byte
+	// While the disk is busy, one chunk goes at a time, and none before restUntil.
+	diskBusy  bool
+	restUntil time.Duration
+}
+
+type file struct {
+	base, begun bool
+	bytes       int64
+	began       time.Duration
+	// The state that it ends with, and what logBytes was then.
+	index, term uint64
+	covers      int64
+}
+
+// New carries on from a recovered folder.
+func New(cfg Config, from datadir.Recovered, now time.Duration) *Checkpointer {
+	c := &Checkpointer{cfg: cfg, latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: now}
+	c.startMeasuringDisk(now)
+	return c
+}
+
+// LogGrew counts a record of the log.
+func (c *Checkpointer) LogGrew(bytes int) { c.logBytes += int64(bytes) }
+
+// LogBytes is the size of the log since the latest checkpoint.
+func (c *Checkpointer) LogBytes() int64 { return c.logBytes }
+
+// Queued is how many chunks are with the disk.
+func (c *Checkpointer) Queued() int { return len(c.queued) }
+
+// FileBytes is the size so far of the file last begun.
+func (c *Checkpointer) FileBytes() int64 { return c.file.bytes }
+
+// FileIsBase reports whether that file needs no earlier one.
+func (c *Checkpointer) FileIsBase() bool { return c.file.base }
+
+// Failed reports whether that file has been abandoned.
+func (c *Checkpointer) Failed() bool { return c.failed }
+
+// Discarded reports whether the chain was given up for a copy, which has yet to replace it.
+func (c *Checkpointer) Discarded() bool { return c.discarded }
+
+// KeepsFailing reports whether an operator should be told that no checkpoint can be written.
+func (c *Checkpointer) KeepsFailing(v View) bool { return c.failures >= troublingFailures && c.due(v) }
+
+// Idle reports whether a file may begin.
+func (c *Checkpointer) Idle() bool { return !c.awaited && len(c.queued) == 0 && c.cfg.Due(c.retryAt) }
+
+// Step returns a job for the state loop, or nil. The job's chunk must be given to Exported.
+func (c *Checkpointer) Step(v View) *state.Export {
+	c.measureDisk(v.Now)
+	if v.barsExport() || c.failed {
+		c.exporting = false
+	}
+	if !c.exporting {
+		if v.barsExport() || !c.due(v) || !c.Idle() || c.awaitsRoom() {
+			return nil
+		}
+		c.beginExport(v)
+	}
+	paced := !c.urgent(v)
+	if c.awaited || len(c.queued) >= ChunksInFlight || (paced && c.rests(v.Now)) {
+		return nil
+	}
+	c.awaited = true
+	c.paced = paced
+	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer()}
+}
+
+func (c *Checkpointer) beginExport(v View) {
+	c.cursor = c.BeginFile(c.baseDue() && !v.CopyWaits, v.Now)
+	c.exporting = true
+	if c.roomShort() {
+		c.cfg.Log.Warn("the disk is short of room, so checkpoints are frequent and writes may wait for them",
+			"free_bytes", c.cfg.Disk.DiskRoom(), "state_bytes", c.wholeFileBytes())
+	}
+}
+
+// rests reports whether the next chunk must wait, for the disk or for the budget.
+func (c *Checkpointer) rests(now time.Duration) bool {
+	if c.diskBusy && (len(c.queued) > 0 || !c.cfg.Due(c.restUntil)) {
+		return true
+	}
+	return !c.cfg.Due(c.cfg.Budget.ReadyAt(background.Checkpoint, now))
+}
+
+func (c *Checkpointer) takeBuffer() []byte {
+	n := len(c.spare)
+	if n == 0 {
+		return make([]byte, 0, c.cfg.ChunkBytes)
+	}
+	buffer := c.spare[n-1]
+	c.spare = c.spare[:n-1]
+	return buffer
+}
+
+// Exported takes the chunk that Step asked for.
+func (c *Checkpointer) Exported(v View, chunk store.Chunk) {
+	c.awaited = false
+	if givenUp := !c.exporting || c.failed || v.barsExport(); givenUp {
+		c.exporting = false
+		return
+	}
+	c.cursor = chunk.Next
+	c.exporting = !chunk.Final
+	if c.paced {
+		c.cfg.Budget.Spend(background.Checkpoint, len(chunk.Data))
+	}
+	c.write(v, chunk, false)
+}
+
+// BeginFile starts a file, and returns the cursor that its chunks must start from.
+func (c *Checkpointer) BeginFile(base bool, now time.Duration) store.Cursor {
+	c.file = file{base: base || len(c.latest.Cursor) == 0, began: now}
+	c.failed = false
+	c.exporting = false
+	if c.file.base {
+		return nil
+	}
+	return c.latest.Cursor
+}
+
+// WriteCopied adds a chunk from a peer to the file.
+func (c *Checkpointer) WriteCopied(v View, chunk store.Chunk) {
+	discard := !c.file.begun && c.file.base && c.shouldDiscardChain()
+	c.write(v, chunk, discard)
+	if discard {
+		c.cfg.Log.Warn("the copy does not fit beside this replica's checkpoints; giving those up, since a quorum has all that they hold")
+		c.discarded = true
+		c.latest = checkpoint.Meta{}
+		c.chainBytes = 0
+	}
+}
+
+func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
+	f := &c.file
+	write := Chunk{Begin: !f.begun, Base: f.base, Discard: discard, Data: chunk.Data, Urgent: c.urgent(v), LoopDelay: c.cfg.LoopDelay()}
+	f.begun = true
+	f.bytes += int64(len(chunk.Data))
+	if chunk.Current {
+		f.index, f.term = c.cfg.Store.Index, c.cfg.Store.Term
+		f.covers = c.logBytes
+	}
+	if chunk.Final {
+		write.Commit = &checkpoint.Meta{Index: f.index, Term: f.term, Cursor: chunk.Next}
+	}
+	c.queued = append(c.queued, write)
+	c.cfg.Disk.WriteChunk(write)
+}
+
+// Written takes the outcome of the oldest chunk not yet reported, and for how long the disk should now be left to the log.
+func (c *Checkpointer) Written(err error, rest, now time.Duration) {
+	c.diskBusy = rest > 0
+	c.restUntil = now + rest
+	done := c.queued[0]
+	c.queued[0] = Chunk{}
+	c.queued = c.queued[1:]
+	if c.exporting && cap(done.Data) >= c.cfg.ChunkBytes && len(c.spare) < ChunksInFlight {
+		c.spare = append(c.spare, done.Data[:0:c.cfg.ChunkBytes])
+	}
+	switch {
+	case c.failed:
+	case err != nil:
+		c.fail(err, now)
+	case done.Commit != nil:
+		c.committed(*done.Commit, now)
+	}
+}
+
+func (c *Checkpointer) fail(err error, now time.Duration) {
+	c.failures++
+	c.failed = true
+	c.retryAt = now + retryBackoff
+	if errors.Is(err, vfs.ErrFull) {
+		c.disk.ranOut = true
+	}
+	c.cfg.Log.Warn("a checkpoint failed, and will be tried again", "error", err)
+}
+
+func (c *Checkpointer) committed(meta checkpoint.Meta, now time.Duration) {
+	f := &c.file
+	c.failures = 0
+	c.disk.ranOut = false
+	if f.base {
+		c.chainBytes = 0
+		c.discarded = false
+	}
+	c.latest = meta
+	c.chainBytes += f.bytes
+	c.logBytes -= f.covers
+	c.cfg.Disk.ReleaseLog(meta.Index)
+	c.cfg.Log.Info("checkpoint written", "index", meta.Index, "bytes", f.bytes, "base", f.base,
+		"took", (now - f.began).Round(time.Millisecond))
+}

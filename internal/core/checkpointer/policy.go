@@ -1,0 +1,59 @@
+package checkpointer
+
+// This file decides when a file is due, of which kind, and how pressing it is.
+
+const (
+	// urgentFactor times the largest log between checkpoints ends the pacing of one. Until then
+	// the log may grow, which is how a busy disk is left to the clients.
+	urgentFactor = 6
+	// overdueFactor times the largest log between checkpoints stops the replica taking
+	// entries, which lets the checkpoint finish and bounds the use of the disk.
+	overdueFactor = 8
+)
+
+// LogLimit is the most log that may follow the latest checkpoint, on a disk of any size.
+func (c *Checkpointer) LogLimit() int64 { return overdueFactor * c.cfg.MaxLogBytes }
+
+// Overdue reports whether the replica must take no entries until a checkpoint has ended. It is false
+// when none could help, because nothing new is applied.
+func (c *Checkpointer) Overdue(applied uint64) bool {
+	return (c.logBytes > c.LogLimit() || c.logCrowdsCheckpoint()) && applied > c.latest.Index
+}
+
+// urgent reports whether clients had better feel the checkpoint than have it become
+// overdue on every replica. While this one is copying state, or waiting to, it has no clients.
+func (c *Checkpointer) urgent(v View) bool {
+	return c.logBytes > urgentFactor*c.cfg.MaxLogBytes || c.roomShort() || v.Copying
+}
+
+// due staggers the replicas, so that a quorum is seldom busy with checkpoints at once.
+func (c *Checkpointer) due(v View) bool {
+	limit := min(max(c.cfg.Store.Bytes/2, c.cfg.MinLogBytes), c.cfg.MaxLogBytes)
+	limit -= limit * int64(v.Rank) / int64(2*max(v.Members, 1))
+	if c.roomShort() {
+		limit = min(limit, c.minLogBytes())
+	}
+	// One that ran out of room stays due, since only its success shows that the shortage is over.
+	return (c.logBytes >= limit || c.disk.ranOut) && v.Applied > c.latest.Index
+}
+
+// baseDue reports whether the chain should start again: it is long, or an increment, which is about as
+// large as its log, would take the base's room. Where a base surely cannot fit, an increment may.
+func (c *Checkpointer) baseDue() bool {
+	chainIsLong := c.chainBytes > 2*(c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
+	baseMayFit := c.cfg.Disk.DiskRoom() > c.cfg.Store.Bytes
+	return chainIsLong || (c.RoomBesideBase() < c.logBytes && baseMayFit)
+}
+
+// WorthAwaiting reports whether a copy of state should let a checkpoint end first. The copy has to
+// go on from the latest, so it would otherwise fetch again all that the store has gained since then.
+func (c *Checkpointer) WorthAwaiting(v View) bool {
+	return (c.exporting || c.due(v)) && !c.failed && !v.Diverged && !c.roomShort()
+}
+
+// DropLongBase gives up a base if an increment, which is no larger than its log, would end sooner.
+func (c *Checkpointer) DropLongBase() {
+	if c.file.base && len(c.latest.Cursor) > 0 && c.wholeFileBytes()-c.file.bytes > c.logBytes {
+		c.exporting = false
+	}
+}

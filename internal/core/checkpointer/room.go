@@ -1,0 +1,127 @@
+package checkpointer
+
+import (
+	"math"
+	"time"
+)
+
+// This file measures the disk against what checkpoints need. Only a base frees a disk, and it has to fit
+// beside the last one, so a state that has outgrown half of a disk could never be shrunk again.
+
+const (
+	// ShortageLasts is how long a loss of room must last to be acted on. Until then calls wait, as for a disk that hangs.
+	ShortageLasts    = 15 * time.Second
+	shortageMeasures = int(ShortageLasts / measureEvery)
+	measureEvery     = 100 * time.Millisecond
+	// leastCapacity is less than any disk has, unless something else has filled it.
+	leastCapacity = 1 << 20
+)
+
+// A diskMeasure is what a replica knows of its own disk. It counts measurements and not time, so that a pause proves nothing.
+type diskMeasure struct {
+	measuredAt time.Duration
+	capacity   int64 // it rises at once, and falls to the highest of many measurements
+	highest    int64
+	lower      int // the measurements since it was last reached
+
+	baseMayFit bool
+	ranOut     bool // a file has failed for want of room, none has been written since, and room is still short
+	tight      int  // the measurements since there was room for a base
+}
+
+// startMeasuringDisk doubts a disk that is nearly full, as it would a fall.
+func (c *Checkpointer) startMeasuringDisk(now time.Duration) {
+	d := &c.disk
+	d.capacity = c.cfg.Disk.DiskCapacity()
+	d.measuredAt = now
+	if c.cfg.Disk.DiskRoom() < d.capacity/3 || d.capacity < leastCapacity {
+		d.capacity = math.MaxInt64
+	}
+}
+
+func (c *Checkpointer) measureDisk(now time.Duration) {
+	d := &c.disk
+	needed := c.cfg.Store.Bytes
+	if c.exporting || len(c.queued) > 0 {
+		needed -= c.file.bytes
+	}
+	d.ranOut = d.ranOut && c.roomShort() // With ample room, puts need not wait for a long file to prove it.
+	d.baseMayFit = c.cfg.Disk.DiskRoom() >= needed
+	if d.baseMayFit && !d.ranOut {
+		d.tight = 0
+	}
+	if now/measureEvery == d.measuredAt/measureEvery {
+		return
+	}
+	d.measuredAt = now
+	d.tight++
+	d.lower++
+	d.highest = max(d.highest, c.cfg.Disk.DiskCapacity())
+	if d.highest >= d.capacity || d.lower > shortageMeasures {
+		d.capacity = d.highest
+		d.highest = 0
+		d.lower = 0
+	}
+}
+
+// minLogBytes is the least log between two checkpoints. It must be small beside the disk.
+func (c *Checkpointer) minLogBytes() int64 {
+	return min(c.cfg.MinLogBytes, max(c.disk.capacity/16, int64(c.cfg.ChunkBytes)))
+}
+
+// DiskHolds returns the largest base of which this disk can hold two and a short log, or zero if the state is far from it.
+func (c *Checkpointer) DiskHolds() int64 {
+	capacity := c.disk.capacity
+	// A window of entries may be taken after the log has become too long, and the state may grow by as much.
+	holds := (capacity - c.minLogBytes() - min(2*c.cfg.WindowBytes, capacity/8)) / 2
+	if holds/4 > c.cfg.Store.ExportBytes+c.cfg.HistoryBytes+c.cfg.WindowBytes {
+		return 0
+	}
+	return max(holds, 1)
+}
+
+// wholeFileBytes estimates a base, which is the most that any file needs once the log stands still.
+func (c *Checkpointer) wholeFileBytes() int64 {
+	return c.cfg.Store.ExportBytes + c.cfg.Store.HistoryBytes
+}
+
+// RoomBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to
+// the log. Only a base shortens the chain, so a replica that lets this fall far below zero is full for good.
+func (c *Checkpointer) RoomBesideBase() int64 {
+	return c.cfg.Disk.DiskRoom() - c.wholeFileBytes() - (2*c.cfg.BacklogBytes + c.cfg.WindowBytes)
+}
+
+// roomShort reports whether the disk is too small for checkpoints to take their time.
+func (c *Checkpointer) roomShort() bool { return c.RoomBesideBase() < c.wholeFileBytes() }
+
+// logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
+// A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is
+// quite full there is nothing to keep, and the log goes on to the end of its segment. Nor is there
+// when most disks have no room for a base: only a delete can help then, and it has to be logged.
+func (c *Checkpointer) logCrowdsCheckpoint() bool {
+	return c.logBytes > c.minLogBytes() && c.RoomBesideBase() < 0 && c.cfg.Disk.DiskRoom() > 0 && !c.cfg.PutsRefused()
+}
+
+// NoRoomForBase reports whether the state has outgrown the disk all the same, as when another program has taken its space.
+func (c *Checkpointer) NoRoomForBase() bool { return c.disk.tight > shortageMeasures }
+
+// awaitsRoom reports whether checkpoints should wait. Increments would use up the room for a delete while puts are still taken.
+func (c *Checkpointer) awaitsRoom() bool {
+	return !c.disk.baseMayFit && !c.NoRoomForBase() && c.cfg.Disk.DiskRoom() > 2*c.minLogBytes()
+}
+
+// StuckForRoom reports whether the log waits for a base that fits only in the place of the chain.
+func (c *Checkpointer) StuckForRoom() bool {
+	return c.NoRoomForBase() && c.logCrowdsCheckpoint() && c.chainTakesTheRoom()
+}
+
+// chainTakesTheRoom is false for a disk with next to no room. Something else has filled that, which may pass.
+func (c *Checkpointer) chainTakesTheRoom() bool {
+	room, needed := c.cfg.Disk.DiskRoom(), c.cfg.Store.Bytes
+	return c.chainBytes > 0 && room > needed/4 && room > needed-c.chainBytes
+}
+
+// shouldDiscardChain reports whether a copy needs the room of this replica's own checkpoints, and may have it.
+func (c *Checkpointer) shouldDiscardChain() bool {
+	return c.disk.ranOut && c.NoRoomForBase() && c.chainTakesTheRoom() && c.cfg.OthersHaveItAll()
+}
