@@ -28,7 +28,7 @@ var layers = []string{
 	"survey salvage",
 	"relay client checker budget",
 	"replica etcdapi native peer login secure",
-	"frontend checkpointer walqueue",
+	"frontend catchup checkpointer walqueue",
 	"state",
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint unread",

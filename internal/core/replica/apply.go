@@ -33,13 +33,7 @@ type mark struct {
 	at    time.Duration
 }
 
-func (r *Replica) applied() uint64 {
-	if r.fetcher.importing() {
-		return r.fetcher.leftAt
-	}
-	index, _ := r.summary.Index, r.summary.Term
-	return index
-}
+func (r *Replica) applied() uint64 { return r.fetcher.Applied(&r.summary) }
 
 // decodeEntry returns nil for an entry that holds nothing, or nothing readable. Every
 // replica then skips it alike.

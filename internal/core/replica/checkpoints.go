@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -27,7 +28,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 func (r *Replica) checkpointView() checkpointer.View {
 	return checkpointer.View{
 		Now: r.now, Applied: r.applied(), Rank: r.rank(r.cfg.ID), Members: len(r.roster.Members),
-		Copying: r.fetcher.importing(), CopyWaits: r.fetcher.phase == finishingCheckpoint,
+		Copying: r.fetcher.importing(), CopyWaits: r.fetcher.Phase() == catchup.FinishingCheckpoint,
 		Diverged: r.gossip.diverged, FolderSpared: r.sparesFolder(),
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/admission"
+	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/walqueue"
@@ -24,7 +25,7 @@ func (r *Replica) Figures() *service.Figures {
 		Copying: r.fetcher.importing(), Queues: slices.Concat(r.queues(), r.space(), r.handoff.queues),
 		WatchStreams: r.handoff.gauges.WatchStreams, LaggingWatchers: r.handoff.gauges.LaggingWatchers,
 	}
-	if r.fetcher.phase == copyingState || r.fetcher.phase == savingState {
+	if r.fetcher.Phase() >= catchup.Receiving {
 		f.CopiedBytes = r.checkpoints.FileBytes()
 	}
 	for _, p := range r.peers {

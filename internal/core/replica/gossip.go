@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
 )
@@ -48,9 +49,8 @@ type peer struct {
 	// The latest counts of packets to it, and from it in its present run.
 	packetsOut, packetsIn Packets
 
-	fetchBoot, fetchNumber uint64  // of its latest fetch
-	batch                  batchID // the latest that it has forwarded
-	yield                  yield
+	batch   batchID // the latest that it has forwarded
+	catchUp catchup.Peer
 }
 
 // present reports whether p and this run have lately heard each other.
@@ -114,7 +114,7 @@ func (r *Replica) report() *wire.Report {
 		FirstIndex: r.memLog.base.Index + 1, LastIndex: last.Index, LastTerm: last.Term, Applied: r.applied(),
 		Standing: r.recovery.level, Whole: r.walQueue.State().Whole, Existing: r.cfg.Existing,
 		Claim: r.claim(), Resumed: r.recovery.resumed,
-		Importing: r.fetcher.importing(), KeepAfter: r.keepAfter(), Unfit: r.unfit(),
+		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
 		WantsChange: r.replacement.wantsIn,
 		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),

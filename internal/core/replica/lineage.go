@@ -22,9 +22,8 @@ import (
 
 // histories is what a replica remembers of its own lineage while its store is being replaced.
 type histories struct {
-	own    lineage.Lineage // as last worked out
-	copied lineage.Lineage // that of the state that a copy is adding to
-	elder  *wire.Roster    // of the cluster that this one was founded in place of or has parted from, once that has been heard of
+	own   lineage.Lineage // as last worked out
+	elder *wire.Roster    // of the cluster that this one was founded in place of or has parted from, once that has been heard of
 }
 
 // A peerHistory is what a peer's messages have said of its lineage.
@@ -194,35 +193,6 @@ func (r *Replica) describeConflict() string {
 // isForeign reports whether a roster was made in a history that conflicts with this replica's.
 func (r *Replica) isForeign(roster *wire.Roster) bool {
 	return lineage.Compare(r.lineage(), lineage.Decode(roster.GetLineage())) != lineage.None
-}
-
-// forgetCopiedHistory is told that the store is being emptied.
-func (r *Replica) forgetCopiedHistory() { r.histories.copied = lineage.Lineage{} }
-
-// mayAddToCopy reports whether a chunk from a donor can go on top of what the store holds.
-func (r *Replica) mayAddToCopy(donor *peer) bool {
-	h := &r.histories
-	if !h.copied.Empty() && !lineage.SameEra(h.copied, donor.history.lineage) {
-		return false
-	}
-	h.copied = donor.history.lineage
-	return true
-}
-
-// copyIsOutdated reports whether the leader has begun an era since the donor sent what the store holds.
-func (r *Replica) copyIsOutdated() bool { return r.outdated(r.histories.copied) }
-
-// givesOutdatedState reports whether a chunk from p would only make the copy start again.
-func (r *Replica) givesOutdatedState(p *peer) bool {
-	if !r.fetcher.importing() {
-		return false
-	}
-	if r.reportedLeader() != nil {
-		return r.outdated(p.history.lineage)
-	}
-	// Nobody says which era is wanted, so the copy keeps to its own, but only for as long as chunks arrive.
-	copied := r.histories.copied
-	return !copied.Empty() && !lineage.SameEra(copied, p.history.lineage) && r.now-r.fetcher.importedAt <= orphanedAfter
 }
 
 func (r *Replica) outdated(l lineage.Lineage) bool {

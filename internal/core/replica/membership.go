@@ -154,6 +154,7 @@ func (r *Replica) meetPeers() {
 	for _, p := range r.peers {
 		if !slices.Contains(peers, p) {
 			p.knowsMe = false // whoever still holds it finds it absent
+			p.catchUp.Present = false
 		}
 	}
 	r.peers = peers

@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/background"
+	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
@@ -77,8 +78,8 @@ type Replica struct {
 	horizon     lease.Horizon
 	gossip      gossip
 	fetcher     fetcher
-	donor       donor
 	checkpoints *checkpointer.Checkpointer
+	donor       *catchup.Donor
 	maintenance maintenance
 	tally       tally
 
@@ -120,6 +121,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
+	r.startCatchUp()
 	r.startStateLoop(st)
 	// A donor earns by whole entries, of up to batchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
@@ -221,8 +223,8 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepApply()
 	r.stepReads()
 	r.stepForecast()
-	r.stepFetcher()
-	r.stepDonor()
+	r.fetcher.Step(r.fetcherView())
+	r.donor.Step()
 	r.stepCheckpoints()
 	r.stepExports()
 	r.stepStateLoop()

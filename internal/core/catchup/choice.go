@@ -1,0 +1,118 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// This file chooses the donor.
+
+const (
+	// A donor is timed over probeLasts, or over probeRoundTrips, in which its window has time to grow.
+	// The result stands for probeStands times as long.
+	probeLasts      = 250 * time.Millisecond
+	probeRoundTrips = 16
+	probeStands     = 20
+)
+
+// A probe measures the throughput of a donor of state. One that is in good standing can still be a poor donor,
+// behind a link that carries the log but little more, and nothing but trying it shows that.
+type probe struct {
+	donor *Peer
+	since time.Duration
+	bytes int
+}
+
+// A yield is the result of a peer's latest probe.
+type yield struct {
+	bytesASecond float64
+	until        time.Duration
+}
+
+// worthLeaving reports whether to give up what the donor has under way.
+func (f *Fetcher) worthLeaving(v *View) bool {
+	return !f.donor.Present || (!f.suitable(v, f.donor) && f.suitable(v, f.nextDonor(v)))
+}
+
+// suitable is false for a peer that should be asked only for want of anyone better, and for nil.
+func (f *Fetcher) suitable(v *View, p *Peer) bool {
+	if p == nil || !p.Present {
+		return false
+	}
+	needed := f.Applied(v.Summary)
+	if v.Leader != nil {
+		leader := v.Leader.Report
+		needed = max(needed, leader.FirstIndex-1) // or laggards could ask each other for ever
+		if leader.YouAreBehind && !f.Copying() && leader.Applied > v.Commit {
+			needed = max(needed, v.Commit+1) // likewise, while the leader withholds entries that it still has
+		}
+	}
+	healthy := !p.Report.Unfit && !p.Slow && p.Report.Standing == wire.Standing_STANDING_CONFIRMED
+	return healthy && !p.Report.Leading && p.Report.Applied >= needed && f.ofUse(v, p)
+}
+
+// ofUse is false if p could offer only state while the leader has the entries, or only state that would start the copy again.
+func (f *Fetcher) ofUse(v *View, p *Peer) bool {
+	switch {
+	case !f.Copying():
+		return p.Report.FirstIndex <= v.Commit+1 || !v.leaderCanSend()
+	case v.Leader != nil:
+		return !f.host.Outdated(p.Lineage)
+	}
+	// Nobody says which era is wanted, so the copy keeps to its own, but only for as long as chunks arrive.
+	return !f.copy.ofAnotherEra(p) || v.Now-f.copy.importedAt > orphanedAfter
+}
+
+// nextDonor goes round the peers, starting at a different one on each replica. It may return nil.
+func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
+	start := v.Rank
+	for i, p := range v.Peers {
+		if p == f.donor {
+			start = i + 1
+		}
+	}
+	for i := range v.Peers {
+		p := v.Peers[(start+i)%len(v.Peers)]
+		if f.suitable(v, p) {
+			return p
+		}
+		usable := p.Present && !p.Report.Importing && f.ofUse(v, p)
+		if usable && (fallback == nil || p.Report.Applied > fallback.Report.Applied) {
+			fallback = p
+		}
+	}
+	return fallback
+}
+
+// timeDonor is told of each piece of state. At the end of a window, when nothing is on its way,
+// it leaves a donor that has fallen short of the idle pace for one that is untried or was faster.
+func (f *Fetcher) timeDonor(v *View, bytes int, windowEnded bool) {
+	t := &f.probe
+	if t.donor != f.donor {
+		*t = probe{donor: f.donor, since: f.askedAt}
+	}
+	t.bytes += bytes
+	lasts := max(probeLasts, probeRoundTrips*min(f.donor.RoundTrip, f.firstTook))
+	if !windowEnded || f.copy.tied() || v.Now-t.since < lasts {
+		return
+	}
+	best := float64(t.bytes) / (v.Now - t.since).Seconds()
+	f.donor.yield = yield{best, v.Now + probeStands*lasts}
+	*t = probe{}
+	if best >= 0.9*float64(f.limits.CopyBytesASecond) {
+		return
+	}
+	best *= 1.25 // a change costs a few round trips
+	for _, other := range v.Peers {
+		switch y := other.yield; {
+		case !f.suitable(v, other):
+		case best*other.RoundTrip.Seconds() > float64(f.limits.FetchBytes): // it sends at most a window in a round trip
+		case v.Now >= y.until:
+			f.donor, f.window = other, 0
+			return
+		case y.bytesASecond > best:
+			f.donor, f.window, best = other, 0, y.bytesASecond
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/state"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+// A Source is what a Donor asks of its replica.
+type Source interface {
+	// Applied returns the last entry applied. The state is not sound during a copy, or once it has diverged.
+	Applied() (index uint64, sound bool)
+	// Entries returns a piece's worth of the applied entries after an index, and that one's term, if they are still held.
+	Entries(after uint64) (entries []*wire.LogEntry, afterTerm uint64, held bool)
+	StartJob(state.Job)
+	// MayWork reports whether the budget for background work allows a piece now, and otherwise asks for a Step when it does.
+	MayWork() bool
+	Spend(bytes int)
+	// Term is the replica's present one.
+	Term() uint64
+	Again()
+}
+
+// A Donor answers the fetches of replicas that are catching up. It sends from memory, at its own pace.
+type Donor struct {
+	limits Limits
+	source Source
+
+	turns     []*stream // those with more to send
+	exporting bool      // the state loop is making a chunk for one more
+}
+
+// A stream is the pieces that answer one fetch.
+type stream struct {
+	to     *Peer
+	reply  func(*wire.Piece)
+	boot   uint64
+	fetch  uint64
+	state  bool
+	after  uint64
+	cursor store.Cursor
+	pieces uint64
+	room   int // bytes left in the window
+}
+
+// NewDonor returns one that has nothing to send.
+func NewDonor(limits Limits, source Source) *Donor {
+	return &Donor{limits: limits, source: source}
+}
+
+// Receive takes a fetch from one run of a peer.
+func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire.Piece)) {
+	if s := from.served; s != nil && s.boot == boot && f.Number <= s.fetch {
+		return // a second series of pieces under one number would be mixed up with the first
+	}
+	d.turns = slices.DeleteFunc(d.turns, func(s *stream) bool { return s.to == from })
+	room := min(cmp.Or(int(f.Window), d.limits.FetchBytes), d.limits.FetchBytes)
+	s := &stream{to: from, reply: reply, boot: boot, fetch: f.Number, state: f.State, after: f.After, cursor: f.Cursor, room: room}
+	from.served = s
+	d.turns = append(d.turns, s)
+}
+
+// Step sends, or begins to make, at most one piece.
+func (d *Donor) Step() {
+	if len(d.turns) == 0 || d.exporting || !d.source.MayWork() {
+		return
+	}
+	s := d.turns[0]
+	d.turns = slices.Delete(d.turns, 0, 1)
+	switch applied, sound := d.source.Applied(); {
+	case !sound || applied < s.after:
+		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
+	case s.state:
+		d.exporting = true
+		done := func(chunk store.Chunk, err error) { d.sendChunk(s, chunk, err) }
+		d.source.StartJob(&state.Export{Cursor: s.cursor, Buffer: make([]byte, 0, d.limits.PieceBytes), Done: done})
+	default:
+		d.sendEntries(s, applied)
+	}
+}
+
+func (d *Donor) sendEntries(s *stream, applied uint64) {
+	entries, term, held := d.source.Entries(s.after)
+	if !held {
+		d.send(s, &wire.Piece{End: wire.Piece_END_TOO_OLD})
+		return
+	}
+	piece := &wire.Piece{After: s.after, AfterTerm: term, Entries: entries}
+	s.after += uint64(len(entries))
+	if s.after == applied {
+		piece.End = wire.Piece_END_HEAD
+	}
+	d.send(s, piece)
+}
+
+func (d *Donor) sendChunk(s *stream, chunk store.Chunk, err error) {
+	d.exporting = false
+	switch _, sound := d.source.Applied(); {
+	case s.to.served != s:
+	case err != nil || !sound:
+		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
+	case chunk.Final:
+		d.send(s, &wire.Piece{Chunk: chunk.Data, End: wire.Piece_END_HEAD})
+	default:
+		s.cursor = chunk.Next
+		d.send(s, &wire.Piece{Chunk: chunk.Data})
+	}
+}
+
+// send numbers a piece and sends it, and gives the stream another turn if its window has room for more.
+func (d *Donor) send(s *stream, piece *wire.Piece) {
+	piece.Fetch = s.fetch
+	piece.Number = s.pieces
+	piece.Term = d.source.Term()
+	size := piece.SizeVT()
+	d.source.Spend(size / (len(d.turns) + 1)) // each receiver has to outrun the writes
+	if s.state {
+		// A chunk is short while a range's tombstones are being written, and the receiver's queue is of chunks.
+		size = max(size, d.limits.PieceBytes/2)
+	}
+	s.pieces++
+	s.room -= size
+	if piece.End == wire.Piece_END_NONE && s.room <= 0 {
+		piece.End = wire.Piece_END_WINDOW
+	}
+	if piece.End == wire.Piece_END_NONE {
+		d.turns = append(d.turns, s)
+	}
+	s.reply(piece)
+	d.source.Again()
+}
