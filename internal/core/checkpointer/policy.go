@@ -40,7 +40,9 @@ func (c *Checkpointer) due(v View) bool {
 // baseDue reports whether the chain should start again: it is long, or an increment, which is about as
 // large as its log, would take the base's room. Where a base surely cannot fit, an increment may.
 func (c *Checkpointer) baseDue() bool {
-	chainIsLong := c.chainBytes > 2*(c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
+	// A new base, with all its history, must not already count as a long chain.
+	baseBytes := max(c.wholeFileBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
+	chainIsLong := c.chainBytes > 2*baseBytes
 	baseMayFit := c.cfg.Disk.DiskRoom() > c.cfg.Store.Bytes
 	return chainIsLong || (c.RoomBesideBase() < c.logBytes && baseMayFit)
 }
