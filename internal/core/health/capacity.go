@@ -68,7 +68,9 @@ func throttling(c, usual Capacity) time.Duration {
 func (d *Detector) Lesser(id uint64) bool { return d.lesserQuota(id) || d.foundNarrow(id) }
 
 // Starved reports whether id says that it has used up a quota that is smaller than a quorum's.
-func (d *Detector) Starved(id uint64) bool { return d.lesserQuota(id) && d.Saturated(id) }
+func (d *Detector) Starved(id uint64) bool {
+	return d.lesserQuota(id) && d.member(id).testimony.usedUp()
+}
 
 func (d *Detector) lesserQuota(id uint64) bool {
 	quota := d.member(id).testimony.Limit
@@ -76,14 +78,30 @@ func (d *Detector) lesserQuota(id uint64) bool {
 	return quota > 0 && (usual == 0 || usual >= quotaRatio*quota)
 }
 
-// Saturated reports whether a member says that it uses nearly all the processor time that it may.
+// usedUp reports whether the process uses nearly all the processor time that it may.
+func (p Processor) usedUp() bool {
+	atQuota := p.Limit > 0 && p.Used >= saturatedShare*p.Limit
+	atCores := p.Cores > 0 && p.Used >= saturatedShare*p.Cores
+	return atQuota || atCores
+}
+
+// Saturated reports whether the load uses up a member's processors. If those are worse than a quorum's
+// they may be used up at any load, and that shows nothing about the cluster.
 func (d *Detector) Saturated(id uint64) bool {
-	p := d.member(id).testimony.Processor
-	return p.Limit > 0 && p.Used >= saturatedShare*p.Limit || p.Cores > 0 && p.Used >= saturatedShare*p.Cores
+	m := d.member(id)
+	return m.testimony.usedUp() && !d.worseProcessor(m)
+}
+
+func (d *Detector) worseProcessor(m *member) bool {
+	return m.cost.tripped(d.updated) || d.lesserQuota(m.id)
 }
 
 func (d *Detector) noteSaturation(m *member, now time.Duration) {
-	if d.Saturated(m.id) {
+	switch {
+	case !m.testimony.usedUp():
+	case d.worseProcessor(m):
+		m.saturatedUntil = 0
+	default:
 		m.saturatedUntil = now + saturationLasts
 	}
 }

@@ -134,3 +134,20 @@ func TestACostIsForgottenWhenWritesStop(t *testing.T) {
 		t.Errorf("with old samples among the new, it is %v", m.Cost(now))
 	}
 }
+
+func TestSlowReplicasAreNoEvidenceOfSaturation(t *testing.T) {
+	usual := fast
+	usual.capacity = Capacity{Processor: Processor{Cores: 4, Used: 2}, Cost: 2 * time.Microsecond}
+	for name, sick := range map[string]Capacity{
+		"small quota":    {Processor: Processor{Cores: 4, Limit: 0.05, Used: 0.05}, Cost: 2 * time.Microsecond},
+		"slow processor": {Processor: Processor{Cores: 4, Used: 4}, Cost: 40 * time.Microsecond},
+	} {
+		w := newWorld(usual)
+		w.machines[0].capacity.Used = 4
+		w.machines[3].capacity, w.machines[4].capacity = sick, sick
+		w.run(200 * ms)
+		if d := w.detectors[0]; d.MostSaturated() || d.Saturated(3) || !d.Saturated(0) {
+			t.Errorf("%s: saturated are most %v, the slow one %v, the busy one %v", name, d.MostSaturated(), d.Saturated(3), d.Saturated(0))
+		}
+	}
+}
