@@ -6,20 +6,16 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
-// A cursor is a watch's place in history. It turns the responses of any number of successive
-// streams into what one unbroken stream would have shown. It does no I/O.
+// A cursor adds to a watch's place what only the application cares about: it joins fragments, and hides
+// the responses that were not asked for. It does no I/O.
 type cursor struct {
-	// next is the first revision not yet covered. It is zero for a watch from "now" until some
-	// replica has said when that is.
-	next int64
-	// floor is a revision that the client saw before the watch began, so "now" is not earlier,
-	// even on a replica that has yet to apply it.
-	floor int64
+	watching.Cursor
 
 	wantsCreated bool // the application asked to see the creation
-	created      bool
 	fragments    []*mvccpb.Event
 
 	// Progress requests on the current stream: the client's own is hidden from the application.
@@ -40,61 +36,48 @@ func (c *cursor) requested() {
 	}
 }
 
-// belowFloor reports whether resp creates a watch from "now" at a revision before the floor.
-func (c *cursor) belowFloor(resp *pb.WatchResponse) bool {
-	return c.next == 0 && resp.Created && !resp.Canceled && resp.GetHeader().GetRevision() < c.floor
-}
-
 // take consumes a response, and returns what the application should see of it, if anything.
 func (c *cursor) take(resp *pb.WatchResponse) (out clientv3.WatchResponse, show bool) {
 	if resp.Header == nil {
 		resp.Header = new(pb.ResponseHeader)
 	}
 	out.Header = resp.Header
-	switch {
-	case resp.Created && resp.Canceled && resp.CancelReason != "":
-		return refusedWatch(resp.CancelReason), true
-	case resp.Canceled || resp.CompactRevision != 0:
-		out.Canceled, out.CompactRevision, out.CancelReason = true, resp.CompactRevision, resp.CancelReason
-		return out, true
-	case resp.Created:
-		if c.next == 0 {
-			resp.Header.Revision = max(resp.Header.Revision, c.floor)
-			c.next = resp.Header.Revision + 1
-		}
-		out.Created, show = true, c.wantsCreated && !c.created
-		c.created = true
-		return out, show
-	case resp.Fragment:
-		c.fragments = append(c.fragments, resp.Events...)
-		return out, false
-	case len(resp.Events) == 0 && len(c.fragments) == 0:
-		return out, c.progress(resp)
-	}
-	out.Events = resp.Events
-	if c.fragments != nil {
-		out.Events, c.fragments = append(c.fragments, resp.Events...), nil
-	}
-	out.Events = slices.DeleteFunc(out.Events, func(e *mvccpb.Event) bool { return e.Kv.GetModRevision() < c.next })
-	if len(out.Events) == 0 {
-		return out, false
-	}
-	c.next = out.Events[len(out.Events)-1].Kv.GetModRevision() + 1
-	return out, true
-}
-
-func (c *cursor) progress(resp *pb.WatchResponse) (show bool) {
-	answer := resp.WatchId == clientv3.InvalidWatchID
-	if answer {
+	from := c.Next
+	step := c.Take(watching.Summarize(resp))
+	isAnswer := resp.WatchId == watching.WholeStream
+	if isAnswer {
 		c.probing = false
 	}
-	if resp.Header.Revision+1 < c.next {
-		return false // This replica is behind the last one.
+	switch step {
+	case watching.Refused, watching.Ended:
+		if step == watching.Refused && resp.CancelReason != "" {
+			return refusedWatch(resp.CancelReason), true
+		}
+		out.Canceled, out.CompactRevision, out.CancelReason = true, resp.CompactRevision, resp.CancelReason
+		return out, true
+	case watching.Created:
+		if from == 0 {
+			resp.Header.Revision = c.Next - 1
+		}
+		out.Created = true
+		return out, c.wantsCreated
+	case watching.Fragment:
+		c.fragments = append(c.fragments, resp.Events...)
+	case watching.Events:
+		out.Events = resp.Events
+		if c.fragments != nil {
+			out.Events, c.fragments = append(c.fragments, resp.Events...), nil
+		}
+		out.Events = slices.DeleteFunc(out.Events, func(e *mvccpb.Event) bool { return e.Kv.GetModRevision() < from })
+		return out, true
+	case watching.Progress:
+		if isAnswer && c.owed > 0 {
+			c.owed--
+			return out, true
+		}
+		return out, !isAnswer
+	case watching.Stale:
+		c.fragments = nil
 	}
-	c.next = resp.Header.Revision + 1
-	if answer && c.owed > 0 {
-		c.owed--
-		return true
-	}
-	return !answer
+	return out, false
 }

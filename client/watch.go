@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,29 +10,22 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/routing"
+	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
 const (
-	// A watch that has been quiet for up to probeQuiet asks for progress. Under heavy writes
-	// history holds only a few seconds, and the watch must be within it when it has to move.
-	probeQuiet = 2 * time.Second
 	// reopenDelay is the longest wait before replacing a stream that a replica ended.
 	reopenDelay = 200 * time.Millisecond
 	// roomDelay is the longest that a watch stays away from replicas that had no room for it.
-	roomDelay   = 2 * time.Second
-	creditBytes = api.WatchWindowBytes / 4
+	roomDelay = 2 * time.Second
 	// Up to maxUnreadBytes a watch goes on moving and keeping its place while its reader is
 	// busy. Beyond that it stands still, and its stream pauses a window later.
 	maxUnreadBytes = 256 << 10
 )
-
-var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 
 // A watch is one call of Watch. It has a goroutine, and a stream to itself on one connection,
 // so a reader that stops holds up no other watch.
@@ -52,12 +44,11 @@ type watch struct {
 	unread           []unreadResponse
 	unreadBytes      int
 	pendingBytes     int // of the fragments that the cursor holds
-	consumed         int // bytes not yet credited
+	credit           watching.Credit
 	probeAt          time.Time
 	reopenAt         time.Time
-	logins, refusals int     // as in a call
-	crowded          []*link // had no room for it, and are left alone until crowdedUntil
-	crowdedUntil     time.Time
+	logins, refusals int                     // as in a call
+	crowded          watching.Shunned[*link] // had no room for it
 
 	// Guarded by router.mu.
 	id      uint64
@@ -76,7 +67,7 @@ func newWatch(r *router, op clientv3.Op, requireLeader bool) *watch {
 	return &watch{
 		r: r, create: createRequest(op), requireLeader: requireLeader,
 		out: make(chan clientv3.WatchResponse, 1), started: make(chan struct{}), wake: make(chan struct{}, 1),
-		cursor: cursor{next: op.Rev(), wantsCreated: op.IsCreatedNotify()},
+		cursor: cursor{Cursor: watching.Cursor{Next: op.Rev()}, wantsCreated: op.IsCreatedNotify()},
 	}
 }
 
@@ -101,7 +92,7 @@ func (w *watch) run(ctx context.Context) {
 	start := sync.OnceFunc(func() { close(w.started) })
 	defer close(w.out)
 	w.r.mu.Lock()
-	w.cursor.floor, w.history = w.r.revision, w.r.history
+	w.cursor.Floor, w.history = w.r.revision, w.r.history
 	w.renumber()
 	w.r.mu.Unlock()
 
@@ -122,7 +113,7 @@ func (w *watch) run(ctx context.Context) {
 
 // follow returns the response that says why the watch cannot go on, or none if ctx has ended.
 func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse {
-	timer := time.NewTimer(probeQuiet)
+	timer := time.NewTimer(watching.ProbeInterval)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		if len(w.unread) > 0 && len(w.out) == 0 || w.unreadBytes >= maxUnreadBytes {
@@ -150,7 +141,7 @@ func (w *watch) follow(ctx context.Context, start func()) clientv3.WatchResponse
 		if resp.CancelReason == api.ReasonOverShare && w.seeksRoom() {
 			continue
 		}
-		if w.cursor.belowFloor(resp) {
+		if w.cursor.BelowFloor(watching.Summarize(resp)) {
 			if err := w.checkFloor(ctx); err != nil {
 				return cancelled(err)
 			}
@@ -192,7 +183,7 @@ func (w *watch) checkFloor(ctx context.Context) error {
 		case lost:
 			return ErrHistoryChanged
 		case err == nil:
-			w.cursor.floor = min(w.cursor.floor, resp.GetHeader().GetRevision())
+			w.cursor.Floor = min(w.cursor.Floor, resp.GetHeader().GetRevision())
 			return nil
 		case !again && !errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
 			return err
@@ -232,15 +223,14 @@ func (w *watch) poll(now time.Time) (body []byte, origin *api.Notice, next time.
 	if w.progressWanted.Swap(false) {
 		w.cursor.requested()
 		if w.link != nil && !w.link.full() {
-			err = w.send(&api.WatchControl{}, progressRequest)
+			err = w.send(&api.WatchControl{}, watching.ProgressRequest)
 		}
 	}
 	if len(w.inbox) > 0 {
 		body, w.inbox[0] = w.inbox[0], nil
-		w.inbox, w.probeAt = w.inbox[1:], now.Add(jitter(probeQuiet))
-		if w.consumed += len(body); w.consumed >= creditBytes {
-			w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: w.id, Credit: uint64(w.consumed)})
-			w.consumed = 0
+		w.inbox, w.probeAt = w.inbox[1:], now.Add(jitter(watching.ProbeInterval))
+		if due := w.credit.Consume(len(body)); due > 0 {
+			w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: w.id, Credit: due})
 		}
 		return body, w.link.notice, next, err
 	}
@@ -265,10 +255,11 @@ func (w *watch) tend(now time.Time) error {
 		return ErrHistoryChanged
 	case w.requireLeader && w.r.streamsEnd:
 		return rpctypes.ErrNoLeader
-	case status.Code(w.ended) == codes.ResourceExhausted && w.leaveCrowded(now):
-	case w.ended != nil && status.Code(w.ended) != codes.Unavailable:
+	case w.ended == nil:
+	case watching.EndingOf(w.ended) == watching.NoRoom && w.leaveCrowded(now):
+	case watching.EndingOf(w.ended) != watching.Elsewhere:
 		return w.ended
-	case w.ended != nil:
+	default:
 		w.detach()
 		w.reopenAt = now.Add(jitter(reopenDelay))
 	}
@@ -277,31 +268,29 @@ func (w *watch) tend(now time.Time) error {
 		w.detach()
 	}
 	if w.link == nil && l != nil && !now.Before(w.reopenAt) {
-		w.probeAt = now.Add(jitter(probeQuiet))
+		w.probeAt = now.Add(jitter(watching.ProbeInterval))
 		return w.attach(l)
 	}
 	if now.Before(w.probeAt) {
 		return nil
 	}
-	w.probeAt = now.Add(jitter(probeQuiet))
+	w.probeAt = now.Add(jitter(watching.ProbeInterval))
 	if w.link == nil || w.link.full() {
 		return nil
 	}
 	w.cursor.probing = true
-	return w.send(&api.WatchControl{}, progressRequest)
+	return w.send(&api.WatchControl{}, watching.ProgressRequest)
 }
 
 // bestLink returns where the watch should be, or nil. A slow replica is better than one without room.
 func (w *watch) bestLink(now time.Time) (best *link) {
-	if !now.Before(w.crowdedUntil) {
-		w.crowded = nil
-	}
-	if l := w.r.primary(); !slices.Contains(w.crowded, l) {
+	clock := now.Sub(w.r.epoch)
+	if l := w.r.primary(); !w.crowded.Has(l, clock) {
 		return l
 	}
 	toBeat := routing.Silent
 	for _, l := range w.r.links {
-		if state := l.endpoint.route.State(); state < toBeat && !slices.Contains(w.crowded, l) {
+		if state := l.endpoint.route.State(); state < toBeat && !w.crowded.Has(l, clock) {
 			best, toBeat = l, state
 		}
 	}
@@ -311,11 +300,8 @@ func (w *watch) bestLink(now time.Time) (best *link) {
 // leaveCrowded leaves a replica that has no room, and reports whether the watch goes on. One that has
 // been created waits for room. A new one is refused once every connection has refused it.
 func (w *watch) leaveCrowded(now time.Time) bool {
-	if len(w.crowded) == 0 {
-		w.crowdedUntil = now.Add(jitter(roomDelay))
-	}
-	w.crowded = append(w.crowded, w.link)
-	if !w.cursor.created && w.bestLink(now) == nil {
+	w.crowded.Add(w.link, now.Sub(w.r.epoch), jitter(roomDelay))
+	if !w.cursor.Created && w.bestLink(now) == nil {
 		return false
 	}
 	w.detach()
@@ -330,17 +316,15 @@ func (w *watch) seeksRoom() bool {
 }
 
 func (w *watch) attach(l *link) error {
-	w.link, w.create.StartRevision = l, w.cursor.next
+	w.link = l
 	w.history = w.r.history
-	if w.cursor.restart(); w.cursor.created {
-		api.MarkResumed(w.create)
-	}
+	w.cursor.restart()
 	w.logins = w.r.account.logins
 	w.r.keepReceipt(time.Now())
 	open := &api.WatchControl{Open: true, Credential: w.r.credentialFor(w.token, time.Now()), Receipt: w.r.account.receipt}
-	err := w.send(open, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.create}})
+	err := w.send(open, w.cursor.Request(w.create))
 	if err == nil && w.cursor.owed > 0 {
-		err = w.send(&api.WatchControl{}, progressRequest)
+		err = w.send(&api.WatchControl{}, watching.ProgressRequest)
 	}
 	return err
 }
@@ -349,7 +333,7 @@ func (w *watch) detach() {
 	if w.link != nil {
 		w.link.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Stream: w.id, Close: true})
 	}
-	w.link, w.inbox, w.ended, w.consumed = nil, nil, nil, 0
+	w.link, w.inbox, w.ended, w.credit = nil, nil, nil, 0
 	w.renumber()
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
 // pending returns the responses that have arrived.
@@ -149,8 +150,8 @@ func TestCursor(t *testing.T) {
 		next   int64
 	}{
 		"now is fixed by the first replica":  {cursor{}, script{created(5), nil, created(8)}, nil, 6},
-		"now is after the client's own past": {cursor{floor: 7}, script{created(5), event(7, false), event(8, false)}, []int64{8}, 9},
-		"a start in the past stays":          {cursor{next: 2, floor: 7}, script{created(9), event(3, false)}, []int64{3}, 4},
+		"now is after the client's own past": {cursor{Cursor: watching.Cursor{Floor: 7}}, script{created(5), event(7, false), event(8, false)}, []int64{8}, 9},
+		"a start in the past stays":          {cursor{Cursor: watching.Cursor{Next: 2, Floor: 7}}, script{created(9), event(3, false)}, []int64{3}, 4},
 		"a lagging replica's progress":       {cursor{}, script{created(5), progress(9), nil, created(6), progress(7)}, []int64{-9}, 10},
 		"half a response is sent again": {cursor{}, script{created(5), event(6, true), nil, created(6), event(6, true), event(6, false)},
 			[]int64{6, 6}, 7},
@@ -167,8 +168,8 @@ func TestCursor(t *testing.T) {
 				}
 			}
 		}
-		if !slices.Equal(shown, test.shown) || test.cursor.next != test.next {
-			t.Errorf("%s: showed %v and resumes at %d, want %v and %d", name, shown, test.cursor.next, test.shown, test.next)
+		if !slices.Equal(shown, test.shown) || test.cursor.Next != test.next {
+			t.Errorf("%s: showed %v and resumes at %d, want %v and %d", name, shown, test.cursor.Next, test.shown, test.next)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
+	"github.com/quarrystone/steadyhand/routing/watching"
 )
 
 // A watcher follows a range of keys for the whole run, resuming on any replica. In the
@@ -18,8 +19,9 @@ type watcher struct {
 	cs       *clients
 	from, to checker.Key
 	id       uint64
-	next     int64 // the first revision not yet covered
-	sink     *sink // nil between streams
+	next     int64           // the first revision not yet covered, by the checks' own count
+	cursor   watching.Cursor // where it resumes, as the Go client and the relay do
+	sink     *sink           // nil between streams
 
 	ranged *rangedWatch // nil unless the keys are those that are deleted in ranges
 }
@@ -66,6 +68,9 @@ func (w *watcher) tend() {
 	if p == nil {
 		return
 	}
+	if !w.cursor.Created {
+		w.cursor.Next = w.next
+	}
 	s := &sink{watcher: w, p: p}
 	w.sink = s
 	var presented []byte
@@ -75,9 +80,9 @@ func (w *watcher) tend() {
 	p.onStateLoop(func(loop *state.Loop) {
 		if s.stream = loop.OpenWatch(s); s.stream != nil {
 			c.Reached["watch resumed"]++
-			s.stream.As(presented).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-				Key: keyBytes(w.from), RangeEnd: keyBytes(w.to), StartRevision: w.next, ProgressNotify: true,
-				PrevKv: w.ranged != nil}}})
+			s.stream.As(presented).Request(w.cursor.Request(&pb.WatchCreateRequest{
+				Key: keyBytes(w.from), RangeEnd: keyBytes(w.to), ProgressNotify: true,
+				PrevKv: w.ranged != nil}))
 		}
 	})
 }
@@ -105,7 +110,7 @@ func (s *sink) Send(head, events []byte) (room bool) {
 		return true
 	}
 	response := decode(slices.Concat(head, events), new(pb.WatchResponse))
-	switch {
+	switch step := s.cursor.Take(watching.Summarize(response)); {
 	case response.Canceled && response.CompactRevision == 0 && s.as != nil:
 		c.Reached["watch refused"]++
 		s.leave()
@@ -118,9 +123,9 @@ func (s *sink) Send(head, events []byte) (room bool) {
 			s.ranged.missed = append(s.ranged.missed, [2]int64{s.next, response.CompactRevision})
 		}
 		s.begin(response.CompactRevision + 1)
+		s.cursor = watching.Cursor{}
 		s.leave()
-	case response.Created:
-	case len(response.Events) == 0 && response.Header.Revision >= s.next:
+	case step == watching.Progress && response.Header.Revision >= s.next:
 		s.record(checker.Op{Kind: checker.WatchEnd, Revision: response.Header.Revision})
 		s.begin(response.Header.Revision + 1)
 	}
