@@ -27,6 +27,7 @@ var layers = []string{
 	"console metrics ports heap logqueue cpuquota runrecord",
 	"survey salvage",
 	"relay client checker budget",
+	"feeds",
 	"replica etcdapi native peer login secure",
 	"frontend catchup checkpointer walqueue",
 	"state",
@@ -34,7 +35,8 @@ var layers = []string{
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue pace admission background",
-	"routing api latency chart version invariant knownbug share splitmix uplink netpath cgroup",
+	"routing",
+	"api latency chart version invariant knownbug share splitmix uplink netpath cgroup",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.

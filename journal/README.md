@@ -109,6 +109,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
+- [watch pools](watch-pools.md): a relay pools resting watches, merges them across credentials, and moves them at a bounded pace.
 - [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
 
 ## Bugs

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `relay.TestARefusedWatchDoesNotHideAtAVoterWithoutALeader`.
+**Test.** `feeds.TestARefusedWatchDoesNotHideAtAVoterWithoutALeader`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `relay.TestAProgressRequestBehindTheFirstWatchIsAnswered`.
+**Test.** `feeds.TestAProgressRequestBehindTheFirstWatchIsAnswered`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `relay.TestAPartingNoticeNamesNoFutureRevision`.
+**Test.** `feeds.TestAPartingNoticeNamesNoFutureRevision`.

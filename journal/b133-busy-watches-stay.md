@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `relay.TestAStreamLeavesACutOffRelayWhoseVoterIsBehindIt`.
+**Test.** `feeds.TestAStreamLeavesACutOffRelayWhoseVoterIsBehindIt`.

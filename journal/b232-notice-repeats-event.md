@@ -11,11 +11,11 @@ Replicas and relays both do so. No event is now repeated in those cases.
 
 **Cost.** None measured. A quiet watch still sees a notice that it did not ask for, which is what keeps it from ending as compacted.
 
-**Test.** `watch.TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent` and `relay.TestAPartingNoticeDoesNotNameTheWatchsLastEvent`. Both fail without the fix.
+**Test.** `watch.TestAWatchThatLeavesGetsNoNoticeOfItsOwnLastEvent` and `feeds.TestAPartingNoticeDoesNotNameTheWatchsLastEvent`. Both fail without the fix.
 
 **A second fix.** An independent test found that a watch that had just caught up went without its notice, since `sent` was how far its batch reached. So did one whose filter had dropped the newest write. It is now the last event's revision. `watch.TestAWatchThatHasCaughtUpIsToldHowFarWhenItLeaves` and `TestAWatchWhoseFilterDroppedTheNewestWriteIsToldHowFarWhenItLeaves` fail without this.
 
 **A third fix.** At a relay, streams that were merged into one feed shared one `known`, the first stream's. One that had joined could go without its notice and end as compacted, or still get its event twice.
 The feed's watch now keeps what each stream knew when it joined, until the next event reaches them all, and a stream that is split off takes its own along. That costs a map entry for each merged stream.
 With real processes and a restart of the relay, `etcdctl` 3.4.23 printed `v1 v1 v2` before and `v1 v2` after, and a quiet watch of 3.7.4 that had ended as compacted went on.
-`relay.TestAPartingNoticeDoesNotNameAMergedWatchsLastEvent` and `TestAPartingNoticeGoesByWhatEachMergedStreamKnows` fail without this.
+`feeds.TestAPartingNoticeDoesNotNameAMergedWatchsLastEvent` and `TestAPartingNoticeGoesByWhatEachMergedStreamKnows` fail without this.

@@ -10,4 +10,4 @@
 
 **Cost.** A relay refuses watches beyond a share of 256 MiB, at 1 KiB and four times its keys for each. A replica may hold a quarter of `WatcherBytes` in waiting replies, which the budget does not set aside.
 
-**Test.** `relay.TestWatchesCountAgainstTheirPartyForAsLongAsTheyAreKept`, `relay.TestAStreamCountsAgainstItsUserOnceAVoterHasAcceptedIt`, `watch.TestUnreadRepliesCountAgainstTheirParty`.
+**Test.** `feeds.TestWatchesCountAgainstTheirPartyForAsLongAsTheyAreKept`, `feeds.TestAStreamCountsAgainstItsUserOnceAVoterHasAcceptedIt`, `watch.TestUnreadRepliesCountAgainstTheirParty`.

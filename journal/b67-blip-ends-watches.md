@@ -32,7 +32,7 @@ A relay does know what it has sent away. While it is cut off, and for a time aft
 It forgets them when the history changes, and leaves out a watch that no probe has shown to be caught up, which may be one of the last 2 s. None of 90 is now lost, with users on or off. A key written once meanwhile has its event, and one written twice and compacted ends its watch.
 A restore, with a bump or without, still ends the old watches that it ended before.
 
-That costs up to 262,144 hashes, and a new watch of the very same keys and start is served where it would have been told of the compaction. `relay.TestAWatchThatACutOffRelaySentAwayOutlastsACompaction` fails without it, and
+That costs up to 262,144 hashes, and a new watch of the very same keys and start is served where it would have been told of the compaction. `feeds.TestAWatchThatACutOffRelaySentAwayOutlastsACompaction` fails without it, and
 `TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway` guards the exception. **Still open:** a watch that resumes anywhere but at the relay that sent it away.
 
 **After a skip.** That narrowing caused [B268](b268-skip-spares-watch.md).

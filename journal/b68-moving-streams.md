@@ -14,4 +14,4 @@ One case still ends a stream: its replica is lost, or the room to hold responses
 
 **Cost.** The relay decodes the responses of all streams. A refused watch may use up an ID if others were sent behind it.
 
-**Test.** `relay.TestStreamsAndWaitersOutliveTheirVoters`, and `relay.TestAStreamIsUnbrokenHoweverItsFeedMoves`, which runs random requests, stalls and moves against a real hub. `relay.TestAWatchMayHaveAnyIDThatAVoterAllows` and `TestAWatchWithTheIDOfTheWholeStreamMovesLikeAnyOther` are for the ID -1.
+**Test.** `relay.TestStreamsAndWaitersOutliveTheirVoters`, and `feeds.TestAStreamIsUnbrokenHoweverItsFeedMoves`, which runs random requests, stalls and moves against a real hub. `feeds.TestAWatchMayHaveAnyIDThatAVoterAllows` and `TestAWatchWithTheIDOfTheWholeStreamMovesLikeAnyOther` are for the ID -1.

@@ -19,12 +19,13 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/peer"
+	"github.com/quarrystone/steadyhand/internal/relay/feeds"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
 // unsentBytes is the backlog at which a link is closed, since its voter has stopped reading. It is
 // more than all the calls and watches that a relay holds.
-const unsentBytes = 2*doorBytes + watchBytes/keyWeight
+const unsentBytes = 2*doorBytes + feeds.MovingBytes
 
 // A voter is an address to keep a link to.
 type voter struct {
@@ -77,7 +78,6 @@ type link struct {
 	closed   bool
 	notice   *api.Notice // nil until the first
 	applied  uint64
-	feeds    int
 	windows  [laneCount]*share.Ledger // see window
 	bookings map[uint64]booking       // by the ID of a call
 	out      []byte                   // frames of this pass of the loop
@@ -212,9 +212,6 @@ func (l listener) Read(p []byte) (int, error) {
 
 func (l *link) lastHeard() time.Duration { return time.Duration(l.heard.Load()) }
 
-// state is as of the policy's last plan, and means nothing once l is closed.
-func (l *link) state() routing.State { return l.voter.route.State() }
-
 // flush hands what is queued to the writers, and reports whether they had room.
 func (l *link) flush() bool {
 	out := l.out
@@ -272,7 +269,7 @@ func (r *Relay) receive(l *link, kind api.Kind, message []byte) {
 	case api.Kind_KIND_WATCH_DATA:
 		var data api.WatchData
 		if err = data.UnmarshalVTUnsafe(message); err == nil {
-			err = r.watched(l, &data)
+			r.watches.Receive(watchLink{r, l}, &data)
 		}
 	case api.Kind_KIND_NOTICE:
 		n := new(api.Notice)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 )
 
 const (
@@ -27,6 +28,7 @@ type receipt struct {
 	usedAt  time.Time
 	tries   int
 	askAt   time.Time
+	due     queue.Slot // in Relay.receiptsDue; it may be early
 }
 
 // A purpose is what a receipt is for: a token's watches, or with a scope its streams of renewals, or one of its calls to
@@ -68,16 +70,21 @@ func (r *Relay) keepReceipt(credential []byte, scope api.Scope) {
 	}
 	kept.keepers++
 	kept.tries = 0
-	r.askReceipt(p, kept)
+	r.tendReceipt(p, kept)
 }
 
 func (r *Relay) dropReceipt(credential []byte, scope api.Scope) {
 	p := purpose{string(credential), scope}
 	if kept := r.receipts[p]; kept != nil {
 		if kept.keepers, kept.usedAt = kept.keepers-1, r.now; kept.keepers == 0 && (kept.encoded == nil || !p.forStreams()) {
-			delete(r.receipts, p)
+			r.forgetReceipt(p, kept)
 		}
 	}
+}
+
+func (r *Relay) forgetReceipt(p purpose, kept *receipt) {
+	delete(r.receipts, p)
+	r.receiptsDue.Delete(&kept.due)
 }
 
 func (r *Relay) askReceipt(p purpose, kept *receipt) {
@@ -137,14 +144,29 @@ func (r *Relay) showReceipt(request *api.Request, scope api.Scope) {
 }
 
 func (r *Relay) tendReceipts() {
-	for p, kept := range r.receipts {
-		switch {
-		case kept.keepers == 0 && r.now.Sub(kept.usedAt) > receiptMargin:
-			delete(r.receipts, p)
-		case kept.encoded == nil:
-			r.askReceipt(p, kept)
-		default:
-			r.renewReceipt(p, kept)
-		}
+	for r.receiptsDue.Due() <= r.clock() {
+		p := r.receiptsDue.First()
+		r.tendReceipt(p, r.receipts[p])
 	}
+}
+
+// tendReceipt does what is due, and decides when to look again.
+func (r *Relay) tendReceipt(p purpose, kept *receipt) {
+	wait := receiptMargin
+	if kept.keepers == 0 {
+		wait -= r.now.Sub(kept.usedAt)
+	}
+	switch {
+	case wait < 0:
+		r.forgetReceipt(p, kept)
+		return
+	case kept.encoded == nil:
+		r.askReceipt(p, kept)
+	default:
+		r.renewReceipt(p, kept)
+	}
+	if kept.encoded != nil || kept.tries < receiptTries {
+		wait = min(wait, kept.askAt.Sub(r.now))
+	}
+	r.receiptsDue.Set(&kept.due, p, r.clock()+max(wait, receiptRest))
 }

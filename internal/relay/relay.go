@@ -28,6 +28,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/relay/feeds"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -67,11 +68,12 @@ type Relay struct {
 	// The loop's.
 	ctx    context.Context // of Run, from which the links' contexts descend
 	now    time.Time
-	lastID uint64 // of requests and streams
+	lastID uint64 // of requests
 	routes
 	frontend
-	watches
-	receipts receipts
+	watches     *feeds.Set
+	receipts    receipts
+	receiptsDue queue.Schedule[purpose]
 }
 
 // An event is a call, a frame from a voter, or something rarer to do.
@@ -93,7 +95,8 @@ type publishedStatus struct {
 // New returns a relay that is not yet serving.
 func New(cfg Config) (*Relay, error) {
 	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), frontend: newDoor()}
-	r.watches, r.receipts = newWatches(len(cfg.Endpoints)), receipts{}
+	r.watches = feeds.New(watchHost{r}, len(cfg.Endpoints))
+	r.receipts = receipts{}
 	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes)
 	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
@@ -102,7 +105,7 @@ func New(cfg Config) (*Relay, error) {
 		return nil, errors.New("--max-request-bytes must be from 0 to 32 MiB")
 	}
 	r.epoch = time.Now()
-	r.now, r.servedAt = r.epoch, r.epoch
+	r.now = r.epoch
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	r.policy = routing.New[*voter](routing.Config{Connections: routing.All, DialTimeout: dialTimeout}, random)
 	for _, url := range cfg.Endpoints {
@@ -128,7 +131,6 @@ func (r *Relay) Run(ctx context.Context) {
 		case <-ticker.C:
 			r.advance(time.Now())
 			r.tendSideLinks()
-			r.tendFeeds()
 			r.tendReceipts()
 			r.tendLanes()
 		case <-timer.C:
@@ -139,8 +141,9 @@ func (r *Relay) Run(ctx context.Context) {
 		}
 		r.followPolicy()
 		r.dispatch()
+		watchesDue := r.watches.Step()
 		r.flush()
-		if due := min(r.policy.Due(), r.lookAt); due < timerAt {
+		if due := min(r.policy.Due(), r.lookAt, watchesDue); due < timerAt {
 			timerAt = due
 			timer.Reset(due - r.clock())
 		}
@@ -151,7 +154,7 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 	r.reroute()
 	r.handle(events)
-	r.endFeeds()
+	r.watches.EndAll()
 	r.dispatch()
 	r.running.Wait()
 }
@@ -163,7 +166,6 @@ func (r *Relay) advance(now time.Time) {
 	if r.now = now; lost < pausedAfter {
 		return
 	}
-	r.servedAt = r.servedAt.Add(lost)
 	for _, v := range r.voters {
 		for l := v.link; l != nil; l = l.side {
 			heard := l.lastHeard()
@@ -213,7 +215,7 @@ func (r *Relay) publish() {
 	s := &service.Status{
 		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id,
 		Waiting: "this relay reaches no replica that is serving",
-		CutOff:  r.cutOff(),
+		CutOff:  r.policy.Best() >= routing.Leaderless,
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/checker"
@@ -258,6 +259,44 @@ func TestEachClientKeepsItsOwnCredential(t *testing.T) {
 		}
 		if _, err := connect(t, dial, url, "").Get(ctx, "ann"); err == nil {
 			t.Errorf("%s: nobody could read", name)
+		}
+	}
+}
+
+func TestWatchesOfDifferentUsersAreMergedAndEachCanBeRevoked(t *testing.T) {
+	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4"), patient(t)
+	url, _ := startRelay(t, c)
+	admin := connect(t, client.New, url, "")
+	check := func(_ any, err error) { t.Helper(); must(t, err) }
+	users := []string{"root", "ann", "bob", "eve"}
+	for _, name := range users {
+		check(admin.UserAdd(ctx, name, name))
+		check(admin.RoleAdd(ctx, name))
+		check(admin.UserGrantRole(ctx, name, name))
+		check(admin.RoleGrantPermission(ctx, name, "config", "", clientv3.PermissionType(clientv3.PermRead)))
+	}
+	check(admin.AuthEnable(ctx))
+	admin = connect(t, client.New, url, "root")
+	streams := map[string]pb.Watch_WatchClient{}
+	for _, name := range users {
+		login, err := admin.Authenticate(ctx, name, name)
+		must(t, err)
+		streams[name] = watchPlain(metadata.AppendToOutgoingContext(ctx, "token", login.Token), t, dialPlain(t, url), "config")
+	}
+	for name, revoke := range map[string]func(){
+		"ann": func() { check(admin.RoleRevokePermission(ctx, "ann", "config", "")) },
+		"bob": func() { check(admin.UserChangePassword(ctx, "bob", "new")) },
+		"eve": func() { check(admin.UserDelete(ctx, "eve")) },
+	} {
+		awaitWatches(t, c, 1)
+		revoke()
+		check(admin.Put(ctx, "config", "secret"))
+		if resp, err := streams[name].Recv(); err == nil || ctx.Err() != nil {
+			t.Fatalf("once revoked, %s got %v and %v", name, resp, err)
+		}
+		delete(streams, name)
+		for _, stream := range streams {
+			expectEvent(t, stream, 0)
 		}
 	}
 }

@@ -94,6 +94,7 @@ func (r *Relay) drop(v *voter, why error) {
 			l.side.closed = true
 		}
 		l.closed, l.out, v.link = true, nil, nil
+		r.watches.Lost(watchLink{r, l})
 	}
 	if why != nil && !v.failing {
 		v.failing = true
@@ -140,6 +141,7 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 
 func (r *Relay) reportNotice(l *link) {
 	n := l.notice
+	r.watches.Connected(watchLink{r, l})
 	r.policy.Noticed(l.voter.route, routing.Notice{
 		Member: n.MemberId, Term: n.Term, Applied: n.Applied, Serving: n.Serving, HasLeader: n.Leader != 0, Slow: n.Slow,
 	}, r.clock())
@@ -164,7 +166,7 @@ func (r *Relay) meetStranger(v *voter, history api.History) error {
 	}
 	r.cfg.Log.Warn("the endpoints now have another history; serving that",
 		"was", r.history.String(), "now", history.String())
-	r.endFeeds()
+	r.watches.EndAll()
 	r.directory.MoveTo(history)
 	r.followDirectory()
 	for _, kept := range r.voters {
@@ -199,7 +201,7 @@ func (r *Relay) followDirectory() {
 	}
 }
 
-// reroute carries out the policy's plan, and moves the calls and watches that it affects.
+// reroute carries out the policy's plan, and moves the calls that it affects.
 func (r *Relay) reroute() {
 	r.reportHeard()
 	plan := r.policy.Plan(r.clock())
@@ -217,9 +219,6 @@ func (r *Relay) reroute() {
 	}
 	if plan.RouteCalls {
 		r.routeCalls(routing.Never)
-	}
-	if plan.CheckWatches {
-		r.moveFeeds()
 	}
 	r.publish()
 }

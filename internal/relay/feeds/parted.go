@@ -1,13 +1,9 @@
-package relay
+package feeds
 
 import (
 	"hash/maphash"
 	"maps"
 	"time"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A relay that is cut off sends away the watches of etcd's Go client, and one that knows no other endpoint comes back.
@@ -27,51 +23,50 @@ type parted struct {
 	seed          maphash.Seed
 	places        map[uint64]time.Duration // when each was noted, by served
 	served, swept time.Duration            // a clock that stands still while the relay is cut off
-	tendedAt      time.Time
+	advancedAt    time.Duration
 }
 
-func (p *parted) digest(create *pb.WatchCreateRequest, next int64) uint64 {
-	return maphash.Comparable(p.seed, [3]uint64{maphash.Bytes(p.seed, create.Key), maphash.Bytes(p.seed, create.RangeEnd), uint64(next)})
+func (p *parted) digest(s spec, next int64) uint64 {
+	return maphash.Comparable(p.seed, [3]uint64{maphash.String(p.seed, s.key), maphash.String(p.seed, s.end), uint64(next)})
 }
-
-func (r *Relay) cutOff() bool { return r.policy.Best() >= routing.Leaderless }
 
 // rememberParted notes the watches of a stream that is closing. One that is neither resumed nor shown by a probe to have
-// caught up is left out, since a voter may have been about to end it as compacted.
-func (r *Relay) rememberParted(s *stream) {
-	if !r.cutOff() || !s.resumes() {
+// caught up is left out, since a replica may have been about to end it as compacted.
+func (set *Set) rememberParted(s *stream) {
+	if !set.cutOff() || !s.resumes() {
 		return
 	}
-	p, f := &r.parted, s.feed
+	p := &set.parted
 	if p.places == nil {
-		*p = parted{seed: maphash.MakeSeed(), places: map[uint64]time.Duration{}, tendedAt: r.now}
+		p.seed = maphash.MakeSeed()
+		p.places = map[uint64]time.Duration{}
 	}
-	for _, w := range f.watches {
-		if !w.ended && (w.resumed || f.answers > w.answers) && len(p.places) < maxParted {
-			p.places[p.digest(w.create, f.place(w))] = p.served
+	for _, w := range s.watches {
+		if w.topic.ended || len(p.places) >= maxParted {
+			continue
+		}
+		if cursor := s.feed.cursorOf(w.topic); cursor.Resumed {
+			p.places[p.digest(w.topic.spec, cursor.Next)] = p.served
 		}
 	}
 }
 
 // has reports whether a new watch begins where one was sent away. etcd's older clients begin a revision sooner.
-func (p *parted) has(w *watch) bool {
-	if p.places == nil || w.next == 0 {
+func (p *parted) has(t *topic) bool {
+	if p.places == nil || t.cursor.Next == 0 {
 		return false
 	}
-	_, at := p.places[p.digest(w.create, w.next)]
-	_, before := p.places[p.digest(w.create, w.next+1)]
+	_, at := p.places[p.digest(t.spec, t.cursor.Next)]
+	_, before := p.places[p.digest(t.spec, t.cursor.Next+1)]
 	return at || before
 }
 
-func (r *Relay) tendParted() {
-	p := &r.parted
-	if p.places == nil {
-		return
+func (p *parted) advance(now time.Duration, cutOff bool) {
+	if !cutOff {
+		p.served += now - p.advancedAt
 	}
-	if !r.cutOff() {
-		p.served += r.now.Sub(p.tendedAt)
-	}
-	if p.tendedAt = r.now; p.served-p.swept < partedSweep {
+	p.advancedAt = now
+	if p.served-p.swept < partedSweep {
 		return
 	}
 	p.swept = p.served

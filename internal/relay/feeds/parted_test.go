@@ -1,4 +1,4 @@
-package relay
+package feeds
 
 import (
 	"slices"
@@ -7,7 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 func TestAWatchThatACutOffRelaySentAwayOutlastsACompaction(t *testing.T) {
@@ -24,9 +24,9 @@ func TestAWatchThatACutOffRelaySentAwayOutlastsACompaction(t *testing.T) {
 		"one of its events is gone":    {start: place, compacted: true, meanwhile: func(b *bench) { b.put("k"); b.put("k") }},
 		"another begins sooner":        {start: place - 2, compacted: true},
 		"another begins later":         {start: place + 1, compacted: true},
-		"the history has changed":      {start: place, compacted: true, meanwhile: (*bench).endFeeds},
-		"TCP tells it late":            {start: place, meanwhile: func(b *bench) { b.now = b.now.Add(2 * time.Minute); b.tick() }},
-		"the relay has long recovered": {start: place, compacted: true, meanwhile: func(b *bench) { b.now = b.now.Add(partedFor); b.tick() }},
+		"the history has changed":      {start: place, compacted: true, meanwhile: (*bench).EndAll},
+		"TCP tells it late":            {start: place, meanwhile: func(b *bench) { b.now += 2 * time.Minute; b.tick() }},
+		"the relay has long recovered": {start: place, compacted: true, meanwhile: func(b *bench) { b.now += partedFor; b.tick() }},
 	} {
 		b := newBench(t, 0)
 		b.put("other")
@@ -59,7 +59,7 @@ func TestALaterCutOffDoesNotRenewAPlace(t *testing.T) {
 	b.settle()
 	for _, want := range []int{1, 0} {
 		b.strand()
-		b.now = b.now.Add(partedFor * 2 / 3)
+		b.now += partedFor * 2 / 3
 		if b.tick(); len(b.parted.places) != want {
 			t.Fatalf("it remembers %d places, want %d", len(b.parted.places), want)
 		}
@@ -71,9 +71,9 @@ func TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway(t *testing
 	b := newBench(t, 0)
 	b.compact()
 	c := b.watchFrom(2)
-	b.handle(nil)
-	l := c.WatchStream.(*stream).feed.link
-	b.carryUp(l)
+	b.drain()
+	l := c.WatchStream.(*stream).feed.link.Link.(*replica)
+	b.carryUp(l, 1<<30)
 	b.carryDown(l, 1)
 	if b.strand(); len(c.responses) != 1 || c.err == nil {
 		t.Fatalf("got %v and %v", c.responses, c.err)
@@ -86,16 +86,14 @@ func TestAWatchThatWasAboutToEndAsCompactedIsNotSparedByBeingSentAway(t *testing
 
 // strand cuts the relay off until it has let go of its streams.
 func (b *bench) strand() {
-	b.cutOff(b.voters...)
+	b.cutOff(b.replicas[:]...)
 	for range 12 {
 		b.tick()
 	}
-	for _, v := range b.voters {
-		v.link.notice = &api.Notice{Serving: true, Leader: 1}
-		v.link.heard.Store(int64(b.clock()))
-		b.reportNotice(v.link)
+	for _, r := range b.replicas {
+		r.state = routing.Healthy
 	}
-	b.reroute()
+	b.drain()
 }
 
 func (b *bench) compact() {

@@ -1,10 +1,10 @@
-package relay
+package feeds
 
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A resumer is the sink of a client that would open another stream.
@@ -27,32 +28,25 @@ func (c *resumer) Resumes() bool { return true }
 func (c *resumer) Leaving() bool { return false }
 func (c *resumer) End(err error) { c.err = err }
 
-func (c *resumer) Send(head, _ []byte) bool {
+func (c *resumer) Send(head, events []byte) bool {
 	resp := new(pb.WatchResponse)
 	c.responses = append(c.responses, resp)
-	return proto.Unmarshal(head, resp) == nil
+	return proto.Unmarshal(slices.Concat(head, events), resp) == nil
 }
 
 func (b *bench) watchFrom(start int64) *resumer {
 	c := new(resumer)
-	c.WatchStream = b.OpenWatch(c, nil, share.Holder{Party: 10})
+	c.WatchStream = b.Open(c, nil, share.Holder{Party: 10})
 	c.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start}}})
 	return c
 }
 
-// cutOff has voters say that they have no leader, for longer than an election is given.
-func (b *bench) cutOff(voters ...*voter) {
-	for _, v := range voters {
-		v.link.notice = &api.Notice{MemberId: 9, Serving: true}
+// cutOff has replicas be without a leader for longer than an election is given.
+func (b *bench) cutOff(replicas ...*replica) {
+	for _, r := range replicas {
+		r.state = routing.Leaderless
 	}
-	for range 2 {
-		for _, v := range b.voters {
-			v.link.heard.Store(int64(b.clock()))
-			b.reportNotice(v.link)
-		}
-		b.reroute()
-		b.now = b.now.Add(600 * time.Millisecond)
-	}
+	b.drain()
 }
 
 func TestAProgressRequestBehindTheFirstWatchIsAnswered(t *testing.T) {
@@ -80,13 +74,14 @@ func TestARefusedWatchDoesNotHideAtAVoterWithoutALeader(t *testing.T) {
 	b := newBench(t, 0)
 	c := b.watchFrom(0)
 	b.settle()
-	b.cutOff(b.voters[1])
+	b.cutOff(b.replicas[1])
 	f := c.WatchStream.(*stream).feed
 	f.part()
 	f.proceed()
+	b.drain()
 	refusal, _ := proto.Marshal(&pb.WatchResponse{WatchId: wholeStream, Created: true, Canceled: true, CancelReason: "permission denied"})
-	if err := b.watched(b.voters[0].link, &api.WatchData{Stream: f.id, Response: refusal}); err != nil || c.err == nil {
-		t.Errorf("the stream goes on (%v)", err)
+	if b.Receive(b.replicas[0], &api.WatchData{Stream: f.id, Response: refusal}); c.err == nil {
+		t.Error("the stream goes on")
 	}
 }
 
@@ -94,7 +89,7 @@ func TestAStreamLeavesACutOffRelayWhoseVoterIsBehindIt(t *testing.T) {
 	b := newBench(t, 0)
 	c := b.watchFrom(0)
 	b.settle()
-	b.cutOff(b.voters...)
+	b.cutOff(b.replicas[:]...)
 	if b.settle(); c.err != nil {
 		t.Fatalf("a stream whose probes are answered ended with %v", c.err)
 	}
@@ -111,7 +106,7 @@ func TestAWatchMayHaveAnyIDThatAVoterAllows(t *testing.T) {
 	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), WatchId: -1}}}
 	direct, relayed := new(resumer), new(resumer)
 	b.hub.Open(direct).Request(create)
-	b.OpenWatch(relayed, nil, share.Holder{Party: 10}).Request(create)
+	b.Open(relayed, nil, share.Holder{Party: 10}).Request(create)
 	if b.settle(); len(direct.responses) != 1 || len(relayed.responses) != 1 {
 		t.Fatalf("got %v and %v", direct.responses, relayed.responses)
 	}
@@ -123,7 +118,7 @@ func TestAWatchMayHaveAnyIDThatAVoterAllows(t *testing.T) {
 // Its own notices look like those that speak for the whole stream.
 func TestAWatchWithTheIDOfTheWholeStreamMovesLikeAnyOther(t *testing.T) {
 	b, c := newBench(t, 0), recorder{}
-	s := b.OpenWatch(c, nil, share.Holder{Party: 10})
+	s := b.Open(c, nil, share.Holder{Party: 10})
 	for _, id := range []int64{-1, 7, -1} {
 		s.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: fmt.Append(nil, id), WatchId: id}}})
 	}
@@ -132,10 +127,8 @@ func TestAWatchWithTheIDOfTheWholeStreamMovesLikeAnyOther(t *testing.T) {
 	b.settle()
 
 	f := s.(*stream).feed
-	notice, _ := proto.Marshal(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 3}, WatchId: b.idAtVoter(-1)})
-	if err := b.watched(f.link, &api.WatchData{Stream: f.id, Response: notice}); err != nil {
-		t.Fatal(err)
-	}
+	notice, _ := proto.Marshal(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 3}, WatchId: b.idAtReplica(-1)})
+	b.Receive(f.link.Link, &api.WatchData{Stream: f.id, Response: notice})
 	f.part()
 	b.put("7")
 	b.put("-1")
@@ -156,9 +149,9 @@ type recorder map[int64][]string
 
 func (recorder) End(error) {}
 
-func (c recorder) Send(head, _ []byte) bool {
+func (c recorder) Send(head, events []byte) bool {
 	resp, what := new(pb.WatchResponse), "notice"
-	switch err := proto.Unmarshal(head, resp); {
+	switch err := proto.Unmarshal(slices.Concat(head, events), resp); {
 	case err != nil:
 		what = err.Error()
 	case resp.Created && resp.Canceled:
@@ -226,15 +219,15 @@ func TestAPartingNoticeGoesByWhatEachMergedStreamKnows(t *testing.T) {
 				clients[i] = b.watchFrom(start)
 				b.settle()
 			}
-			if len(b.feeds) != 1 {
-				t.Fatalf("%s: %d feeds", name, len(b.feeds))
+			if b.visits.Len() != 1 {
+				t.Fatalf("%s: %d feeds", name, b.visits.Len())
 			}
 			if test.later {
 				b.put("k")
 				b.settle()
 			}
 			if s := clients[1].WatchStream.(*stream); split {
-				s.feed.split(s)
+				s.split()
 			}
 			var got [2]int64
 			for i, c := range clients {

@@ -1,9 +1,10 @@
-package relay
+package feeds
 
 import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -39,15 +40,17 @@ func TestWatchesCountAgainstTheirPartyForAsLongAsTheyAreKept(t *testing.T) {
 		"denied":  {WatchId: -1, Created: true, Canceled: true, CancelReason: "denied"},
 		"created": {Created: true},
 	} {
-		r, l := linked(t)
+		r := newBench(t, 0)
+		l := r.replicas[0]
+		r.Lost(r.replicas[1])
 		response, _ := proto.Marshal(answer)
 		watch := func(party share.Party, sink *tally) {
 			create := &pb.WatchCreateRequest{Key: make([]byte, keyBytes)}
-			r.OpenWatch(sink, nil, share.Holder{Party: party}).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
-			if r.handle(nil); len(l.out) > keyBytes {
-				_ = r.watched(l, &api.WatchData{Stream: r.lastID, Response: response})
+			r.Open(sink, nil, share.Holder{Party: party}).Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+			if r.tick(); slices.ContainsFunc(l.up, func(c *api.WatchControl) bool { return len(c.Request) > keyBytes }) {
+				r.Receive(l, &api.WatchData{Stream: r.lastStream, Response: response})
 			}
-			l.out = nil
+			l.up = nil
 		}
 		before, greedy, modest := heapBytes(), new(tally), new(tally)
 		for range watches {
@@ -63,16 +66,19 @@ func TestWatchesCountAgainstTheirPartyForAsLongAsTheyAreKept(t *testing.T) {
 }
 
 func TestAStreamCountsAgainstItsUserOnceAVoterHasAcceptedIt(t *testing.T) {
-	r, l := linked(t)
+	r := newBench(t, 0)
+	l := r.replicas[0]
+	r.Lost(r.replicas[1])
 	created, _ := proto.Marshal(&pb.WatchResponse{Created: true})
 	sink := new(tally)
 	var streams []service.WatchStream
 	for user := range uint32(4000) { // more than strangers may have
-		s := r.OpenWatch(sink, []byte(api.Token{User: user + 1}.String()), share.Holder{Party: share.Strangers, Client: uint64(user)})
+		s := r.Open(sink, []byte(api.Token{User: user + 1}.String()), share.Holder{Party: share.Strangers, Client: uint64(user)})
 		s.Request(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: new(pb.WatchCreateRequest)}})
-		r.handle(nil)
+		r.now += time.Millisecond
+		r.drain()
 		s.Request(progressRequest)
-		_ = r.watched(l, &api.WatchData{Stream: r.lastID, Response: created})
+		r.Receive(l, &api.WatchData{Stream: r.lastStream, Response: created})
 		streams = append(streams, s)
 	}
 	if sink.refused > 0 {
@@ -81,7 +87,7 @@ func TestAStreamCountsAgainstItsUserOnceAVoterHasAcceptedIt(t *testing.T) {
 	for _, s := range streams {
 		s.Close()
 	}
-	if r.handle(nil); r.watchRoom.Total() != 0 || r.requestRoom.Total() != 0 || r.feedRoom.Total() != 0 {
+	if r.drain(); r.watchRoom.Total() != 0 || r.requestRoom.Total() != 0 || r.feedRoom.Total() != 0 {
 		t.Error("something is still counted")
 	}
 }

@@ -1,0 +1,76 @@
+package queue
+
+import (
+	"container/heap"
+	"math"
+	"time"
+)
+
+// A Schedule holds items in the order of their times, so that nothing need look at those that are not due.
+// It has no limit of its own, and is not safe for concurrent use. The zero value is empty.
+type Schedule[T any] struct{ entries entries[T] }
+
+// A Slot is an item's place in a Schedule. The zero value is in none.
+type Slot struct{ position int } // its index, plus one
+
+// Len returns the number of items.
+func (s *Schedule[T]) Len() int { return len(s.entries) }
+
+// Due returns the earliest time, or the longest duration if there is no item.
+func (s *Schedule[T]) Due() time.Duration {
+	if len(s.entries) == 0 {
+		return math.MaxInt64
+	}
+	return s.entries[0].at
+}
+
+// First returns the item with the earliest time. There must be one.
+func (s *Schedule[T]) First() T { return s.entries[0].item }
+
+// Set adds an item, or changes its time.
+func (s *Schedule[T]) Set(slot *Slot, item T, at time.Duration) {
+	if slot.position == 0 {
+		heap.Push(&s.entries, entry[T]{at, slot, item})
+		return
+	}
+	s.entries[slot.position-1].at = at
+	heap.Fix(&s.entries, slot.position-1)
+}
+
+// Delete removes an item, if it is there.
+func (s *Schedule[T]) Delete(slot *Slot) {
+	if slot.position != 0 {
+		heap.Remove(&s.entries, slot.position-1)
+		slot.position = 0
+	}
+}
+
+type entry[T any] struct {
+	at   time.Duration
+	slot *Slot
+	item T
+}
+
+// entries implements heap.Interface.
+type entries[T any] []entry[T]
+
+func (e entries[T]) Len() int           { return len(e) }
+func (e entries[T]) Less(i, j int) bool { return e[i].at < e[j].at }
+
+func (e entries[T]) Swap(i, j int) {
+	e[i], e[j] = e[j], e[i]
+	e[i].slot.position = i + 1
+	e[j].slot.position = j + 1
+}
+
+func (e *entries[T]) Push(x any) {
+	*e = append(*e, x.(entry[T]))
+	x.(entry[T]).slot.position = len(*e)
+}
+
+func (e *entries[T]) Pop() any {
+	last := len(*e) - 1
+	(*e)[last] = entry[T]{}
+	*e = (*e)[:last]
+	return nil
+}

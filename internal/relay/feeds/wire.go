@@ -1,0 +1,180 @@
+package feeds
+
+import (
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/routing/watching"
+)
+
+// The fields of etcd's messages that the relay looks at.
+const (
+	responseHeader, responseID, responseCreated, responseCanceled       = 1, 2, 3, 4
+	responseCompacted, responseReason, responseFragment, responseEvents = 5, 6, 7, 11
+
+	headerCluster, headerMember, headerRevision, headerTerm = 1, 2, 3, 4
+
+	eventKV       = 2
+	kvModRevision = 3
+)
+
+var errMalformed = errors.New("the replica sent a malformed watch response")
+
+// A response is an etcdserverpb.WatchResponse whose events stay encoded, so that all who get them share the bytes.
+type response struct {
+	watching.Response
+	header header
+	id     int64 // in head
+	reason string
+
+	head, events      []byte // the whole, as a service.WatchSink takes it
+	beforeID, afterID []byte // the rest of the head
+}
+
+// parse takes a response in canonical form, which has its fields in order.
+func (r *response) parse(encoded []byte) error {
+	var lastEvent []byte
+	var idBegins, idEnds, headEnds int
+	all := fields{rest: encoded}
+	for previous := protowire.Number(0); all.next(); previous = all.number {
+		if all.number < previous {
+			return errMalformed
+		}
+		end := len(encoded) - len(all.rest)
+		switch all.number {
+		case responseHeader:
+			r.header = parseHeader(all.bytes)
+			idBegins, idEnds = end, end
+		case responseID:
+			r.id = int64(all.value)
+			idEnds = end
+		case responseCreated:
+			r.Created = all.value != 0
+		case responseCanceled:
+			r.Canceled = all.value != 0
+		case responseCompacted:
+			r.Compacted = all.value != 0
+		case responseReason:
+			r.reason = string(all.bytes)
+		case responseFragment:
+			r.Fragment = all.value != 0
+		case responseEvents:
+			lastEvent = all.bytes
+		}
+		if all.number < responseEvents {
+			headEnds = end
+		}
+	}
+	r.Revision = r.header.revision
+	r.LastEvent = int64(field(field(lastEvent, eventKV).bytes, kvModRevision).value)
+	r.head, r.events = encoded[:headEnds:headEnds], encoded[headEnds:]
+	r.beforeID, r.afterID = encoded[:idBegins], encoded[idEnds:headEnds]
+	if len(all.rest) > 0 || (len(r.events) > 0 && r.LastEvent == 0) {
+		return errMalformed
+	}
+	return nil
+}
+
+// headFor returns the head with another watch ID. Most of a topic's watches have the same, and so share one.
+func (r *response) headFor(id int64) []byte {
+	if id == r.id {
+		return r.head
+	}
+	head := make([]byte, 0, len(r.beforeID)+1+protowire.SizeVarint(uint64(id))+len(r.afterID))
+	head = append(head, r.beforeID...)
+	if id != 0 {
+		head = protowire.AppendTag(head, responseID, protowire.VarintType)
+		head = protowire.AppendVarint(head, uint64(id))
+	}
+	r.id = id
+	r.head = append(head, r.afterID...)
+	return r.head
+}
+
+// fields reads an encoded message. It stops, with something left, at a field that is malformed.
+type fields struct {
+	rest   []byte
+	number protowire.Number
+	value  uint64
+	bytes  []byte
+}
+
+func (f *fields) next() bool {
+	number, kind, tagSize := protowire.ConsumeTag(f.rest)
+	size := -1
+	f.value, f.bytes = 0, nil
+	switch {
+	case tagSize < 0:
+	case kind == protowire.VarintType:
+		f.value, size = protowire.ConsumeVarint(f.rest[tagSize:])
+	case kind == protowire.BytesType:
+		f.bytes, size = protowire.ConsumeBytes(f.rest[tagSize:])
+	}
+	if size < 0 {
+		return false
+	}
+	f.number = number
+	f.rest = f.rest[tagSize+size:]
+	return true
+}
+
+// field finds one in a message. If there is none, the result is empty.
+func field(message []byte, number protowire.Number) fields {
+	for f := (fields{rest: message}); f.next(); {
+		if f.number == number {
+			return f
+		}
+	}
+	return fields{}
+}
+
+// A header is an etcdserverpb.ResponseHeader. Its methods encode the responses that the relay gives in a replica's stead.
+type header struct {
+	cluster, member, term uint64
+	revision              int64
+}
+
+func parseHeader(encoded []byte) (h header) {
+	for f := (fields{rest: encoded}); f.next(); {
+		switch f.number {
+		case headerCluster:
+			h.cluster = f.value
+		case headerMember:
+			h.member = f.value
+		case headerRevision:
+			h.revision = int64(f.value)
+		case headerTerm:
+			h.term = f.value
+		}
+	}
+	return h
+}
+
+// update keeps the later of two.
+func (h *header) update(other header) {
+	if other.revision >= h.revision {
+		*h = other
+	}
+}
+
+func (h header) refusal(reason string) []byte {
+	return h.encode(&pb.WatchResponse{WatchId: watching.WholeStream, Created: true, Canceled: true, CancelReason: reason})
+}
+
+func (h header) cancellation(id int64) []byte {
+	return h.encode(&pb.WatchResponse{WatchId: id, Canceled: true})
+}
+
+func (h header) notice(id, revision int64) []byte {
+	h.revision = revision
+	return h.encode(&pb.WatchResponse{WatchId: id})
+}
+
+func (h header) encode(r *pb.WatchResponse) []byte {
+	r.Header = &pb.ResponseHeader{ClusterId: h.cluster, MemberId: h.member, RaftTerm: h.term, Revision: h.revision}
+	encoded, _ := proto.Marshal(r) // Its one string is a constant.
+	return encoded
+}

@@ -1,0 +1,41 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/routing"
+)
+
+// This file joins the relay to package feeds.
+
+// OpenWatch implements service.Backend.
+func (r *Relay) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
+	return r.watches.Open(sink, r.credential(credential), holder)
+}
+
+// A watchHost is a feeds.Host.
+type watchHost struct{ r *Relay }
+
+func (h watchHost) Post(do func())                   { h.r.inbox.Force(event{do: do}) }
+func (h watchHost) Now() time.Duration               { return h.r.clock() }
+func (h watchHost) Retain(credential []byte)         { h.r.keepReceipt(credential, api.Scope{}) }
+func (h watchHost) Release(credential []byte)        { h.r.dropReceipt(credential, api.Scope{}) }
+func (h watchHost) Receipt(credential []byte) []byte { return h.r.receiptFor(credential, api.Scope{}) }
+
+func (h watchHost) Accepted(credential []byte) share.Party {
+	h.r.proven.add(credential)
+	return h.r.Party(credential, share.Strangers)
+}
+
+// A watchLink is a feeds.Link.
+type watchLink struct {
+	r *Relay
+	l *link
+}
+
+func (w watchLink) State() routing.State        { return w.l.voter.route.State() }
+func (w watchLink) Control(c *api.WatchControl) { w.l.enqueue(api.Kind_KIND_WATCH_CONTROL, c) }
+func (w watchLink) Fail(err error)              { w.r.fail(w.l, err) }
