@@ -23,13 +23,14 @@ const streamGrace = 4 * time.Second
 
 // A leaderMonitor knows whether the replica has lacked a leader for its grace.
 type leaderMonitor struct {
-	grace time.Duration
+	grace  time.Duration
+	onLost func()
 	// lost is closed when that becomes so, and replaced when a leader is found.
 	lost atomic.Pointer[chan struct{}]
 }
 
 func newLeaderMonitor() *leaderMonitor {
-	m := &leaderMonitor{grace: leaderlessGrace}
+	m := &leaderMonitor{grace: leaderlessGrace, onLost: func() {}}
 	m.lost.Store(new(make(chan struct{})))
 	return m
 }
@@ -51,6 +52,7 @@ func (m *leaderMonitor) run(ctx context.Context, b service.Backend) {
 		case <-changed:
 		case <-graceOver:
 			close(*m.lost.Load())
+			m.onLost()
 		case <-ctx.Done():
 			return
 		}

@@ -49,8 +49,9 @@ func (g *generation) offer(name string, m method) h2.Method {
 	if name == pb.Lease_LeaseKeepAlive_FullMethodName {
 		return h2.Method{Streaming: true, Renews: true, Start: g.startRenewals}
 	}
-	// Not the streams that a lock's contender opens, since it would give up its place with them. Nor RangeStream, which nobody repeats.
-	resumed := name == pb.Watch_Watch_FullMethodName
+	if name == pb.Watch_Watch_FullMethodName {
+		return h2.Method{Streaming: true, HandlerBytes: backlogStepBytes, Start: g.startWatches}
+	}
 	serve := func(s remoteStream) error {
 		if m.stream != nil {
 			return m.stream(m.service, s)
@@ -86,50 +87,13 @@ func (g *generation) offer(name string, m method) h2.Method {
 			}
 			if contends && s.EtcdClient() {
 				ctx = context.WithValue(ctx, repeatsKey{}, true)
-			} else if (contends || resumed) && !s.EtcdClient() {
+			} else if contends {
 				g.staying.Add(1)
 				defer g.staying.Add(-1)
 			}
-			if resumed {
-				ctx = context.WithValue(g.pinStream(ctx, s, false), watchStreamKey{}, s)
-				defer visitOf(s).sawStream(false)
-				began := time.Now()
-				endWatches(s, began, serve(remoteStream{s, ctx}))
-			} else {
-				s.Finish(serve(remoteStream{s, ctx}))
-			}
+			s.Finish(serve(remoteStream{s, ctx}))
 		}()
 	}}
-}
-
-// endWatches lets etcd's Go client send its first requests. If gRPC is repeating the stream, and finds it ended
-// as it sends them again, it reports io.EOF in place of err, and the client gives up its watches.
-func endWatches(s *h2.Stream, began time.Time, err error) {
-	if s.EtcdClient() {
-		young := time.Since(began) < shortestStream
-		if s.AwaitRequest(shortestStream); young {
-			s.AwaitReplay()
-		}
-	}
-	s.Finish(err)
-}
-
-type watchStreamKey struct{}
-
-// watchStreamOf is nil unless the call is a stream of watches that came through the transport.
-func watchStreamOf(ctx context.Context) *h2.Stream {
-	s, _ := ctx.Value(watchStreamKey{}).(*h2.Stream)
-	return s
-}
-
-// movable reports whether a call's client is known to go on elsewhere after errTryElsewhere.
-func movable(ctx context.Context) bool { return movableStream(ctx) != nil }
-
-func movableStream(ctx context.Context) *h2.Stream {
-	if s := watchStreamOf(ctx); s != nil && s.EtcdClient() {
-		return s
-	}
-	return nil
 }
 
 // A remoteStream is a call as gRPC's handlers expect it.

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/h2"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 const (
@@ -23,57 +24,59 @@ const (
 	renewalChargeStep = 4 << 10
 )
 
-// renewals serves a LeaseKeepAlive stream from the network. It has no goroutine while it waits, since
-// some clients open a stream for each lease.
+// renewals is the h2.Handler of a LeaseKeepAlive stream.
 type renewals struct {
 	*generation
-	stream *h2.Stream
-	ctx    context.Context
-	began  time.Time
+	stream     *h2.Stream
+	ctx        context.Context // has the credential, and ends only if that does
+	release    func()          // of ctx
+	leaderLost <-chan struct{}
+	began      time.Duration // by the usher's clock
 
-	mu       sync.Mutex
 	pipeline pipeline
 	charged  int   // for the pipeline
 	failed   bool  // it is about to end, and does nothing more
 	ushered  bool  // its first renewal has been shown to the usher, or need not be
 	held     bool  // by the usher
 	end      error // follows the pipeline; io.EOF after a half-close
+
+	mu      sync.Mutex
+	changes []func() // for the next step to make
 }
 
 // startRenewals does not block.
 func (g *generation) startRenewals(s *h2.Stream) {
 	defer g.contain(s.Finish)
-	r := &renewals{generation: g, stream: s, ctx: g.pinStream(s.NewContext(), s, true), began: time.Now(), ushered: !s.EtcdClient()}
+	ctx := g.pinStream(s.Values(), s, true)
+	r := &renewals{generation: g, stream: s, leaderLost: g.streamLeader.lostFor(ctx), began: g.usher.now(), ushered: !s.EtcdClient()}
 	r.pipeline.submit = r.submitRenewals
 	s.MarkRepeatable()
-	if err := g.admitBy(r.ctx, g.streamLeader); err != nil {
+	if err := g.admitBy(ctx, g.streamLeader); err != nil {
 		s.Finish(err)
 		return
 	}
-	var release func()
-	r.ctx, release = g.outlast(r.ctx, api.ScopeOfRenewals())
-	context.AfterFunc(r.ctx, func() {
-		release()
-		visitOf(s).sawStream(true)
-		s.Finish(contextError(r.ctx))
-	})
-	if lost := g.streamLeader.lostFor(r.ctx); lost != nil {
-		go func() {
-			select {
-			case <-lost:
-				s.Finish(rpctypes.ErrGRPCNoLeader)
-			case <-r.ctx.Done():
-			}
-		}()
+	r.ctx, r.release = g.outlast(ctx, api.ScopeOfRenewals())
+	if r.ctx.Done() != nil {
+		context.AfterFunc(r.ctx, func() { s.Finish(contextError(r.ctx)) })
 	}
-	go r.step()
+	s.Handle(r)
 }
 
-// step sends the answers that are due, and submits the requests that have come. It runs whenever there may be either.
-func (r *renewals) step() {
+func (r *renewals) Close() {
+	r.release()
+	visitOf(r.stream).sawStream(true)
+}
+
+// Step sends the answers that are due, and submits the requests that have come.
+func (r *renewals) Step() {
 	defer r.contain(r.stream.Finish)
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	if isClosed(r.leaderLost) {
+		r.stream.Finish(rpctypes.ErrGRPCNoLeader)
+		return
+	}
+	for _, change := range r.takeChanges() {
+		change()
+	}
 	if r.failed {
 		return
 	}
@@ -96,7 +99,7 @@ func (r *renewals) step() {
 	}
 }
 
-// fail ends the stream. It needs r.mu.
+// fail ends the stream.
 func (r *renewals) fail(a service.Answer) {
 	r.failed = true
 	if errors.Is(a.Err, rpctypes.ErrGRPCInvalidAuthToken) && isUnconfirmed(r.ctx) {
@@ -108,7 +111,7 @@ func (r *renewals) fail(a service.Answer) {
 	r.stream.Finish(clientError(a))
 }
 
-// hasRoom charges the stream for its pipeline, and reports whether that may grow. It needs r.mu.
+// hasRoom charges the stream for its pipeline, and reports whether that may grow.
 func (r *renewals) hasRoom() bool {
 	owed := r.pipeline.bytes() / renewalChargeStep * renewalChargeStep
 	if owed != r.charged && !r.stream.Keep(owed) {
@@ -119,9 +122,9 @@ func (r *renewals) hasRoom() bool {
 	return owed < maxRenewalBytes
 }
 
-// read takes the next request, if there is one. It needs r.mu.
+// read takes the next request, if there is one.
 func (r *renewals) read() (found bool, _ error) {
-	data, found, err := r.stream.Poll(r.step)
+	data, found, err := r.stream.Poll()
 	if !found {
 		return false, err
 	}
@@ -132,8 +135,8 @@ func (r *renewals) read() (found bool, _ error) {
 	if err := unmarshal(data, &req); err != nil {
 		return false, err
 	}
-	cutOff := r.stream.EtcdClient() && r.usher.stance() == CutOff && time.Since(r.began) >= shortestStream
-	if r.ushered && cutOff || !r.ushered && r.cannotServe.Load() && isClosed(r.stream.Dismissed()) {
+	cutOff := r.stream.EtcdClient() && r.usher.stance() == CutOff && r.usher.now()-r.began >= shortestStream
+	if r.ushered && cutOff || !r.ushered && r.cannotServe.Load() && r.stream.Dismissed() {
 		r.stream.Finish(errTryElsewhere)
 		return false, errTryElsewhere
 	}
@@ -149,26 +152,31 @@ func (r *renewals) read() (found bool, _ error) {
 
 func (r *renewals) submitRenewals(c *api.Command, done func(service.Answer)) {
 	r.start(r.ctx, c, func(a service.Answer) {
-		go r.after(func() { done(a) })
+		r.post(func() { done(a) })
 	})
 }
 
 func (r *renewals) bounce() { r.stream.Finish(errTryElsewhere) }
 
 func (r *renewals) enter() {
-	go r.after(func() {
+	r.post(func() {
 		r.held = false
 		r.pipeline.flush()
 	})
 }
 
-// after makes a change, and then a step. It is for those who may hold r.mu, or must not wait for it.
-func (r *renewals) after(change func()) {
-	defer r.contain(r.stream.Finish)
-	func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		change()
-	}()
-	r.step()
+// post has the next step make a change. It may be called from anywhere.
+func (r *renewals) post(change func()) {
+	r.mu.Lock()
+	r.changes = append(r.changes, change)
+	r.mu.Unlock()
+	r.stream.Wake(poll.Prompt)
+}
+
+func (r *renewals) takeChanges() []func() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	changes := r.changes
+	r.changes = nil
+	return changes
 }

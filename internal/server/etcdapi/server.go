@@ -52,11 +52,11 @@ type Server struct {
 	// inquiries never retires, and has no connections. It answers a local call for the status.
 	inquiries *generation
 
-	ctx      context.Context // ends with Close
-	cancel   context.CancelFunc
-	running  sync.WaitGroup
-	sinks    sync.Map     // the keys are the open streams' *watchSink
-	backlogs *share.Limit // of those sinks
+	ctx        context.Context // ends with Close
+	cancel     context.CancelFunc
+	running    sync.WaitGroup
+	backlogs   *backlogs
+	transports sync.Map // the keys are the *h2.Server of the generations that may have clients
 	// overdraft is held by the one JSON write whose response is being encoded although there is no room for that.
 	overdraft  atomic.Bool
 	conversion conversionLimit
@@ -87,6 +87,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	}}
 	s.streamLeader = newLeaderMonitor()
 	s.streamLeader.grace = streamGrace
+	s.streamLeader.onLost = s.wakeStreams
 	s.limits.Strangers, s.limits.Identify, s.limits.Recognize = new(share.Allowance), s.holderOf, s.recognize
 	s.LimitMemory(defaultMessageBytes, defaultCallBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -134,8 +135,16 @@ func (s *Server) open() *generation {
 	if s.current == nil && s.usher.stance() != Shedding && s.ctx.Err() == nil {
 		s.current = s.newGeneration()
 		s.current.transport = h2.NewServer(s.current.remote, s.limits)
+		s.transports.Store(s.current.transport, nil)
 	}
 	return s.current
+}
+
+// wakeStreams has every stream of watches or renewals look whether it must end.
+func (s *Server) wakeStreams() {
+	for transport := range s.transports.Range {
+		transport.(*h2.Server).WakeAll()
+	}
 }
 
 // Clients returns the number of open connections, apart from those being sent away.

@@ -35,7 +35,7 @@ func (s *Server) LimitMemory(messageBytes, callBytes int) {
 	s.limits.Renewals = share.NewLimit(int64(callBytes))
 	s.limits.Room = h2.NewRoom(s.limits.Bytes)
 	// The events that wait in watch streams are the backend's, and mostly shared, so they are counted apart.
-	s.backlogs = share.NewLimit(int64(messageBytes) / 4)
+	s.backlogs = &backlogs{limit: share.NewLimit(int64(messageBytes) / 4)}
 }
 
 // AddressOf returns the party of the address that a call came from.

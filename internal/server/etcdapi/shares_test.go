@@ -54,17 +54,17 @@ func TestARequestOfEndlessFieldsIsNotDecoded(t *testing.T) {
 
 func TestWatchBacklogsShareALimit(t *testing.T) {
 	const limit, streams = 4 << 20, 100
-	backlogs, event := share.NewLimit(limit), make([]byte, 1<<10)
+	all, event := &backlogs{limit: share.NewLimit(limit)}, make([]byte, 1<<10)
 	fill := func(user uint32) *watchSink {
-		sink := &watchSink{wake: make(chan struct{}, 1), limit: backlogs, holder: share.Holder{Party: share.User(user)}}
+		sink := &watchSink{sender: make(localSender, 1), backlogs: all, holder: share.Holder{Party: share.User(user)}}
 		t.Cleanup(sink.close)
 		for sink.Send(nil, event) {
 		}
 		return sink
 	}
 	t.Cleanup(func() {
-		if backlogs.Total() != 0 {
-			t.Errorf("%d bytes are left", backlogs.Total())
+		if all.limit.Total() != 0 {
+			t.Errorf("%d bytes are left", all.limit.Total())
 		}
 	})
 	held := 0
@@ -79,7 +79,7 @@ func TestWatchBacklogsShareALimit(t *testing.T) {
 	if other := fill(2); other.bytes < 4*last.bytes {
 		t.Errorf("another user's stream is full at %d bytes", other.bytes)
 	}
-	if batch, _ := last.take(); !last.release(batch) {
+	if !last.release(last.bytes) {
 		t.Error("a stream without a share is not resumed once it is empty")
 	}
 }

@@ -69,7 +69,10 @@ func (s *Server) Adopt(stance Stance) {
 	previous := s.usher.adopt(stance)
 	g := s.current
 	if g != nil && stance == CutOff && previous != CutOff {
-		s.running.Go(func() { g.transport.Recall(errTryElsewhere, false) })
+		s.running.Go(func() {
+			g.transport.Recall(errTryElsewhere, false)
+			g.transport.WakeAll()
+		})
 	}
 	if g != nil && !s.usher.crowded.Load() && g.transport.Conns() >= s.crowd {
 		s.usher.crowded.Store(true)
@@ -169,15 +172,18 @@ func (s *Server) retireCurrent() {
 // sendAway runs until the generation's clients have gone.
 func (g *generation) sendAway() {
 	g.log.Debug("sending etcd clients away")
+	defer g.transports.Delete(g.transport)
 	defer g.transport.Close()
 	g.transport.GoAway(g.expectBack)
 	// Only now, so that a client whose stream ends has been told to open the next elsewhere.
 	close(g.retired)
 	g.transport.Recall(errTryElsewhere, true)
+	g.transport.WakeAll()
 	stayed := false
 	for deadline, stopping := time.After(shedGrace), g.ctx.Done(); ; {
 		select {
 		case <-stopping:
+			g.transport.WakeAll()
 			deadline, stopping = time.After(closeGrace), nil
 		case <-g.transport.Drained():
 			return

@@ -22,8 +22,8 @@ const (
 // repeatsKey marks a call of etcd's Go client to Lock or Election.
 type repeatsKey struct{}
 
-// stays reports whether a call is to wait for a replica that is catching up.
-func stays(ctx context.Context) bool { return !movable(ctx) && ctx.Value(repeatsKey{}) == nil }
+// stays reports whether a call with a goroutine is to wait for a replica that is catching up.
+func stays(ctx context.Context) bool { return ctx.Value(repeatsKey{}) == nil }
 
 // noteCatchingUp reports whether the backend is keeping watches while it catches up, or was a moment ago.
 func (s *Server) noteCatchingUp() bool {

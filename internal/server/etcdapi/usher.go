@@ -41,10 +41,9 @@ const (
 // can never be moved, so the usher holds writes as soon as the replica looks stuck, and bounces them
 // if its peers then say that the fault is its own.
 type usher struct {
-	current atomic.Int32                  // a Stance
-	cutOff  atomic.Pointer[chan struct{}] // closed while that is CutOff
-	crowded atomic.Bool                   // clients are tried while the server is Welcoming
-	holding chan struct{}                 // signals that held is no longer empty
+	current atomic.Int32  // a Stance
+	crowded atomic.Bool   // clients are tried while the server is Welcoming
+	holding chan struct{} // signals that held is no longer empty
 	epoch   time.Time
 	seed    maphash.Seed
 
@@ -90,25 +89,13 @@ const (
 )
 
 func newUsher() *usher {
-	u := &usher{holding: make(chan struct{}, 1), epoch: time.Now(), seed: maphash.MakeSeed()}
-	u.cutOff.Store(new(make(chan struct{})))
-	return u
+	return &usher{holding: make(chan struct{}, 1), epoch: time.Now(), seed: maphash.MakeSeed()}
 }
 
 func (u *usher) now() time.Duration { return time.Since(u.epoch) }
 func (u *usher) stance() Stance     { return Stance(u.current.Load()) }
 
-// adopt must not run twice at once.
-func (u *usher) adopt(stance Stance) (previous Stance) {
-	switch previous = Stance(u.current.Swap(int32(stance))); {
-	case stance == previous:
-	case stance == CutOff:
-		close(*u.cutOff.Load())
-	case previous == CutOff:
-		u.cutOff.Store(new(make(chan struct{})))
-	}
-	return previous
-}
+func (u *usher) adopt(stance Stance) (previous Stance) { return Stance(u.current.Swap(int32(stance))) }
 
 // writeBegan and writeEnded bracket every client's writes.
 func (u *usher) writeBegan() {
@@ -124,9 +111,6 @@ func (u *usher) writeEnded(decided bool) {
 	}
 	u.writes.Add(-1)
 }
-
-// isCutOff is closed once the stance is CutOff, which may be now.
-func (u *usher) isCutOff() <-chan struct{} { return *u.cutOff.Load() }
 
 func (u *usher) stuck(now time.Duration) bool {
 	return u.writes.Load() > 0 && now-time.Duration(u.progressAt.Load()) >= stuckAfter

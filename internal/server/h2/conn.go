@@ -39,8 +39,8 @@ type conn struct {
 	etcdClient, seenOff atomic.Bool // see Farewell
 	proxied             atomic.Bool // see Stream.Proxied
 	tried               atomic.Bool // its trials have reached a finding
+	dismissed           atomic.Bool // set, under mu, with the first GOAWAY
 	servedAt, settledAt time.Time
-	dismissed           chan struct{} // closed, under mu, with the first GOAWAY
 
 	reader
 
@@ -71,7 +71,9 @@ type conn struct {
 	window       int       // what the client lets us send in all
 	streamWindow int       // and on a new stream
 	takenAt      int64     // when any stream last sent data, in Server.seconds
-	flushing     bool      // a writer will look at control and ready
+	writing      bool      // someone is, and will look at control and the streams again
+	listed       poll.Listing
+	steps        steps
 	sentHeaders  bool
 }
 
@@ -80,7 +82,7 @@ func newConn(s *Server, socket Socket) *conn {
 	if c.secure, _ = socket.Conn.(*tlsconn.Conn); c.secure != nil {
 		c.plain = c.secure.Socket()
 	}
-	c.raw, c.dismissed = poll.NewSocket(c.plain), make(chan struct{})
+	c.raw = poll.NewSocket(c.plain)
 	c.servedAt = time.Now()
 	c.settledAt = c.servedAt.Add(settledAfter + rand.N(settledSpread))
 	c.ctx = peer.NewContext(context.Background(), &peer.Peer{Addr: socket.RemoteAddr(), LocalAddr: socket.LocalAddr()})
@@ -137,13 +139,11 @@ func (c *conn) abandon() {
 
 // dismiss reports whether this is the first time. It needs c.mu.
 func (c *conn) dismiss() bool {
-	select {
-	case <-c.dismissed:
+	if c.dismissed.Swap(true) {
 		return false
-	default:
-		close(c.dismissed)
-		return true
 	}
+	c.wakeHandlers()
+	return true
 }
 
 // sayLastStream needs c.mu.
@@ -188,5 +188,6 @@ func (c *conn) close() {
 	c.mu.Unlock()
 	c.poller.Remove(c.raw)
 	c.socket.Discard()
+	c.runSteps()
 	c.server.remove(c)
 }

@@ -125,6 +125,7 @@ func (c *conn) receive(data []byte) (open bool) {
 	default:
 		c.partial = append([]byte(nil), data...)
 	}
+	c.runSteps()
 	return true
 }
 

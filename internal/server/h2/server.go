@@ -23,11 +23,11 @@ import (
 // A Method serves one kind of call.
 type Method struct {
 	// Start runs on a goroutine that reads many connections, so it must not block. It must see
-	// to it that Finish is called.
+	// to it that Finish is called, or give the call a Handler.
 	Start func(*Stream)
 	// Streaming methods start with the call. Others start once their one request is complete.
 	Streaming bool
-	// HandlerBytes is what the method's goroutines cost. If it is not 0, the latest request that they have
+	// HandlerBytes is what the method's goroutines or its Handler cost. If it is not 0, the latest request that they have
 	// read is charged to the call too. Otherwise the method must pass it to something that has its own limit.
 	HandlerBytes int
 	// Releases marks a brief call for which other calls may be waiting. If they have filled Limits.Calls,

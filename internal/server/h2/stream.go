@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/internal/base/share"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	requestWindow   = uncreditedBytes + creditBytes
 	// sendAheadBytes is how much of a stream may be unsent before Send waits.
 	sendAheadBytes = 64 << 10
+	// drainedBytes is how little must be unsent for a Handler to go on.
+	drainedBytes = smallMessageBytes / 2
 	// ReplayTime is how long AwaitReplay waits. A replay takes microseconds, unless the client is kept from running.
 	ReplayTime = 50 * time.Millisecond
 )
@@ -45,9 +48,13 @@ type Stream struct {
 	started, finished bool // by the method
 	repeatable        bool
 	cancel            context.CancelFunc
-	wake              func() // see Poll
 	onEnd             func(unavailable bool)
 	account
+
+	handler     Handler // nil unless it has one that is yet to be closed
+	nextStep    *Stream
+	stepDue     bool // it is in conn.steps
+	awaitsDrain bool // see Drained
 
 	unread      []byte
 	consumed    int       // bytes that have been read from the front of unread's array
@@ -69,7 +76,7 @@ type Stream struct {
 	scheduled   bool // it is in conn.ready or conn.ending
 	closed      bool // nothing more is sent or received
 
-	firstHead  [messageHeadBytes]byte // these spare a call with one response two allocations
+	firstHead  [messageHeadBytes]byte // these spare two allocations to a response that waits behind no other
 	firstParts [4][]byte
 }
 
@@ -167,29 +174,6 @@ func (s *Stream) awaitClient(patience time.Duration, done func() bool) {
 	}
 }
 
-// Poll is Recv for a method without a goroutine. It finds nothing while the client has much to read, either. Wake then
-// gets a goroutine when that may have changed.
-func (s *Stream) Poll(wake func()) (message []byte, found bool, err error) {
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	if s.unsentBytes < smallMessageBytes/2 || s.over() {
-		message, found, err = s.next()
-	}
-	if !found && err == nil {
-		s.wake = wake
-	}
-	return message, found, err
-}
-
-// Push is Send for a small response to a request that Poll has found. It never waits.
-func (s *Stream) Push(parts ...[]byte) {
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	if !s.over() {
-		s.queue(parts)
-	}
-}
-
 // Keep charges the call for so many bytes that its method holds, in place of any earlier charge. It
 // reports whether there was room, and the call is not over. Finish ends the charge.
 func (s *Stream) Keep(bytes int) bool {
@@ -217,40 +201,6 @@ func (s *Stream) Send(parts ...[]byte) error {
 	}
 	s.queue(parts)
 	return nil
-}
-
-// Lend is Send for a response that counts against some other limit until Lend returns. So it never waits for
-// room: where there is none, it waits until the client has taken the response.
-func (s *Stream) Lend(parts ...[]byte) error {
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	for s.unsentBytes >= sendAheadBytes && !s.over() {
-		s.changed.Wait()
-	}
-	if s.over() {
-		return errEnded
-	}
-	if size := sizeOf(parts); !s.settle(size) {
-		s.lent = size
-	}
-	for s.queue(parts); s.lent > 0 && !s.over(); {
-		s.changed.Wait()
-	}
-	if s.lent > 0 {
-		s.drop()
-	}
-	if s.over() {
-		return errEnded
-	}
-	return nil
-}
-
-// Interrupt ends a call with err, and so any wait of its method's, which must still call Finish.
-func (s *Stream) Interrupt(err error) {
-	trailers := trailersOf(err)
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	s.end(trailers)
 }
 
 // Reply is Send and then Finish(nil), but never waits. If there is no room, the call ends with ErrResponseLost.
@@ -288,14 +238,6 @@ func (s *Stream) Finish(err error) {
 // over reports whether nothing that the method does can matter any more.
 func (s *Stream) over() bool { return s.closed || s.trailers != nil }
 
-// announce wakes whoever waits for a change.
-func (s *Stream) announce() {
-	if s.changed.Broadcast(); s.wake != nil {
-		go s.wake()
-		s.wake = nil
-	}
-}
-
 // next takes the next request, if it is here.
 func (s *Stream) next() (message []byte, found bool, _ error) {
 	switch n, whole := s.nextMessage(); {
@@ -329,6 +271,7 @@ func (s *Stream) end(trailers []byte) {
 	if !s.over() {
 		s.trailers = trailers
 		s.interrupt()
+		s.takeOverLent()
 		s.schedule()
 	}
 }
@@ -358,7 +301,8 @@ func (s *Stream) interrupt() {
 		s.cancel()
 	}
 	s.reportEnd()
-	s.announce()
+	s.changed.Broadcast()
+	s.wake(poll.Background)
 }
 
 // forgetIfDone keeps a call in the count while anything refers to it, so that a client gains
@@ -435,7 +379,8 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 		s.unread = append(s.unread, data...)
 		s.grant(padding)
 		s.expectNext()
-		s.announce()
+		s.changed.Broadcast()
+		c.steps.add(s) // The reader runs it.
 	}
 	if n, whole := s.nextMessage(); !s.method.Streaming && last && (!whole || n < len(s.unread)) && !s.over() {
 		s.fail(codes.Internal, "this call takes exactly one request")
@@ -466,11 +411,9 @@ func sizeOf(parts [][]byte) int {
 // queue adds a response for which room has been made.
 func (s *Stream) queue(parts [][]byte) {
 	length := sizeOf(parts) - messageHeadBytes
+	var head []byte
 	if s.unsentBytes == 0 {
 		s.takenAt = s.conn.server.seconds.Load()
-	}
-	var head []byte
-	if !s.headersSent && s.unsent == nil {
 		head, s.unsent = s.firstHead[:0], s.firstParts[:0]
 	}
 	s.unsent = append(s.unsent, binary.BigEndian.AppendUint32(append(head, 0), uint32(length)))

@@ -261,5 +261,5 @@ func (s *Stream) DismissClient(before Farewell) {
 	s.conn.goAway()
 }
 
-// Dismissed is closed once the client has been told to make its next calls elsewhere.
-func (s *Stream) Dismissed() <-chan struct{} { return s.conn.dismissed }
+// Dismissed reports whether the client has been told to make its next calls elsewhere.
+func (s *Stream) Dismissed() bool { return s.conn.dismissed.Load() }

@@ -13,6 +13,8 @@ import (
 const (
 	frameWork          = 1
 	callWork           = 3
+	stepWork           = 1
+	requestWork        = 2 // that a Handler takes
 	bytesPerWork       = 1 << 10
 	headerBytesPerWork = 256 // once decoded
 

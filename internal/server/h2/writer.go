@@ -23,27 +23,46 @@ func (c *conn) wake() {
 }
 
 func (c *conn) wakeLocked() {
-	if !c.flushing && !c.closed {
-		c.flushing = true
-		c.flusher.Schedule(c, poll.Background)
+	if !c.writing {
+		c.list(poll.Prompt)
+	}
+}
+
+// list has the flusher visit the connection. It needs c.mu.
+func (c *conn) list(u poll.Urgency) {
+	if !c.closed {
+		c.flusher.Schedule(c, &c.listed, u)
 	}
 }
 
 // newFlush returns what one flusher does with each connection.
 func newFlush() poll.FlushFunc[*conn] {
 	b := new(batch)
-	return func(c *conn, _ poll.Urgency) { c.flush(b) }
+	return func(c *conn, u poll.Urgency) { c.flush(b, u) }
 }
 
-// flush writes what the socket takes at once. If that is not all, the connection gets a goroutine until it has caught up.
-func (c *conn) flush(b *batch) {
+// flush runs the handlers that are due, and writes what the socket takes at once. If that is not all, the
+// connection gets a goroutine until it has caught up.
+func (c *conn) flush(b *batch, u poll.Urgency) {
+	c.mu.Lock()
+	c.listed.Remove(u)
+	draining := c.writing
+	c.writing = true
+	c.mu.Unlock()
+	c.runSteps()
+	if draining {
+		return
+	}
 	data := c.fill(b)
 	rest := data[c.raw.TryWrite(data):]
 	if len(rest) > 0 || len(data) >= writeBytes {
 		kept := bytes.Clone(rest)
 		c.server.running.Go(func() { c.drain(kept) })
 	} else if c.wrote() {
-		c.flusher.Schedule(c, poll.Background)
+		c.mu.Lock()
+		c.writing = false
+		c.wakeLocked()
+		c.mu.Unlock()
 	}
 }
 
@@ -66,7 +85,7 @@ func (c *conn) wrote() (more bool) {
 	c.mu.Lock()
 	more = !c.closed && (len(c.control) > 0 || len(c.ending) > 0 || len(c.ready) > 0 && c.window > 0)
 	closing := c.closing && len(c.control) == 0
-	c.flushing = more
+	c.writing = more
 	c.mu.Unlock()
 	if closing {
 		c.close()
@@ -158,8 +177,13 @@ func (s *Stream) appendData(b []byte, n int) []byte {
 			s.unsent[0], s.unsent = nil, s.unsent[1:]
 		}
 	}
-	if s.changed.Broadcast(); len(s.unread) > 0 || s.halfClosed {
-		s.announce() // Poll may have held something back.
+	if s.unsentBytes == 0 {
+		s.unsent, s.firstParts = nil, [4][]byte{}
+	}
+	s.changed.Broadcast()
+	if s.awaitsDrain && s.unsentBytes < drainedBytes {
+		s.awaitsDrain = false
+		s.wake(poll.Background)
 	}
 	return b
 }

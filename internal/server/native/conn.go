@@ -64,8 +64,8 @@ type conn struct {
 	readable         sync.Cond // signalled when the reader may be able to go on
 	closed           bool
 	calls, callBytes int
-	writing          bool                  // someone is sending, and will look at the queue again
-	listed           [poll.Prompt + 1]bool // in which of the flusher's queues it is
+	writing          bool // someone is sending, and will look at the queue again
+	listed           poll.Listing
 	queue            []outgoing
 	unsentBytes      int   // in queue, or with the writer
 	sparedBytes      int   // of those; see spare

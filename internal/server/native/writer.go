@@ -82,9 +82,8 @@ func (c *conn) wakeWriter(u poll.Urgency) {
 	case c.raw == nil || c.unsentBytes > writeBytes:
 		c.writing = true
 		c.server.running.Go(func() { c.drain(nil, nil) })
-	case !c.listed[u]:
-		c.listed[u] = true
-		c.flusher.Schedule(c, u)
+	default:
+		c.flusher.Schedule(c, &c.listed, u)
 	}
 }
 
@@ -106,7 +105,7 @@ func (c *conn) takeBatch() (b batch, ok bool) {
 // flush sends what is queued, on the flusher's goroutine, so without waiting.
 func (c *conn) flush(u poll.Urgency, socket *eagerWriter) {
 	c.mu.Lock()
-	c.listed[u] = false
+	c.listed.Remove(u)
 	if c.writing {
 		c.mu.Unlock()
 		return

@@ -1,6 +1,10 @@
 package poll
 
-import "github.com/quarrystone/steadyhand/internal/base/queue"
+import (
+	"slices"
+
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+)
 
 // An Urgency orders the connections that have something to send.
 type Urgency uint8
@@ -40,8 +44,24 @@ func newFlusher[C any](flush FlushFunc[C], stop <-chan struct{}) *Flusher[C] {
 	return f
 }
 
-// Schedule has conn flushed. The caller bounds the queues, by having a connection in each at most once.
-func (f *Flusher[C]) Schedule(conn C, u Urgency) { f.queues[u].Force(task[C]{conn: conn}) }
+// A Listing says in which of its flusher's queues a connection is. Being in each at most once is what bounds them.
+// The connection guards it.
+type Listing [Prompt + 1]bool
+
+// Remove must be called by the FlushFunc, before it looks for what to send.
+func (l *Listing) Remove(u Urgency) { l[u] = false }
+
+// covers reports whether the connection will be flushed at least as soon as u asks.
+func (l *Listing) covers(u Urgency) bool { return slices.Contains(l[u:], true) }
+
+// Schedule has conn flushed.
+func (f *Flusher[C]) Schedule(conn C, listed *Listing, u Urgency) {
+	if listed.covers(u) {
+		return
+	}
+	listed[u] = true
+	f.queues[u].Force(task[C]{conn: conn})
+}
 
 // barrier returns a channel that is closed once all that is now in one queue has been flushed.
 func (f *Flusher[C]) barrier(u Urgency) <-chan struct{} {

@@ -30,7 +30,7 @@ func TestAShardThatIsHeldUpDelaysNoOther(t *testing.T) {
 		poller, flusher := s.Assign(far)
 		poller.Add(far, conn)
 		near.Write([]byte("a"))
-		flusher.Schedule(conn, Prompt)
+		flusher.Schedule(conn, new(Listing), Prompt)
 	}
 	for n := range 2 * count {
 		select {
@@ -51,7 +51,7 @@ func TestAwaitFlushedWaitsForEveryShard(t *testing.T) {
 		})
 		for conn := range conns {
 			_, flusher := s.Assign(nil)
-			flusher.Schedule(conn, Urgency(conn%2))
+			flusher.Schedule(conn, new(Listing), Urgency(conn%2))
 		}
 		s.AwaitFlushed()
 		if n := flushed.Load(); n != conns {
@@ -71,10 +71,10 @@ func TestAnAnswerOvertakesABroadcast(t *testing.T) {
 		})
 		_, flusher := s.Assign(nil)
 		for conn := range 100 {
-			flusher.Schedule(conn, Background)
+			flusher.Schedule(conn, new(Listing), Background)
 		}
 		synctest.Wait()
-		flusher.Schedule(0, Prompt)
+		flusher.Schedule(0, new(Listing), Prompt)
 		s.AwaitFlushed()
 		if place := slices.Index(order, Prompt); place < 0 || place > backgroundTurn {
 			t.Errorf("the answer was written in place %d", place)
