@@ -100,9 +100,19 @@ func (s *watchSink) Send(head, events []byte) (room bool) {
 	shared := s.settle()
 	s.full = s.full || s.bytes > maxWatchBacklogBytes || !shared
 	room = !s.full
+	urgency := s.urgency()
 	s.mu.Unlock()
-	s.sender.Wake(poll.Background)
+	s.sender.Wake(urgency)
 	return room
+}
+
+// urgency paces no stream that would fall behind for it, or that waits to leave. It needs s.mu.
+func (s *watchSink) urgency() poll.Urgency {
+	pilingUp := len(s.queue) > 1 && s.bytes >= backlogStepBytes
+	if pilingUp || s.full || s.Leaving() {
+		return poll.Background
+	}
+	return poll.Paced
 }
 
 func (s *watchSink) End(err error) {

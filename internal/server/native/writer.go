@@ -56,10 +56,13 @@ func (c *conn) enqueue(o outgoing) {
 	}
 	c.addUnsent(o.cost())
 	c.addHint()
-	if o.kind == api.Kind_KIND_WATCH_DATA {
-		c.wakeWriter(poll.Background)
-	} else {
+	switch {
+	case o.kind != api.Kind_KIND_WATCH_DATA:
 		c.wakeWriter(poll.Prompt)
+	case c.relay || c.unsentBytes >= unsentUnit:
+		c.wakeWriter(poll.Background)
+	default:
+		c.wakeWriter(poll.Paced)
 	}
 }
 

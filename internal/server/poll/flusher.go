@@ -2,6 +2,7 @@ package poll
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 )
@@ -10,13 +11,16 @@ import (
 type Urgency uint8
 
 const (
-	// Background is for what may go to thousands of clients at once, such as notices and watch events.
-	Background Urgency = iota
+	// Paced is for watch events, which may go to thousands of clients at once. It is Background unless they do.
+	Paced Urgency = iota
+	// Background is for whatever else can wait for answers.
+	Background
 	// Prompt is for answers.
 	Prompt
 )
 
-// backgroundTurn is how many background writes may come between two looks for prompt ones.
+// backgroundTurn is how many writes of each lower urgency come between two looks for prompt ones. If there
+// were more of those, it is as many, so that answers cannot starve events.
 const backgroundTurn = 4
 
 // A FlushFunc sends what a connection has queued, as far as its socket takes it at once. It must not block.
@@ -25,9 +29,20 @@ type FlushFunc[C any] func(C, Urgency)
 // A Flusher writes, on one goroutine, to all of a shard's connections. So a broadcast occupies one
 // processor for each shard, and never holds up answers or the replica's loop.
 type Flusher[C any] struct {
-	flush  FlushFunc[C]
-	stop   <-chan struct{}
-	queues [Prompt + 1]*queue.Queue[task[C]]
+	flush   FlushFunc[C]
+	stop    <-chan struct{}
+	queues  [Prompt + 1]*queue.Queue[task[C]]
+	unpaced eventBudget
+
+	// Its goroutine's.
+	rounds [Prompt + 1]round[C]
+	pacer  pacer
+}
+
+// A round is all that was in a queue at one time.
+type round[C any] struct {
+	tasks []task[C]
+	done  int
 }
 
 // A task is a connection to flush, or else a barrier.
@@ -56,6 +71,9 @@ func (l *Listing) covers(u Urgency) bool { return slices.Contains(l[u:], true) }
 
 // Schedule has conn flushed.
 func (f *Flusher[C]) Schedule(conn C, listed *Listing, u Urgency) {
+	if u == Paced && !listed.covers(Background) && f.unpaced.spend(time.Now()) {
+		u = Background
+	}
 	if listed.covers(u) {
 		return
 	}
@@ -71,22 +89,15 @@ func (f *Flusher[C]) barrier(u Urgency) <-chan struct{} {
 }
 
 func (f *Flusher[C]) run() {
-	var prompt, background []task[C]
-	next := 0 // in background
+	rested := time.NewTimer(0)
+	defer rested.Stop()
 	for {
-		prompt = f.queues[Prompt].Take(prompt)
-		for _, t := range prompt {
-			f.do(t, Prompt)
-		}
-		if next == len(background) {
-			background = f.queues[Background].Take(background)
-			next = 0
-		}
-		for end := min(next+backgroundTurn, len(background)); next < end; next++ {
-			f.do(background[next], Background)
-			giveWay(next)
-		}
-		if len(prompt)+len(background) > 0 {
+		answers := f.waiting(Prompt)
+		f.turn(Prompt, answers)
+		share := max(answers, backgroundTurn)
+		others := f.waiting(Background)
+		f.turn(Background, share)
+		if f.pacedTurn(share, rested) || answers+others > 0 {
 			continue
 		}
 		select {
@@ -94,8 +105,49 @@ func (f *Flusher[C]) run() {
 			return
 		case <-f.queues[Prompt].Ready():
 		case <-f.queues[Background].Ready():
+		case <-f.queues[Paced].Ready():
+		case <-rested.C:
 		}
 	}
+}
+
+// waiting returns how much of a round is left, having begun the next if need be.
+func (f *Flusher[C]) waiting(u Urgency) int {
+	r := &f.rounds[u]
+	if r.done == len(r.tasks) {
+		r.tasks = f.queues[u].Take(r.tasks)
+		r.done = 0
+	}
+	return len(r.tasks) - r.done
+}
+
+// turn does up to so many of a round's tasks.
+func (f *Flusher[C]) turn(u Urgency, most int) {
+	r := &f.rounds[u]
+	for end := min(r.done+most, len(r.tasks)); r.done < end; r.done++ {
+		f.do(r.tasks[r.done], u)
+		if u != Prompt {
+			giveWay(r.done)
+		}
+	}
+}
+
+// pacedTurn reports whether there was one. If it must wait, it sets the timer.
+func (f *Flusher[C]) pacedTurn(most int, rested *time.Timer) bool {
+	if f.waiting(Paced) == 0 {
+		return false
+	}
+	r, now := &f.rounds[Paced], time.Now()
+	if rest := f.pacer.rest(now); rest > 0 {
+		rested.Reset(rest)
+		return false
+	}
+	if r.done == 0 {
+		f.pacer.begin(now, len(r.tasks))
+	}
+	f.turn(Paced, most)
+	f.pacer.wrote(now, time.Now(), r.done)
+	return true
 }
 
 func (f *Flusher[C]) do(t task[C], u Urgency) {

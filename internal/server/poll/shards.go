@@ -84,7 +84,7 @@ func (s *Shards[C]) ReadLessWhenSlow(on bool) {
 	}
 }
 
-// AwaitFlushed waits until every connection that is now scheduled has been flushed, or writing has stopped.
+// AwaitFlushed waits until every connection that is now scheduled, and not for a broadcast, has been flushed, or writing has stopped.
 func (s *Shards[C]) AwaitFlushed() {
 	var barriers []<-chan struct{}
 	s.mu.Lock()

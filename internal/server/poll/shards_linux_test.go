@@ -51,7 +51,7 @@ func TestAwaitFlushedWaitsForEveryShard(t *testing.T) {
 		})
 		for conn := range conns {
 			_, flusher := s.Assign(nil)
-			flusher.Schedule(conn, new(Listing), Urgency(conn%2))
+			flusher.Schedule(conn, new(Listing), Background+Urgency(conn%2))
 		}
 		s.AwaitFlushed()
 		if n := flushed.Load(); n != conns {
