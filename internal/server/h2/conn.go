@@ -52,7 +52,8 @@ type conn struct {
 	final          bool   // the client has been told that nothing after lastStream will be read
 	closing        bool   // as soon as control has been sent
 	closed         bool
-	wasted         int // bytes that a stranger has sent for calls that were refused
+	unsettled      bool // it is in Server.unsettled
+	wasted         int  // bytes that a stranger has sent for calls that were refused
 	controlAccount controlAccount
 	proxyWindow    proxyWindow
 	unacknowledged int // of our SETTINGS
@@ -65,13 +66,14 @@ type conn struct {
 	sentLargeAt    time.Time // when a request beyond repeatedBytes last began
 	waiters        int       // open calls whose method Waits
 
-	control      []byte    // frames that go ahead of the streams'
-	ready        []*Stream // those that may have something to send, in turn
-	ending       []*Stream // those with only trailers to send, which need no window
-	window       int       // what the client lets us send in all
-	streamWindow int       // and on a new stream
-	takenAt      int64     // when any stream last sent data, in Server.seconds
-	writing      bool      // someone is, and will look at control and the streams again
+	control      []byte      // frames that go ahead of the streams'
+	ending       streamQueue // those with only trailers to send, which need no window
+	brief        streamQueue // those with a small answer, which go next
+	ready        streamQueue // the others that may have something to send, in turn
+	window       int         // what the client lets us send in all
+	streamWindow int         // and on a new stream
+	takenAt      int64       // when any stream last sent data, in Server.seconds
+	writing      bool        // someone is, and will look at control and the streams again
 	listed       poll.Listing
 	steps        steps
 	sentHeaders  bool
@@ -179,8 +181,10 @@ func (c *conn) close() {
 		c.mu.Unlock()
 		return
 	}
-	c.closed, c.final, c.control, c.ready, c.ending = true, true, nil, nil, nil
+	c.closed, c.final, c.control = true, true, nil
+	c.ending, c.brief, c.ready = streamQueue{}, streamQueue{}, streamQueue{}
 	c.dischargeControl()
+	c.server.unsettled.set(c, false)
 	for _, s := range c.streams {
 		s.scheduled = false
 		s.shut()

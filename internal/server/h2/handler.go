@@ -22,9 +22,9 @@ type Handler interface {
 
 // steps has a connection's handlers that are due to run. Its mutex guards it.
 type steps struct {
-	first, last *Stream // linked by Stream.nextStep
-	running     bool
-	work        int // done in this turn
+	due     streamQueue
+	running bool
+	work    int // done in this turn
 }
 
 func (q *steps) add(s *Stream) {
@@ -32,21 +32,11 @@ func (q *steps) add(s *Stream) {
 		return
 	}
 	s.stepDue = true
-	if q.first == nil {
-		q.first = s
-	} else {
-		q.last.nextStep = s
-	}
-	q.last = s
+	q.due.push(s, stepLink)
 }
 
 func (q *steps) take() *Stream {
-	s := q.first
-	q.first = s.nextStep
-	if q.first == nil {
-		q.last = nil
-	}
-	s.nextStep = nil
+	s := q.due.pop(stepLink)
 	s.stepDue = false
 	return s
 }
@@ -104,12 +94,12 @@ func (c *conn) runSteps() {
 	}
 	q.running = true
 	q.work = 0
-	for q.first != nil && (q.work < turnWork || c.closed) {
+	for !q.due.empty() && (q.work < turnWork || c.closed) {
 		q.work += stepWork
 		c.step(q.take())
 	}
 	q.running = false
-	if q.first != nil {
+	if !q.due.empty() {
 		c.list(poll.Background)
 	}
 }

@@ -253,7 +253,7 @@ func (c *conn) applyWindowUpdate(f frame) http2.ErrCode {
 		s.window += increment
 		s.schedule()
 	}
-	if len(c.ready) > 0 {
+	if c.maySendData() {
 		c.wakeLocked()
 	}
 	return http2.ErrCodeNo

@@ -124,6 +124,7 @@ func (c *conn) open(r *request) (started *Stream) {
 		s.method.Start = func(s *Stream) { go s.refuseAtFirstRequest() }
 	}
 	c.streams[s.id] = s
+	c.mayStall()
 	switch {
 	case isProbe:
 	case r.method != "POST" || !r.grpc:

@@ -110,6 +110,7 @@ type Server struct {
 	trialRound atomic.Int64
 	anyMobile  atomic.Bool  // since DismissMobile last looked
 	seconds    atomic.Int64 // since it began, roughly; see expireStalled
+	unsettled  unsettled
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
@@ -124,7 +125,7 @@ func NewServer(methods map[string]Method, limits Limits) *Server {
 	}
 	s := &Server{
 		methods: methods, limits: limits, shards: poll.NewShards(poll.ShardCount(), (*conn).polled, newFlush),
-		conns: map[*conn]struct{}{}, drained: make(chan struct{}),
+		conns: map[*conn]struct{}{}, drained: make(chan struct{}), unsettled: unsettled{conns: map[*conn]struct{}{}},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed, s.extraTurn = stop, ctx.Done(), make(chan struct{}, 1)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,9 +42,10 @@ func identify(ctx context.Context) share.Holder {
 
 type fixture struct {
 	*Server
-	address string
-	held    chan *Stream // the calls to /t/Hold
-	echoes  sync.WaitGroup
+	address  string
+	held     chan *Stream // the calls to /t/Hold
+	echoes   sync.WaitGroup
+	handlers atomic.Int64 // that are not closed
 }
 
 func newFixture(limits Limits) *fixture {
@@ -61,6 +63,11 @@ func newFixture(limits Limits) *fixture {
 			request, _ := s.Recv()
 			s.Reply(request[:len(request)/2], nil, request[len(request)/2:])
 		}},
+		"/t/Step": {Streaming: true, Start: func(s *Stream) {
+			s.Handle(&parrot{s, f})
+			f.handlers.Add(1)
+			f.held <- s
+		}},
 		"/t/Chat": {Streaming: true, Start: func(s *Stream) {
 			f.echoes.Go(func() {
 				request, err := s.Recv()
@@ -77,6 +84,9 @@ func newFixture(limits Limits) *fixture {
 func (f *fixture) close(t *testing.T) {
 	f.Close()
 	f.echoes.Wait()
+	if n := f.handlers.Load(); n != 0 {
+		t.Errorf("%d handlers are left", n)
+	}
 	if n := f.limits.Bytes.Total() | f.limits.Calls.Total(); n != 0 || f.Conns() != 0 {
 		t.Errorf("%d bytes and %d connections are left", n, f.Conns())
 	}

@@ -52,7 +52,7 @@ type Stream struct {
 	account
 
 	handler     Handler // nil unless it has one that is yet to be closed
-	nextStep    *Stream
+	links       [linkCount]*Stream
 	stepDue     bool // it is in conn.steps
 	awaitsDrain bool // see Drained
 
@@ -73,7 +73,7 @@ type Stream struct {
 	window      int
 	trailers    []byte // not nil once the call has an outcome
 	headersSent bool
-	scheduled   bool // it is in conn.ready or conn.ending
+	scheduled   bool // it is in conn.brief, conn.ready or conn.ending
 	closed      bool // nothing more is sent or received
 
 	firstHead  [messageHeadBytes]byte // these spare two allocations to a response that waits behind no other
@@ -272,6 +272,7 @@ func (s *Stream) end(trailers []byte) {
 		s.trailers = trailers
 		s.interrupt()
 		s.takeOverLent()
+		s.conn.mayStall()
 		s.schedule()
 	}
 }
@@ -423,16 +424,21 @@ func (s *Stream) queue(parts [][]byte) {
 	s.schedule()
 }
 
+// isBrief reports whether the stream has only a small answer to send. What is lent is no answer, but events.
+func (s *Stream) isBrief() bool { return s.unsentBytes <= smallMessageBytes && s.lent == 0 }
+
 // schedule gives the stream a turn with the writer, if it can use one.
 func (s *Stream) schedule() {
 	c := s.conn
 	switch {
 	case s.scheduled || s.closed:
 		return
+	case s.unsentBytes > 0 && s.window > 0 && s.isBrief():
+		c.brief.push(s, writeLink)
 	case s.unsentBytes > 0 && s.window > 0:
-		c.ready = append(c.ready, s)
+		c.ready.push(s, writeLink)
 	case s.unsentBytes == 0 && s.trailers != nil:
-		c.ending = append(c.ending, s)
+		c.ending.push(s, writeLink)
 	default:
 		return
 	}

@@ -176,6 +176,9 @@ func (s *Stream) awaitRoomFor(bytes int) {
 // A stranger, or a call in a line that is stuck, gets credit without room. It is charged as it sends, and may be refused.
 func (s *Stream) expectNext() {
 	n, whole := s.nextMessage()
+	if len(s.unread) > 0 && !whole {
+		s.conn.mayStall()
+	}
 	if n <= uncreditedBytes || whole || s.expecting || s.over() {
 		return
 	}

@@ -83,7 +83,7 @@ func (c *conn) drain(data []byte) {
 // wrote follows each write, and reports whether the writer has more to do.
 func (c *conn) wrote() (more bool) {
 	c.mu.Lock()
-	more = !c.closed && (len(c.control) > 0 || len(c.ending) > 0 || len(c.ready) > 0 && c.window > 0)
+	more = !c.closed && (len(c.control) > 0 || !c.ending.empty() || c.maySendData())
 	closing := c.closing && len(c.control) == 0
 	c.writing = more
 	c.mu.Unlock()
@@ -92,6 +92,9 @@ func (c *conn) wrote() (more bool) {
 	}
 	return more && !closing
 }
+
+// maySendData needs c.mu.
+func (c *conn) maySendData() bool { return c.window > 0 && (!c.brief.empty() || !c.ready.empty()) }
 
 // fill returns the next bytes for the socket.
 func (c *conn) fill(b *batch) []byte {
@@ -102,7 +105,11 @@ func (c *conn) fill(b *batch) []byte {
 	}
 	c.dischargeControl()
 	frames = giveTurns(frames, &c.ending, func() bool { return true })
+	// Answers leave a quarter of the write and of the window, so that they cannot starve the others.
+	reserved := c.window - min(c.window, writeBytes-len(frames))*3/4
+	frames = giveTurns(frames, &c.brief, func() bool { return c.window > reserved })
 	frames = giveTurns(frames, &c.ready, func() bool { return c.window > 0 })
+	frames = giveTurns(frames, &c.brief, func() bool { return c.window > 0 })
 	c.mu.Unlock()
 	if b.frames = frames; c.secure == nil || len(frames) == 0 {
 		return frames
@@ -113,20 +120,13 @@ func (c *conn) fill(b *batch) []byte {
 
 // giveTurns lets the streams in a queue append their frames, while it may and there is room. A stream
 // with more to send joins the queue again. It needs the connection's mutex.
-func giveTurns(frames []byte, queue *[]*Stream, may func() bool) []byte {
-	turns := 0
-	for ; turns < len(*queue) && len(frames) < writeBytes && may(); turns++ {
-		s := (*queue)[turns]
+func giveTurns(frames []byte, queue *streamQueue, may func() bool) []byte {
+	for !queue.empty() && len(frames) < writeBytes && may() {
+		s := queue.pop(writeLink)
 		frames = s.takeTurn(frames)
 		s.scheduled = false
 		s.schedule()
 		s.forgetIfDone()
-	}
-	clear((*queue)[:turns])
-	if turns == len(*queue) {
-		*queue = (*queue)[:0]
-	} else {
-		*queue = (*queue)[turns:]
 	}
 	return frames
 }
