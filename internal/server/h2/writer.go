@@ -31,7 +31,7 @@ func (c *conn) wakeLocked() {
 // list has the flusher visit the connection. It needs c.mu.
 func (c *conn) list(u poll.Urgency) {
 	if !c.closed {
-		c.flusher.Schedule(c, &c.listed, u)
+		c.flusher.Schedule(c, &c.listed, min(u, c.raw.AnswerUrgency()))
 	}
 }
 

@@ -86,7 +86,7 @@ func (c *conn) wakeWriter(u poll.Urgency) {
 		c.writing = true
 		c.server.running.Go(func() { c.drain(nil, nil) })
 	default:
-		c.flusher.Schedule(c, &c.listed, u)
+		c.flusher.Schedule(c, &c.listed, min(u, c.raw.AnswerUrgency()))
 	}
 }
 

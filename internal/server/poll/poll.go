@@ -6,14 +6,30 @@ package poll
 
 import (
 	"net"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
+
+// A socket is established once it is read again so long after its first read.
+const establishedAfter = time.Second
 
 // A Socket is a TCP connection that can be used without blocking.
 type Socket struct {
 	*net.TCPConn
 	control syscall.RawConn
 	fd      int32
+
+	established atomic.Bool
+	firstRead   time.Duration // by its poller's clock, or 0
+}
+
+// AnswerUrgency is Prompt, unless the socket is so new that it may be one of a crowd that is connecting.
+func (s *Socket) AnswerUrgency() Urgency {
+	if s == nil || s.established.Load() {
+		return Prompt
+	}
+	return Background
 }
 
 // An Input is what one read took from a socket. Its memory is the poller's, and is used again for the next.

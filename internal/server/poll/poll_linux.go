@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"cmp"
 	"net"
 	"os"
 	"sync"
@@ -20,26 +21,37 @@ const (
 	leastReadBytes = 1 << 10
 	// maxReady is how many sockets one system call can report.
 	maxReady = 128
+	// othersTurn is how many sockets that are not established may be read in any round.
+	othersTurn = 8
 
 	readable = unix.EPOLLIN | unix.EPOLLRDHUP
 )
 
 // A Poller reads many sockets on one goroutine. C is its user's type for a connection.
 // Its methods are safe for concurrent use.
+//
+// Invariants:
+//   - However many sockets are connecting or hanging up, an established one waits for only a few of those in each round.
+//     The others are deferred: they leave the epoll instance, and are read in turn.
+//   - Those have as many reads as the established ones, if they want them.
 type Poller[C any] struct {
-	receive func(C, Input)
-	file    *os.File // the epoll instance, on which the runtime's own poller waits
-	control syscall.RawConn
-	closed  atomic.Bool
-	elastic atomic.Bool
+	receive  func(C, Input)
+	file     *os.File // the epoll instance, on which the runtime's own poller waits
+	control  syscall.RawConn
+	closed   atomic.Bool
+	elastic  atomic.Bool
+	epoch    time.Time
+	deferred []entry[C] // its goroutine's; oldest first
 
 	mu      sync.Mutex
 	entries map[int32]entry[C] // by descriptor
 }
 
 type entry[C any] struct {
-	socket *Socket
-	conn   C
+	socket   *Socket
+	conn     C
+	deferred bool
+	hungUp   bool // when it was found ready
 }
 
 // New returns a poller that passes what it reads to receive, which must not block. It returns nil
@@ -50,7 +62,7 @@ func New[C any](receive func(C, Input)) *Poller[C] {
 		return nil
 	}
 	_ = unix.SetNonblock(fd, true)
-	p := &Poller[C]{receive: receive, file: os.NewFile(uintptr(fd), "epoll"), entries: map[int32]entry[C]{}}
+	p := &Poller[C]{receive: receive, epoch: time.Now(), file: os.NewFile(uintptr(fd), "epoll"), entries: map[int32]entry[C]{}}
 	p.control, _ = p.file.SyscallConn() // It fails only for a nil file.
 	return p
 }
@@ -71,7 +83,7 @@ func (p *Poller[C]) Add(s *Socket, conn C) (ok bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if ok = p.change(unix.EPOLL_CTL_ADD, s, readable); ok {
-		p.entries[s.fd] = entry[C]{s, conn}
+		p.entries[s.fd] = entry[C]{socket: s, conn: conn}
 	}
 	return ok
 }
@@ -117,7 +129,7 @@ func (p *Poller[C]) Run() {
 			n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 			if errno == unix.EINTR {
 				continue
-			} else if errno != 0 || n == 0 {
+			} else if errno != 0 || int(n)+len(p.deferred) == 0 {
 				return false
 			}
 			began := time.Now()
@@ -138,14 +150,83 @@ func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
 		ready[i] = p.entries[event.Fd]
 	}
 	p.mu.Unlock()
+	now := max(time.Since(p.epoch), 1)
+	established, others := 0, 0
 	for i, e := range ready[:len(events)] {
-		if e.socket == nil || p.closed.Load() {
-			continue
-		}
-		if data, ok := r.read(e.socket); ok {
-			p.receive(e.conn, Input{Data: data, HungUp: events[i].Events&unix.EPOLLRDHUP != 0, Scratch: &r.scratch})
+		e.hungUp = events[i].Events&unix.EPOLLRDHUP != 0
+		switch {
+		case e.socket == nil:
+		case !e.hungUp && e.socket.isEstablished(now):
+			established++
+			p.read(e, r, now)
+		case len(p.deferred) == 0 && others < othersTurn:
+			others++
+			p.read(e, r, now)
+		default:
+			p.setAside(e)
 		}
 	}
+	for ; others < max(established, othersTurn) && len(p.deferred) > 0; others++ {
+		p.readDeferred(r, now)
+	}
+}
+
+func (s *Socket) isEstablished(now time.Duration) bool {
+	if !s.established.Load() && s.firstRead > 0 && now-s.firstRead >= establishedAfter {
+		s.established.Store(true)
+	}
+	return s.established.Load()
+}
+
+func (p *Poller[C]) read(e entry[C], r *reader, now time.Duration) {
+	if p.closed.Load() {
+		return
+	}
+	e.socket.firstRead = cmp.Or(e.socket.firstRead, now)
+	if data, ok := r.read(e.socket); ok {
+		p.receive(e.conn, Input{Data: data, HungUp: e.hungUp, Scratch: &r.scratch})
+	}
+}
+
+func (p *Poller[C]) setAside(e entry[C]) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.entries[e.socket.fd].socket != e.socket {
+		return
+	}
+	p.change(unix.EPOLL_CTL_DEL, e.socket, 0)
+	e.deferred = true
+	p.entries[e.socket.fd] = e
+	p.deferred = append(p.deferred, e)
+}
+
+// readDeferred gives the oldest its turn, unless it has been removed since.
+func (p *Poller[C]) readDeferred(r *reader, now time.Duration) {
+	e := p.deferred[0]
+	p.deferred[0] = entry[C]{}
+	p.deferred = p.deferred[1:]
+	if len(p.deferred) == 0 {
+		p.deferred = nil
+	}
+	switch waiting, ok := p.takeBack(e); {
+	case ok:
+		p.read(e, r, now)
+	case waiting:
+		p.receive(e.conn, Input{HungUp: true, Scratch: &r.scratch})
+	}
+}
+
+// takeBack undoes setAside.
+func (p *Poller[C]) takeBack(e entry[C]) (waiting, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	current := p.entries[e.socket.fd]
+	if current.socket != e.socket || !current.deferred {
+		return false, false
+	}
+	current.deferred = false
+	p.entries[e.socket.fd] = current
+	return true, p.change(unix.EPOLL_CTL_ADD, e.socket, readable)
 }
 
 // Close waits until the poller has stopped reading. It may be called many times.

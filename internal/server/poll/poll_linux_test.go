@@ -3,6 +3,7 @@ package poll
 import (
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -125,5 +126,51 @@ func TestASlowPollerTakesLessFromEachSocket(t *testing.T) {
 	}
 	if len(r.buffer) != readBytes {
 		t.Errorf("once it is quick again it reads %d bytes", len(r.buffer))
+	}
+}
+
+func TestAnEstablishedSocketIsReadAheadOfACrowdThatComesOrGoes(t *testing.T) {
+	const crowd, bystander = 500, -1
+	for _, leaving := range []bool{false, true} {
+		var p *Poller[int]
+		sockets, reads := map[int]*Socket{}, make(chan int, crowd+1)
+		p = New(func(conn int, in Input) {
+			if len(in.Data) == 0 {
+				p.Remove(sockets[conn])
+			}
+			reads <- conn
+		})
+		var clients []net.Conn
+		for conn := crowd - 1; conn >= bystander; conn-- {
+			near, far := connect(t)
+			far.established.Store(leaving || conn == bystander)
+			if leaving && conn != bystander {
+				near.Close()
+			} else {
+				near.Write([]byte("a"))
+				clients = append(clients, near)
+			}
+			sockets[conn] = far
+			p.Add(far, conn)
+		}
+		var running sync.WaitGroup
+		running.Go(p.Run)
+		await := func(n int) (order []int) {
+			for range n {
+				order = append(order, <-reads)
+			}
+			return order
+		}
+		if place := slices.Index(await(crowd+1), bystander); place < 0 || place > crowd/5 {
+			t.Errorf("leaving %v: the bystander was read in place %d", leaving, place)
+		}
+		for _, near := range clients {
+			near.Write([]byte("b"))
+		}
+		if again := slices.Compact(slices.Sorted(slices.Values(await(len(clients))))); len(again) != len(clients) {
+			t.Errorf("%d of %d sockets were read again", len(again), len(clients))
+		}
+		p.Close()
+		running.Wait()
 	}
 }
