@@ -42,6 +42,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [client-backlog](client-backlog.md): shallow stacks, one timer and gathered commands make a client cheaper when it falls behind.
 - [client-connections](client-connections.md): one poller and one flusher serve every connection, and the program paces its own collections.
 - [connection-shards](connection-shards.md): a poller and a flusher for every four cores; waking by the batch showed no gain.
+- [resting-workers](resting-workers.md): streams without goroutines, a paced broadcast, and crowds that connect or leave.
 - [client-cost](client-cost.md): where a client spends its time, and three attempts to spend less.
 - [relays](relays.md): stateless relays hold a large fleet's connections, and not replicas without a vote.
 - [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
