@@ -35,8 +35,8 @@ var layers = []string{
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue pace admission background",
-	"routing",
-	"api latency chart version invariant knownbug share splitmix uplink netpath cgroup",
+	"routing idmap",
+	"api latency chart version invariant knownbug share splitmix uplink netpath cgroup prefetch",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.

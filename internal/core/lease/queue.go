@@ -7,6 +7,8 @@ import (
 	"sort"
 
 	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
 // ExpiriesPerTick keeps a tick short: it ends no more leases than this.
@@ -15,6 +17,7 @@ const ExpiriesPerTick = 750
 type queued struct {
 	deadline, id int64
 	owner        uint32
+	keyed        bool
 }
 
 func sooner(a, b queued) bool {
@@ -42,44 +45,58 @@ func newTree(less func(a, b queued) bool) *btree.BTreeG[queued] {
 
 // A queue orders the leases that have run out, or are about to.
 type queue struct {
-	all     *btree.BTreeG[queued]
-	keyed   *btree.BTreeG[queued]
-	byOwner *btree.BTreeG[queued] // those that have one, and then by deadline
+	keyed, bare *btree.BTreeG[queued] // those that have keys, and the rest
+	byOwner     *btree.BTreeG[queued] // those of both that have one, and then by deadline
 }
 
 func newQueue() queue {
 	byOwner := func(a, b queued) bool { return a.owner < b.owner || a.owner == b.owner && sooner(a, b) }
-	return queue{all: newTree(sooner), keyed: newTree(sooner), byOwner: newTree(byOwner)}
+	return queue{keyed: newTree(sooner), bare: newTree(sooner), byOwner: newTree(byOwner)}
 }
 
-func (q *queue) add(r *record) { q.update(r, (*btree.BTreeG[queued]).Set) }
+func (r *record) queued() queued { return queued{r.Deadline, r.ID, r.Owner, r.keyed} }
 
-func (q *queue) remove(r *record) { q.update(r, (*btree.BTreeG[queued]).Delete) }
+func (q *queue) add(r *record) { q.update(r.queued(), (*btree.BTreeG[queued]).Set) }
 
-func (q *queue) update(r *record, change func(*btree.BTreeG[queued], queued) (queued, bool)) {
-	item := queued{r.Deadline, r.ID, r.Owner}
-	change(q.all, item)
-	if r.keyed {
+func (q *queue) remove(r *record) { q.update(r.queued(), (*btree.BTreeG[queued]).Delete) }
+
+func (q *queue) update(item queued, change func(*btree.BTreeG[queued], queued) (queued, bool)) {
+	if item.keyed {
 		change(q.keyed, item)
+	} else {
+		change(q.bare, item)
 	}
-	if r.Owner != 0 {
+	if item.owner != 0 {
 		change(q.byOwner, item)
 	}
 }
 
+// first returns the lease with the earliest deadline.
+func (q *queue) first() (_ queued, found bool) {
+	keyed, anyKeyed := q.keyed.Min()
+	bare, anyBare := q.bare.Min()
+	if anyKeyed && (!anyBare || sooner(keyed, bare)) {
+		return keyed, true
+	}
+	return bare, anyBare
+}
+
 func (q *queue) anyDue(by int64) bool {
-	first, found := q.all.Min()
+	first, found := q.first()
 	return found && first.deadline <= by
 }
 
-func (q *queue) due(by int64) int {
+func (q *queue) due(by int64) (n int) {
 	if !q.anyDue(by) {
 		return 0
 	}
-	return sort.Search(q.all.Len(), func(i int) bool {
-		item, _ := q.all.GetAt(i)
-		return item.deadline > by
-	})
+	for _, tree := range []*btree.BTreeG[queued]{q.keyed, q.bare} {
+		n += sort.Search(tree.Len(), func(i int) bool {
+			item, _ := tree.GetAt(i)
+			return item.deadline > by
+		})
+	}
+	return n
 }
 
 // An Order says which of the leases that have run out end first. Its zero value goes by their deadlines.
@@ -93,38 +110,80 @@ type Order struct {
 	FirstTurn int
 }
 
-// Expiring yields the IDs of one tick's worth of the leases that had run out by a time. The caller must remove each.
-func (t *Table) Expiring(by int64, order Order) iter.Seq[int64] {
+// Expiring yields the IDs of one tick's worth of the leases that had run out by a time. The caller must remove each, and change no other.
+// It is shown each prefetch.Window of them ahead.
+func (t *Table) Expiring(by int64, order Order, ahead func(ids []int64)) iter.Seq[int64] {
 	return func(yield func(int64) bool) {
-		q := t.dueQueue()
-		var owners []uint32
-		if crowded := q.due(by) > ExpiriesPerTick || q.anyDue(by-SlackMillis); crowded && order.TakeTurns {
-			owners = q.ownersDue(by)
-		}
-		for n, turn := 0, order.FirstTurn; n < ExpiriesPerTick && q.anyDue(by); {
-			var id int64
-			if turn %= len(owners) + 1; turn == len(owners) {
-				id = q.firstDue(by, order.KeyedFirst)
-			} else if latest, found := q.latestDue(owners[turn], by); found {
-				id = latest
-			} else {
-				owners = slices.Delete(owners, turn, turn+1)
-				continue
+		turns := newTurns(t.dueQueue(), by, order)
+		ids := make([]int64, 0, prefetch.Window)
+		for left := ExpiriesPerTick; left > 0 && t.queue.anyDue(by); left -= len(ids) {
+			ids = ids[:0]
+			for len(ids) < min(left, prefetch.Window) && t.queue.anyDue(by) {
+				ids = append(ids, turns.pop())
 			}
-			if !yield(id) {
+			t.Prefetch(ids)
+			t.prefetchMoves(len(ids))
+			ahead(ids)
+			wanted := true
+			for _, id := range ids {
+				if r := t.records.at(t.slots.Get(id)); wanted {
+					r.bucket = expiring
+					wanted = yield(id)
+				} else {
+					t.queue.add(r)
+				}
+			}
+			if !wanted {
 				return
 			}
-			n, turn = n+1, turn+1
 		}
 	}
 }
 
-func (q *queue) firstDue(by int64, keyedFirst bool) (id int64) {
-	if first, found := q.keyed.Min(); keyedFirst && found && first.deadline <= by {
-		return first.id
+// turns takes leases from a queue in an Order.
+type turns struct {
+	queue      *queue
+	by         int64
+	keyedFirst bool
+	owners     []uint32
+	turn       int // among the owners, and then the usual order
+}
+
+func newTurns(q *queue, by int64, order Order) *turns {
+	t := &turns{queue: q, by: by, keyedFirst: order.KeyedFirst, turn: order.FirstTurn}
+	if crowded := q.due(by) > ExpiriesPerTick || q.anyDue(by-SlackMillis); crowded && order.TakeTurns {
+		t.owners = q.ownersDue(by)
 	}
-	first, _ := q.all.Min()
-	return first.id
+	return t
+}
+
+// pop removes the lease whose turn it is from the queue. Some lease must be due.
+func (t *turns) pop() (id int64) {
+	item := t.next()
+	t.turn++
+	t.queue.update(item, (*btree.BTreeG[queued]).Delete)
+	return item.id
+}
+
+func (t *turns) next() queued {
+	for {
+		t.turn %= len(t.owners) + 1
+		if t.turn == len(t.owners) {
+			return t.queue.firstDue(t.by, t.keyedFirst)
+		}
+		if latest, found := t.queue.latestDue(t.owners[t.turn], t.by); found {
+			return latest
+		}
+		t.owners = slices.Delete(t.owners, t.turn, t.turn+1)
+	}
+}
+
+func (q *queue) firstDue(by int64, keyedFirst bool) queued {
+	if first, found := q.keyed.Min(); keyedFirst && found && first.deadline <= by {
+		return first
+	}
+	first, _ := q.first()
+	return first
 }
 
 // ownersDue lists the owners of the leases that had run out by a time, after 0, which stands for anyone.
@@ -143,14 +202,24 @@ func (q *queue) ownersDue(by int64) []uint32 {
 }
 
 // latestDue returns the last of an owner's leases to have run out by a time.
-func (q *queue) latestDue(owner uint32, by int64) (id int64, found bool) {
-	among := q.byOwner
-	if owner == 0 {
-		among = q.all
+func (q *queue) latestDue(owner uint32, by int64) (_ queued, found bool) {
+	limit := queued{owner: owner, deadline: by, id: math.MaxInt64}
+	if owner != 0 {
+		item, found := lastUpTo(q.byOwner, limit)
+		return item, found && item.owner == owner
 	}
-	among.Descend(queued{owner: owner, deadline: by, id: math.MaxInt64}, func(item queued) bool {
-		id, found = item.id, owner == 0 || item.owner == owner
+	keyed, anyKeyed := lastUpTo(q.keyed, limit)
+	bare, anyBare := lastUpTo(q.bare, limit)
+	if anyKeyed && (!anyBare || sooner(bare, keyed)) {
+		return keyed, true
+	}
+	return bare, anyBare
+}
+
+func lastUpTo(tree *btree.BTreeG[queued], limit queued) (last queued, found bool) {
+	tree.Descend(limit, func(item queued) bool {
+		last, found = item, true
 		return false
 	})
-	return id, found
+	return last, found
 }

@@ -12,11 +12,12 @@ type record struct {
 	keyed  bool
 }
 
-type page [pageRecords]record
+// A page is a slice, since the check of a pointer for nil would load its first record, and miss the cache.
+type page []record
 
 // records is an array without holes, whose pages are copied on the first write after a snapshot.
 type records struct {
-	pages  []*page
+	pages  []page
 	shared []bool // for each page: a snapshot may have it
 	len    int32
 }
@@ -27,7 +28,7 @@ func (r *records) at(slot int32) *record { return &r.pages[slot/pageRecords][slo
 // edit returns a record that may be changed. Earlier pointers to its page may no longer be used.
 func (r *records) edit(slot int32) *record {
 	if n := slot / pageRecords; r.shared[n] {
-		r.pages[n], r.shared[n] = new(*r.pages[n]), false
+		r.pages[n], r.shared[n] = slices.Clone(r.pages[n]), false
 	}
 	return r.at(slot)
 }
@@ -35,7 +36,7 @@ func (r *records) edit(slot int32) *record {
 func (r *records) push(rec record) (slot int32) {
 	slot = r.len
 	if int(slot/pageRecords) == len(r.pages) {
-		r.pages, r.shared = append(r.pages, new(page)), append(r.shared, false)
+		r.pages, r.shared = append(r.pages, make(page, pageRecords)), append(r.shared, false)
 	}
 	r.len++
 	*r.edit(slot) = rec

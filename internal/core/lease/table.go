@@ -3,10 +3,10 @@ package lease
 import (
 	"math"
 	"slices"
-)
 
-// PrefetchWindow is how many leases one Prefetch covers.
-const PrefetchWindow = 32
+	"github.com/quarrystone/steadyhand/internal/core/idmap"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
+)
 
 const (
 	bucketMillis = 128
@@ -15,6 +15,8 @@ const (
 	leadMillis = 1500
 	// ordered is the bucket of a lease that has left the wheel for the queue.
 	ordered = -1
+	// expiring is that of one which has left the queue too, during Expiring.
+	expiring = -2
 )
 
 // A Table is the set of leases. A renewal writes one record and moves nothing. The lease stays in the bucket
@@ -27,7 +29,7 @@ const (
 //   - Every lease that was renewed at the present clock is in recent.
 type Table struct {
 	clock     int64
-	slots     map[int64]int32 // by ID
+	slots     *idmap.Map[int32] // by ID
 	records   records
 	recent    []int64
 	displaced displacedStamps
@@ -38,16 +40,15 @@ type Table struct {
 
 	keyed, owned    int
 	hash, grantHash uint64
-	prefetched      int64 // means nothing, but keeps the compiler from dropping those reads
 }
 
 // NewTable returns an empty table at a time.
 func NewTable(clock int64) *Table {
-	return &Table{clock: clock, slots: map[int64]int32{}, wheel: map[int64][]int32{}, next: clock/bucketMillis + 1, queue: newQueue()}
+	return &Table{clock: clock, slots: idmap.New[int32](), wheel: map[int64][]int32{}, next: clock/bucketMillis + 1, queue: newQueue()}
 }
 
 // Len is the number of leases.
-func (t *Table) Len() int { return len(t.slots) }
+func (t *Table) Len() int { return int(t.records.len) }
 
 // Keyed is the number that have keys.
 func (t *Table) Keyed() int { return t.keyed }
@@ -76,13 +77,13 @@ func (t *Table) AddDisplaced(d Displaced) { t.displaced.add(d) }
 
 // Has reports whether a lease exists.
 func (t *Table) Has(id int64) bool {
-	_, found := t.slots[id]
+	_, found := t.slots.Lookup(id)
 	return found
 }
 
 // Get returns a lease.
 func (t *Table) Get(id int64) (_ Lease, found bool) {
-	slot, found := t.slots[id]
+	slot, found := t.slots.Lookup(id)
 	if !found {
 		return Lease{}, false
 	}
@@ -98,7 +99,7 @@ func (t *Table) Grant(l Lease, keyed bool) {
 // Add adds a lease as it is. Its ID must be new.
 func (t *Table) Add(l Lease, keyed bool) {
 	slot := t.records.push(record{Lease: l, keyed: keyed})
-	t.slots[l.ID] = slot
+	t.slots.Set(l.ID, slot)
 	t.count(t.records.at(slot), 1)
 	t.file(slot)
 	if l.renewedAt() == t.clock {
@@ -108,18 +109,18 @@ func (t *Table) Add(l Lease, keyed bool) {
 
 // Remove removes a lease, which must exist. The last record takes its slot.
 func (t *Table) Remove(id int64) {
-	slot := t.slots[id]
+	slot := t.slots.Get(id)
 	if r := t.records.at(slot); r.Chosen {
 		t.displaced.add(Displaced{id, r.Renewal})
 	}
 	t.unfile(slot)
 	t.count(t.records.at(slot), -1)
-	delete(t.slots, id)
+	t.slots.Delete(id)
 	if last := t.records.len - 1; slot != last {
 		moved := *t.records.at(last)
 		*t.records.edit(slot) = moved
-		t.slots[moved.ID] = slot
-		if moved.bucket != ordered {
+		t.slots.Set(moved.ID, slot)
+		if moved.bucket >= 0 {
 			t.wheel[moved.bucket][moved.place] = slot
 		}
 	}
@@ -140,7 +141,7 @@ func (t *Table) count(r *record, sign int) {
 
 // SetKeyed is told that a lease has gained its first key, or lost its last. In an import it may not exist yet.
 func (t *Table) SetKeyed(id int64, keyed bool) {
-	slot, found := t.slots[id]
+	slot, found := t.slots.Lookup(id)
 	if !found {
 		return
 	}
@@ -154,22 +155,28 @@ func (t *Table) SetKeyed(id int64, keyed bool) {
 	t.count(r, 1)
 }
 
-// Prefetch reads the records of up to PrefetchWindow leases together, so that their cache misses overlap.
+// Prefetch asks for the records of up to prefetch.Window leases together, so that their cache misses overlap.
 func (t *Table) Prefetch(ids []int64) {
-	slots := make([]int32, 0, PrefetchWindow)
-	for _, id := range ids[:min(len(ids), PrefetchWindow)] {
-		if slot, found := t.slots[id]; found {
-			slots = append(slots, slot)
+	for _, id := range ids {
+		t.slots.Prefetch(id)
+	}
+	for _, id := range ids {
+		if slot, found := t.slots.Lookup(id); found {
+			prefetch.Value(t.records.at(slot))
 		}
 	}
-	for _, slot := range slots {
-		t.prefetched += t.records.at(slot).Deadline
+}
+
+// prefetchMoves asks for what the next n removals will change when they move the last records.
+func (t *Table) prefetchMoves(n int) {
+	for slot := t.records.len - int32(n); slot < t.records.len; slot++ {
+		t.slots.Prefetch(t.records.at(slot).ID)
 	}
 }
 
 // Renew gives a lease its whole TTL again, unless a renewal that covers this one has. It returns the TTL, or 0 if there is no such lease.
 func (t *Table) Renew(id int64, stamp Stamp, scaled bool) (ttl int64) {
-	slot, found := t.slots[id]
+	slot, found := t.slots.Lookup(id)
 	if !found {
 		return 0
 	}
@@ -210,7 +217,7 @@ func (t *Table) Advance(millis int64) {
 	}
 	if excess := millis - UsualTickMillis; excess > 0 {
 		for _, id := range t.recent {
-			if slot, found := t.slots[id]; found && t.records.at(slot).renewedAt() == t.clock {
+			if slot, found := t.slots.Lookup(id); found && t.records.at(slot).renewedAt() == t.clock {
 				l := t.records.at(slot).Lease
 				l.Deadline += excess
 				t.prolong(slot, l)
@@ -238,6 +245,8 @@ func (t *Table) unfile(slot int32) {
 	r := t.records.at(slot)
 	if r.bucket == ordered {
 		t.queue.remove(r)
+	}
+	if r.bucket < 0 {
 		return
 	}
 	bucket := t.wheel[r.bucket]
@@ -266,7 +275,9 @@ func (t *Table) sift(until int64, budget int) (more bool) {
 	for ; t.next <= until/bucketMillis; t.next++ {
 		bucket := t.wheel[t.next]
 		left := max(len(bucket)-budget, 0)
-		for _, slot := range bucket[left:] {
+		sifted := bucket[left:]
+		for i, slot := range sifted {
+			prefetch.Value(t.records.at(sifted[min(i+prefetch.Window/2, len(sifted)-1)]))
 			t.file(slot)
 		}
 		t.setBucket(t.next, bucket[:left])

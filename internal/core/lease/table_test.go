@@ -22,7 +22,7 @@ func TestHowLeasesAreFiledChangesNoOutcome(t *testing.T) {
 	keyed, expired := map[int64]bool{}, 0
 	snapshot, then := busy.Snapshot(), map[int64]Lease{}
 	for step := range 300_000 {
-		id, action, number := rng.Int64N(5000), rng.IntN(8), rng.Int64N(1200)
+		id, action, number := 1+rng.Int64N(5000), rng.IntN(8), rng.Int64N(1200)
 		if action == 0 {
 			keyed[id] = !keyed[id]
 		}
@@ -75,7 +75,7 @@ func tick(t *testing.T, table *Table, millis int64) (expired int) {
 			due++
 		}
 	}
-	for id := range table.Expiring(table.clock, Order{KeyedFirst: true, TakeTurns: true}) {
+	for id := range table.Expiring(table.clock, Order{KeyedFirst: true, TakeTurns: true}, func([]int64) {}) {
 		if l, _ := table.Get(id); l.Deadline > table.clock {
 			t.Fatalf("%+v expired at %d", l, table.clock)
 		}

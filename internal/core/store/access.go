@@ -256,7 +256,7 @@ func (p *permissionCheck) lease(id int64, access auth.Access) bool {
 	index := p.largeLeases[id]
 	if index == nil {
 		// The order of the list differs between replicas, so the cost must not depend on where a refusal comes.
-		all, a := true, p.attached[id]
+		all, a := true, p.attached.Get(id)
 		for e := a.first; e != 0; e = p.entry(e).LeaseNext {
 			p.charge(p.keyCost(e))
 		}

@@ -99,11 +99,11 @@ func (s *Store) spend(key, end []byte, left *int64) bool {
 // cover: they all go in one revision when it ends. Old is the key's present version, or nil. A
 // transaction is checked before any of it runs, so its other puts can take the lease a little further.
 func (s *Store) leaseIsFull(lease int64, old *record) bool {
-	if s.maxKeys <= 0 || old != nil && old.Lease == lease || s.attached[lease].keys < s.maxKeys {
+	if s.maxKeys <= 0 || old != nil && old.Lease == lease || s.attached.Get(lease).keys < s.maxKeys {
 		return false
 	}
 	s.releaseHidden(lease)
-	return s.attached[lease].keys >= s.maxKeys
+	return s.attached.Get(lease).keys >= s.maxKeys
 }
 
 // ResultOf returns the kept result of the command's identity, if it has run. It changes nothing.

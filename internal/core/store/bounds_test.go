@@ -155,10 +155,10 @@ func TestTheFootprintCoversWhatLeasesTake(t *testing.T) {
 		return int64(stats.HeapAlloc)
 	}
 	s := newStore(t)
-	defer clear(s.attached)
+	defer s.Reset()
 	before := heap()
 	for id := range int64(leases) {
-		s.attached[id+1] = attachment{keys: 1}
+		s.attached.Set(id+1, attachment{keys: 1})
 		s.startLease(lease.Lease{ID: id + 1, TTL: 60, Owner: 1})
 	}
 	if taken := heap() - before; taken > s.Footprint()+uncountedLeaseBytes {

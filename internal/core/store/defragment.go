@@ -234,9 +234,9 @@ func (s *Store) moveEntry(at ref) (moved bool, versions int) {
 		if e.LeasePrev != 0 {
 			s.entry(e.LeasePrev).LeaseNext = to
 		} else {
-			attached := s.attached[lease]
+			attached := s.attached.Get(lease)
 			attached.first = to
-			s.attached[lease] = attached
+			s.attached.Set(lease, attached)
 		}
 	}
 	return true, 2 * versions

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -110,7 +110,7 @@ func (t *table) spentThrough(seq uint64) (spent int64, ok bool) {
 // written. The list is then the same on every replica, so this must come before any use of it.
 func (t *table) releaseHidden(lease int64) {
 	for _, d := range t.writing {
-		if d.released[lease] || t.attached[lease].keys == 0 {
+		if d.released[lease] || t.attached.Get(lease).keys == 0 {
 			continue
 		}
 		d.released[lease] = true
@@ -126,7 +126,7 @@ func (t *table) releaseHidden(lease int64) {
 func (t *table) attachedWithin(lease int64, d *deletion) (entries []ref) {
 	index := t.largeLeases[lease]
 	if index == nil {
-		for e := t.attached[lease].first; e != 0; e = t.entry(e).LeaseNext {
+		for e := t.attached.Get(lease).first; e != 0; e = t.entry(e).LeaseNext {
 			entries = append(entries, e)
 		}
 	} else if first := index.first(d.key); first != 0 {

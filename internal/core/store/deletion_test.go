@@ -205,7 +205,7 @@ func TestALeaseLosesItsDeletedKeysAtOnce(t *testing.T) {
 					t.Errorf("%s's %T: %v", user, request, result.Err)
 				}
 				settle(s)
-				outcomes[i] = fmt.Sprintf("%x %d %x %d", result.Body, s.meter.spent, s.Hash(), s.attached[1].keys)
+				outcomes[i] = fmt.Sprintf("%x %d %x %d", result.Body, s.meter.spent, s.Hash(), s.attached.Get(1).keys)
 			}
 			if outcomes[0] != outcomes[1] {
 				t.Errorf("%s's %T gave %s and %s", user, request, outcomes[0], outcomes[1])

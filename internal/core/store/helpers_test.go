@@ -185,7 +185,7 @@ func audit(t failer, s *Store) {
 		}
 		return true
 	})
-	for lease, a := range s.attached {
+	for lease, a := range s.attached.All() {
 		index := s.largeLeases[lease]
 		if (index != nil) != (a.keys > fewLeaseKeys) || index != nil && int64(index.entries.Len()) != a.keys {
 			t.Fatalf("lease %d has %d keys, and the wrong index", lease, a.keys)

@@ -8,9 +8,9 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 // Import takes the next chunk of an export, and keeps none of its bytes. The store must hold

@@ -8,7 +8,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
+	"github.com/quarrystone/steadyhand/internal/core/store/index"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
 
@@ -72,7 +74,7 @@ func (r *Reading) Expecting(ceiling int64) *Reading {
 	return r
 }
 
-func (s *Store) startLease(l lease.Lease) { s.leases.Grant(l, s.attached[l.ID].keys > 0) }
+func (s *Store) startLease(l lease.Lease) { s.leases.Grant(l, s.attached.Get(l.ID).keys > 0) }
 
 func (w *writer) grant(owner uint32, id, ttl int64) error {
 	switch {
@@ -138,8 +140,8 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 	}
 	ttls := make([]int64, len(set.Leases))
 	for i, id := range set.Leases {
-		if i%lease.PrefetchWindow == 0 {
-			s.leases.Prefetch(set.Leases[i:])
+		if i%prefetch.Window == 0 {
+			s.prefetchRenewals(user, set.Leases[i:min(i+prefetch.Window, len(ttls))])
 		}
 		if !s.mayRenewInSet(user, id) {
 			ttls[i] = service.RenewAlone
@@ -152,6 +154,13 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 		ttls[i] = s.leases.Renew(id, lease.NewStamp(session, sequence, user.ID()), true)
 	}
 	return Renewed{Revision: s.rev, TTLs: ttls}
+}
+
+func (s *Store) prefetchRenewals(user *auth.User, ids []int64) {
+	s.leases.Prefetch(ids)
+	if !user.Unlimited() {
+		s.prefetchFirstKeys(make([]ref, 0, prefetch.Window), ids)
+	}
 }
 
 // ResultOfRenewal is ResultOf for a renewal, which has run if the stamps of all its leases cover it.
@@ -221,12 +230,35 @@ func (s *Store) expireLeases(by int64) {
 		FirstTurn:  int(mix(s.index) >> 33),
 	}
 	lastSeq := s.nextSeq + maxExpiriesPerTick
-	for id := range s.leases.Expiring(by, order) {
+	for id := range s.leases.Expiring(by, order, s.prefetchEnds) {
 		s.endLease(id)
 		if s.nextSeq >= lastSeq {
 			return
 		}
 	}
+}
+
+// prefetchFirstKeys asks for the entry of one key of each of a window of leases, and appends those entries.
+func (s *Store) prefetchFirstKeys(entries []ref, ids []int64) []ref {
+	for _, id := range ids {
+		s.attached.Prefetch(id)
+	}
+	for _, id := range ids {
+		if e := s.attached.Get(id).first; e != 0 {
+			index.PrefetchEntry(&s.arena, e)
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// prefetchEnds asks for all that deleting those keys will touch.
+func (s *Store) prefetchEnds(ids []int64) {
+	entries := s.prefetchFirstKeys(make([]ref, 0, prefetch.Window), ids)
+	for _, e := range entries {
+		index.PrefetchRecord(&s.arena, s.entry(e).Head)
+	}
+	s.byKey.PrefetchPlaces(entries)
 }
 
 // timeToLive returns the response without the lease's keys, and whether there is such a lease.
@@ -277,10 +309,10 @@ func (s *Store) importLeases(d *codec.Decoder, format uint8) (ok bool) {
 		switch {
 		case packed>>displacedBit&1 != 0:
 			s.leases.AddDisplaced(lease.Displaced{Lease: id, Stamp: l.Renewal})
-		case d.Short() || s.leases.Has(id):
+		case d.Short() || id == 0 || s.leases.Has(id):
 			return false
 		default:
-			s.leases.Add(l, s.attached[id].keys > 0)
+			s.leases.Add(l, s.attached.Get(id).keys > 0)
 		}
 	}
 	return true

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 // An export sends a deletion as a marker, but markers are forgotten in time. If one is forgotten

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
+	"github.com/quarrystone/steadyhand/internal/core/idmap"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
@@ -20,10 +21,10 @@ type (
 // A table holds the records and their indexes, none of which contains a pointer per key.
 type table struct {
 	arena    arena.Arena
-	byHash   index.ByHash         // entries, for finding one key
-	byKey    index.ByKey          // entries, for ranges; overwrites leave it alone
-	bySeq    index.BySeq          // records, in the order written
-	attached map[int64]attachment // by lease
+	byHash   index.ByHash           // entries, for finding one key
+	byKey    index.ByKey            // entries, for ranges; overwrites leave it alone
+	bySeq    index.BySeq            // records, in the order written
+	attached *idmap.Map[attachment] // by lease
 	leases   *lease.Table
 
 	largeLeases map[int64]*leaseKeys // exactly those with more than fewLeaseKeys
@@ -52,7 +53,7 @@ func (t *table) resetTable() {
 		byHash:   index.NewByHash(&t.arena),
 		byKey:    index.NewByKey(&t.arena),
 		bySeq:    index.NewBySeq(&t.arena),
-		attached: map[int64]attachment{},
+		attached: idmap.New[attachment](),
 
 		largeLeases: map[int64]*leaseKeys{},
 	}
@@ -200,7 +201,7 @@ func (t *table) attach(e ref, lease int64) {
 	if lease == 0 {
 		return
 	}
-	a := t.attached[lease]
+	a := t.attached.Get(lease)
 	t.entry(e).LeasePrev, t.entry(e).LeaseNext = 0, a.first
 	if a.first != 0 {
 		t.entry(a.first).LeasePrev = e
@@ -209,7 +210,7 @@ func (t *table) attach(e ref, lease int64) {
 	if a.keys++; a.keys == 1 {
 		t.leases.SetKeyed(lease, true)
 	}
-	t.attached[lease] = a
+	t.attached.Set(lease, a)
 	t.indexAttached(e, lease, a)
 }
 
@@ -221,16 +222,16 @@ func (t *table) detach(e ref, lease int64) {
 	if next != 0 {
 		t.entry(next).LeasePrev = prev
 	}
-	a := t.attached[lease]
+	a := t.attached.Get(lease)
 	if prev != 0 {
 		t.entry(prev).LeaseNext = next
 	} else {
 		a.first = next
 	}
 	if a.keys--; a.first != 0 {
-		t.attached[lease] = a
+		t.attached.Set(lease, a)
 	} else {
-		delete(t.attached, lease)
+		t.attached.Delete(lease)
 		t.leases.SetKeyed(lease, false)
 	}
 	t.indexDetached(e, lease, a.keys)
@@ -243,7 +244,7 @@ func (t *table) attachedTo(lease int64) []ref {
 		return index.entries.Items()
 	}
 	var entries []ref
-	for e := t.attached[lease].first; e != 0; e = t.entry(e).LeaseNext {
+	for e := t.attached.Get(lease).first; e != 0; e = t.entry(e).LeaseNext {
 		entries = append(entries, e)
 	}
 	slices.SortFunc(entries, func(a, b ref) int { return bytes.Compare(t.entry(a).Key(), t.entry(b).Key()) })

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
 // A Ref locates a slot in the arena: its page number, then its offset. Zero is nil.

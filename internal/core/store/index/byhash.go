@@ -5,8 +5,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 const segmentBuckets = 1024

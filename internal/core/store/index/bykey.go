@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 const (

@@ -56,9 +56,13 @@ func (d *directory) Len() (n int) {
 // find returns the leaf where a key belongs. There must be a leaf.
 func (d *directory) find(key []byte) leafPlace {
 	text := unsafe.String(unsafe.SliceData(key), len(key))
-	b := sort.Search(len(d.branches), func(i int) bool { return d.branches[i].bound > text }) - 1
+	b := d.findBranch(key)
 	leaves := d.branches[b].leaves
 	return leafPlace{b, sort.Search(len(leaves), func(i int) bool { return leaves[i].bound > text }) - 1}
+}
+
+func (d *directory) findBranch(key []byte) int {
+	return sort.Search(len(d.branches), func(i int) bool { return d.branches[i].bound > string(key) }) - 1
 }
 
 func (d *directory) next(p leafPlace) (_ leafPlace, ok bool) {

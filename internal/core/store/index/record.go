@@ -13,8 +13,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
 )
 
 // A Record is one version of a key, or a marker of its deletion. It lives in the arena,

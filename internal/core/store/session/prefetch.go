@@ -2,7 +2,7 @@ package session
 
 import (
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
 // A Prefetcher brings into the cache what a window of commands will touch. Each of its three steps

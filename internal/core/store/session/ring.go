@@ -3,7 +3,7 @@ package session
 import (
 	"sort"
 
-	"github.com/quarrystone/steadyhand/internal/core/store/prefetch"
+	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
 // smallResultBytes holds the response to a put, a grant or a successful swap, at any revision.
