@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/relay/renewals"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -36,11 +38,10 @@ const (
 // A frontend holds the unanswered calls. A voter answers each that has been sent within its timeout, or
 // else its link fails.
 type frontend struct {
-	calls    map[uint64]*call // that have been sent, by ID
-	lookAt   time.Duration    // when the first of them may need another copy, on the policy's clock
-	waiting  [laneCount]share.Turns[*call]
-	renewals waitingRenewals
-	passes   int // see passesAResult
+	calls   map[uint64]*call // that have been sent, by ID
+	lookAt  time.Duration    // when the first of them may need another copy, on the policy's clock
+	waiting [laneCount]share.Turns[*call]
+	passes  int // see passesAResult
 
 	request api.Request // scratch space
 
@@ -49,10 +50,12 @@ type frontend struct {
 	seed         maphash.Seed
 	lent         []*call // from the lowest unanswered on
 	lentSequence uint64
+
+	renewer, setsSent uint64 // the identity of the latest set of renewals
 }
 
 func newDoor() frontend {
-	return frontend{calls: map[uint64]*call{}, renewals: waitingRenewals{}, seed: maphash.MakeSeed()}
+	return frontend{calls: map[uint64]*call{}, seed: maphash.MakeSeed(), renewer: rand.Uint64() | 1}
 }
 
 type call struct {
@@ -62,14 +65,13 @@ type call struct {
 	lookAt          time.Duration // when to route it again
 	takenAt         time.Time
 	gatheredOver    time.Duration // how long before takenAt the oldest renewal of its set came
+	set             *renewals.Set // unless nil, it carries other calls' renewals, and has no room of its own
 	lane            laneKind
 	isWrite, isRead bool // known only of a command without an identity
 	returnsKeys     bool // it began in resultLane
 	mayRun          bool // an earlier copy got no answer
 	requeued        bool // it has begun, and waits its turn for another copy
 	inquired        bool // see furtherCopy
-	isSet           bool // it carries other calls' renewals, and has no room of its own
-	alone           bool // it is a renewal that a set could not serve
 	rebirths        int
 	upload          upload
 	largeBy         time.Duration // unless zero, a hedge has shown that its answer is large, and that should have begun by then
@@ -107,9 +109,18 @@ func (r *Relay) Submit(request *service.Call) {
 	if command.Session == 0 && !c.isRead {
 		c.isWrite, c.isRead = classify(command)
 	}
-	room := r.roomFor(request)
-	if !room.Take(request.Holder(), callBytes(request)) {
+	hasBadToken := service.IsBadToken(command.Credential) && r.published.Load().AuthEnabled
+	if !c.mayJoinSet() || hasBadToken {
+		r.submitAlone(c)
+	} else if !r.renewals.Add(request) {
 		request.Done(tooBusy)
+	}
+}
+
+func (r *Relay) submitAlone(c *call) {
+	command := c.Command
+	if !r.roomFor(c.Call).Take(c.Holder(), callBytes(c.Call)) {
+		c.Done(tooBusy)
 		return
 	}
 	if service.IsBadToken(command.Credential) && (c.isWrite || command.Session != 0) && r.published.Load().AuthEnabled {
@@ -453,7 +464,7 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)
-	if !c.isSet {
+	if c.set == nil {
 		r.roomFor(request).Release(request.Holder(), callBytes(request))
 	}
 	request.Done(a)

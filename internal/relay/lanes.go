@@ -13,7 +13,7 @@ import (
 	"github.com/quarrystone/steadyhand/routing"
 )
 
-// A voter stops reading a connection that has about a thousand calls unanswered, and a link is every
+// A voter stops reading a connection that has about a thousand calls unanswered, renewals aside, and a link is every
 // client's. So the relay sends only a window of calls, and the rest wait here, where their senders take
 // turns. A window is divided like any limit, since whoever is slowest to be answered would come to hold it all.
 // Calls that can take long have windows of their own, and so cannot keep quick ones waiting.
@@ -44,7 +44,7 @@ const (
 )
 
 // slotsAVoter is each lane's window, on each link.
-var slotsAVoter = [laneCount]int64{ordinaryLane: 752, renewalLane: 224, passwordLane: 16, largeReadLane: 64, resultLane: 32}
+var slotsAVoter = [laneCount]int64{ordinaryLane: 752, renewalLane: 4096, passwordLane: 16, largeReadLane: 64, resultLane: 32}
 
 // laneOf parses the command, so it runs on the caller's goroutine.
 func laneOf(c *api.Command) laneKind {
@@ -138,7 +138,6 @@ func (d *frontend) spendPasses() {
 func (r *Relay) tendLanes() {
 	r.passes = r.passes * 7 / 8
 	r.expireWaiting()
-	r.renewals.dropAnswered()
 }
 
 func (r *Relay) takeTurn(c *call) {
@@ -147,10 +146,9 @@ func (r *Relay) takeTurn(c *call) {
 	case c.requeued:
 		c.requeued = false
 		r.forward(c)
+	case c.set != nil:
+		r.beginSet(c)
 	case c.Command.Session == 0 && c.isWrite:
-		if c.mayJoinSet() {
-			c = r.gather(c)
-		}
 		r.lend(c)
 		r.begin(c)
 	default:

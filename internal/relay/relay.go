@@ -29,6 +29,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/relay/feeds"
+	"github.com/quarrystone/steadyhand/internal/relay/renewals"
 	"github.com/quarrystone/steadyhand/routing"
 )
 
@@ -64,6 +65,7 @@ type Relay struct {
 	running           sync.WaitGroup
 	proven            proven
 	room, renewalRoom *share.Limit
+	renewals          *renewals.Gatherer
 
 	// The loop's.
 	ctx    context.Context // of Run, from which the links' contexts descend
@@ -97,7 +99,8 @@ func New(cfg Config) (*Relay, error) {
 	r := &Relay{cfg: cfg, id: rand.Uint64() | 1, inbox: queue.New[event](inboxBytes), frontend: newDoor()}
 	r.watches = feeds.New(watchHost{r}, len(cfg.Endpoints))
 	r.receipts = receipts{}
-	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes)
+	r.room, r.renewalRoom = share.NewLimit(doorBytes-renewalBytes), share.NewLimit(renewalBytes-freeRenewalBytes)
+	r.renewals = r.newGatherer()
 	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
 	}

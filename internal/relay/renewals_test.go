@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,9 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
-func TestTheRenewalsOfAFleetTakeOneRoundTrip(t *testing.T) {
+func TestTheRenewalsOfAFleetTakeOneRoundTrip(t *testing.T) { synctest.Test(t, renewAFleet) }
+
+func renewAFleet(t *testing.T) {
 	const workers, lone = 10_000, 77
 	r, l := linked(t)
 	answered := 0
@@ -29,6 +32,7 @@ func TestTheRenewalsOfAFleetTakeOneRoundTrip(t *testing.T) {
 	}
 	roundTrip := func() {
 		first := r.lastID + 1
+		time.Sleep(5 * time.Millisecond)
 		r.handle(nil)
 		r.dispatch()
 		for id := first; id <= r.lastID; id++ {
@@ -43,8 +47,8 @@ func TestTheRenewalsOfAFleetTakeOneRoundTrip(t *testing.T) {
 	if roundTrip(); answered != workers-1 {
 		t.Fatalf("%d of %d were answered after one round trip", answered, workers)
 	}
-	if roundTrip(); answered != workers || len(r.renewals) > 0 {
-		t.Errorf("%d were answered after the one that had to go alone, and %d lists are left", answered, len(r.renewals))
+	if roundTrip(); answered != workers || r.renewalRoom.Total() > 0 {
+		t.Errorf("%d were answered after the one that had to go alone, and %d bytes are held", answered, r.renewalRoom.Total())
 	}
 }
 
@@ -59,6 +63,23 @@ func TestASetSaysHowLongItsOldestRenewalHasWaited(t *testing.T) {
 		r.handle(nil)
 		if r.dispatch(); r.lastID != 1 || r.request.RelayWaitMs != 1400 {
 			t.Errorf("%d calls were sent, and the last had waited %d ms", r.lastID, r.request.RelayWaitMs)
+		}
+	})
+}
+
+func TestWorkersWithACredentialEachAreRenewedInOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workers = 2000
+		r, _ := linked(t)
+		for id := range int64(workers) {
+			renewal := service.RenewalOf(id + 1)
+			renewal.Credential = api.Vouch(strconv.FormatInt(id, 10))
+			r.Submit(&service.Call{Command: renewal, Party: share.Party(10 + id), Done: func(service.Answer) {}})
+		}
+		time.Sleep(5 * time.Millisecond)
+		r.handle(nil)
+		if r.dispatch(); len(r.calls) != workers {
+			t.Errorf("%d of %d renewals were sent", len(r.calls), workers)
 		}
 	})
 }

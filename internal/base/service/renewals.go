@@ -53,18 +53,27 @@ func RenewalResponse(revision, lease int64, ttls []int64) []byte {
 	return appendFurther(singleResponse(header, lease, ttls[0]), ttls[1:])
 }
 
-// PartOfRenewalResponse returns the response that leases[from:to] would have had, given that for all the leases.
-// It returns nil if the first of those must be renewed alone.
+// PartOfRenewalResponse is Part, for a response of which only one is wanted.
 func PartOfRenewalResponse(body []byte, leases []int64, from, to int) []byte {
-	fields := scanRenewal(body)
-	ttls := make([]int64, to-from)
-	for i := range ttls {
-		ttls[i] = fields.ttl(from + i)
+	return ParseRenewalResponse(body).Part(leases, from, to)
+}
+
+// RenewalAnswers is a response for several leases.
+type RenewalAnswers struct{ fields renewalFields }
+
+// ParseRenewalResponse keeps the body.
+func ParseRenewalResponse(body []byte) *RenewalAnswers { return &RenewalAnswers{scanRenewal(body)} }
+
+// Part returns the response that leases[from:to] would have had. It returns nil if the first of those must be renewed alone.
+func (a *RenewalAnswers) Part(leases []int64, from, to int) []byte {
+	ttls := make([]int64, 0, 1)
+	for place := from; place < to; place++ {
+		ttls = append(ttls, a.fields.ttl(place))
 	}
 	if ttls[0] == RenewAlone {
 		return nil
 	}
-	return appendFurther(singleResponse(fields.header, leases[from], ttls[0]), ttls[1:])
+	return appendFurther(singleResponse(a.fields.header, leases[from], ttls[0]), ttls[1:])
 }
 
 func singleResponse(header []byte, lease, ttl int64) []byte {

@@ -173,7 +173,7 @@ func (s *Store) ResultOfRenewal(c *api.Command) (_ Result, ran bool) {
 	ttls := make([]int64, len(ids))
 	for i, id := range ids {
 		l, _ := s.leases.Get(id)
-		if !l.Renewal.Covers(lease.NewStamp(c.Session, c.Sequence, user.ID())) {
+		if id != 0 && !l.Renewal.Covers(lease.NewStamp(c.Session, c.Sequence, user.ID())) {
 			return Result{}, false
 		}
 		ttls[i] = l.TTL

@@ -29,6 +29,8 @@ const (
 	acceptRiskWait = 30 * time.Second
 	// envelopeBytes is more than an ordinary request has beside its command's body.
 	envelopeBytes = 192
+	// renewalOverheadBytes is about what a renewal holds beside its frame.
+	renewalOverheadBytes = 1 << 10
 	// costlyResultBytes is the least room that a write asks for once it has proved costly.
 	costlyResultBytes = 128 << 10
 )
@@ -282,6 +284,7 @@ type call struct {
 	conn     *conn
 	id       uint64
 	bytes    int
+	places   int // in the connection's count of calls
 	class    hedge.Class
 	began    time.Duration
 	reserved int // see Reserve; the connection's mutex guards it
@@ -336,8 +339,13 @@ func (c *conn) submit(message []byte, w waiting) error {
 	} else if op == api.Op_OP_RANGE && c.request.Hedge {
 		call.wanted = int(c.request.ResultBytes)
 	}
+	call.places = 1
+	if service.IsRenewal(&call.command) { // They are limited by bytes alone, since slow commits must not ration them.
+		call.places = 0
+		call.bytes += renewalOverheadBytes
+	}
 	c.mu.Lock()
-	c.calls++
+	c.calls += call.places
 	c.callBytes += call.bytes
 	if c.request.Hedge {
 		c.acknowledge()
@@ -418,7 +426,7 @@ func (call *call) done(a service.Answer) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.calls--
+	c.calls -= call.places
 	c.callBytes -= call.bytes
 	if call.wanted > 0 && len(a.Body) > call.wanted {
 		c.enqueue(outgoing{kind: api.Kind_KIND_ANSWER, id: call.id, outcome: api.Outcome_OUTCOME_DECLINED, resultBytes: uint32(len(a.Body))})
