@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// They are given up once clientv3, which asks twice a second until it has an answer, has not asked for as long.
 	renewalPatience = 2 * time.Second
 	maxRenewals     = 4
+	// gatherFor is how long a renewal waits for the others that clientv3 asks for in the same round.
+	gatherFor = time.Millisecond
 )
 
 // lessor is clientv3's Lease, except that a single renewal does not open a stream.
@@ -83,8 +86,8 @@ func (s leaseStub) LeaseKeepAlive(ctx context.Context, _ ...grpc.CallOption) (pb
 	return &keepAliveStream{streamBase: streamBase{ctx}, r: s.r, results: make(chan renewalResult), renewing: map[int64]*renewing{}}, nil
 }
 
-// A keepAliveStream runs each renewal as a command of its own, so renewals are hedged and moved
-// like any other, and the stream never breaks with a connection.
+// A keepAliveStream runs the renewals that are due together as one command, which is hedged and moved
+// like any other. So the stream never breaks with a connection.
 type keepAliveStream struct {
 	streamBase
 	r       *router
@@ -92,13 +95,13 @@ type keepAliveStream struct {
 
 	mu       sync.Mutex
 	renewing map[int64]*renewing // by lease
+	gathered []*renewing         // a timer is set if there are any
 }
 
 // renewing is one lease's unanswered renewals.
 type renewing struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	unasked *time.Timer // calls cancel
+	id      int64
+	askedAt time.Time
 	running int
 	began   time.Time // the latest, unless one has ended since
 }
@@ -113,48 +116,113 @@ func (s *keepAliveStream) Send(in *pb.LeaseKeepAliveRequest) error {
 	defer s.mu.Unlock()
 	lease := s.renewing[in.ID]
 	if lease == nil {
-		lease = new(renewing)
-		lease.ctx, lease.cancel = context.WithCancel(s.ctx)
-		lease.unasked = time.AfterFunc(renewalPatience, lease.cancel)
+		lease = &renewing{id: in.ID}
 		s.renewing[in.ID] = lease
 	}
-	lease.unasked.Reset(renewalPatience)
-	if lease.running < maxRenewals && time.Since(lease.began) >= renewalPatience {
-		lease.running, lease.began = lease.running+1, time.Now()
-		go s.renew(lease, in)
+	lease.askedAt = time.Now()
+	if lease.running == maxRenewals || lease.askedAt.Sub(lease.began) < renewalPatience {
+		return nil
+	}
+	lease.running++
+	lease.began = lease.askedAt
+	s.gathered = append(s.gathered, lease)
+	if len(s.gathered) == 1 {
+		time.AfterFunc(gatherFor, s.sendGathered)
 	}
 	return nil
 }
 
-func (s *keepAliveStream) renew(lease *renewing, in *pb.LeaseKeepAliveRequest) {
-	defer s.ended(lease, in.ID)
+func (s *keepAliveStream) sendGathered() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	const bytesALease = 32 // which leaves room for the rest of a message
+	fits := min(s.r.maxSendBytes, s.r.maxRecvBytes) / bytesALease
+	for set := range slices.Chunk(s.gathered, min(max(fits, 1), api.MaxRenewed)) {
+		go s.renewSet(set...)
+	}
+	s.gathered = nil
+}
+
+// requestFor names a single lease as etcd does. Of several none comes first, so that no one lease's error fails them all.
+func requestFor(set []*renewing) *pb.LeaseKeepAliveRequest {
+	if len(set) == 1 {
+		return &pb.LeaseKeepAliveRequest{ID: set[0].id}
+	}
+	ids := make([]int64, len(set))
+	for i, lease := range set {
+		ids[i] = lease.id
+	}
+	in := new(pb.LeaseKeepAliveRequest)
+	in.ProtoReflect().SetUnknown(api.AppendFurther(nil, ids))
+	return in
+}
+
+func (s *keepAliveStream) renewSet(set ...*renewing) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	go s.cancelOnceUnwanted(ctx, cancel, set)
 	began := time.Now()
-	resp, err := renew(lease.ctx, s.r, in)
-	// clientv3 acts on the lack of a leader. After any other error it simply asks again.
-	if err != nil && !errors.Is(err, rpctypes.ErrNoLeader) {
-		return
-	}
-	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
-	if delay := time.Since(began) - renewalPatience; delay > 0 && resp.GetTTL() > 0 {
-		if resp.TTL -= int64(delay / time.Second); resp.TTL <= 0 {
-			return
+	resp, err := renew(ctx, s.r, requestFor(set))
+	ttls := api.FurtherOf(resp.ProtoReflect().GetUnknown())
+	for i, lease := range set {
+		switch {
+		case err != nil || len(set) == 1:
+			s.end(lease, began, resp, err)
+		case ttls.At(i) == api.RenewAlone:
+			go s.renewSet(lease)
+		default:
+			s.end(lease, began, &pb.LeaseKeepAliveResponse{Header: resp.Header, ID: lease.id, TTL: ttls.At(i)}, nil)
 		}
-	}
-	lease.unasked.Reset(renewalPatience) // clientv3 is about to stop asking, but may need those that follow.
-	select {
-	case s.results <- renewalResult{resp, err}:
-	case <-s.ctx.Done():
 	}
 }
 
-func (s *keepAliveStream) ended(lease *renewing, id int64) {
+// cancelOnceUnwanted gives a set up when clientv3 has stopped asking for all of its leases.
+func (s *keepAliveStream) cancelOnceUnwanted(ctx context.Context, cancel context.CancelFunc, set []*renewing) {
+	for left := renewalPatience; left > 0; left = s.wantedFor(set) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(left):
+		}
+	}
+	cancel()
+}
+
+func (s *keepAliveStream) wantedFor(set []*renewing) (left time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	lease.began = time.Time{} // Whatever clientv3 asks for next is due.
-	if lease.running--; lease.running == 0 {
-		lease.unasked.Stop()
-		lease.cancel()
-		delete(s.renewing, id)
+	for _, lease := range set {
+		left = max(left, renewalPatience-time.Since(lease.askedAt))
+	}
+	return left
+}
+
+// end tells clientv3 of one renewal's outcome, if that is of any use to it.
+func (s *keepAliveStream) end(lease *renewing, began time.Time, resp *pb.LeaseKeepAliveResponse, err error) {
+	// It counts the TTL from the answer's arrival, so a long-delayed answer would overstate it.
+	usedUp := false
+	if delay := time.Since(began) - renewalPatience; delay > 0 && resp.GetTTL() > 0 {
+		resp.TTL -= int64(delay / time.Second)
+		usedUp = resp.TTL <= 0
+	}
+	// It acts on the lack of a leader. After any other error it simply asks again.
+	isNews := !usedUp && (err == nil || errors.Is(err, rpctypes.ErrNoLeader))
+	if isNews {
+		select {
+		case s.results <- renewalResult{resp, err}:
+		case <-s.ctx.Done():
+		}
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if isNews {
+		lease.askedAt = time.Now() // It is about to stop asking, but may need those that follow.
+	}
+	lease.began = time.Time{} // Whatever it asks for next is due.
+	lease.running--
+	if lease.running == 0 {
+		delete(s.renewing, lease.id)
 	}
 }
 

@@ -160,3 +160,36 @@ func TestASlowClusterGetsNoFurtherConnectionsForRenewals(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestLeasesThatAreDueTogetherAreRenewedAsSets(t *testing.T) {
+	const leases, lone, gone = 3000, 77, 78
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client()
+		c.follow(func(call *service.Call) {
+			ids := service.AppendRenewed(nil, call.Command.Body)
+			ttls := make([]int64, len(ids))
+			for i, id := range ids {
+				switch {
+				case id == lone && i > 0:
+					ttls[i] = api.RenewAlone
+				case id != gone && id != 0:
+					ttls[i] = 100 + id
+				}
+			}
+			call.Done(service.Answer{Body: service.RenewalResponse(9, ids[0], ttls)})
+		})
+		renewals := map[clientv3.LeaseID]<-chan *clientv3.LeaseKeepAliveResponse{}
+		for id := clientv3.LeaseID(1); id <= leases; id++ {
+			renewals[id], _ = cli.KeepAlive(t.Context(), id)
+		}
+		for id, answers := range renewals {
+			resp, open := <-answers
+			if open == (id == gone) || open && (resp.ID != id || resp.TTL != 100+int64(id) || resp.Revision != 9) {
+				t.Fatalf("lease %d got %+v", id, resp)
+			}
+		}
+		if calls := len(c.calls()); calls > 10 {
+			t.Errorf("%d leases took %d calls", leases, calls)
+		}
+	})
+}

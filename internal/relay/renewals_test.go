@@ -39,7 +39,7 @@ func renewAFleet(t *testing.T) {
 			leases := service.AppendRenewed(nil, r.calls[id].Command.Body)
 			ttls := slices.Clone(leases)
 			if i := slices.Index(leases, lone); i > 0 {
-				ttls[i] = service.RenewAlone
+				ttls[i] = api.RenewAlone
 			}
 			r.answered(l, &api.Answer{Id: id, Body: service.RenewalResponse(9, leases[0], ttls)})
 		}

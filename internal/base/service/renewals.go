@@ -1,48 +1,37 @@
 package service
 
 import (
-	"encoding/binary"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
 )
 
-// One OP_LEASE_RENEW may name several leases. The first is in etcd's own fields, and any error is about that one.
-// The others' IDs are in furtherField of the request, and their TTLs in the same field of the response.
+// A renewal may name several leases: see api.Further.
 
-const (
-	// MaxRenewed is the most leases that one command should name.
-	MaxRenewed = 1024
-	// RenewAlone stands for the TTL of a lease that was not renewed, and needs a command of its own.
-	RenewAlone = -1
-
-	furtherField = 240 // packed sfixed64
-	// maxRenewalBytes is more than the rest of a request takes, however it is encoded.
-	maxRenewalBytes = 32
-)
+// maxRenewalBytes is more than the rest of a request takes, however it is encoded.
+const maxRenewalBytes = 32
 
 // IsRenewal reports whether a command may use the room that queues keep for lease renewals.
 // One that is padded with unknown fields is served as an ordinary write.
 func IsRenewal(c *api.Command) bool {
-	if c.Op != api.Op_OP_LEASE_RENEW || len(c.Body) > maxRenewalBytes+8*MaxRenewed {
+	if c.Op != api.Op_OP_LEASE_RENEW || len(c.Body) > maxRenewalBytes+8*api.MaxRenewed {
 		return false
 	}
-	return len(c.Body) <= maxRenewalBytes || len(c.Body)-len(scanRenewal(c.Body).further) <= maxRenewalBytes
+	return len(c.Body) <= maxRenewalBytes || len(c.Body)-len(api.FurtherOf(c.Body)) <= maxRenewalBytes
 }
 
 // RenewalOf returns the command that renews one lease or more.
 func RenewalOf(leases ...int64) *api.Command {
 	body := appendNumber(make([]byte, 0, 8+8*len(leases)), 1, leases[0])
-	return &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: appendFurther(body, leases[1:])}
+	return &api.Command{Op: api.Op_OP_LEASE_RENEW, Body: api.AppendFurther(body, leases[1:])}
 }
 
 // AppendRenewed appends the leases that the body of such a command names.
 func AppendRenewed(leases []int64, body []byte) []int64 {
 	fields := scanRenewal(body)
 	leases = append(leases, fields.numbers[1])
-	for rest := fields.further; len(rest) >= 8; rest = rest[8:] {
-		leases = append(leases, int64(binary.LittleEndian.Uint64(rest)))
+	for i := range fields.further.Len() {
+		leases = append(leases, fields.further.At(i))
 	}
 	return leases
 }
@@ -50,7 +39,7 @@ func AppendRenewed(leases []int64, body []byte) []int64 {
 // RenewalResponse encodes the answer to such a command, given its first lease and the TTLs of all.
 func RenewalResponse(revision, lease int64, ttls []int64) []byte {
 	header := appendNumber(make([]byte, 0, 11), 3, revision)
-	return appendFurther(singleResponse(header, lease, ttls[0]), ttls[1:])
+	return api.AppendFurther(singleResponse(header, lease, ttls[0]), ttls[1:])
 }
 
 // PartOfRenewalResponse is Part, for a response of which only one is wanted.
@@ -70,10 +59,10 @@ func (a *RenewalAnswers) Part(leases []int64, from, to int) []byte {
 	for place := from; place < to; place++ {
 		ttls = append(ttls, a.fields.ttl(place))
 	}
-	if ttls[0] == RenewAlone {
+	if ttls[0] == api.RenewAlone {
 		return nil
 	}
-	return appendFurther(singleResponse(a.fields.header, leases[from], ttls[0]), ttls[1:])
+	return api.AppendFurther(singleResponse(a.fields.header, leases[from], ttls[0]), ttls[1:])
 }
 
 func singleResponse(header []byte, lease, ttl int64) []byte {
@@ -89,36 +78,24 @@ func appendNumber(b []byte, field protowire.Number, n int64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), uint64(n))
 }
 
-func appendFurther(b []byte, numbers []int64) []byte {
-	if len(numbers) == 0 {
-		return b
-	}
-	b = protowire.AppendVarint(protowire.AppendTag(b, furtherField, protowire.BytesType), uint64(8*len(numbers)))
-	for _, n := range numbers {
-		b = protowire.AppendFixed64(b, uint64(n))
-	}
-	return b
-}
-
 // renewalFields are those of a request or a response.
 type renewalFields struct {
-	numbers         [4]int64 // by field
-	header, further []byte
+	numbers [4]int64 // by field
+	header  []byte
+	further api.Further
 }
 
 // ttl returns what a response says of the lease at a place in its request.
 func (f *renewalFields) ttl(place int) int64 {
-	switch {
-	case place == 0:
+	if place == 0 {
 		return f.numbers[3]
-	case 8*place > len(f.further):
-		return RenewAlone
 	}
-	return int64(binary.LittleEndian.Uint64(f.further[8*(place-1):]))
+	return f.further.At(place - 1)
 }
 
 // scanRenewal reads as much of a message as is well formed.
-func scanRenewal(b []byte) (fields renewalFields) {
+func scanRenewal(b []byte) renewalFields {
+	fields := renewalFields{further: api.FurtherOf(b)}
 	for {
 		field, kind, size := protowire.ConsumeField(b)
 		if size < 0 {
@@ -131,8 +108,6 @@ func scanRenewal(b []byte) (fields renewalFields) {
 			fields.numbers[field] = int64(n)
 		case kind == protowire.BytesType && field == 1:
 			fields.header, _ = protowire.ConsumeBytes(value)
-		case kind == protowire.BytesType && field == furtherField:
-			fields.further, _ = protowire.ConsumeBytes(value)
 		}
 		b = b[size:]
 	}

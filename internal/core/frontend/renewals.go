@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/admission"
@@ -78,7 +79,7 @@ func (f *Frontend) answerRenewal(c *call, lease int64, set store.Renewed) {
 	switch {
 	case set.Err != nil:
 		f.answer(c, service.Answer{Err: set.Err})
-	case set.TTLs[c.span.From] == service.RenewAlone:
+	case set.TTLs[c.span.From] == api.RenewAlone:
 		c.inSet, c.forwarded = false, false
 		f.takeWrite(c)
 	default:

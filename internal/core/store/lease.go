@@ -38,7 +38,7 @@ const (
 // Renewed is the outcome of one set of renewals.
 type Renewed struct {
 	Revision int64
-	// TTLs has one for each lease. It is 0 if there is no such lease. It is service.RenewAlone if the
+	// TTLs has one for each lease. It is 0 if there is no such lease. It is api.RenewAlone if the
 	// user may not renew it, or if that is costly to check. A command then gives the reason, or is rationed.
 	TTLs []int64
 	// Err says that the credential was refused, and there are no TTLs.
@@ -144,7 +144,7 @@ func (s *Store) renewSet(b *wire.Batch, set *wire.Renewals) Renewed {
 			s.prefetchRenewals(user, set.Leases[i:min(i+prefetch.Window, len(ttls))])
 		}
 		if !s.mayRenewInSet(user, id) {
-			ttls[i] = service.RenewAlone
+			ttls[i] = api.RenewAlone
 			continue
 		}
 		session, sequence := b.Boot, b.Number

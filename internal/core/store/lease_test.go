@@ -133,7 +133,7 @@ func TestASetOfRenewalsIsCheckedLeaseByLease(t *testing.T) {
 		{Credential: api.Vouch("worker"), Leases: []int64{1, 2, 3}, Sessions: []uint64{7, 7, 7}, Sequences: []uint64{1, 2, 3}},
 		{Leases: []int64{2}},
 	}}}})
-	if !slices.Equal(got[0].TTLs, []int64{10, service.RenewAlone, 0}) || got[1].Err == nil || s.sessions.Len() != 0 {
+	if !slices.Equal(got[0].TTLs, []int64{10, api.RenewAlone, 0}) || got[1].Err == nil || s.sessions.Len() != 0 {
 		t.Errorf("the outcomes are %+v, and there are %d sessions", got, s.sessions.Len())
 	}
 	s = transferred(t, s)
@@ -168,7 +168,7 @@ func TestTheAllowanceForAFastClockGrowsWithTheTTL(t *testing.T) {
 }
 
 func TestALowLimitOnRequestsRefusesNoRenewals(t *testing.T) {
-	limits, c := DefaultRequestLimits, service.RenewalOf(make([]int64, service.MaxRenewed)...)
+	limits, c := DefaultRequestLimits, service.RenewalOf(make([]int64, api.MaxRenewed)...)
 	limits.Bytes = 1024
 	if _, err := limits.Check(c.Op, c.Body); err != nil {
 		t.Error(err)

@@ -138,7 +138,7 @@ func (g *Gatherer) handOn() {
 
 func (s *Set) add(m member) (fits bool) {
 	leases := service.AppendRenewed(s.leases, m.Command.Body)
-	if len(leases) > 1+service.MaxRenewed && len(s.members) > 0 {
+	if len(leases) > 1+api.MaxRenewed && len(s.members) > 0 {
 		return false
 	}
 	m.end = len(leases)

@@ -40,7 +40,7 @@ func (p *pipeline) add(lease int64) {
 
 // flush submits the renewals that wait, if they are worth a call. Otherwise the next answer does.
 func (p *pipeline) flush() {
-	if p.calls < promptCalls || p.unsent >= min(p.calls, service.MaxRenewed) {
+	if p.calls < promptCalls || p.unsent >= min(p.calls, api.MaxRenewed) {
 		p.sendUnsent()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -20,7 +21,7 @@ func TestAStreamOfRenewalsIsReadWhileNoneIsAnswered(t *testing.T) {
 		}
 	}()
 	var calls []*service.Call
-	for read := 0; read < sent-service.MaxRenewed; {
+	for read := 0; read < sent-api.MaxRenewed; {
 		select {
 		case c := <-f.calls:
 			calls, read = append(calls, c), read+len(service.AppendRenewed(nil, c.Command.Body))
@@ -35,7 +36,7 @@ func TestAStreamOfRenewalsIsReadWhileNoneIsAnswered(t *testing.T) {
 		leases := service.AppendRenewed(nil, c.Command.Body)
 		ttls := slices.Clone(leases)
 		if i := slices.Index(leases, lone); i > 0 {
-			ttls[i] = service.RenewAlone
+			ttls[i] = api.RenewAlone
 		}
 		c.Done(service.Answer{Body: service.RenewalResponse(9, leases[0], ttls)})
 	}
