@@ -57,7 +57,7 @@ func TestOneClientCannotFillALink(t *testing.T) {
 			if submit(r, 11, &api.Command{Op: op}); len(r.calls) != greedy+1 || r.calls[r.lastID].Party != 11 {
 				t.Fatalf("%v: another party's call waits for the first one's to be answered", op)
 			}
-			r.answered(l, &api.Answer{Id: r.lastID})
+			r.answered(l, &api.Answer{Id: r.lastID, Body: service.RenewalResponse(1, 0, []int64{0, 0})})
 		}
 		if submit(r, 10, &api.Command{Op: api.Op_OP_RANGE}); kind != ordinaryLane && len(r.calls) != greedy+1 {
 			t.Errorf("%v: a read waits for calls of another kind", op)
