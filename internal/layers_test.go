@@ -27,7 +27,7 @@ var layers = []string{
 	"console metrics ports heap logqueue cpuquota runrecord",
 	"survey salvage",
 	"relay client checker budget",
-	"feeds",
+	"feeds renewals",
 	"replica etcdapi native peer login secure",
 	"frontend catchup checkpointer walqueue",
 	"state",
