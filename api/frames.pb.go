@@ -179,6 +179,8 @@ type Request struct {
 	Origin uint32 `protobuf:"varint,38,opt,name=origin,proto3" json:"origin,omitempty"`
 	// From a relay, with a renewal: how long that has waited there. Leases are spared for as long. It is ignored from anyone else.
 	RelayWaitMs uint32 `protobuf:"varint,247,opt,name=relay_wait_ms,json=relayWaitMs,proto3" json:"relay_wait_ms,omitempty"`
+	// In a relay's regular ping: the session of its renewals. If the pings stop, the leases that it renewed are spared for a while.
+	Renewer uint64 `protobuf:"fixed64,310,opt,name=renewer,proto3" json:"renewer,omitempty"`
 	// See Receipt. These concern the command's credential.
 	WantReceipt bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
 	Receipt     []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -280,6 +282,13 @@ func (x *Request) GetOrigin() uint32 {
 func (x *Request) GetRelayWaitMs() uint32 {
 	if x != nil {
 		return x.RelayWaitMs
+	}
+	return 0
+}
+
+func (x *Request) GetRenewer() uint64 {
+	if x != nil {
+		return x.Renewer
 	}
 	return 0
 }
@@ -1192,7 +1201,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\x97\x03\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xb2\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1204,7 +1213,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"waited_for\x18\x06 \x01(\x06R\twaitedFor\x12\x16\n" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12#\n" +
-	"\rrelay_wait_ms\x18\xf7\x01 \x01(\rR\vrelayWaitMs\x12!\n" +
+	"\rrelay_wait_ms\x18\xf7\x01 \x01(\rR\vrelayWaitMs\x12\x19\n" +
+	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
 	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\"\n" +

@@ -50,6 +50,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Renewer != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Renewer))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.RelayWaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayWaitMs))
 		i--
@@ -1034,6 +1042,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.RelayWaitMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayWaitMs))
 	}
+	if m.Renewer != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1667,6 +1678,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewer", wireType)
+			}
+			m.Renewer = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Renewer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,7 +51,8 @@ type frontend struct {
 	lent         []*call // from the lowest unanswered on
 	lentSequence uint64
 
-	renewer, setsSent uint64 // the identity of the latest set of renewals
+	renewer, setsSent uint64        // the identity of the latest set of renewals
+	pingAt            time.Duration // see pingVoters
 }
 
 func newDoor() frontend {

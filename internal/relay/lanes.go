@@ -138,6 +138,7 @@ func (d *frontend) spendPasses() {
 func (r *Relay) tendLanes() {
 	r.passes = r.passes * 7 / 8
 	r.expireWaiting()
+	r.pingVoters()
 }
 
 func (r *Relay) takeTurn(c *call) {

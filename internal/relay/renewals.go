@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/relay/renewals"
 )
 
@@ -47,4 +49,17 @@ func (r *Relay) beginSet(c *call) {
 	r.setsSent++
 	c.Command.Session, c.Command.Sequence = r.renewer, r.setsSent
 	r.begin(c)
+}
+
+// pingVoters shows them that this relay is running, once it has renewed any lease. See lease.Relays.
+func (r *Relay) pingVoters() {
+	if r.setsSent == 0 || r.clock() < r.pingAt {
+		return
+	}
+	r.pingAt = r.clock() + lease.RelayPingInterval
+	for _, v := range r.voters {
+		if v.link != nil {
+			v.link.enqueue(api.Kind_KIND_PING, &api.Request{Renewer: r.renewer})
+		}
+	}
 }

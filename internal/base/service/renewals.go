@@ -112,3 +112,9 @@ func scanRenewal(b []byte) renewalFields {
 		b = b[size:]
 	}
 }
+
+// A RelayFollower is a Backend that wants to know which relays are running. It knows each by the session of its renewals.
+type RelayFollower interface {
+	HeardRelay(renewer uint64)
+	LostRelay(renewer uint64)
+}

@@ -33,6 +33,8 @@ type Lease struct {
 	Scaled bool
 	// Chosen says that a client chose the ID, which may therefore be granted again.
 	Chosen bool
+	// Reprieves is how often the deadline has been put off for a silent relay, since the latest renewal.
+	Reprieves uint8
 }
 
 // A Stamp places a renewal among those of its sender. A renewal is hedged and sent again like any command, and
@@ -62,7 +64,7 @@ func (l *Lease) span() int64 {
 	if l.Scaled {
 		gain = max(gain, l.TTL*gainPerSecond)
 	}
-	return l.TTL*1000 + UsualTickMillis + gain
+	return l.TTL*1000 + UsualTickMillis + gain + int64(l.Reprieves)*reprieveMillis
 }
 
 func (l *Lease) renewedAt() int64 { return l.Deadline - l.span() }

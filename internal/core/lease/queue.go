@@ -110,7 +110,7 @@ type Order struct {
 	FirstTurn int
 }
 
-// Expiring yields the IDs of one tick's worth of the leases that had run out by a time. The caller must remove each, and change no other.
+// Expiring yields the IDs of one tick's worth of the leases that had run out by a time. The caller must remove or reprieve each, and change no other.
 // It is shown each prefetch.Window of them ahead.
 func (t *Table) Expiring(by int64, order Order, ahead func(ids []int64)) iter.Seq[int64] {
 	return func(yield func(int64) bool) {

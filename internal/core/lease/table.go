@@ -194,6 +194,7 @@ func (t *Table) Renew(id int64, stamp Stamp, scaled bool) (ttl int64) {
 		t.recent = append(t.recent, id)
 	}
 	l.Renewal, l.Scaled = stamp, scaled
+	l.Reprieves = 0
 	l.Deadline = t.clock + l.span()
 	t.prolong(slot, l)
 	return l.TTL

@@ -74,6 +74,7 @@ type Replica struct {
 	held        held
 	applier     applier
 	timekeeper  lease.Timekeeper
+	relays      lease.Relays
 	tickOrigin  lease.Origin
 	horizon     lease.Horizon
 	gossip      gossip

@@ -23,6 +23,9 @@ const (
 	expiryTarget = time.Second
 )
 
+// Relays is to be told of relays' pings, and of the ends of their connections.
+func (r *Replica) Relays() *lease.Relays { return &r.relays }
+
 // tickFrom is when this leader proposed its last tick, or else when its predecessor did, at the latest. So a tick
 // counts no more than has really passed, and next to nothing is lost to a change of leader.
 func (r *Replica) tickFrom() time.Duration {
@@ -51,6 +54,7 @@ func (r *Replica) nextTick() *wire.Tick {
 	tick := &wire.Tick{
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
 		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
+		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now),
 		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes,
 	}
 	if !r.summary.Lineage.Named() {
@@ -111,6 +115,7 @@ func (r *Replica) proposeExpiries(after *wire.Tick) {
 	needed := min(backlog*max(commit, tickEvery/10)/expiryTarget, backlog)
 	for range min(needed, promptExpiryTicks+commit/expiryTickTakes) {
 		tick := &wire.Tick{FromMs: after.FromMs + after.ElapsedMs, RenewalWaitMs: after.RenewalWaitMs, UnreadMs: after.UnreadMs}
+		tick.SilentRelays = after.SilentRelays
 		r.propose(&wire.Entry{Tick: tick})
 	}
 }

@@ -31,6 +31,7 @@ const (
 	scaledBit    = 58
 	chosenBit    = 59
 	displacedBit = 60 // the record is only a stamp
+	reprievedBit = 61 // the number of reprieves follows the record
 	// stampsFormat is the first format of the state that has each lease's latest renewal.
 	stampsFormat = 10
 )
@@ -221,8 +222,9 @@ func (s *Store) longestTick() int64 {
 	return lease.LongestTickMillis
 }
 
-// expireLeases ends one tick's worth of those that had run out by a time.
-func (s *Store) expireLeases(by int64) {
+// expireLeases ends one tick's worth of those that have run out.
+func (s *Store) expireLeases(t *wire.Tick) {
+	lag := ExpiryLag(t)
 	order := lease.Order{
 		// While a deletion is unsettled, replicas may differ on which leases have keys.
 		KeyedFirst: s.rules >= 1 && len(s.deletions) == 0,
@@ -230,7 +232,10 @@ func (s *Store) expireLeases(by int64) {
 		FirstTurn:  int(mix(s.index) >> 33),
 	}
 	lastSeq := s.nextSeq + maxExpiriesPerTick
-	for id := range s.leases.Expiring(by, order, s.prefetchEnds) {
+	for id := range s.leases.Expiring(s.clock-lag, order, s.prefetchEnds) {
+		if s.leases.Reprieve(id, t.SilentRelays, lag) {
+			continue
+		}
 		s.endLease(id)
 		if s.nextSeq >= lastSeq {
 			return
@@ -283,7 +288,11 @@ func leasesStage(leases lease.Snapshot) func([]byte, int) ([]byte, bool) {
 		for ; next < leases.Len() && len(b) < limit; next++ {
 			l := leases.At(next)
 			packed := boolInt(l.Chosen)<<chosenBit | boolInt(l.Scaled)<<scaledBit | int64(l.Owner)<<ttlBits | l.TTL
+			packed |= boolInt(l.Reprieves > 0) << reprievedBit
 			b = codec.AppendNumbers(b, l.ID, packed, l.Deadline, int64(l.Renewal.Sender), int64(l.Renewal.Sequence))
+			if l.Reprieves > 0 {
+				b = codec.AppendNumbers(b, int64(l.Reprieves))
+			}
 		}
 		for ; next < records && len(b) < limit; next++ {
 			d := leases.DisplacedAt(next - leases.Len())
@@ -305,6 +314,9 @@ func (s *Store) importLeases(d *codec.Decoder, format uint8) (ok bool) {
 		}
 		if format >= stampsFormat {
 			l.Renewal = lease.Stamp{Sender: d.Uint(), Sequence: d.Uint()}
+		}
+		if packed>>reprievedBit&1 != 0 {
+			l.Reprieves = uint8(d.Int())
 		}
 		switch {
 		case packed>>displacedBit&1 != 0:

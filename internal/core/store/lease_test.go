@@ -196,3 +196,17 @@ func TestACopyForgetsDisplacedStampsWhenItsSourceDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyKnowsHowLongALeaseHasBeenReprieved(t *testing.T) {
+	s := newStore(t)
+	apply(s, entryOf(command(&pb.LeaseGrantRequest{ID: 1, TTL: 2})))
+	set := &wire.Renewals{Leases: []int64{1}, Sessions: []uint64{7}, Sequences: []uint64{1}}
+	apply(s, &wire.Entry{Batches: []*wire.Batch{{Renewals: []*wire.Renewals{set}}}})
+	for s.Leases() > 0 && s.Clock() < 20_000 {
+		s = transferred(t, s)
+		apply(s, &wire.Entry{Tick: &wire.Tick{FromMs: s.Clock(), ElapsedMs: 250, RenewalWaitMs: 1000, SilentRelays: []uint64{7}}})
+	}
+	if want := int64(2000 + lease.SlackMillis + lease.LongestLagMillis); s.Clock() != want {
+		t.Errorf("it ended at %d, want %d", s.Clock(), want)
+	}
+}

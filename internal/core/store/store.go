@@ -24,7 +24,7 @@ import (
 
 const (
 	// MaxRenewalWaitMillis is the most by which late renewals can put off the expiry of a lease.
-	MaxRenewalWaitMillis = 5000
+	MaxRenewalWaitMillis = lease.LongestLagMillis
 	// DefaultHistoryBytes and DefaultQuotaBytes hold until a tick carries other limits.
 	DefaultHistoryBytes = 256 << 20
 	DefaultQuotaBytes   = 8 << 30
@@ -278,7 +278,7 @@ func (s *Store) tick(t *wire.Tick) {
 		s.quotaLimit = t.QuotaBytes
 	}
 	s.advanceDeletions()
-	s.expireLeases(s.clock - ExpiryLag(t))
+	s.expireLeases(t)
 	s.noteRoom()
 	s.sessions.Expire(s.clock)
 	s.expireSmallExports(s.clock)

@@ -53,6 +53,7 @@ type conn struct {
 	// The reader's.
 	request   api.Request // scratch space
 	proof     []byte      // the latest credential that was valid
+	renewer   renewer
 	inspected bool        // it has had its free request for the status
 	owner     share.Party // see identify; changed only under the mutex
 
@@ -162,6 +163,7 @@ func (c *conn) close() {
 // release returns what a closed connection held.
 func (c *conn) release() {
 	c.dropReceipt()
+	c.renewer.closed()
 	c.mu.Lock()
 	streams := c.streams
 	c.overdrawnBytes = 0
@@ -499,6 +501,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		return err
 	}
 	if kind == api.Kind_KIND_PING {
+		c.renewer.pinged(c.server.backend, request.Renewer, c.server.clock())
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.acknowledge()
