@@ -58,6 +58,8 @@ type Hardware struct {
 	Jitter time.Duration
 	// Card is what each machine starts with.
 	Card nic.Card
+	// OldKernel has peers' connections wait as long as clients' before they send again, as before Linux 6.15.
+	OldKernel bool
 }
 
 // A rack is the part of Hardware that machines share.
@@ -132,6 +134,9 @@ func (c *Cluster) installHardware() {
 		for _, to := range c.Machines {
 			for lane, limit := range laneBytes {
 				options := nic.Options{MinTimeout: peerTimeout, BufferBytes: limit + socketBytes, ReceiveBytes: socketBytes}
+				if c.rack.OldKernel {
+					options.MinTimeout = clientTimeout
+				}
 				from.threads.peers[to.index][lane] = peerLane{
 					conn:   c.rack.network.Connect(from.Card, to.Card, options),
 					writer: from.Cores.NewThread(peerWakeWork),

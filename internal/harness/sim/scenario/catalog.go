@@ -16,6 +16,14 @@ func Quiet() Machines {
 	return Machines{Latency: 120 * time.Microsecond, Jitter: 100 * time.Microsecond, Fsync: 1100 * time.Microsecond}
 }
 
+// Zones is machines of their own with round trips of about 2.3 ms, and cards of 2 Gbit/s.
+func Zones() Machines {
+	m := Quiet()
+	m.Latency = 1050 * time.Microsecond
+	m.Card = nic.Card{BytesASecond: 250e6}
+	return m
+}
+
 // BusyHost stops each replica for a tenth of the time, in pauses of 4 ms.
 func BusyHost() Machines {
 	m := Quiet()

@@ -53,6 +53,8 @@ type Machines struct {
 	Quota float64
 	// Pauses stop each replica on its own, and SharedPauses all at once. Steal stops single threads.
 	Pauses, SharedPauses, Steal Noise
+	// OldKernel is as in sim.Hardware.
+	OldKernel bool
 }
 
 // Noise is random stops of a mean length, which take up a share of the time.
@@ -81,7 +83,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	c := sim.New(sim.Config{
 		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Limits: limits(s.Scale), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
-		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card},
+		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card, OldKernel: s.Machines.OldKernel},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
 	})
 	defer c.Close()
