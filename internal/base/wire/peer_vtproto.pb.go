@@ -977,6 +977,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateDelay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateDelay))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TickAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickAge))
 		i--
@@ -2343,6 +2350,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.TickAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TickAge))
+	}
+	if m.StateDelay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateDelay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6092,6 +6102,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TickAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateDelay", wireType)
+			}
+			m.StateDelay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateDelay |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

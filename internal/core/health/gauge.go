@@ -23,6 +23,8 @@ var (
 	pauseRule = rule{acute: 25 * ms, margin: 4 * ms, tolerated: 0.01, patience: 60 * ms, mostAWindow: 20 * ms}
 	// Lag follows every pause of the replica or its link, and takes a while to clear.
 	lagRule = rule{acute: 60 * ms, margin: 6 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
+	// A busy state loop takes one long step after another, so only a wait far beyond a step counts.
+	stallRule = rule{acute: 60 * ms, margin: 25 * ms, tolerated: 0.02, patience: 100 * ms, mostAWindow: 20 * ms}
 	// A slow disk delays nobody while a quorum has good ones, and real disks are erratic.
 	diskRule = rule{acute: 150 * ms, margin: 3 * ms, tolerated: 0.2, patience: 200 * ms, mostAWindow: 50 * ms}
 )

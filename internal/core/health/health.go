@@ -34,11 +34,12 @@ const (
 	Cores // the processor is not stopped, but slow
 	Silent
 	Narrowed // the link has lost much of its capacity
+	Stalled  // the state loop stands still, though the consensus loop runs
 	resources
 )
 
 func (r Resource) String() string {
-	names := [...]string{"", "disk", "cpu", "network", "behind", "cpu", "silent", "network"}
+	names := [...]string{"", "disk", "cpu", "network", "behind", "cpu", "silent", "network", "cpu"}
 	if int(r) >= len(names) {
 		return "unknown"
 	}
@@ -76,6 +77,8 @@ func (a Accusation) Evidence() string {
 		return fmt.Sprintf("applies a command in %v against %v on its peers", a.Delay, a.Usual)
 	case Narrowed:
 		return fmt.Sprintf("its link is full at %s, having carried %s", rateText(a.Delay), rateText(a.Usual))
+	case Stalled:
+		what = "its state loop stands still for"
 	case Silent:
 		what = "no reply for"
 	}
@@ -104,6 +107,8 @@ type Testimony struct {
 	// LoopDelay is how late its loop has recently run. It convicts nobody, and only tells a
 	// slow CPU from a slow network.
 	LoopDelay time.Duration
+	// StateDelay is how long its state loop has now kept a batch waiting.
+	StateDelay time.Duration
 	// Interval is the longest that it will wait before it sends something more.
 	Interval time.Duration
 	Capacity
@@ -164,7 +169,7 @@ type member struct {
 	pauses, disk, behind gauge
 	replies, cost        standingDelay
 	distance             distanceGauge
-	narrowing            gauge
+	narrowing, stalls    gauge
 	saturatedUntil       time.Duration // it counts towards a saturated quorum
 	fullUntil            time.Duration // its link counts as lately full
 	replyTail            tail
@@ -240,10 +245,10 @@ func (m *member) overdue(now time.Duration) time.Duration {
 	return max(0, now-m.silentFrom-m.testimony.Interval)
 }
 
-// Reply is how long id now takes to answer a probe, beyond what its load explains.
+// Reply is how long id now takes to answer a probe, or its state loop to take work, beyond what its load explains.
 func (d *Detector) Reply(id uint64, now time.Duration) time.Duration {
 	m := d.member(id)
-	return max(0, m.probes.delay(now)-m.throttling)
+	return max(0, max(m.probes.delay(now), m.testimony.StateDelay)-m.throttling)
 }
 
 // Silence is for how long id has been overdue, beyond what its load explains.
@@ -369,6 +374,8 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 		tail:    max(usualPause.tail, d.usual(func(m *member) time.Duration { return time.Duration(m.lagTail) })),
 		longest: d.Leeway(),
 	}
+	usualStall := usualPause
+	usualStall.now = d.usual(func(m *member) time.Duration { return m.ifFresh(m.testimony.StateDelay, now) })
 	elapsed := now - d.updated
 	d.updated = now
 	d.meanReply += (min(usualReply, harmful) - d.meanReply) * min(elapsed, window) / window
@@ -399,6 +406,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 			// A sync is timed by the process, so it includes any wait for a processor.
 			m.disk.observe(diskRule, m.testimony.DiskDelay-max(m.throttling, min(m.testimony.LoopDelay, QuotaPeriod)), usualDisk, elapsed, now)
 			m.behind.observe(lagRule, m.lag-m.throttling, usualLag, elapsed, now)
+			m.stalls.observe(stallRule, m.testimony.StateDelay-m.throttling, usualStall, elapsed, now)
 		}
 		charge := m.diagnose(usualPause.tail, now)
 		accusations = accusations || (charge.Resource == None) != (m.charge.Resource == None)
@@ -478,6 +486,8 @@ func (m *member) diagnose(usualTail, now time.Duration) Accusation {
 		return charge(Disk, &m.disk)
 	case m.behind.tripped(now):
 		return charge(Behind, &m.behind)
+	case m.stalls.tripped(now):
+		return charge(Stalled, &m.stalls)
 	}
 	return Accusation{}
 }

@@ -130,6 +130,7 @@ func (r *Replica) report() *wire.Report {
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
 		report.AwaitsRest = r.term
 	}
+	report.StateDelay = int64(r.handoff.delay(r.now))
 	r.reportTickAge(report)
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
 	if r.fenced(r.term) {
@@ -213,7 +214,7 @@ func (r *Replica) countPackets(p *peer, known *Packets, latest Packets) {
 func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	report := m.Report
 	if report.Probe {
-		r.echo(p, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
+		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Echo: &wire.Echo{SentAt: report.SentAt}})
 	}
 	packets := Packets{Sent: report.PacketsSent, Lost: report.PacketsLost}
 	if m.Boot != p.boot {
@@ -236,7 +237,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	testimony := health.Testimony{
 		DiskDelay: time.Duration(report.DiskDelay), LoopDelay: time.Duration(report.LoopDelay),
 		Interval: min(time.Duration(report.Interval), health.Freshness/2), Convicts: report.Convicts,
-		DiskBacklogged: report.DiskBacklogged,
+		DiskBacklogged: report.DiskBacklogged, StateDelay: time.Duration(report.StateDelay),
 		Capacity: health.Capacity{
 			Processor: health.Processor{
 				Limit: float64(report.CpuLimit) / 1000, Used: float64(report.CpuUsed) / 1000, Cores: float64(report.CpuCores),
@@ -295,6 +296,7 @@ func (r *Replica) assessHealth() {
 	g.capacity = health.Capacity{Processor: r.cfg.Processor(), Cost: g.meter.Cost(r.now), Link: link}
 	own := health.Testimony{DiskDelay: r.diskDelay(), LoopDelay: r.loopDelay(), Capacity: g.capacity}
 	own.DiskBacklogged = r.diskBacklogged()
+	own.StateDelay = r.handoff.delay(r.now)
 	accusations, changed := r.health.Update(own, r.now)
 	r.watchUnread()
 	r.background.SetLeeway(r.health.Leeway())

@@ -49,10 +49,9 @@ type Replica struct {
 	now       time.Duration
 	wakeAt    time.Duration // when Step next has work to do
 
-	stateLoop  *state.Loop // only stateloop.go uses it
-	handoff    handoff
-	heldEchoes []heldEcho
-	summary    state.Summary // of the store, as of the latest result
+	stateLoop *state.Loop // only stateloop.go uses it
+	handoff   handoff
+	summary   state.Summary // of the store, as of the latest result
 
 	health *health.Detector
 	routes *detour.Table

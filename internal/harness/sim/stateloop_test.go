@@ -49,3 +49,20 @@ func TestAReplicaSaysThatItIsStuckUntilItsStateLoopRunsAgain(t *testing.T) {
 		t.Error("it runs again, and still asks for a restart")
 	}
 }
+
+// Near its limit, a state loop that also exports a checkpoint takes long steps, one straight after another.
+func TestABusyStateLoopIsNotSlow(t *testing.T) {
+	for _, step := range []time.Duration{10 * ms, 20 * ms} {
+		t.Run(step.String(), func(t *testing.T) {
+			cfg := staged()
+			cfg.Load.Every = 500 * time.Microsecond
+			c, _ := warm(t, cfg)
+			leader := c.Leader()
+			repeat(c, step+37*time.Microsecond, func() { leader.StallState(step - 100*time.Microsecond) })
+			c.Run(2 * time.Second)
+			if verdicts(c) > 0 || c.Elections() > 1 {
+				t.Errorf("there were %d verdicts and %d changes of leader", verdicts(c), c.Elections()-1)
+			}
+		})
+	}
+}
