@@ -89,6 +89,8 @@ type Evidence struct {
 	LongWrite, NoLongWrite bool
 	// Starved says that it has used up a smaller CPU quota than its peers have, so waiting would prove nothing.
 	Starved bool
+	// Lossy says the same of packets that are lost on their way to it.
+	Lossy bool
 	// Reply is how long it now takes to answer a probe.
 	Reply time.Duration
 }
@@ -212,12 +214,15 @@ func (p *Policy) awaitsLongWrite(e Evidence, now time.Duration) bool {
 
 // proven reports whether a verdict is for more than a pause and its backlog.
 func (p *Policy) proven(e Evidence, now time.Duration) bool {
+	if e.Starved || e.Lossy {
+		return true
+	}
 	proof := settleFactor * e.Leeway
 	if !e.Proven {
 		proof += proofFactor * min(e.Noise, grossSilence)
 	}
 	// Replies that late hurt too much to wait for, unless they are behind the last change's backlog.
-	return e.Starved || e.SlowFor >= proof || e.Reply >= grossSilence && now >= p.changedAt+proof
+	return e.SlowFor >= proof || e.Reply >= grossSilence && now >= p.changedAt+proof
 }
 
 func (p *Policy) tenureEnd() time.Duration {

@@ -138,6 +138,9 @@ const (
 	nearRoundTrip = 400 * time.Microsecond
 	leewayFactor  = 32
 	maxLeeway     = 30 * ms
+	// A leader gets no more than jitterFactor times what the p99 of round trips exceeds the least, or than a change takes.
+	jitterFactor      = 8
+	roundTripsAChange = 2
 )
 
 // A Detector is one replica's view of the health of all.
@@ -290,6 +293,14 @@ func (d *Detector) Leeway() time.Duration {
 	return min(leewayFactor*max(roundTrip-nearRoundTrip, 0), maxLeeway)
 }
 
+// LeaderLeeway is the part of the leeway that a leader gets. It stands for pauses that have yet to be seen, so
+// paths whose round trips hardly vary earn only what a change of leader takes.
+func (d *Detector) LeaderLeeway() time.Duration {
+	roundTrip := d.usual(func(m *member) time.Duration { return m.probes.best })
+	jitter := d.usual(func(m *member) time.Duration { return time.Duration(m.replyTail) - m.probes.best })
+	return min(d.Leeway(), max(roundTripsAChange*roundTrip, jitterFactor*jitter))
+}
+
 // Heard records id's testimony, and how long ago this replica applied what id has not.
 func (d *Detector) Heard(id uint64, t Testimony, lag, now time.Duration) {
 	m := d.member(id)
@@ -329,6 +340,11 @@ func (d *Detector) Gross(id uint64, now time.Duration) bool {
 	m := d.member(id)
 	inward := Accusation{Loss: uint32(1e6 * m.lossInward.share)}
 	return m.sentence.Loss == 0 && m.sentence.Gross() || m.lossInward.tripped(now) && inward.Gross()
+}
+
+// Lossy reports whether packets are being lost on their way to id, which its own bursts cannot cause.
+func (d *Detector) Lossy(id uint64, now time.Duration) bool {
+	return d.member(id).lossInward.tripped(now)
 }
 
 // Restarted forgets what was held against id's previous run.

@@ -86,10 +86,10 @@ func (r *Replica) judgeLeader() failover.Reason {
 	}
 	x := &r.replacement
 	evidence := failover.Evidence{
-		Silence: r.health.Silence(r.leader, r.now), Noise: r.health.Noise(r.now), Leeway: r.health.Leeway(),
+		Silence: r.health.Silence(r.leader, r.now), Noise: r.health.Noise(r.now), Leeway: r.health.LeaderLeeway(),
 		Slow: r.health.Accused(r.leader), Gross: r.health.Gross(r.leader, r.now), Reply: r.health.Reply(r.leader, r.now),
 		Proven: r.health.Verdict(r.leader).Proven(), RarePause: r.health.RarePause(r.leader, r.now),
-		Starved: r.health.Starved(r.leader),
+		Starved: r.health.Starved(r.leader), Lossy: r.health.Lossy(r.leader, r.now),
 	}
 	evidence.SlowFor, _ = r.health.Spell(r.leader, r.now)
 	evidence.Noise = max(evidence.Noise, r.health.LinkPause(r.leader))

@@ -1,0 +1,50 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+)
+
+// briefly ends a scenario of Steady three seconds into its faults.
+func briefly(s Scenario) Scenario {
+	s.Lasts = 6 * second
+	for i := range s.Faults {
+		s.Faults[i].For = 3 * second
+	}
+	return s
+}
+
+func TestAMildlySlowLeaderInZonesIsLeftWithinASecond(t *testing.T) {
+	t.Parallel()
+	steady := Zones()
+	steady.OldKernel = true
+	jittery := steady
+	jittery.Jitter = 600 * time.Microsecond
+	slowDisk := Fault{Target: Follower, Kind: Fsync, Amount: 300}
+	for _, s := range []Scenario{
+		Steady("zones-delay", steady, Mixed(20_000), Fault{Kind: Delay, Amount: 8}, slowDisk),
+		Steady("zones-jittery-loss", jittery, Mixed(20_000), Fault{Kind: Loss, Amount: 2}, slowDisk),
+	} {
+		play(t, briefly(s), recovers(second))
+	}
+}
+
+func TestTwoLossyReplicasAtPeakDrawFewCopiesOfCalls(t *testing.T) {
+	t.Parallel()
+	machines, traffic := Quiet(), Mixed(130_000)
+	machines.OldKernel = true
+	traffic.Clients = 700
+	s := Steady("peak-two-lossy", machines, traffic, Fault{Kind: Loss, Amount: 10}, Fault{Target: Follower, Kind: Loss, Amount: 10})
+	play(t, briefly(s), func(t *testing.T, r *Result) {
+		recovers(second)(t, r)
+		for at, counts := range r.Seconds {
+			copies := 0
+			for _, n := range counts.Copies {
+				copies += n
+			}
+			if float64(copies) > 1.1*traffic.Rate {
+				t.Errorf("clients sent %d copies in second %d", copies, at)
+			}
+		}
+	})
+}
