@@ -151,3 +151,14 @@ func TestSlowReplicasAreNoEvidenceOfSaturation(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSlowestOfManyBusyDisksIsNotGrosslySlow(t *testing.T) {
+	for usual, want := range map[time.Duration]bool{ms: true, 54 * ms: false} {
+		w := newWorld(machine{reply: ms, disk: usual})
+		w.machines[4].disk = 202 * ms
+		w.run(2 * time.Second)
+		if d := w.detectors[0]; !d.Slow(4) || d.Gross(4, w.now) != want {
+			t.Errorf("beside syncs of %v: slow %v, grossly %v", usual, d.Slow(4), d.Gross(4, w.now))
+		}
+	}
+}

@@ -92,7 +92,8 @@ func (a Accusation) Evidence() string {
 // Gross reports whether the fault is far beyond any that load could cause.
 func (a Accusation) Gross() bool {
 	const grossLoss = 50_000 // 5%
-	return a.Resource == Silent || a.Resource == Disk && a.Delay >= diskRule.acute || a.Loss >= grossLoss
+	grossDisk := a.Resource == Disk && a.Delay >= diskRule.acute+4*a.Usual
+	return a.Resource == Silent || grossDisk || a.Loss >= grossLoss
 }
 
 // Proven reports whether the fault is one that no pause could explain.
