@@ -30,7 +30,7 @@ var layers = []string{
 	"feeds renewals",
 	"replica etcdapi native peer login secure",
 	"frontend catchup checkpointer walqueue",
-	"state",
+	"state replacement",
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",

@@ -126,7 +126,7 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 	r.background.Wrote(max(logBytes, written))
 	r.frontend.ClockMoved(clock, r.summary.Clock, r.now)
 	r.gossip.meter.Applied(commands, took, r.now)
-	r.replacement.policy.Applied(commands, r.now)
+	r.replacement.Applied(commands, r.now)
 	r.tally.applied += commands
 	r.markProgress()
 	r.memLog.trim(r.applied(), r.tailBytes())

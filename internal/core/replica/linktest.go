@@ -72,11 +72,4 @@ func (r *Replica) rateInDoubt() int64 {
 }
 
 // isNextToTestLink picks one follower at a time, so that a quorum's links stay free.
-func (r *Replica) isNextToTestLink() bool {
-	for _, p := range r.peers {
-		if p.ID != r.leader && r.couldSucceed(p) && r.health.Untried(p.ID) && r.seniority(p.ID) > r.seniority(r.cfg.ID) {
-			return false
-		}
-	}
-	return r.votes() && r.recovery.confirmed() && r.healthy(r.cfg.ID, r.unfit()) && r.health.Untried(r.cfg.ID)
-}
+func (r *Replica) isNextToTestLink() bool { return r.replacement.FirstUntried() }

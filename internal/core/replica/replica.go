@@ -27,6 +27,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
+	"github.com/quarrystone/steadyhand/internal/core/replacement"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
@@ -66,7 +67,7 @@ type Replica struct {
 	histories   histories
 	loggedAuth  loggedAuth
 	election    election
-	replacement replacement
+	replacement *replacement.Replacer
 	leaderState leaderState
 	frontend    *frontend.Frontend
 	fanout      fanout
@@ -121,6 +122,7 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	r.health = health.NewDetector(cfg.ID, nil, now)
 	r.routes = detour.NewTable(cfg.ID, health.Freshness)
+	r.startReplacement()
 	r.startCatchUp()
 	r.startStateLoop(st)
 	// A donor earns by whole entries, of up to batchesAnEntry.
