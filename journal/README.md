@@ -362,6 +362,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B432](b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
 - [B433](b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
 - [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
+- [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
 - [B440](b440-successors-disagree.md): `TimeToLive` overstated at a leader that had committed no tick.
 - [B441](b441-late-renewal-counts-again.md): a late copy of a renewal counted again after another sender's.
 - [B425](b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.

@@ -207,7 +207,7 @@ func creating(r *pb.WatchCreateRequest) *pb.WatchRequest {
 // expectEmpty is for when all streams have been closed.
 func (b *bench) expectEmpty() {
 	b.settle()
-	left := b.watchRoom.Total() + b.requestRoom.Total() + b.heldRoom.Total() + b.feedRoom.Total()
+	left := b.watchRoom.Total() + b.requestRoom.Total() + b.heldRoom.Total() + b.feedRoom.Total() + b.unread.room.Total()
 	for _, l := range b.links {
 		left += int64(l.load)
 	}

@@ -32,9 +32,10 @@ type feed struct {
 	busy   busyTopic
 
 	// Only a stream's own feed has these. There, a topic's ID is that of its watch; see idAtReplica.
-	queue       []request // not yet acted on
-	fragmenting *topic    // has passed on part of a response, so nothing may come before the rest
-	held        [][]byte  // responses not yet looked at, while the stream is full; the replica stops a window later
+	queue        []request // not yet acted on
+	fragmenting  *topic    // has passed on part of a response, so nothing may come before the rest
+	held         [][]byte  // responses not yet looked at, while the stream is full; the replica stops a window later
+	awaitedBytes int       // of the events for which there was no room, until it has a link again
 
 	// A probe is a request for progress. One is out at a time, however many streams ask.
 	probing           bool
@@ -210,7 +211,7 @@ func (f *feed) cursorOf(t *topic) *watching.Cursor {
 func (f *feed) full() bool { return f.pool == nil && !f.gone() && f.streams[0].full }
 
 func (f *feed) needsLink() bool {
-	return f.link == nil && !f.gone() && !f.full() && len(f.topics)+len(f.queue) > 0
+	return f.link == nil && !f.gone() && !f.full() && len(f.topics)+len(f.queue) > 0 && !f.awaitsRoom()
 }
 
 // proceed does whatever can be done about the topics that are moving, and about its clients' requests.

@@ -154,6 +154,7 @@ func (f *feed) open(l *link, now time.Duration) {
 	f.id = set.lastStream
 	set.linked[f.id] = f
 	f.link = l
+	f.awaitedBytes = 0
 	f.inLink = l.feeds.PushBack(f)
 	l.load += streamCost + f.weight
 	f.freshAt = now
@@ -259,6 +260,7 @@ func (f *feed) visit(now time.Duration) {
 	if stuck || now >= set.mover.strandedAt {
 		f.letGo()
 	}
+	f.endUnread(now)
 	f.cancelUnused()
 	f.proceed()
 	if !set.cutOff() || now-f.freshAt >= watching.ProbeInterval {

@@ -65,12 +65,17 @@ func (f *feed) take(encoded []byte) {
 }
 
 func (f *feed) takeForTopic(t *topic, r *response) {
+	unread, now := &f.set.unread, f.set.host.Now()
 	if f.pool != nil {
 		t.eachWatch(func(w *watch) {
-			if w.stream.full {
+			if w.stream.full || !unread.admits(w.stream, len(r.events), now) {
 				w.stream.split()
 			}
 		})
+	} else if !unread.admits(f.streams[0], len(r.events), now) {
+		f.awaitedBytes = len(r.events)
+		f.part()
+		return
 	}
 	step := f.cursorOf(t).Take(r.Response)
 	if step == watching.Stale || !f.has(t) {
@@ -82,6 +87,7 @@ func (f *feed) takeForTopic(t *topic, r *response) {
 			w.known = t.cursor.Next
 		}
 	}
+	unread.delivered(t, len(r.events), now)
 	switch step {
 	case watching.Ended:
 		t.ended = true

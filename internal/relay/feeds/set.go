@@ -96,6 +96,7 @@ type Set struct {
 	mover  mover
 	pools  pools
 	parted parted
+	unread unreadEvents
 
 	watchRoom, requestRoom *share.Limit
 	heldRoom               *share.Ledger
@@ -115,6 +116,7 @@ func New(host Host, endpoints int) *Set {
 	return &Set{
 		host: host, linked: map[uint64]*feed{}, alias: alias, lastID: alias, mover: newMover(), pools: newPools(),
 		watchRoom: share.NewLimit(watchBytes), requestRoom: share.NewLimit(requestBytes), heldRoom: share.NewLedger(backlogBytes),
+		unread:   unreadEvents{room: share.NewLedger(unreadBytes)},
 		feedRoom: share.NewLedger(int64(feedsAReplica * max(endpoints, leastReplicas))),
 	}
 }

@@ -48,6 +48,7 @@ type stream struct {
 	live         int              // of those, not ended
 	nextID       int64            // for a watch whose client chose none
 	owed         int              // progress requests not yet answered
+	debt         *debt            // nil unless large events have filled its sink
 
 	rest, restUntil time.Duration // see firstRest
 
@@ -233,6 +234,7 @@ func (s *stream) deliver(head, events []byte) {
 
 func (s *stream) resume() {
 	s.full = false
+	s.set.unread.release(s)
 	if s.feed != nil {
 		s.feed.resume()
 	}
@@ -243,6 +245,7 @@ func (s *stream) close() {
 		return
 	}
 	s.closed = true
+	s.set.unread.release(s)
 	s.set.work++
 	if s.feed != nil {
 		s.set.rememberParted(s)
