@@ -15,3 +15,12 @@ const (
 	// Lanes is how many there are.
 	Lanes
 )
+
+// ArrivalNotice returns what tells a replica that more of a long message has come from some run of a peer.
+// It is nil for a lane that has no long messages.
+func ArrivalNotice(lane Lane, boot uint64) *Message {
+	if lane == Control {
+		return nil
+	}
+	return &Message{Boot: boot, Arriving: lane == Log, BulkArriving: lane == Bulk}
+}

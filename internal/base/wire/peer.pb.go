@@ -326,7 +326,8 @@ type Message struct {
 	Copy              *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
 	Want              *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
 	Detour            *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
-	Arriving          bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"` // made by the recipient's transport: more of a long message has come on the log lane
+	Arriving          bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
+	BulkArriving      bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
 	Padding           *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
 	Roster            *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`                                                   // for a recipient whose own is older; alone, or with a report
 	Holders           []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                        // the members that have been sent a copy of forward, and its sender
@@ -476,6 +477,13 @@ func (x *Message) GetDetour() *Detour {
 func (x *Message) GetArriving() bool {
 	if x != nil {
 		return x.Arriving
+	}
+	return false
+}
+
+func (x *Message) GetBulkArriving() bool {
+	if x != nil {
+		return x.BulkArriving
 	}
 	return false
 }
@@ -1986,7 +1994,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x85\b\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xab\b\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -2007,7 +2015,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04copy\x18\v \x01(\v2\x15.steadyhand.wire.CopyR\x04copy\x12)\n" +
 	"\x04want\x18\f \x01(\v2\x15.steadyhand.wire.WantR\x04want\x12/\n" +
 	"\x06detour\x18\x0e \x01(\v2\x17.steadyhand.wire.DetourR\x06detour\x12\x1a\n" +
-	"\barriving\x18e \x01(\bR\barriving\x122\n" +
+	"\barriving\x18e \x01(\bR\barriving\x12$\n" +
+	"\rbulk_arriving\x18\xd4\x02 \x01(\bR\fbulkArriving\x122\n" +
 	"\apadding\x18i \x01(\v2\x18.steadyhand.wire.PaddingR\apadding\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
 	"\aholders\x18\r \x03(\x06R\aholders\x12/\n" +

@@ -147,6 +147,7 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	switch {
 	case m.Arriving:
 		r.noteArriving(r.peer(from), m.Boot)
+	case m.BulkArriving:
 	case m.Detour == nil:
 		r.receive(from, m)
 	case r.peer(from) != nil:

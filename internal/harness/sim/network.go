@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/harness/sim/nic"
 )
 
 // Noise is the share of messages that the network mishandles, even between faults.
@@ -30,6 +31,7 @@ type Link struct {
 	// BulkBytesASecond, if not zero, is its bandwidth for catching up.
 	BulkBytesASecond int
 
+	conns       [wire.Lanes]*nic.Conn // see UseTCP
 	lastArrival [wire.Lanes]time.Duration
 	packets     replica.Packets
 }
@@ -69,32 +71,22 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 	if l.Cut || c.chance(noise.Loss) {
 		return
 	}
+	deliver := func() { c.deliver(from, to, data) }
+	if conn := l.conns[lane]; conn != nil {
+		c.agenda.add(leaves, func() { conn.Send(len(data), deliver) })
+		return
+	}
 	arrival := max(leaves, l.FrozenUntil) + c.around(c.cfg.Latency) + l.Delay
 	if l.packets.Sent++; c.chance(l.PacketLoss) {
 		arrival += retransmitAfter
 		l.packets.Lost++
 	}
 	if l.BulkBytesASecond > 0 && lane == wire.Bulk {
-		arrival = max(arrival, l.lastArrival[lane]) + time.Duration(len(data))*time.Second/time.Duration(l.BulkBytesASecond)
+		arrival = c.trickle(from, to, max(arrival, l.lastArrival[lane]), len(data), l.BulkBytesASecond)
 	}
 	if to.BytesASecond > 0 && lane == wire.Bulk {
-		to.bulkUntil = max(arrival, to.bulkUntil) + time.Duration(len(data))*time.Second/time.Duration(to.BytesASecond)
+		to.bulkUntil = c.trickle(from, to, max(arrival, to.bulkUntil), len(data), to.BytesASecond)
 		arrival, to.bulkBytes = to.bulkUntil, to.bulkBytes+len(data)
-	}
-	deliver := func() {
-		if p := to.process; p != nil {
-			received := new(wire.Message)
-			if err := (wire.Received{Message: received}).UnmarshalVTUnsafe(data); err != nil {
-				panic(err)
-			}
-			if c.overhear != nil {
-				c.overhear(from, to, received)
-			}
-			if c.tamper != nil {
-				c.tamper(received)
-			}
-			p.post(input{from: from.id, message: received, bytes: len(data)})
-		}
 	}
 	straggle := func() time.Duration {
 		return c.upTo(pick(c.rand, 2*time.Millisecond, 20*time.Millisecond, 2*time.Second))
@@ -109,6 +101,44 @@ func (c *Cluster) transmit(from, to *Machine, lane wire.Lane, m *wire.Message, l
 		l.lastArrival[lane] = arrival
 	}
 	c.agenda.add(arrival, deliver)
+}
+
+func (c *Cluster) deliver(from, to *Machine, data []byte) {
+	p := to.process
+	if p == nil {
+		return
+	}
+	received := new(wire.Message)
+	if err := (wire.Received{Message: received}).UnmarshalVTUnsafe(data); err != nil {
+		panic(err)
+	}
+	if c.overhear != nil {
+		c.overhear(from, to, received)
+	}
+	if c.tamper != nil {
+		c.tamper(received)
+	}
+	p.post(input{from: from.id, message: received, bytes: len(data)})
+}
+
+// trickle has a message of the bulk lane arrive at a steady rate from some time on, and returns when it ends.
+func (c *Cluster) trickle(from, to *Machine, begins time.Duration, bytes, bytesASecond int) (ends time.Duration) {
+	const noticeEvery = 20 * time.Millisecond
+	ends = begins + time.Duration(bytes)*time.Second/time.Duration(bytesASecond)
+	for at := begins + noticeEvery; at < ends; at += noticeEvery {
+		c.agenda.add(at, func() { noteArriving(from, to, wire.Bulk) })
+	}
+	return ends
+}
+
+// noteArriving does what package peer does when bytes come that end no message.
+func noteArriving(from, to *Machine, lane wire.Lane) {
+	if from.process == nil || to.process == nil {
+		return
+	}
+	if notice := wire.ArrivalNotice(lane, from.process.boot); notice != nil {
+		to.process.post(input{from: from.id, message: notice})
+	}
 }
 
 // Packets implements replica.Effects, with a packet for each message unless there is Hardware.

@@ -7,6 +7,7 @@
 package nic
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -99,6 +100,14 @@ type Options struct {
 	BufferBytes int
 	// ReceiveBytes, if not zero, is the receive window: how much may be sent that has not been Read.
 	ReceiveBytes int
+	// SendBytes, if not zero, is the socket's buffer: how much may be sent that has not been acknowledged.
+	SendBytes int
+	// SlowAfterIdle halves the window for each timeout's length in which nothing is sent, as Linux does by default.
+	SlowAfterIdle bool
+	// SmallSegments keeps a segment to what the card sends in a millisecond, or to one packet, as Linux does.
+	SmallSegments bool
+	// Arriving, if not nil, is called when bytes arrive that end no message.
+	Arriving func()
 	// Weight, if above one, is how many like connections this one stands for on its card.
 	Weight int
 }
@@ -121,6 +130,7 @@ type Conn struct {
 	stalledUntil      time.Duration // by a loss
 	wakeAt            time.Duration // when pump is next due, if that is still to come
 	lastArrival       time.Duration
+	sentAt            time.Duration
 
 	sent, lost uint64
 	delivered  uint64 // bytes that takeAcknowledgements has seen
@@ -175,6 +185,12 @@ func (c *Conn) Holds(before time.Duration) bool {
 func (c *Conn) Send(bytes int, deliver func()) {
 	if c.options.BufferBytes > 0 && c.unsentBytes >= c.options.BufferBytes {
 		return
+	}
+	if c.options.SlowAfterIdle && len(c.unsent) == 0 {
+		c.takeAcknowledgements(c.net.Clock.Now())
+		idle := max(c.net.Clock.Now()-c.sentAt, 0)
+		halvings := idle / (c.roundTrip() + c.options.MinTimeout)
+		c.window = max(c.window>>halvings, min(c.window, firstWindow))
 	}
 	bytes = max(bytes, 1)
 	c.unsent = append(c.unsent, message{bytes, bytes, c.net.Clock.Now(), deliver})
@@ -231,9 +247,14 @@ func (c *Conn) takeAcknowledgements(now time.Duration) {
 	}
 }
 
+// room is how much more may be in flight.
+func (c *Conn) room() int {
+	return min(c.window, cmp.Or(c.options.SendBytes, c.window)) - c.flightBytes
+}
+
 func (c *Conn) nextChance(now time.Duration) time.Duration {
 	at := c.stalledUntil
-	if c.window-c.flightBytes < min(c.unsentBytes, packetBytes) {
+	if c.room() < min(c.unsentBytes, packetBytes) {
 		at = max(at, c.flights[0].acked)
 	}
 	inCard := 0
@@ -248,7 +269,11 @@ func (c *Conn) nextChance(now time.Duration) time.Duration {
 
 func (c *Conn) sendSegment(now time.Duration) {
 	n := c.net
-	bytes := min(c.unsentBytes, segmentBytes, c.window-c.flightBytes)
+	bytes := min(c.unsentBytes, segmentBytes, c.room())
+	if c.options.SmallSegments && c.from.BytesASecond > 0 {
+		bytes = min(bytes, max(int(c.from.BytesASecond/1000), packetBytes))
+	}
+	c.sentAt = now
 	c.sent += uint64(packets(bytes))
 	leaves, taken := c.from.enqueue(bytes, c.options.Weight, now)
 	loss := 1 - (1-c.from.Loss)*(1-c.to.Loss)
@@ -263,6 +288,9 @@ func (c *Conn) sendSegment(now time.Duration) {
 	c.flightBytes += bytes
 	c.unsentBytes -= bytes
 	c.losses = 0
+	if c.options.Arriving != nil && bytes < c.unsent[0].bytes {
+		n.Clock.After(c.lastArrival-now, c.options.Arriving)
+	}
 	for bytes > 0 {
 		m := &c.unsent[0]
 		part := min(bytes, m.bytes)

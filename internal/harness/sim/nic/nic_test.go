@@ -33,6 +33,21 @@ func TestABacklogDelaysItsOwnConnectionMostAndOthersALittle(t *testing.T) {
 	}
 }
 
+func TestALongPathCarriesASendBufferInEachRoundTrip(t *testing.T) {
+	clock, n := network()
+	n.Latency = 250 * ms
+	options := Options{MinTimeout: 200 * ms, SendBytes: 1e6, SlowAfterIdle: true}
+	conn := n.Connect(new(Card), new(Card), options)
+	var warm, full, afterIdle time.Duration
+	conn.Send(10e6, func() { warm = clock.Now() })
+	conn.Send(20e6, func() { full = clock.Now() - warm })
+	clock.After(time.Minute, func() { conn.Send(500e3, func() { afterIdle = clock.Now() - time.Minute }) })
+	clock.Run()
+	if full < 9500*ms || full > 10500*ms || afterIdle < 2*time.Second {
+		t.Errorf("20 buffers took %v, and half of one %v after a rest", full, afterIdle)
+	}
+}
+
 func TestABurstOnManyConnectionsOverflowsTheQueue(t *testing.T) {
 	clock, n := network()
 	card := &Card{SegmentTime: 10 * time.Microsecond, QueueSegments: 100}
