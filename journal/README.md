@@ -15,6 +15,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [membership](membership.md): a replica follows the newest committed roster that it knows of, even one ahead of its log.
 - [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
 - [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.
+- [link-estimate](link-estimate.md): a catch-up streams against credit, with a window and a timeout that follow the path.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
 
 ## Slowness and load
@@ -267,7 +268,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B152](b152-skipped-revocation.md): skipping the revocation of an empty lease lost a later put.
 - [B153](b153-crowded-renewal.md): one client's large writes made another's lease expire.
 - [B154](b154-slow-lease-clock.md): while commits are slow, abandoned leases last a multiple of their TTL.
-- [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes (partly open).
+- [B155](b155-far-catch-up.md): a follower over 100 ms away never caught up under a few MB/s of writes.
 - [B156](b156-far-learner.md): a new member over 100 ms away was never promoted while anyone wrote.
 - [B157](b157-remove-detour.md): removing the member that carried a detour cost the quorum.
 - [B158](b158-endless-copy-with-leases.md): with many leases, a restarted follower still copied the state again and again.
@@ -409,7 +410,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B293](b293-lagging-replica-lacks-word.md): a lagging replica that lacked `:advance` diverged, and went on answering.
 - [Offline salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
 - [Discarded checkpoints](discard-excused-damage.md): the simulator excused too much damage.
-- [B294](b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up (partly open).
+- [B294](b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up.
 - [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait (open).
 - [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
 - [B297](b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.

@@ -36,3 +36,5 @@ and asking for the next window ahead of time would gain no more. A fix needs lar
 
 **Test.** `sim.TestAFarFollowerCatchesUpUnderLoad`, at 150 ms, 500 ms and 1 s, for entries, for state, and with several donors.
 `sim.TestAFarFollowerCatchesUpThoughAWindowIsWrittenInARoundTrip` is expected to fail.
+
+**Since closed,** by [streaming against credit](link-estimate.md). The test that was expected to fail passes.

@@ -16,3 +16,5 @@ In one run of the same case it then caught up in 18 s, and no call there timed o
 
 **Still open,** by a last independent test. With puts of 10 KB at 2 Mbit/s, or 120 KB at 5, the follower still stalled or fell behind, as on earlier versions. The leader may seem absent behind a piece, so that the fetch is dropped.
 No fix was tried. `sim.TestAFollowerOnANarrowLinkCatchesUpAmidSmallerEntries` is expected to fail, but is not known to have the same cause.
+
+**Since closed,** by [streaming against credit](link-estimate.md). The test that was expected to fail passes.

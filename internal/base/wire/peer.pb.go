@@ -78,7 +78,6 @@ type Piece_End int32
 
 const (
 	Piece_END_NONE    Piece_End = 0 // more pieces follow
-	Piece_END_WINDOW  Piece_End = 1 // ask for more
 	Piece_END_HEAD    Piece_End = 2 // the donor has nothing newer
 	Piece_END_TOO_OLD Piece_End = 3 // the donor no longer has what follows that index or cursor
 	Piece_END_UNABLE  Piece_End = 4 // ask someone else
@@ -88,14 +87,12 @@ const (
 var (
 	Piece_End_name = map[int32]string{
 		0: "END_NONE",
-		1: "END_WINDOW",
 		2: "END_HEAD",
 		3: "END_TOO_OLD",
 		4: "END_UNABLE",
 	}
 	Piece_End_value = map[string]int32{
 		"END_NONE":    0,
-		"END_WINDOW":  1,
 		"END_HEAD":    2,
 		"END_TOO_OLD": 3,
 		"END_UNABLE":  4,
@@ -1796,14 +1793,16 @@ func (x *Echo) GetSentAt() int64 {
 	return 0
 }
 
-// A Fetch asks for one window of pieces: committed entries, or else chunks of state.
+// A Fetch opens a stream of pieces, which are committed entries or else chunks of state. Or it gives one more credit.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // the last index that the asker has committed
 	State         bool                   `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`   // a store.Cursor
-	Window        uint32                 `protobuf:"varint,43,opt,name=window,proto3" json:"window,omitempty"` // the most bytes to send, if fewer than the donor's own limit
+	Cursor        []byte                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`                              // a store.Cursor
+	Credit        int64                  `protobuf:"varint,340,opt,name=credit,proto3" json:"credit,omitempty"`                           // a piece may be begun while the stream has spent less than this
+	More          bool                   `protobuf:"varint,341,opt,name=more,proto3" json:"more,omitempty"`                               // it opens nothing, and only raises the credit of the stream with this number
+	PieceBytes    uint32                 `protobuf:"varint,342,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"` // the size of the pieces from now on, if less than the donor's own limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1866,9 +1865,23 @@ func (x *Fetch) GetCursor() []byte {
 	return nil
 }
 
-func (x *Fetch) GetWindow() uint32 {
+func (x *Fetch) GetCredit() int64 {
 	if x != nil {
-		return x.Window
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *Fetch) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *Fetch) GetPieceBytes() uint32 {
+	if x != nil {
+		return x.PieceBytes
 	}
 	return 0
 }
@@ -1883,6 +1896,8 @@ type Piece struct {
 	AfterTerm     uint64                 `protobuf:"varint,6,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	Entries       []*LogEntry            `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	Chunk         []byte                 `protobuf:"bytes,8,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Spent         int64                  `protobuf:"varint,340,opt,name=spent,proto3" json:"spent,omitempty"`                             // of the stream's credit, this piece included
+	StateBytes    int64                  `protobuf:"varint,341,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // with a chunk: about the size of the donor's whole state
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1971,6 +1986,20 @@ func (x *Piece) GetChunk() []byte {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *Piece) GetSpent() int64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Piece) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
 }
 
 var File_internal_base_wire_peer_proto protoreflect.FileDescriptor
@@ -2158,13 +2187,16 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
-	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"{\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"\xb9\x01\n" +
 	"\x05Fetch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\bR\x05state\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x16\n" +
-	"\x06window\x18+ \x01(\rR\x06window\"\xcb\x02\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x17\n" +
+	"\x06credit\x18\xd4\x02 \x01(\x03R\x06credit\x12\x13\n" +
+	"\x04more\x18\xd5\x02 \x01(\bR\x04more\x12 \n" +
+	"\vpiece_bytes\x18\xd6\x02 \x01(\rR\n" +
+	"pieceBytesJ\x04\b+\x10,\"\xfa\x02\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05fetch\x18\x01 \x01(\x04R\x05fetch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12,\n" +
@@ -2174,15 +2206,16 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"after_term\x18\x06 \x01(\x04R\tafterTerm\x123\n" +
 	"\aentries\x18\a \x03(\v2\x19.steadyhand.wire.LogEntryR\aentries\x12\x14\n" +
-	"\x05chunk\x18\b \x01(\fR\x05chunk\"R\n" +
+	"\x05chunk\x18\b \x01(\fR\x05chunk\x12\x15\n" +
+	"\x05spent\x18\xd4\x02 \x01(\x03R\x05spent\x12 \n" +
+	"\vstate_bytes\x18\xd5\x02 \x01(\x03R\n" +
+	"stateBytes\"H\n" +
 	"\x03End\x12\f\n" +
-	"\bEND_NONE\x10\x00\x12\x0e\n" +
-	"\n" +
-	"END_WINDOW\x10\x01\x12\f\n" +
+	"\bEND_NONE\x10\x00\x12\f\n" +
 	"\bEND_HEAD\x10\x02\x12\x0f\n" +
 	"\vEND_TOO_OLD\x10\x03\x12\x0e\n" +
 	"\n" +
-	"END_UNABLE\x10\x04*S\n" +
+	"END_UNABLE\x10\x04\"\x04\b\x01\x10\x01*S\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNCONFIRMED\x10\x00\x12\x15\n" +
 	"\x11STANDING_ADMITTED\x10\x01\x12\x16\n" +

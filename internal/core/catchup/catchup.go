@@ -6,7 +6,9 @@
 //   - While a copy is under way the store belongs to it: no entry is applied, and no read is run.
 //   - Copied state is vouched for only once all of it has been checked, and is on the disk.
 //   - All the chunks of one copy are of one era.
-//   - A donor sends only what it has applied. It pins no record, so a receiver that is slow or gone costs it next to nothing.
+//   - A donor sends only what it has applied, and only against credit. It pins no record, so a receiver that is
+//     slow or gone costs it next to nothing.
+//   - A receiver holds at most twice FetchBytes that it has not passed on, and one piece more.
 //
 // The package does no I/O and reads no clock. Any message may be lost, repeated or overtaken.
 package catchup
@@ -16,6 +18,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
+	"github.com/quarrystone/steadyhand/internal/core/netpath"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -29,15 +32,15 @@ type Limits struct {
 
 // A Peer is another replica. The owner keeps one for each, and brings its exported fields up to date for each View.
 type Peer struct {
-	ID        uint64
-	Report    *wire.Report // its latest
-	Lineage   lineage.Lineage
-	Present   bool
-	Slow      bool
-	RoundTrip time.Duration
+	ID      uint64
+	Report  *wire.Report // its latest
+	Lineage lineage.Lineage
+	Present bool
+	Slow    bool
+	Path    *netpath.Estimate
 
 	yield  yield
-	served *stream // the answer to its latest fetch
+	served *outStream // the answer to its latest fetch
 }
 
 // A View is what a Fetcher may know of its replica, for the length of one call.
@@ -48,8 +51,6 @@ type View struct {
 	Peers   []*Peer
 	Leader  *Peer // by its own report, or nil
 	Rank    int   // of this replica among the members
-
-	UsualReply time.Duration
 
 	Leading  bool
 	Admitted bool // its acknowledgements count, so a leader sends it entries

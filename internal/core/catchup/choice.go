@@ -19,9 +19,10 @@ const (
 // A probe measures the throughput of a donor of state. One that is in good standing can still be a poor donor,
 // behind a link that carries the log but little more, and nothing but trying it shows that.
 type probe struct {
-	donor *Peer
-	since time.Duration
-	bytes int
+	donor  *Peer
+	since  time.Duration
+	bytes  int
+	better *Peer // the donor to go on with, once nothing is on its way
 }
 
 // A yield is the result of a peer's latest probe.
@@ -85,34 +86,37 @@ func (f *Fetcher) nextDonor(v *View) (fallback *Peer) {
 	return fallback
 }
 
-// timeDonor is told of each piece of state. At the end of a window, when nothing is on its way,
-// it leaves a donor that has fallen short of the idle pace for one that is untried or was faster.
-func (f *Fetcher) timeDonor(v *View, bytes int, windowEnded bool) {
+// timeDonor is told of each piece of state. It leaves a donor that has fallen short of the idle pace for one that is untried or was faster.
+func (f *Fetcher) timeDonor(v *View, bytes int) {
 	t := &f.probe
 	if t.donor != f.donor {
-		*t = probe{donor: f.donor, since: f.askedAt}
+		*t = probe{donor: f.donor, since: f.stream.openedAt}
 	}
 	t.bytes += bytes
-	lasts := max(probeLasts, probeRoundTrips*min(f.donor.RoundTrip, f.firstTook))
-	if !windowEnded || f.copy.tied() || v.Now-t.since < lasts {
+	lasts := max(probeLasts, probeRoundTrips*f.donor.Path.RoundTrip())
+	if v.Now-t.since < lasts || t.better != nil {
 		return
 	}
-	best := float64(t.bytes) / (v.Now - t.since).Seconds()
-	f.donor.yield = yield{best, v.Now + probeStands*lasts}
-	*t = probe{}
-	if best >= 0.9*float64(f.limits.CopyBytesASecond) {
-		return
+	rate := float64(t.bytes) / (v.Now - t.since).Seconds()
+	f.donor.yield = yield{rate, v.Now + probeStands*lasts}
+	*t = probe{donor: f.donor, since: v.Now}
+	if rate < 0.9*float64(f.limits.CopyBytesASecond) {
+		t.better = f.fasterDonor(v, 1.25*rate) // a change costs a few round trips
 	}
-	best *= 1.25 // a change costs a few round trips
-	for _, other := range v.Peers {
-		switch y := other.yield; {
-		case !f.suitable(v, other):
-		case best*other.RoundTrip.Seconds() > float64(f.limits.FetchBytes): // it sends at most a window in a round trip
-		case v.Now >= y.until:
-			f.donor, f.window = other, 0
-			return
-		case y.bytesASecond > best:
-			f.donor, f.window, best = other, 0, y.bytesASecond
+}
+
+// fasterDonor returns a peer that is untried, or else the one that has most exceeded a rate, or nil.
+func (f *Fetcher) fasterDonor(v *View, toBeat float64) (best *Peer) {
+	for _, p := range v.Peers {
+		tooFar := toBeat*p.Path.RoundTrip().Seconds() > float64(f.limits.FetchBytes) // for a socket's buffer
+		switch {
+		case tooFar || !f.suitable(v, p):
+		case v.Now >= p.yield.until:
+			return p
+		case p.yield.bytesASecond > toBeat:
+			best = p
+			toBeat = p.yield.bytesASecond
 		}
 	}
+	return best
 }

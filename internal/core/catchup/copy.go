@@ -58,13 +58,6 @@ type stateCopy struct {
 	course    course
 }
 
-// A course tells an operator what held up a copy.
-type course struct {
-	began, steppedAt, diskWait time.Duration
-	sweptBefore                int64
-	fetches, abandoned         int
-}
-
 // Phase returns that of the copy.
 func (f *Fetcher) Phase() Phase { return f.copy.phase }
 
@@ -99,6 +92,7 @@ func (f *Fetcher) Stranded(now time.Duration) bool {
 func (c *stateCopy) tied() bool { return c.phase == Receiving && store.Tied(c.cursor) }
 
 func (f *Fetcher) beginCopy(v *View) {
+	f.inbox = inbox{}
 	f.copy.leftAt = v.Summary.Index
 	f.copy.lineage = f.host.Lineage()
 	f.restartCopy(v, false)
@@ -112,7 +106,7 @@ func (f *Fetcher) restartCopy(v *View, afresh bool) {
 	c.afresh = afresh
 	c.rebase = false
 	c.final = store.Chunk{}
-	f.endFetch(v.Now)
+	f.closeStream(v.Now)
 	f.host.Announce()
 }
 
@@ -155,7 +149,7 @@ func (f *Fetcher) reviewCopyAsLeader(v *View) {
 	if v.Leading && f.Copying() && untouched {
 		f.log.Info("elected before any state had come; the copy is given up")
 		c.phase = NoCopy
-		f.endFetch(f.askAt)
+		f.closeStream(v.Now)
 		f.host.Announce()
 		f.host.Again()
 	}
@@ -171,7 +165,7 @@ func (f *Fetcher) reviewCopyAsLeader(v *View) {
 // stepCopy moves on a copy that has no job with the state loop.
 func (f *Fetcher) stepCopy(v *View) {
 	switch c := &f.copy; c.phase {
-	case NoCopy:
+	case NoCopy, Receiving:
 	case FinishingCheckpoint:
 		if !f.disk.WorthAwaiting() {
 			c.phase = AwaitingDisk
@@ -181,13 +175,6 @@ func (f *Fetcher) stepCopy(v *View) {
 		if f.disk.Idle() {
 			f.startReceiving(v)
 		}
-	case Receiving:
-		if f.disk.File().Queued*f.limits.PieceBytes <= f.limits.FetchBytes {
-			f.fetch(v)
-		} else if !f.fetching {
-			c.course.diskWait += v.Now - c.course.steppedAt
-		}
-		c.course.steppedAt = v.Now
 	case Sweeping:
 		f.startJob(new(state.Sweep))
 	case Saving:
@@ -209,7 +196,7 @@ func (f *Fetcher) startReceiving(v *View) {
 	}
 	c.phase = Receiving
 	f.probe = probe{}
-	c.course = course{began: v.Now, steppedAt: v.Now}
+	c.course = course{began: v.Now, steppedAt: v.Now, loggedAt: v.Now}
 	if !c.afresh {
 		c.course.sweptBefore = v.Summary.Swept
 	}
@@ -227,8 +214,9 @@ func (f *Fetcher) takeChunk(v *View, donor *Peer, piece *wire.Piece) {
 	c.lineage = donor.Lineage
 	c.donorTerm = piece.Term
 	c.importedAt = v.Now
+	c.course.stateBytes = max(c.course.stateBytes, piece.StateBytes)
 	f.startJob(&state.Import{Data: piece.Chunk})
-	f.timeDonor(v, len(piece.Chunk), piece.End == wire.Piece_END_WINDOW)
+	f.timeDonor(v, len(piece.Chunk))
 }
 
 func (c *stateCopy) ofAnotherEra(p *Peer) bool {
@@ -281,8 +269,8 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 	}
 	c.phase = Sweeping
 	c.final = chunk
-	f.endFetch(f.askAt)
-	f.tiedTimeout = 0
+	f.closeStream(v.Now)
+	f.tiedPatience = 0
 }
 
 func (f *Fetcher) takeSweep(v *View, job *state.Sweep) {

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -13,14 +12,16 @@ import (
 type Source interface {
 	// Applied returns the last entry applied. The state is not sound during a copy, or once it has diverged.
 	Applied() (index uint64, sound bool)
-	// Entries returns a piece's worth of the applied entries after an index, and that one's term, if they are still held.
-	Entries(after uint64) (entries []*wire.LogEntry, afterTerm uint64, held bool)
+	// Entries returns about so many bytes of the applied entries after an index, and that one's term, if they are still held.
+	Entries(after uint64, bytes int) (entries []*wire.LogEntry, afterTerm uint64, held bool)
 	StartJob(state.Job)
 	// MayWork reports whether the budget for background work allows a piece now, and otherwise asks for a Step when it does.
 	MayWork() bool
 	Spend(bytes int)
 	// Term is the replica's present one.
 	Term() uint64
+	// StateBytes is about the size of a whole copy.
+	StateBytes() int64
 	Again()
 }
 
@@ -29,21 +30,23 @@ type Donor struct {
 	limits Limits
 	source Source
 
-	turns     []*stream // those with more to send
-	exporting bool      // the state loop is making a chunk for one more
+	turns     []*outStream // those with more to send
+	exporting bool         // the state loop is making a chunk for one more
 }
 
-// A stream is the pieces that answer one fetch.
-type stream struct {
-	to     *Peer
-	reply  func(*wire.Piece)
-	boot   uint64
-	fetch  uint64
-	state  bool
-	after  uint64
-	cursor store.Cursor
-	pieces uint64
-	room   int // bytes left in the window
+// An outStream is the pieces that answer one fetch.
+type outStream struct {
+	to            *Peer
+	reply         func(*wire.Piece)
+	boot          uint64
+	fetch         uint64
+	state         bool
+	after         uint64
+	cursor        store.Cursor
+	pieces        uint64
+	spent, credit int64
+	pieceBytes    int
+	starved       bool // it has more to send, and no turn until it has more credit
 }
 
 // NewDonor returns one that has nothing to send.
@@ -53,14 +56,34 @@ func NewDonor(limits Limits, source Source) *Donor {
 
 // Receive takes a fetch from one run of a peer.
 func (d *Donor) Receive(from *Peer, boot uint64, f *wire.Fetch, reply func(*wire.Piece)) {
-	if s := from.served; s != nil && s.boot == boot && f.Number <= s.fetch {
-		return // a second series of pieces under one number would be mixed up with the first
+	pieceBytes := min(max(int(f.PieceBytes), leastPieceBytes), d.limits.PieceBytes)
+	s := from.served
+	sameRun := s != nil && s.boot == boot
+	switch {
+	case f.More && sameRun && f.Number == s.fetch:
+		s.credit = max(s.credit, f.Credit)
+		s.pieceBytes = pieceBytes
+		if s.starved {
+			d.queue(s)
+		}
+	case f.More:
+	case sameRun && f.Number <= s.fetch: // A second series of pieces under one number would be mixed up with the first.
+	default:
+		d.turns = slices.DeleteFunc(d.turns, func(s *outStream) bool { return s.to == from })
+		from.served = &outStream{
+			to: from, reply: reply, boot: boot, fetch: f.Number,
+			state: f.State, after: f.After, cursor: f.Cursor, credit: f.Credit, pieceBytes: pieceBytes,
+		}
+		d.queue(from.served)
 	}
-	d.turns = slices.DeleteFunc(d.turns, func(s *stream) bool { return s.to == from })
-	room := min(cmp.Or(int(f.Window), d.limits.FetchBytes), d.limits.FetchBytes)
-	s := &stream{to: from, reply: reply, boot: boot, fetch: f.Number, state: f.State, after: f.After, cursor: f.Cursor, room: room}
-	from.served = s
-	d.turns = append(d.turns, s)
+}
+
+// queue gives a stream a turn, if it has credit.
+func (d *Donor) queue(s *outStream) {
+	s.starved = s.spent >= s.credit
+	if !s.starved {
+		d.turns = append(d.turns, s)
+	}
 }
 
 // Step sends, or begins to make, at most one piece.
@@ -76,14 +99,14 @@ func (d *Donor) Step() {
 	case s.state:
 		d.exporting = true
 		done := func(chunk store.Chunk, err error) { d.sendChunk(s, chunk, err) }
-		d.source.StartJob(&state.Export{Cursor: s.cursor, Buffer: make([]byte, 0, d.limits.PieceBytes), Done: done})
+		d.source.StartJob(&state.Export{Cursor: s.cursor, Buffer: make([]byte, 0, s.pieceBytes), Done: done})
 	default:
 		d.sendEntries(s, applied)
 	}
 }
 
-func (d *Donor) sendEntries(s *stream, applied uint64) {
-	entries, term, held := d.source.Entries(s.after)
+func (d *Donor) sendEntries(s *outStream, applied uint64) {
+	entries, term, held := d.source.Entries(s.after, s.pieceBytes)
 	if !held {
 		d.send(s, &wire.Piece{End: wire.Piece_END_TOO_OLD})
 		return
@@ -96,7 +119,7 @@ func (d *Donor) sendEntries(s *stream, applied uint64) {
 	d.send(s, piece)
 }
 
-func (d *Donor) sendChunk(s *stream, chunk store.Chunk, err error) {
+func (d *Donor) sendChunk(s *outStream, chunk store.Chunk, err error) {
 	d.exporting = false
 	switch _, sound := d.source.Applied(); {
 	case s.to.served != s:
@@ -106,12 +129,12 @@ func (d *Donor) sendChunk(s *stream, chunk store.Chunk, err error) {
 		d.send(s, &wire.Piece{Chunk: chunk.Data, End: wire.Piece_END_HEAD})
 	default:
 		s.cursor = chunk.Next
-		d.send(s, &wire.Piece{Chunk: chunk.Data})
+		d.send(s, &wire.Piece{Chunk: chunk.Data, StateBytes: d.source.StateBytes()})
 	}
 }
 
-// send numbers a piece and sends it, and gives the stream another turn if its window has room for more.
-func (d *Donor) send(s *stream, piece *wire.Piece) {
+// send numbers a piece and sends it, and gives the stream another turn if it has more, and credit for that.
+func (d *Donor) send(s *outStream, piece *wire.Piece) {
 	piece.Fetch = s.fetch
 	piece.Number = s.pieces
 	piece.Term = d.source.Term()
@@ -119,15 +142,13 @@ func (d *Donor) send(s *stream, piece *wire.Piece) {
 	d.source.Spend(size / (len(d.turns) + 1)) // each receiver has to outrun the writes
 	if s.state {
 		// A chunk is short while a range's tombstones are being written, and the receiver's queue is of chunks.
-		size = max(size, d.limits.PieceBytes/2)
+		size = max(size, s.pieceBytes/2)
 	}
 	s.pieces++
-	s.room -= size
-	if piece.End == wire.Piece_END_NONE && s.room <= 0 {
-		piece.End = wire.Piece_END_WINDOW
-	}
+	s.spent += int64(size)
+	piece.Spent = s.spent
 	if piece.End == wire.Piece_END_NONE {
-		d.turns = append(d.turns, s)
+		d.queue(s)
 	}
 	s.reply(piece)
 	d.source.Again()

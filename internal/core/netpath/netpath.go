@@ -81,9 +81,6 @@ func (e *Estimate) Carried(bytes int, now time.Duration) {
 // Rate is the most that the path has lately carried, in bytes a second. It may be able to carry more.
 func (e *Estimate) Rate() float64 { return slices.Max(e.rates[:]) }
 
-// InFlight is how many bytes are on their way at that rate, with none in any queue.
-func (e *Estimate) InFlight() int { return int(e.Rate() * e.RoundTrip().Seconds()) }
-
 // Window is how many bytes to have outstanding. It doubles in each round until the path is full, and then
 // keeps about a round's worth queued. The caller sets its least, which must let something cross, and its most.
 func (e *Estimate) Window() int { return int(2 * e.Rate() * e.round().Seconds()) }

@@ -160,7 +160,7 @@ func (r *Replica) view() members.View {
 		if p == nil {
 			return false
 		}
-		limit := inStepWithin + 2*p.distance
+		limit := inStepWithin + 2*p.path.Distance()
 		r.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
 			ok = ok || other == id && progress.State == tracker.StateReplicate && r.lagOf(progress.Match) < limit
 		})

@@ -105,7 +105,7 @@ type Limits struct {
 	TailBytes int
 	// CatchUpTailBytes is the most that is kept instead, for one that needs more in order to end a copy of state.
 	CatchUpTailBytes int
-	// FetchBytes is how much a donor sends for one request.
+	// FetchBytes, twice over, bounds the pieces of a catch-up that are on their way, or waiting for the log or the disk.
 	FetchBytes int
 	// CopyBytesASecond is the budget that checkpoints, backups and catch-ups share while clients
 	// are not delayed. Each also earns by the writes, which it has to outrun.

@@ -21,16 +21,18 @@ func (s donorSource) Spend(bytes int)        { s.r.background.Spend(background.C
 func (s donorSource) Term() uint64           { return s.r.term }
 func (s donorSource) Again()                 { s.r.again() }
 
+func (s donorSource) StateBytes() int64 { return s.r.summary.ExportBytes + s.r.summary.HistoryBytes }
+
 func (s donorSource) Applied() (index uint64, sound bool) {
 	return s.r.applied(), !s.r.fetcher.importing() && !s.r.gossip.diverged
 }
 
-func (s donorSource) Entries(after uint64) (_ []*wire.LogEntry, afterTerm uint64, held bool) {
+func (s donorSource) Entries(after uint64, bytes int) (_ []*wire.LogEntry, afterTerm uint64, held bool) {
 	r := s.r
 	afterTerm, err := r.memLog.Term(after)
 	if err != nil {
 		return nil, 0, false
 	}
-	entries, _ := r.memLog.Entries(after+1, r.applied()+1, uint64(r.limits.BatchBytes))
+	entries, _ := r.memLog.Entries(after+1, r.applied()+1, uint64(bytes))
 	return entriesToWire(entries), afterTerm, true
 }

@@ -39,8 +39,6 @@ func (r *Replica) fetcherView() *catchup.View {
 		Leading: r.role == raft.StateLeader, Admitted: r.recovery.admitted(), Diverged: r.gossip.diverged,
 		Applying: r.applier.pending > 0, MayAppend: r.hasRoom() && !r.keepsRestoredState(),
 	}
-	usual := r.health.UsualReply(r.now)
-	v.UsualReply = min(usual, heartbeatEvery)
 	for _, p := range r.peers {
 		d := &p.catchUp
 		d.ID = p.ID
@@ -48,7 +46,7 @@ func (r *Replica) fetcherView() *catchup.View {
 		d.Lineage = p.history.lineage
 		d.Present = p.present(r.now)
 		d.Slow = r.health.Slow(p.ID)
-		d.RoundTrip = max(p.distance, min(r.health.Reply(p.ID, r.now), usual))
+		d.Path = &p.path
 		v.Peers = append(v.Peers, d)
 	}
 	if leader := r.reportedLeader(); leader != nil {
@@ -66,6 +64,13 @@ func (r *Replica) Stranded() (stranded, confirmed bool) {
 
 func (r *Replica) receivePiece(from *peer, piece *wire.Piece) {
 	r.fetcher.Receive(r.fetcherView(), &from.catchUp, piece)
+}
+
+// noteBulkArriving is told that more of a long message has come from p, which may be nil.
+func (r *Replica) noteBulkArriving(p *peer) {
+	if p != nil {
+		r.fetcher.Arriving(&p.catchUp, r.now)
+	}
 }
 
 func (r *Replica) takeImportJob(job state.Job) {
@@ -109,7 +114,9 @@ func (h fetcherHost) CopyBegan() {
 }
 
 func (h fetcherHost) SendFetch(to uint64, f *wire.Fetch) {
-	h.r.send(h.r.peer(to), wire.Control, &wire.Message{Fetch: f})
+	if p := h.r.peer(to); p != nil { // or else it has been removed amid its stream
+		h.r.send(p, wire.Control, &wire.Message{Fetch: f})
+	}
 }
 
 // Append hands raft committed entries as if the leader had sent them. That leader's

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/health"
+	"github.com/quarrystone/steadyhand/internal/core/netpath"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
 )
 
@@ -45,7 +45,8 @@ type peer struct {
 	warning    voterWarning
 	link       link
 	roundTrips latency.Histogram
-	distance   time.Duration // the shortest of them, to its present run
+	probeAt    time.Duration    // none is sent sooner
+	path       netpath.Estimate // to its present run
 	// The latest counts of packets to it, and from it in its present run.
 	packetsOut, packetsIn Packets
 
@@ -59,9 +60,9 @@ func (p *peer) present(now time.Duration) bool { return p.knowsMe && now-p.heard
 // attends reports whether p is present and has a vote.
 func (p *peer) attends(now time.Duration) bool { return !p.Learner && p.present(now) }
 
-func (p *peer) noteRoundTrip(took time.Duration) {
+func (r *Replica) noteRoundTrip(p *peer, took time.Duration) {
 	p.roundTrips.Add(took)
-	p.distance = min(cmp.Or(p.distance, took), took)
+	p.path.Timed(took, r.fetcher.LoadsLink(), r.now)
 }
 
 // gossip sends every peer a report many times a second. Reports double as probes, and go
@@ -118,7 +119,7 @@ func (r *Replica) report() *wire.Report {
 		WantsChange: r.replacement.WantsChangeIn(),
 		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
-		Interval: int64(r.gossip.interval), Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
+		Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
@@ -175,7 +176,12 @@ func (r *Replica) broadcast(lane wire.Lane) {
 		})
 	}
 	for _, p := range r.peers {
+		interval, due := r.paceProbes(p, lane)
+		if !due {
+			continue
+		}
 		report := r.report()
+		report.Interval = int64(interval)
 		report.SentAt, report.Probe, report.YouAreBehind = int64(g.reportedAt), lane == wire.Log, slices.Contains(behind, p.ID)
 		r.countPackets(p, &p.packetsOut, r.cfg.Effects.Packets(p.ID))
 		report.PacketsSent, report.PacketsLost = p.packetsOut.Sent, p.packetsOut.Lost
@@ -223,7 +229,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		}
 		p.supersede(r.now)
 		p.boot, p.differs, p.packetsIn, r.gossip.urgent = m.Boot, false, packets, true
-		p.distance = 0
+		p.path = netpath.Estimate{}
 		r.health.Restarted(p.ID, r.now)
 	} else if report.SentAt <= p.report.SentAt {
 		return

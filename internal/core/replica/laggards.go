@@ -19,19 +19,23 @@ const (
 	// A follower is a laggard once it lacks entries as old as laggardAfter, and until they are under laggardUntil.
 	laggardAfter = 100 * time.Millisecond
 	laggardUntil = 25 * time.Millisecond
+	// It must also lack laggardBatches, and until it lacks only one. Each change sends some entries twice, which
+	// on a narrow link would otherwise bring on the next change.
+	laggardBatches = 4
 )
 
 // noteLaggards decides which followers are to fetch their entries.
 func (r *Replica) noteLaggards() {
 	for _, p := range r.peers {
 		p.link.enter(r.term)
-		limit := laggardAfter
+		limit, much := laggardAfter, min(laggardBatches*r.limits.BatchBytes, r.limits.TailBytes/2)
 		if p.link.laggard {
-			limit = laggardUntil
+			limit, much = laggardUntil, min(r.limits.BatchBytes, much)
 		}
-		limit += 2 * p.distance // its reports are late by its distance
+		limit += 2 * p.path.Distance() // its reports are late by its distance
 		has := p.report.LastIndex
-		lacksMuch := r.memLog.total(r.commit)-r.memLog.total(has) > r.limits.BatchBytes
+		// The next entry does not count. It may be crossing, and would then cross twice only because it is long.
+		lacksMuch := r.memLog.total(r.commit)-r.memLog.total(has+1) > much
 		was := p.link.laggard
 		// One that is unfit may be unable to fetch.
 		p.link.laggard = r.lagOf(has) > limit && !p.report.Unfit && (lacksMuch || r.appendsAwaitDisk(p))

@@ -148,6 +148,7 @@ func (r *Replica) Receive(from uint64, m *wire.Message, now time.Duration) {
 	case m.Arriving:
 		r.noteArriving(r.peer(from), m.Boot)
 	case m.BulkArriving:
+		r.noteBulkArriving(r.peer(from))
 	case m.Detour == nil:
 		r.receive(from, m)
 	case r.peer(from) != nil:
@@ -195,7 +196,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 	case m.Echo != nil && forMe:
 		r.health.Echoed(from, time.Duration(m.Echo.SentAt), r.now)
 		p.noteEcho(m.Boot, time.Duration(m.Echo.SentAt))
-		p.noteRoundTrip(r.now - time.Duration(m.Echo.SentAt))
+		r.noteRoundTrip(p, r.now-time.Duration(m.Echo.SentAt))
 		r.background.Observe(r.health.UsualQueueing(r.now), r.now) // it may carry no writes of its own
 	case m.Piece != nil && forMe:
 		r.receivePiece(p, m.Piece)

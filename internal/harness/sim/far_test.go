@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 )
@@ -74,11 +73,9 @@ func TestAFarFollowerCatchesUpThoughAWindowIsWrittenInARoundTrip(t *testing.T) {
 	setRoundTrip(c, m, time.Second)
 	writeUntil(c, leader, 3*time.Second, never)
 	m.Start()
-	var err error
 	if !writeUntil(c, leader, time.Minute, func() bool { return m.Status().Serving }) {
-		err = fmt.Errorf("after a minute it has applied %d of %d", m.Status().Applied, leader.Status().Applied)
+		t.Errorf("after a minute it has applied %d of %d", m.Status().Applied, leader.Status().Applied)
 	}
-	knownbug.Expect(t, "B155", "it has applied", err)
 }
 
 func TestAFarLearnerIsPromotedUnderLoad(t *testing.T) {

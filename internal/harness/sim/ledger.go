@@ -271,6 +271,8 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 		l.sentReport(p, to, m.Report)
 	case m.Piece != nil && m.Piece.End != wire.Piece_END_NONE:
 		l.c.Reached["piece "+m.Piece.End.String()]++
+	case m.Fetch.GetMore():
+		l.c.Reached["a fetch is given more credit"]++
 	case m.Fetch != nil && m.Fetch.State:
 		if w.donor != 0 && w.donor != to && !p.store.Whole() {
 			l.c.Reached["state copy goes on from another donor"]++

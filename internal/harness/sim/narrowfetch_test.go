@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -18,7 +17,9 @@ func TestAFollowerOnANarrowLinkCatchesUpAmidLargeAndSmallEntries(t *testing.T) {
 
 func TestAFollowerOnANarrowLinkCatchesUpAmidSmallerEntries(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "B294", "it has applied", catchUpOnANarrowLink(t, 1<<10, 2<<10))
+	if err := catchUpOnANarrowLink(t, 1<<10, 2<<10); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func catchUpOnANarrowLink(t *testing.T, valueBytes int, bytesASecond int) error {

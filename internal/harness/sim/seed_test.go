@@ -47,7 +47,7 @@ var rarePaths = []string{
 	"unanimous vote asked", "confirmed by the cluster", "log suffix replaced", "backlog near its limit",
 	"checkpoint written, base=true", "checkpoint written, base=false", "a checkpoint failed, and will be tried again",
 	"follower beyond the leader's tail", "follower within the leader's tail told to fetch",
-	"piece END_WINDOW", "piece END_TOO_OLD", "piece END_UNABLE",
+	"a fetch is given more credit", "piece END_TOO_OLD", "piece END_UNABLE",
 	"copying state from a peer, everything=true", "copying state from a peer, everything=false",
 	"state copy goes on from another donor", "log reset to copied state",
 	"removed keys whose deletions the donor had forgotten",

@@ -69,12 +69,12 @@ func TestAPauseDoesNotLengthenTheWaitForAPiece(t *testing.T) {
 	c.overhear = func(_, _ *Machine, message *wire.Message) {
 		if piece := message.Piece; paused {
 			message.Piece = nil
-		} else if piece != nil && piece.Fetch == 4 {
+		} else if piece.GetNumber() == 7 {
 			m.Pause(3 * time.Second)
 			paused = true
 		}
 	}
-	within(t, c, time.Second, "the fourth window", func() bool { return paused })
+	within(t, c, time.Second, "the eighth piece", func() bool { return paused })
 	c.Run(time.Second)
 	loseFetches(t, c, 1)
 	catchesUpWithin(t, c, m, time.Second)

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// paceProbes reports whether p is due a report on a lane, and within what time it will have another.
+//
+// Busy probes and their answers take over half a megabit a second from each peer, which on a narrow link leaves
+// too little for the log. They tell nothing new while many are unanswered, if either end has been found
+// slow. So they then keep the idle pace, unless that would hide a slow leader's silence.
+func (r *Replica) paceProbes(p *peer, lane wire.Lane) (interval time.Duration, due bool) {
+	usual, idle := r.gossip.interval, r.limits.IdleProbeEvery
+	periodic := lane == wire.Log && r.gossip.probedAt == r.now
+	if periodic && r.now < p.probeAt {
+		return 0, false
+	}
+	convicted := r.health.Slow(p.ID) || (r.health.Slow(r.cfg.ID) && r.leader != r.cfg.ID)
+	if periodic && convicted && r.health.Reply(p.ID, r.now)-p.path.Distance() > idle {
+		p.probeAt = r.now + idle - usual
+	}
+	return usual + max(p.probeAt-r.now, 0), true
+}
