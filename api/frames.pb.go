@@ -34,6 +34,8 @@ const (
 	Kind_KIND_INSPECT       Kind = 3 // Request whose command, if any, has only a credential; the answer's body is a Status
 	Kind_KIND_ACCEPT_RISK   Kind = 4 // Request whose command has a credential, and as its body the secret of FolderProofName; the answer has no body
 	Kind_KIND_PING          Kind = 5 // Request whose command, if any, has only a credential; a notice is sent at once, and no answer
+	Kind_KIND_TAKE          Kind = 6 // Request with only the ID of an answer that has been offered, which is then sent
+	Kind_KIND_FORGO         Kind = 7 // the same, but OUTCOME_UNKNOWN is sent in its place
 	// From the replica. Clients skip kinds that they do not know.
 	Kind_KIND_ANSWER     Kind = 16 // Answer
 	Kind_KIND_NOTICE     Kind = 17 // Notice
@@ -51,6 +53,8 @@ var (
 		3:  "KIND_INSPECT",
 		4:  "KIND_ACCEPT_RISK",
 		5:  "KIND_PING",
+		6:  "KIND_TAKE",
+		7:  "KIND_FORGO",
 		16: "KIND_ANSWER",
 		17: "KIND_NOTICE",
 		18: "KIND_WATCH_DATA",
@@ -64,6 +68,8 @@ var (
 		"KIND_INSPECT":       3,
 		"KIND_ACCEPT_RISK":   4,
 		"KIND_PING":          5,
+		"KIND_TAKE":          6,
+		"KIND_FORGO":         7,
 		"KIND_ANSWER":        16,
 		"KIND_NOTICE":        17,
 		"KIND_WATCH_DATA":    18,
@@ -110,8 +116,10 @@ const (
 	// This copy may be applied yet. Retry only under the same identity.
 	Outcome_OUTCOME_UNKNOWN Outcome = 2
 	// This copy went no further, since it is a hedge and this replica is as late as the first. It is no
-	// failure, and is sent only for a request with waited_us, or a read with result_bytes.
+	// failure, and is sent only for a request with waited_us.
 	Outcome_OUTCOME_DECLINED Outcome = 3
+	// This is not yet the answer. That is ready, and larger than offer_bytes, and is kept until KIND_TAKE or KIND_FORGO.
+	Outcome_OUTCOME_OFFERED Outcome = 4
 )
 
 // Enum value maps for Outcome.
@@ -121,12 +129,14 @@ var (
 		1: "OUTCOME_REFUSED",
 		2: "OUTCOME_UNKNOWN",
 		3: "OUTCOME_DECLINED",
+		4: "OUTCOME_OFFERED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_FINAL":    0,
 		"OUTCOME_REFUSED":  1,
 		"OUTCOME_UNKNOWN":  2,
 		"OUTCOME_DECLINED": 3,
+		"OUTCOME_OFFERED":  4,
 	}
 )
 
@@ -187,8 +197,9 @@ type Request struct {
 	WantedScope []byte `protobuf:"bytes,150,opt,name=wanted_scope,json=wantedScope,proto3" json:"wanted_scope,omitempty"`
 	// From a relay: the room that it has set aside for this write's result. A write that needs more
 	// does not run, and gets ErrWantsRoom. Zero means any amount, and so does 8 MiB.
-	// With a hedge of a read: a larger answer is not wanted, and the hedge is then declined. An older replica sends it anyway.
-	ResultBytes   uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	ResultBytes uint32 `protobuf:"varint,161,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	// Unless zero, a larger answer may first be offered, so that only one copy's need cross a narrow link.
+	OfferBytes    uint32 `protobuf:"varint,332,opt,name=offer_bytes,json=offerBytes,proto3" json:"offer_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +332,13 @@ func (x *Request) GetResultBytes() uint32 {
 	return 0
 }
 
+func (x *Request) GetOfferBytes() uint32 {
+	if x != nil {
+		return x.OfferBytes
+	}
+	return 0
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -342,7 +360,7 @@ type Answer struct {
 	// With a token: no quorum has confirmed the users that it rests on, so it may be void already.
 	Unconfirmed bool `protobuf:"varint,200,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// With ErrWantsRoom: how much to set aside. An older replica does not say, and is then to be allowed any amount.
-	// With OUTCOME_DECLINED: the size of the answer that was not wanted.
+	// With OUTCOME_OFFERED: the size of the answer.
 	ResultBytes   uint32 `protobuf:"varint,215,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1201,7 +1219,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xb2\x03\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xd4\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1218,7 +1236,9 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
 	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\"\n" +
-	"\fresult_bytes\x18\xa1\x01 \x01(\rR\vresultBytes\"\xe1\x02\n" +
+	"\fresult_bytes\x18\xa1\x01 \x01(\rR\vresultBytes\x12 \n" +
+	"\voffer_bytes\x18\xcc\x02 \x01(\rR\n" +
+	"offerBytes\"\xe1\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x121\n" +
@@ -1303,24 +1323,28 @@ const file_api_frames_proto_rawDesc = "" +
 	"\tWatchData\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12)\n" +
-	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xd8\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x17.steadyhand.api.FailureR\x03end*\xf7\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_REQUEST\x10\x01\x12\x16\n" +
 	"\x12KIND_WATCH_CONTROL\x10\x02\x12\x10\n" +
 	"\fKIND_INSPECT\x10\x03\x12\x14\n" +
 	"\x10KIND_ACCEPT_RISK\x10\x04\x12\r\n" +
-	"\tKIND_PING\x10\x05\x12\x0f\n" +
+	"\tKIND_PING\x10\x05\x12\r\n" +
+	"\tKIND_TAKE\x10\x06\x12\x0e\n" +
+	"\n" +
+	"KIND_FORGO\x10\a\x12\x0f\n" +
 	"\vKIND_ANSWER\x10\x10\x12\x0f\n" +
 	"\vKIND_NOTICE\x10\x11\x12\x13\n" +
 	"\x0fKIND_WATCH_DATA\x10\x12\x12\x10\n" +
 	"\fKIND_GOODBYE\x10\x13\x12\x10\n" +
-	"\fKIND_RECEIPT\x10_*\\\n" +
+	"\fKIND_RECEIPT\x10_*q\n" +
 	"\aOutcome\x12\x11\n" +
 	"\rOUTCOME_FINAL\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x02\x12\x14\n" +
-	"\x10OUTCOME_DECLINED\x10\x03B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\x10OUTCOME_DECLINED\x10\x03\x12\x13\n" +
+	"\x0fOUTCOME_OFFERED\x10\x04B'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_frames_proto_rawDescOnce sync.Once

@@ -50,6 +50,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfferBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferBytes))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Renewer != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Renewer))
@@ -1045,6 +1052,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Renewer != 0 {
 		n += 10
 	}
+	if m.OfferBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1688,6 +1698,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Renewer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 332:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferBytes", wireType)
+			}
+			m.OfferBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfferBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

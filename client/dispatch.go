@@ -228,7 +228,7 @@ func (r *router) send(c *call, l *link, now time.Time) {
 		l.hold(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.command.Credential})
 	}
 	if l.hold(api.Kind_KIND_REQUEST, &r.request); len(c.command.Body) > largeBytes {
-		c.upload = upload{link: l, end: l.queued, delivered: -1}
+		c.upload = upload{l, routing.NewUpload(l.queued)}
 	}
 	r.laneOf(c).leave(c)
 	r.unhold(c)

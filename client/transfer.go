@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A call whose request or answer is large is late because of its size, and on a narrow link each further copy
@@ -29,10 +30,8 @@ const (
 
 // An upload is a call's latest copy, if that is large.
 type upload struct {
-	link      *link
-	end       int64 // in all that the link sends
-	delivered int64 // of all that, when last looked at
-	movedAt   time.Time
+	link *link
+	routing.Upload
 }
 
 // delivered returns about how much of all that was queued on l has reached the other end.
@@ -43,13 +42,9 @@ func (l *link) delivered() int64 {
 // inTransit returns until when c is not to be hedged, since its request or its answer is moving.
 func (r *router) inTransit(c *call, now time.Time) (until time.Time) {
 	if u := &c.upload; u.link != nil && !u.link.closed && c.route.Awaits(u.link.endpoint.route) {
-		if delivered := min(u.link.delivered(), u.end); delivered != u.delivered {
-			if delivered < u.end || !u.movedAt.IsZero() { // or else the link is not what it waits for
-				u.movedAt = now
-			}
-			u.delivered = delivered
+		if movedAt, moved := u.MovedAt(u.link.delivered(), r.clock(now)); moved {
+			until = r.timeOf(movedAt)
 		}
-		until = u.movedAt
 	}
 	for _, l := range r.links {
 		if heard := r.timeOf(time.Duration(l.heard.Load())); l.arrival != nil && l.arrival.id == c.id && heard.After(until) {

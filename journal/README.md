@@ -414,7 +414,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait (open).
 - [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
 - [B297](b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.
-- [B298](b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again (open).
+- [B298](b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again.
 - [B299, B302, B320 to B322](b299-old-founder.md): a founder with a disk from before the growth overwrote the majority, and `status` saw nothing wrong.
 - [B301](b301-keys-only-lease.md): a keys-only range gave every key lease 0.
 - [B308](b308-initial-settings.md): a member refused its own folder when its initial settings changed.

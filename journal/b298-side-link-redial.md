@@ -1,4 +1,4 @@
-# B298: a side link that cannot be dialled stalls a relay's range reads again and again (open)
+# B298: a side link that cannot be dialled stalls a relay's range reads again and again
 
 **Found by** an independent test of the second fix for [B271](b271-side-link-stuck.md), which caused it.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A side link that was never heard is closed alone, so the replica stays preferred, and reads are queued on the next one before it is connected.
 
-**Why it is open.** Using a side link only after its first notice should mend it, but was not tried. The fix stays, since without it a hung member behind a load balancer failed puts too, and nearly every range read.
+**Fix.** Reads wait only for a link's first side link, and for three times the link's patience: 300 ms and twelve round trips. Any later one is used only once it has been heard from.
+Never waiting would have put the first huge read in front of writes. Dialling ahead of need would have given every relay a second connection whose failure closes the first.
 
-**Test.** `relay.TestARangeReadDoesNotWaitForASideLinkThatHasFailedBefore` is expected to fail.
+**Test.** `relay.TestARangeReadDoesNotWaitForASideLinkThatHasFailedBefore` and `relay.TestARangeReadWaitsForTheFirstSideLinkOnlyAsLongAsTheLinkWarrants`.

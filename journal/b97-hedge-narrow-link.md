@@ -22,12 +22,27 @@ The read is then hedged again, for any answer, only once 100 ms have passed and 
 | One reader, while every replica pauses for 30 ms | 2.99 | 1.13 | 1.24 | 0.59 |
 | Three readers at once | 2.02 | 1.15 | 1.65 | 1.11 |
 
-**Still open.** A link's first large answer can still be a second copy, and so can that of a transaction, or of a write that returns keys. Reads of many keys are never hedged.
-Limiting every hedge would cover the first case, but would delay large reads by 100 ms on wide links too, whenever a replica stops. The rest would take a protocol that sends answers in pieces and can cancel them.
-`relay.TestALargeAnswerCrossesARelaysLinkOnce` is expected to fail.
+That left out transactions, writes that return keys, and each link's first large answer.
 
-**Cost.** A large call to a replica that freezes during the transfer is hedged 100 to 200 ms later. One that trickles waits until its replica is found slow.
-On a relay's narrow link, so is a large read whose replica has stopped before answering. The request's `result_bytes` now has a meaning for a read, which an older replica ignores.
+**The third fix replaces the second.** Declining cannot work for a write, since the hedge's answer may be the only copy of its result. So a replica now keeps a large answer, and *offers* it.
+The relay takes one offer, and tells the others to forgo theirs once it has the answer. Every copy is treated alike, so none waits 100 ms for a replica that has stopped. What counts as large follows the link's estimate.
 
-**Test.** `TestALargeCallIsHedgedOnlyIfItsTransferStops`, `TestALargeAnswerCrossesANarrowLinkOnce`. For the relay, `TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled` and `TestARelayHedgesALargeCallOnlyOnceItsTransferStops`.
-`relay.TestAHedgeOfAReadBringsNoLargeAnswerOverANarrowLink` and `native.TestAHedgeOfAReadIsDeclinedIfItsAnswerIsLargerThanWanted` fail without the second fix.
+Three replicas behind 16 Mbit/s with a queue of 50 ms, on a busy machine, with 8 rounds of 1 MB answers. The figures are megabytes received for each call, in three runs. One crossing is 1.03.
+
+| | Second fix | Offers | Waiting on any link | And for as long as it has run |
+|---|---|---|---|---|
+| One get, while every replica pauses for 30 ms | 1.55-1.56 | 1.04-1.30 | 1.30-2.33 | 1.17-1.30 |
+| One transaction, likewise | 1.44-2.20 | 1.04-1.18 | 1.05-1.30 | 1.04-1.05 |
+| Three gets at once | 1.12-1.25 | 1.25-1.55 | 1.16-1.37 | 1.03 |
+| Three transactions at once | 2.07-2.50 | 1.51-1.77 | 1.20-1.29 | 1.03 |
+| The slowest call, in seconds | 3.4-3.7 | 3.1-3.7 | 2.5-2.6 | 1.7-1.8 |
+
+Offers alone made three readers worse. The first guess was that one connection starved another, so the relay now waits while any link brings a large answer, and heeds only the cluster's verdict.
+A trace then showed the rest: pauses of over 100 ms in the middle of a transfer, as TCP mended a loss. So the wait grows with the time that the transfer has had.
+The first row comes first in each run, and one or two of its eight answers still crossed twice. Such a pause at the very start cannot be told from a replica that has stopped.
+
+**Cost.** A large call to a replica that freezes during the transfer is hedged 100 to 200 ms later, or through a relay up to twice as late as it froze. One that trickles waits until its replica is found slow.
+An answer that is offered takes one more round trip. On a wide link that is only the first, or one that is ten times as large as any before it.
+
+**Test.** `TestALargeCallIsHedgedOnlyIfItsTransferStops`, `TestALargeAnswerCrossesANarrowLinkOnce`. For the relay, `TestARelayDoesNotHedgeALargeWriteBeforeItsTransferCanHaveStalled`, `TestARelayHedgesALargeCallOnlyOnceItsTransferStops`,
+`TestALargeAnswerCrossesARelaysLinkOnce`, `TestAnotherOfferIsTakenIfTheFirstFails` and `native.TestALargeAnswerIsOfferedAndThenSentOrForgone`.

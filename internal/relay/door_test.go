@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -232,62 +231,11 @@ func TestARelayHedgesALargeCallOnlyOnceItsTransferStops(t *testing.T) {
 			if p.call.route.Copies() != 1 {
 				t.Errorf("it was hedged while its %s moved", name)
 			}
-			p.wait(stalledAfter)
-			if p.wait(stalledAfter); p.call.route.Copies() != 2 {
+			p.wait(l.meter.patience())
+			if p.wait(l.meter.patience()); p.call.route.Copies() != 2 {
 				t.Errorf("it was not hedged after its %s had stopped", name)
 			}
 		})
-	}
-}
-
-func TestALargeAnswerCrossesARelaysLinkOnce(t *testing.T) {
-	p := passWrite(t)
-	p.wait(50 * time.Millisecond) // with no sign of an answer
-	for range 10 {
-		for _, v := range p.voters {
-			if p.call.route.Awaits(v.route) {
-				v.link.arriving.Store(p.call.id)
-				v.link.heard.Store(int64(p.clock()))
-			}
-		}
-		p.wait(stalledAfter / 2)
-	}
-	var err error
-	if p.call.route.Copies() > 1 {
-		err = errors.New("after half a second, two copies of one answer are still arriving")
-	}
-	knownbug.Expect(t, "B97", "two copies", err)
-}
-
-func TestAHedgeOfAReadBringsNoLargeAnswerOverANarrowLink(t *testing.T) {
-	hedgeRead := func(narrow bool) *passage {
-		p := passWrite(t)
-		p.reply(api.Outcome_OUTCOME_FINAL, nil)
-		for _, v := range p.voters {
-			v.link.narrow.Store(narrow)
-		}
-		body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("k")})
-		submit(p.Relay, 10, &api.Command{Op: api.Op_OP_RANGE, Body: body})
-		p.call, p.answers = p.calls[p.lastID], nil
-		p.wait(50 * time.Millisecond)
-		if limited := p.request.ResultBytes != 0; p.call.route.Copies() != 2 || limited != narrow {
-			t.Fatalf("narrow is %v, and the hedge is %v", narrow, &p.request)
-		}
-		return p
-	}
-	hedgeRead(false)
-
-	p := hedgeRead(true)
-	p.answered(p.holder(), &api.Answer{Id: p.call.id, Outcome: api.Outcome_OUTCOME_DECLINED, ResultBytes: 1e6})
-	for i := range 10 {
-		if p.wait(stalledAfter * 3 / 4); p.call.route.Copies() != 1 {
-			t.Fatalf("it was hedged again after %d waits", i+1)
-		}
-		p.holder().arriving.Store(p.call.id + 1) // Another call's answer is ahead of its own.
-		p.holder().heard.Store(int64(p.clock()))
-	}
-	if p.wait(2 * stalledAfter); p.call.route.Copies() != 2 || p.request.ResultBytes != 0 {
-		t.Errorf("once nothing came, %d copies were out, and the last was %v", p.call.route.Copies(), &p.request)
 	}
 }
 

@@ -74,8 +74,9 @@ type call struct {
 	requeued        bool // it has begun, and waits its turn for another copy
 	inquired        bool // see furtherCopy
 	rebirths        int
-	upload          upload
-	largeBy         time.Duration // unless zero, a hedge has shown that its answer is large, and that should have begun by then
+	upload          routing.Upload
+	uploadOn        *link
+	offers          offers
 
 	resultBytes int  // the room that was last set aside for its result
 	wantedBytes int  // if that is more, it must be set aside before another copy is sent
@@ -226,6 +227,9 @@ func (r *Relay) forward(c *call) {
 	if c.route.Prune() {
 		c.mayRun = true
 	}
+	if r.awaitsOffer(c) {
+		return
+	}
 	if c.inconclusive != nil && !c.bearAgain() {
 		if c.lookAt = routing.Never; c.route.Copies() == 0 {
 			r.answer(c, *c.inconclusive)
@@ -326,8 +330,8 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 	if !c.anyAmount {
 		r.request.ResultBytes = uint32(c.resultBytes)
 	}
-	if hedge && c.Command.Op == api.Op_OP_RANGE && c.largeBy == 0 && out.narrow.Load() {
-		r.request.ResultBytes = largeBytes
+	if c.kind() != routing.Costly && (c.isRead || c.returnsKeys) {
+		r.request.OfferBytes = out.meter.promptBytes()
 	}
 	main := out
 	if r.showReceipt(&r.request, c.Scope); c.lane == largeReadLane {
@@ -338,11 +342,15 @@ func (r *Relay) send(c *call, out *link, left time.Duration) {
 		out.enqueue(api.Kind_KIND_WATCH_CONTROL, &api.WatchControl{Credential: c.Command.Credential})
 	}
 	if out.enqueue(api.Kind_KIND_REQUEST, &r.request); len(r.request.Command.Body) > largeBytes {
-		c.upload = upload{link: out, end: out.queued, delivered: -1}
+		c.upload, c.uploadOn = routing.NewUpload(out.queued), out
 	}
 }
 
 func (r *Relay) answered(l *link, a *api.Answer) {
+	if a.Outcome == api.Outcome_OUTCOME_OFFERED {
+		r.offered(l, a.Id)
+		return
+	}
 	l.unbook(a.Id)
 	l.applied = max(l.applied, a.Index)
 	answer, c := answerOf(a), r.calls[a.Id]
@@ -360,11 +368,12 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		return
 	}
 	r.policy.Answered(l.voter.route, a.Id, &c.route, outcome, r.clock())
+	l.meter.timed(r.now.Sub(c.takenAt))
+	if c.offers.taken == l {
+		c.offers.taken = nil
+	}
 	switch {
 	case outcome == routing.Declined:
-		if a.ResultBytes > 0 {
-			c.largeBy = r.clock() + stalledAfter
-		}
 		if r.policy.NeedsCopy(&c.route) {
 			r.forward(c)
 		}
@@ -423,6 +432,7 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 		r.reportNotice(l)
 		r.reroute()
 	case c.inconclusive != nil, wantsRoom && c.wantsRoom():
+	case len(c.offers.open) > 0:
 	case c.route.Copies() > 0:
 		return // The other copy may do better.
 	case again && r.now.Sub(c.takenAt) < patience:
@@ -465,6 +475,7 @@ func (r *Relay) answer(c *call, a service.Answer) {
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)
+	c.forgoOffers()
 	if c.set == nil {
 		r.roomFor(request).Release(request.Holder(), callBytes(request))
 	}

@@ -70,11 +70,11 @@ type link struct {
 	socket   atomic.Pointer[syscall.RawConn]
 	written  atomic.Int64  // bytes
 	arriving atomic.Uint64 // the ID of the large answer that is being read, or was the last frame
-	narrow   atomic.Bool   // the latest large answer took longer than narrowAfter to arrive
+	meter    meter
 
 	// The loop's.
 	side     *link         // see sideOf
-	sideAt   time.Duration // no side link is dialled before this
+	sideAt   time.Duration // zero until a side link has been left; no other is dialled before this
 	closed   bool
 	notice   *api.Notice // nil until the first
 	applied  uint64
@@ -94,12 +94,16 @@ func (l *link) enqueue(kind api.Kind, m api.Message) {
 
 // sideOf returns a second connection to l's voter, for reads that may have a huge response. All
 // that follows one on its connection waits for it. The two links end together, but see leaveSide.
+// Reads wait for the first to be connected. Once one has been left, they use another only when it has been heard from.
 func (r *Relay) sideOf(l *link) *link {
 	if l.side == nil && r.clock() >= l.sideAt {
 		l.side = r.connect(l.ctx, l.voter, *l.remote.Load())
 		l.side.main = l
 	}
-	return cmp.Or(l.side, l)
+	if l.side == nil || (l.side.notice == nil && l.sideAt != 0) {
+		return l
+	}
+	return l.side
 }
 
 // strayed reports whether l is a side link that a load balancer has led to another member than its main link.
@@ -189,7 +193,7 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 			return err
 		}
 		if arriving != 0 {
-			l.narrow.Store(time.Since(began) > narrowAfter)
+			l.meter.carried(len(message), time.Since(began))
 		}
 		if !r.inbox.Put(event{link: l, kind: kind, message: frames.Keep(message)}, len(message)+overheadBytes) {
 			return nil

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"io"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -103,9 +101,23 @@ func TestARangeReadDoesNotWaitForASideLinkThatHasFailedBefore(t *testing.T) {
 	l.side = &link{voter: l.voter, main: l, cancel: func() {}}
 	r.fail(l.side, io.EOF)
 	l.side = &link{voter: l.voter, main: l, cancel: func() {}} // dialled again, and not yet heard
-	var err error
-	if !l.closed && r.sideOf(l) != l {
-		err = errors.New("it waits for a connection that may never be made")
+	if l.closed || r.sideOf(l) != l {
+		t.Error("it waits for a connection that may never be made")
 	}
-	knownbug.Expect(t, "B298", "waits for a connection", err)
+	if err := r.sideNoticed(l.side, l.notice); err != nil || r.sideOf(l) == l {
+		t.Errorf("it does not use one that has been made (%v)", err)
+	}
+}
+
+func TestARangeReadWaitsForTheFirstSideLinkOnlyAsLongAsTheLinkWarrants(t *testing.T) {
+	for roundTrip, waits := range map[time.Duration]bool{time.Millisecond: false, 100 * time.Millisecond: true} {
+		r := unlinked(t, []string{"a:1"}, 0)
+		l := attach(r, r.voters[0], fit)
+		l.meter.timed(roundTrip)
+		l.side = &link{voter: l.voter, main: l, cancel: func() {}}
+		r.now = r.now.Add(500 * time.Millisecond)
+		if r.tendSideLinks(); l.closed || (r.sideOf(l) != l) != waits {
+			t.Errorf("with a round trip of %v, waiting after half a second is not %t", roundTrip, waits)
+		}
+	}
 }

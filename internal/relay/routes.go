@@ -14,6 +14,8 @@ const (
 	dialTimeout = 2500 * time.Millisecond
 	// A voter sends a notice every second, so a side link that has been quiet for this long is dead.
 	sideSilentAfter = 2500 * time.Millisecond
+	// A dial takes an exchange each for TCP, for TLS and for the first notice.
+	dialExchanges = 3
 	// sideRest is how long a link does without a side link, after one has led to a member in trouble.
 	sideRest = 2 * time.Second
 )
@@ -59,7 +61,15 @@ func (r *Relay) removeVoter(v *voter) {
 // tendSideLinks gives up on the side links that are silent.
 func (r *Relay) tendSideLinks() {
 	for _, v := range r.voters {
-		if l := v.link; l != nil && l.side != nil && r.clock()-l.side.lastHeard() > sideSilentAfter {
+		l := v.link
+		if l == nil || l.side == nil {
+			continue
+		}
+		patience := sideSilentAfter
+		if isAwaited := l.side.notice == nil && l.sideAt == 0; isAwaited {
+			patience = min(patience, dialExchanges*l.meter.patience())
+		}
+		if r.clock()-l.side.lastHeard() > patience {
 			r.fail(l.side, errSilent)
 		}
 	}

@@ -1,30 +1,61 @@
 package relay
 
 import (
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/api/dial"
+	"github.com/quarrystone/steadyhand/internal/core/netpath"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // A call whose request or answer is large is late because of its size, and on a narrow link each further copy
-// would only slow the first. The rule and its figures are the Go client's.
+// would only slow the first. So none is sent while bytes move. A call may have been hedged before its answer is known
+// to be large, so a voter only offers an answer that would keep its link busy, and the relay takes one at a time.
 
-const (
-	// largeBytes is the least request or answer whose transfer is followed.
-	largeBytes = 64 << 10
-	// A transfer that has not moved for stalledAfter no longer puts off a hedge.
-	stalledAfter = 100 * time.Millisecond
-	// A hedge on a link that has taken narrowAfter over an answer asks not to be sent a large one. The first copy then has
-	// stalledAfter to begin, which at most doubles the time of a call whose hedge was needed.
-	narrowAfter = stalledAfter
-)
+// largeBytes is the least request or answer whose transfer is followed.
+const largeBytes = 64 << 10
 
-// An upload is a call's latest copy, if that is large.
-type upload struct {
-	link      *link
-	end       int64 // in all that the link sends
-	delivered int64 // of all that, when last looked at
-	stallsAt  time.Duration
+// A meter is a link's estimate. Its reader measures the rate, by large frames, and the loop the round trip.
+type meter struct {
+	mu       sync.Mutex
+	estimate netpath.Estimate
+}
+
+// carried takes a large frame as having come evenly. After a loss, TCP hands over at once all that came behind it,
+// which would pass for a wide link.
+func (m *meter) carried(bytes int, took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.estimate.Resume(0)
+	pieces := bytes / largeBytes
+	for i := 1; i <= pieces; i++ {
+		m.estimate.Carried(bytes/pieces, took*time.Duration(i)/time.Duration(pieces))
+	}
+}
+
+// timed takes how long a call took, which is at least a round trip.
+func (m *meter) timed(took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.estimate.Timed(took, true, 0)
+}
+
+// patience is how long to wait for the next byte.
+func (m *meter) patience() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.estimate.Patience()
+}
+
+// promptBytes is the largest answer that is sent without an offer: what the link is known to carry within its patience.
+func (m *meter) promptBytes() uint32 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	bytes := m.estimate.Rate() * m.estimate.Patience().Seconds()
+	return uint32(min(max(bytes, largeBytes), api.MaxBodyBytes))
 }
 
 // delivered returns about how much of all that was queued on l has reached the voter.
@@ -38,26 +69,77 @@ func (l *link) delivered() int64 {
 
 // inTransit returns until when c is not to be hedged, since its request or its answer is moving.
 func (r *Relay) inTransit(c *call) (until time.Duration) {
-	if u := &c.upload; u.link != nil && !u.link.closed && c.route.Awaits(u.link.voter.route) {
-		if delivered := min(u.link.delivered(), u.end); delivered != u.delivered {
-			if delivered < u.end || u.stallsAt != 0 { // or else the link is not what it waits for
-				u.stallsAt = r.clock() + stalledAfter
-			}
-			u.delivered = delivered
+	if l := c.uploadOn; l != nil && !l.closed && c.route.Awaits(l.voter.route) {
+		if movedAt, moved := c.upload.MovedAt(l.delivered(), r.clock()); moved {
+			until = movedAt + l.meter.patience()
 		}
-		until = u.stallsAt
 	}
-	until = max(until, c.largeBy)
+	return max(until, r.answerMovesUntil(c))
+}
+
+// answerMovesUntil returns when c's answer will have stalled, unless more comes. One that has been taken may be behind
+// other large ones, on any link: they probably share the narrow place, where one connection can starve another for a while.
+func (r *Relay) answerMovesUntil(c *call) (until time.Duration) {
+	taken := c.offers.taken
+	isTaken := taken != nil && !taken.closed && taken.voter.route.State() < routing.Silent
+	if isTaken {
+		until = c.offers.takenAt + taken.meter.patience()
+	}
 	for _, v := range r.voters {
-		if l := v.link; l != nil && l.brings(c) {
-			until = max(until, l.lastHeard()+stalledAfter)
+		l := v.link
+		if l == nil {
+			continue
+		}
+		switch arriving, heard := l.arriving.Load(), l.lastHeard(); {
+		case arriving != 0 && isTaken:
+			// Starting again would lose the time that it has had. A loss on a narrow link takes long to mend, too.
+			until = max(until, heard+l.meter.patience()+heard-c.offers.takenAt)
+		case arriving == c.id:
+			until = max(until, heard+l.meter.patience())
 		}
 	}
 	return until
 }
 
-// brings reports whether the answer that l is reading is c's, or one behind which c's large answer waits.
-func (l *link) brings(c *call) bool {
-	arriving := l.arriving.Load()
-	return arriving == c.id || arriving != 0 && c.largeBy != 0 && c.route.Awaits(l.voter.route)
+// offers are the links whose voters have a call's answer ready. Each must be told to send it, or to forgo it.
+type offers struct {
+	open    []*link
+	taken   *link // the last that was told to send it, until it has
+	takenAt time.Duration
+}
+
+func (r *Relay) offered(l *link, id uint64) {
+	c := r.calls[id]
+	if c == nil {
+		l.enqueue(api.Kind_KIND_FORGO, &api.Request{Id: id})
+		return
+	}
+	c.offers.open = append(c.offers.open, l)
+	r.forward(c)
+}
+
+// awaitsOffer takes an offer unless the answer is coming already, and reports whether that leaves nothing to do for c.
+func (r *Relay) awaitsOffer(c *call) bool {
+	o := &c.offers
+	o.open = slices.DeleteFunc(o.open, func(l *link) bool { return l.closed })
+	if len(o.open) == 0 {
+		return false
+	}
+	best := max(slices.IndexFunc(o.open, r.suitable), 0)
+	// Only the cluster's verdict counts. The relay's own is against any link that is busy with a large answer.
+	isBetter := o.taken != nil && slices.Contains(o.open[best].notice.Slow, o.taken.notice.MemberId)
+	if isBetter || r.clock() >= r.answerMovesUntil(c) {
+		o.taken, o.takenAt = o.open[best], r.clock()
+		o.open = slices.Delete(o.open, best, best+1)
+		o.taken.enqueue(api.Kind_KIND_TAKE, &api.Request{Id: c.id})
+	}
+	c.lookAt = r.answerMovesUntil(c)
+	r.lookAt = min(r.lookAt, c.lookAt)
+	return true
+}
+
+func (c *call) forgoOffers() {
+	for _, l := range c.offers.open {
+		l.enqueue(api.Kind_KIND_FORGO, &api.Request{Id: c.id})
+	}
 }

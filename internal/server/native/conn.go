@@ -78,6 +78,7 @@ type conn struct {
 	fullNotice, briefNotice []byte
 	verdictChanges          uint64 // the server's, when it last added a hint
 	streams                 map[uint64]*stream
+	offers                  map[uint64]offer     // by the ID of the request
 	stalled                 map[*stream]struct{} // streams waiting for congestion to end
 }
 
@@ -166,6 +167,7 @@ func (c *conn) release() {
 	c.renewer.closed()
 	c.mu.Lock()
 	streams := c.streams
+	c.dropOffers()
 	c.overdrawnBytes = 0
 	c.addUnsent(-c.unsentBytes)
 	c.addSpared(-c.sparedBytes)
@@ -268,6 +270,8 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 		err = c.submit(message, w)
 	case api.Kind_KIND_WATCH_CONTROL:
 		err = c.controlWatch(message, w)
+	case api.Kind_KIND_TAKE, api.Kind_KIND_FORGO:
+		err = c.settleOffer(message, kind == api.Kind_KIND_TAKE)
 	case api.Kind_KIND_INSPECT, api.Kind_KIND_ACCEPT_RISK, api.Kind_KIND_PING:
 		err = c.administer(kind, message, w)
 	default:
@@ -282,15 +286,15 @@ func (c *conn) handle(kind api.Kind, message []byte, w waiting) (err error) {
 // A call gathers what one request needs into a single allocation.
 type call struct {
 	service.Call
-	command  api.Command
-	conn     *conn
-	id       uint64
-	bytes    int
-	places   int // in the connection's count of calls
-	class    hedge.Class
-	began    time.Duration
-	reserved int // see Reserve; the connection's mutex guards it
-	wanted   int // unless zero, the largest answer that this hedge of a read is to get
+	command    api.Command
+	conn       *conn
+	id         uint64
+	bytes      int
+	places     int // in the connection's count of calls
+	class      hedge.Class
+	began      time.Duration
+	reserved   int // see Reserve; the connection's mutex guards it
+	offerBytes int // as in api.Request
 }
 
 // submit passes a request on. One without a command has an empty one, which the backend refuses.
@@ -338,9 +342,8 @@ func (c *conn) submit(message []byte, w waiting) error {
 	}
 	if op := call.command.Op; op == api.Op_OP_PUT || op == api.Op_OP_DELETE_RANGE || op == api.Op_OP_TXN {
 		call.Room, call.ResultBytes = call, int(c.request.ResultBytes)
-	} else if op == api.Op_OP_RANGE && c.request.Hedge {
-		call.wanted = int(c.request.ResultBytes)
 	}
+	call.offerBytes = int(c.request.OfferBytes)
 	call.places = 1
 	if service.IsRenewal(&call.command) { // They are limited by bytes alone, since slow commits must not ration them.
 		call.places = 0
@@ -430,10 +433,14 @@ func (call *call) done(a service.Answer) {
 	defer c.mu.Unlock()
 	c.calls -= call.places
 	c.callBytes -= call.bytes
-	if call.wanted > 0 && len(a.Body) > call.wanted {
-		c.enqueue(outgoing{kind: api.Kind_KIND_ANSWER, id: call.id, outcome: api.Outcome_OUTCOME_DECLINED, resultBytes: uint32(len(a.Body))})
-		return
+	if !call.offer(a) {
+		call.answer(a)
 	}
+}
+
+// answer needs the connection's mutex.
+func (call *call) answer(a service.Answer) {
+	c := call.conn
 	fits, reserved := c.canHold(len(a.Body)), call.unreserve()
 	// A read can be run again, but this may be the only copy of a write's result.
 	spared := !fits && call.command.Session != 0 && c.spare(len(a.Body), reserved)

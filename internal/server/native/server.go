@@ -74,6 +74,7 @@ type Server struct {
 	allowances                     allowances
 	unsentRoom, frameRoom, streams *share.Limit
 	spareRoom                      *share.Limit // see conn.spare
+	offerRoom                      *share.Limit
 	results                        waitingResults
 
 	unsentBytes    atomic.Int64           // over all connections
@@ -96,6 +97,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.GateHedges(new(hedge.Gate), func() time.Duration { return time.Since(started) })
 	s.allowances.seed = maphash.MakeSeed()
 	s.frameRoom, s.streams = share.NewLimit(largeFrameBytes), share.NewLimit(totalStreams)
+	s.offerRoom = share.NewLimit(offeredBytes)
 	s.LimitRequests(service.DefaultRequestBytes)
 	s.LimitUnsent(defaultUnsentBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

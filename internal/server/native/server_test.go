@@ -269,25 +269,6 @@ func TestAHedgeIsDeclinedInASharedStall(t *testing.T) {
 	})
 }
 
-func TestAHedgeOfAReadIsDeclinedIfItsAnswerIsLargerThanWanted(t *testing.T) {
-	simulate(t, func(r rig) {
-		p := r.connect()
-		for i, test := range []struct {
-			op           api.Op
-			wanted, size uint32
-			declined     bool
-		}{{api.Op_OP_RANGE, 10, 11, true}, {api.Op_OP_RANGE, 10, 10, false}, {api.Op_OP_RANGE, 0, 11, false}, {api.Op_OP_PUT, 10, 11, false}} {
-			hedge := &api.Request{Id: 9, Hedge: true, ResultBytes: test.wanted, Command: &api.Command{Op: test.op}}
-			p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, hedge))
-			r.calls[i].Done(service.Answer{Body: make([]byte, test.size)})
-			a := p.answer()
-			if declined := a.Outcome == api.Outcome_OUTCOME_DECLINED; declined != test.declined || a.ResultBytes+uint32(len(a.Body)) != test.size {
-				r.Errorf("%+v: the answer is %v", test, a)
-			}
-		}
-	})
-}
-
 func TestCallsAndAnswersKeepTheirFields(t *testing.T) {
 	simulate(t, func(r rig) {
 		p := r.connect()
