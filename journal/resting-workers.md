@@ -26,5 +26,5 @@ encoded events would tell them apart, but not once a source interleaves its slic
 That has half of the flusher's time, which suits any processor where a fixed rate would not, or more if it would otherwise last over 0.7 s.
 
 **New and closing sockets are deferred.** epoll reports sockets in the order in which they became ready, so one renewal waited behind 15,000 greetings or hang-ups.
-The poller now takes those out of the epoll instance, at one cheap system call each, and reads eight in each round. Limiting the rate of accepts was rejected without a trial:
+The poller now has epoll stop reporting those, and reads eight in each round. Our first version removed and added them, and adding alone was a fifth of the poller's time. Limiting the rate of accepts was rejected without a trial:
 it leaves cores idle while workers whose leases are running out wait in the kernel's queue.

@@ -32,7 +32,7 @@ const (
 //
 // Invariants:
 //   - However many sockets are connecting or hanging up, an established one waits for only a few of those in each round.
-//     The others are deferred: they leave the epoll instance, and are read in turn.
+//     The others are deferred: epoll stops reporting them, and they are read in turn.
 //   - Those have as many reads as the established ones, if they want them.
 type Poller[C any] struct {
 	receive  func(C, Input)
@@ -48,10 +48,10 @@ type Poller[C any] struct {
 }
 
 type entry[C any] struct {
-	socket   *Socket
-	conn     C
-	deferred bool
-	hungUp   bool // when it was found ready
+	socket          *Socket
+	conn            C
+	deferred, muted bool
+	hungUp          bool // when it was found ready
 }
 
 // New returns a poller that passes what it reads to receive, which must not block. It returns nil
@@ -102,9 +102,25 @@ func (p *Poller[C]) Remove(s *Socket) {
 
 // Mute says whether to leave a socket unread until it fails. It does nothing to one that the poller does not have.
 func (p *Poller[C]) Mute(s *Socket, muted bool) {
+	if p != nil && s != nil {
+		p.update(s, func(e *entry[C]) { e.muted = muted })
+	}
+}
+
+// update changes a socket's entry, if it has one, and what epoll reports of it. That allocates nothing in the kernel, and cannot fail.
+func (p *Poller[C]) update(s *Socket, change func(*entry[C])) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	e := p.entries[s.fd]
+	if e.socket != s {
+		return
+	}
+	change(&e)
+	p.entries[s.fd] = e
 	switch {
-	case p == nil || s == nil:
-	case muted:
+	case e.deferred:
+		p.change(unix.EPOLL_CTL_MOD, s, unix.EPOLLONESHOT) // A failure is always reported, but then only once.
+	case e.muted:
 		p.change(unix.EPOLL_CTL_MOD, s, 0)
 	default:
 		p.change(unix.EPOLL_CTL_MOD, s, readable)
@@ -155,7 +171,7 @@ func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
 	for i, e := range ready[:len(events)] {
 		e.hungUp = events[i].Events&unix.EPOLLRDHUP != 0
 		switch {
-		case e.socket == nil:
+		case e.socket == nil || e.deferred:
 		case !e.hungUp && e.socket.isEstablished(now):
 			established++
 			p.read(e, r, now)
@@ -189,14 +205,7 @@ func (p *Poller[C]) read(e entry[C], r *reader, now time.Duration) {
 }
 
 func (p *Poller[C]) setAside(e entry[C]) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.entries[e.socket.fd].socket != e.socket {
-		return
-	}
-	p.change(unix.EPOLL_CTL_DEL, e.socket, 0)
-	e.deferred = true
-	p.entries[e.socket.fd] = e
+	p.update(e.socket, func(e *entry[C]) { e.deferred = true })
 	p.deferred = append(p.deferred, e)
 }
 
@@ -208,25 +217,17 @@ func (p *Poller[C]) readDeferred(r *reader, now time.Duration) {
 	if len(p.deferred) == 0 {
 		p.deferred = nil
 	}
-	switch waiting, ok := p.takeBack(e); {
-	case ok:
+	if p.isDeferred(e.socket) {
 		p.read(e, r, now)
-	case waiting:
-		p.receive(e.conn, Input{HungUp: true, Scratch: &r.scratch})
+		p.update(e.socket, func(e *entry[C]) { e.deferred = false })
 	}
 }
 
-// takeBack undoes setAside.
-func (p *Poller[C]) takeBack(e entry[C]) (waiting, ok bool) {
+func (p *Poller[C]) isDeferred(s *Socket) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	current := p.entries[e.socket.fd]
-	if current.socket != e.socket || !current.deferred {
-		return false, false
-	}
-	current.deferred = false
-	p.entries[e.socket.fd] = current
-	return true, p.change(unix.EPOLL_CTL_ADD, e.socket, readable)
+	e := p.entries[s.fd]
+	return e.socket == s && e.deferred
 }
 
 // Close waits until the poller has stopped reading. It may be called many times.
