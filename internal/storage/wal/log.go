@@ -103,7 +103,7 @@ type Log struct {
 	last        Position
 	state       State
 	payload     []byte // of the frame being built
-	buffer      []byte // frames that belong at active.end
+	pages       pages  // of the active segment
 
 	// filing is held, across I/O, by whoever creates, renames or removes files.
 	// The writer never waits for it.
@@ -150,7 +150,7 @@ func (l *Log) Write(records []Record) error {
 		l.payload = appendRecord(l.payload[:0], r)
 		l.frame()
 		l.track(r)
-		if err == nil && (len(l.buffer) >= flushBytes || i == len(records)-1) {
+		if err == nil && (l.pages.unwritten() >= flushBytes || i == len(records)-1) {
 			err = l.flush()
 		}
 	}
@@ -195,26 +195,15 @@ func (l *Log) track(r Record) {
 }
 
 // frame adds l.payload to the buffer.
-func (l *Log) frame() {
-	a := l.active
-	l.buffer = appendFrame(l.buffer, l.payload, a.salt, a.length, a.end+int64(len(l.buffer)))
-}
+func (l *Log) frame() { l.pages.addFrame(l.payload, l.active) }
 
 // flush keeps the buffer if the disk is full. Where files are copied on write, as on btrfs, that
 // can be so even within space that was allocated.
 func (l *Log) flush() error {
-	if len(l.buffer) == 0 {
-		return nil
+	if cap(l.payload) > maxKeptBufferBytes {
+		l.payload = nil
 	}
-	if _, err := l.active.file.WriteAt(l.buffer, l.active.end); err != nil {
-		return l.failUnlessFull(err)
-	}
-	l.active.end += int64(len(l.buffer))
-	l.buffer = l.buffer[:0]
-	if cap(l.buffer) > maxKeptBufferBytes {
-		l.buffer, l.payload = nil, nil
-	}
-	return nil
+	return l.failUnlessFull(l.pages.writeFrames(l.active))
 }
 
 // makeRoom reserves space for that many bytes of frames and a mark. It moves to
@@ -266,6 +255,7 @@ func (t *tip) stretch(size int64) error {
 // begin makes next the active segment, and buffers its opening.
 func (l *Log) begin(next *tip, o opening) {
 	l.active, next.after = next, o.last.Index
+	l.pages.begin(next.header(l.owner, next.recorded))
 	l.payload = appendOpening(l.payload[:0], o)
 	l.frame()
 }
@@ -285,11 +275,9 @@ func (l *Log) Sync() error {
 		return l.fail(err)
 	}
 	a.length = a.end
-	// The mark vouches for the newest frames until there are newer ones.
-	mark := appendFrame(l.buffer, nil, a.salt, a.length, a.end)
-	_, err := a.file.WriteAt(mark, a.end)
+	err := l.pages.writeMark(a)
 	if err == nil && a.size > a.recorded {
-		err = a.writeHeader(l.owner)
+		err = l.pages.recordSize(a, l.owner)
 	}
 	if err != nil && !errors.Is(err, vfs.ErrFull) { // A crash could lose these two as well.
 		return l.fail(err)

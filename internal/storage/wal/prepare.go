@@ -260,18 +260,13 @@ func (t *tip) format(owner Owner, size int64, urgent bool) error {
 	if err != nil {
 		return err
 	}
-	if err := t.writeHeader(owner); err != nil {
+	if _, err := t.writePages(t.header(owner, t.size), 0); err != nil {
 		return err
 	}
+	t.recorded = t.size
 	return t.file.Sync()
 }
 
-// writeHeader may be called again when the file has durably grown. The header lies within one
-// sector, so a crash leaves one or the other.
-func (t *tip) writeHeader(owner Owner) error {
-	_, err := t.file.WriteAt(header{number: t.number, salt: t.salt, owner: owner, size: t.size}.encode(), 0)
-	if err == nil {
-		t.recorded = t.size
-	}
-	return err
+func (t *tip) header(owner Owner, size int64) []byte {
+	return header{number: t.number, salt: t.salt, owner: owner, size: size}.encode()
 }
