@@ -195,7 +195,7 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 			if err != nil {
 				w.records.Force(logWork{}) // in a damaged folder it may be the log that failed, with no record to show it
 			}
-			if chunk.Commit != nil {
+			if chunk.Commit != nil || chunk.Action != checkpointer.Write {
 				w.room.Store(w.files.Log.Room()) // the next file is chosen by it
 			}
 			rest := steps.rest

@@ -36,6 +36,7 @@ type Limits struct {
 	WindowBytes, BacklogBytes int64
 	MinLogBytes, MaxLogBytes  int64
 	HistoryBytes              int64
+	HeavyLogBytesASecond      int64
 }
 
 // Hooks ask the replica what is seldom needed.
@@ -64,11 +65,12 @@ type Config struct {
 type View struct {
 	Now           time.Duration
 	Applied       uint64
-	Rank, Members int  // this replica's place among the members, and their number
-	Copying       bool // state is being copied from a peer, or is about to be
-	CopyWaits     bool // that copy lets a checkpoint end first
-	Diverged      bool // the store is known to be wrong
-	FolderSpared  bool // the folder is damaged, and must not be altered yet
+	SyncedCommit  uint64 // a restart would replay the log at least this far
+	Rank, Members int    // this replica's place among the members, and their number
+	Copying       bool   // state is being copied from a peer, or is about to be
+	CopyWaits     bool   // that copy lets a checkpoint end first
+	Diverged      bool   // the store is known to be wrong
+	FolderSpared  bool   // the folder is damaged, and must not be altered yet
 }
 
 func (v View) barsExport() bool { return (v.Copying && !v.CopyWaits) || v.Diverged || v.FolderSpared }
@@ -80,14 +82,20 @@ type Checkpointer struct {
 	latest     checkpoint.Meta
 	chainBytes int64
 	logBytes   int64 // of log written since latest
-	disk       diskMeasure
-	discarded  bool // the chain was given up for a copy, which has yet to replace it
-	failures   int  // of files, since the last that was written
+	// longestHistory is the most that the store has had while that log was kept.
+	longestHistory int64
+	disk           diskMeasure
+	discarded      bool // the chain was given up for a copy, which has yet to replace it
+	failures       int  // of files, since the last that was written
 
 	file    file
 	queued  []Chunk // with the disk
 	failed  bool    // the file has been abandoned
 	retryAt time.Duration
+
+	load       load
+	deferred   []file // oldest first
+	publishing *file  // it is with the disk
 
 	exporting bool
 	awaited   bool // the state loop is making a chunk,
@@ -102,21 +110,30 @@ type Checkpointer struct {
 type file struct {
 	base, begun bool
 	bytes       int64
-	began       time.Duration
-	// The state that it ends with, and what logBytes was then.
-	index, term uint64
-	covers      int64
+	began, took time.Duration
+	// The state that it ends with, and how much of logBytes comes before that.
+	checkpoint.Meta
+	covers int64
+
+	omittedUntil int64  // as in store.Chunk
+	madeUpAt     uint64 // an entry after which that revision was compacted, or zero
+	pastReads    uint64 // the store's count, in the state that the file ends with
+	givenUp      bool
 }
 
 // New carries on from a recovered folder.
 func New(cfg Config, from datadir.Recovered, now time.Duration) *Checkpointer {
 	c := &Checkpointer{cfg: cfg, latest: from.Checkpoint, chainBytes: from.CheckpointBytes, logBytes: from.LogBytes, retryAt: now}
+	c.load = load{since: now, pastReads: cfg.Store.PastReads, leanFrom: now}
 	c.startMeasuringDisk(now)
 	return c
 }
 
 // LogGrew counts a record of the log.
-func (c *Checkpointer) LogGrew(bytes int) { c.logBytes += int64(bytes) }
+func (c *Checkpointer) LogGrew(bytes int) {
+	c.logBytes += int64(bytes)
+	c.load.bytes += int64(bytes)
+}
 
 // LogBytes is the size of the log since the latest checkpoint.
 func (c *Checkpointer) LogBytes() int64 { return c.logBytes }
@@ -144,12 +161,18 @@ func (c *Checkpointer) Idle() bool { return !c.awaited && len(c.queued) == 0 && 
 
 // Step returns a job for the state loop, or nil. The job's chunk must be given to Exported.
 func (c *Checkpointer) Step(v View) *state.Export {
+	c.longestHistory = max(c.longestHistory, c.cfg.Store.HistoryBytes)
 	c.measureDisk(v.Now)
+	c.stepDeferred(v)
 	if v.barsExport() || c.failed {
 		c.exporting = false
 	}
 	if !c.exporting {
 		if v.barsExport() || !c.due(v) || !c.Idle() || c.awaitsRoom() {
+			return nil
+		}
+		if c.defers() && !c.wantsLean(v) { // The history may take long to pass them.
+			c.giveUpDeferred()
 			return nil
 		}
 		c.beginExport(v)
@@ -160,11 +183,11 @@ func (c *Checkpointer) Step(v View) *state.Export {
 	}
 	c.awaited = true
 	c.paced = paced
-	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer()}
+	return &state.Export{Cursor: c.cursor, Buffer: c.takeBuffer(), Lean: c.wantsLean(v)}
 }
 
 func (c *Checkpointer) beginExport(v View) {
-	c.cursor = c.BeginFile(c.baseDue() && !v.CopyWaits, v.Now)
+	c.cursor = c.begin(c.baseDue() && !v.CopyWaits, v.Now)
 	c.exporting = true
 	if c.roomShort() {
 		c.cfg.Log.Warn("the disk is short of room, so checkpoints are frequent and writes may wait for them",
@@ -205,15 +228,21 @@ func (c *Checkpointer) Exported(v View, chunk store.Chunk) {
 	c.write(v, chunk, false)
 }
 
-// BeginFile starts a file, and returns the cursor that its chunks must start from.
+// BeginFile starts a file for a copy from a peer, and returns the cursor that its chunks must start from.
 func (c *Checkpointer) BeginFile(base bool, now time.Duration) store.Cursor {
-	c.file = file{base: base || len(c.latest.Cursor) == 0, began: now}
+	c.giveUpDeferred()
+	return c.begin(base, now)
+}
+
+func (c *Checkpointer) begin(base bool, now time.Duration) store.Cursor {
+	from := c.newest().Cursor
+	c.file = file{base: base || len(from) == 0, began: now}
 	c.failed = false
 	c.exporting = false
 	if c.file.base {
 		return nil
 	}
-	return c.latest.Cursor
+	return from
 }
 
 // WriteCopied adds a chunk from a peer to the file.
@@ -233,15 +262,25 @@ func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
 	write := Chunk{Begin: !f.begun, Base: f.base, Discard: discard, Data: chunk.Data, Urgent: c.urgent(v), LoopDelay: c.cfg.LoopDelay()}
 	f.begun = true
 	f.bytes += int64(len(chunk.Data))
+	f.omittedUntil = max(f.omittedUntil, chunk.OmittedUntil)
 	if chunk.Current {
-		f.index, f.term = c.cfg.Store.Index, c.cfg.Store.Term
+		f.Index, f.Term = c.cfg.Store.Index, c.cfg.Store.Term
 		f.covers = c.logBytes
+		f.pastReads = c.cfg.Store.PastReads
 	}
 	if chunk.Final {
-		write.Commit = &checkpoint.Meta{Index: f.index, Term: f.term, Cursor: chunk.Next}
+		f.Cursor = chunk.Next
+		write.Commit = new(f.Meta)
 	}
-	c.queued = append(c.queued, write)
-	c.cfg.Disk.WriteChunk(write)
+	if chunk.Final && c.defers() {
+		write.Action = Defer
+	}
+	c.enqueue(write)
+}
+
+func (c *Checkpointer) enqueue(chunk Chunk) {
+	c.queued = append(c.queued, chunk)
+	c.cfg.Disk.WriteChunk(chunk)
 }
 
 // Written takes the outcome of the oldest chunk not yet reported, and for how long the disk should now be left to the log.
@@ -258,14 +297,29 @@ func (c *Checkpointer) Written(err error, rest, now time.Duration) {
 	case c.failed:
 	case err != nil:
 		c.fail(err, now)
+	case done.Action == Publish:
+		c.published()
 	case done.Commit != nil:
-		c.committed(*done.Commit, now)
+		c.ended(done.Action, now)
+	}
+}
+
+func (c *Checkpointer) ended(action Action, now time.Duration) {
+	c.file.took = now - c.file.began
+	switch {
+	case action == Write:
+		c.committed(c.file)
+	case !c.file.givenUp:
+		c.deferred = append(c.deferred, c.file)
+		c.file.omittedUntil = 0
 	}
 }
 
 func (c *Checkpointer) fail(err error, now time.Duration) {
 	c.failures++
 	c.failed = true
+	c.publishing = nil
+	c.forgetDeferred() // as the chain has
 	c.retryAt = now + retryBackoff
 	if errors.Is(err, vfs.ErrFull) {
 		c.disk.ranOut = true
@@ -273,18 +327,28 @@ func (c *Checkpointer) fail(err error, now time.Duration) {
 	c.cfg.Log.Warn("a checkpoint failed, and will be tried again", "error", err)
 }
 
-func (c *Checkpointer) committed(meta checkpoint.Meta, now time.Duration) {
-	f := &c.file
+// committed is told that a file has joined the chain.
+func (c *Checkpointer) committed(f file) {
 	c.failures = 0
 	c.disk.ranOut = false
 	if f.base {
 		c.chainBytes = 0
 		c.discarded = false
 	}
-	c.latest = meta
+	c.latest = f.Meta
 	c.chainBytes += f.bytes
 	c.logBytes -= f.covers
-	c.cfg.Disk.ReleaseLog(meta.Index)
-	c.cfg.Log.Info("checkpoint written", "index", meta.Index, "bytes", f.bytes, "base", f.base,
-		"took", (now - f.began).Round(time.Millisecond))
+	c.file.covers -= f.covers
+	for i := range c.deferred {
+		c.deferred[i].covers -= f.covers
+	}
+	if len(c.deferred) == 0 {
+		c.longestHistory = c.cfg.Store.HistoryBytes
+	}
+	c.cfg.Disk.ReleaseLog(f.Index)
+	message := "checkpoint written"
+	if f.omittedUntil != 0 {
+		message = "lean checkpoint written"
+	}
+	c.cfg.Log.Info(message, "index", f.Index, "bytes", f.bytes, "base", f.base, "took", f.took.Round(time.Millisecond))
 }

@@ -19,8 +19,23 @@ type Disk interface {
 	DiskCapacity() int64
 }
 
+// An Action is what a Chunk does.
+type Action uint8
+
+const (
+	// Write adds the chunk's data to a file, and if that ends the file, the file to the chain.
+	Write Action = iota
+	// Defer ends a file with the chunk's data, but keeps it out of the chain.
+	Defer
+	// Publish adds the oldest deferred file to the chain.
+	Publish
+	// Abandon removes all files that are not in the chain.
+	Abandon
+)
+
 // A Chunk is one step in writing a checkpoint file.
 type Chunk struct {
+	Action      Action
 	Begin, Base bool // it starts a file; that file needs no earlier one
 	Discard     bool // the earlier files go before it, to make room
 	Data        []byte
@@ -33,6 +48,13 @@ type Chunk struct {
 
 // WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
 func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
+	if c.Action == Publish {
+		return chain.Publish()
+	}
+	if c.Action == Abandon {
+		chain.Abort()
+		return nil
+	}
 	if c.Discard {
 		chain.Discard()
 	}
@@ -43,6 +65,9 @@ func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
 	}
 	if err := chain.Append(c.Data); err != nil || c.Commit == nil {
 		return err
+	}
+	if c.Action == Defer {
+		return chain.Defer(*c.Commit)
 	}
 	err := chain.Commit(*c.Commit)
 	if c.Urgent {

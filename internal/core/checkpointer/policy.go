@@ -12,7 +12,15 @@ const (
 )
 
 // LogLimit is the most log that may follow the latest checkpoint, on a disk of any size.
-func (c *Checkpointer) LogLimit() int64 { return overdueFactor * c.cfg.MaxLogBytes }
+func (c *Checkpointer) LogLimit() int64 { return overdueFactor*c.cfg.MaxLogBytes + c.logForHistory() }
+
+// logForHistory is the log that lean files keep, and as much again for writing a file in their place.
+func (c *Checkpointer) logForHistory() int64 {
+	if c.cfg.HeavyLogBytesASecond == 0 {
+		return 0
+	}
+	return 2 * c.longestHistory
+}
 
 // Overdue reports whether the replica must take no entries until a checkpoint has ended. It is false
 // when none could help, because nothing new is applied.
@@ -23,7 +31,7 @@ func (c *Checkpointer) Overdue(applied uint64) bool {
 // urgent reports whether clients had better feel the checkpoint than have it become
 // overdue on every replica. While this one is copying state, or waiting to, it has no clients.
 func (c *Checkpointer) urgent(v View) bool {
-	return c.logBytes > urgentFactor*c.cfg.MaxLogBytes || c.roomShort() || v.Copying
+	return c.logBytes > urgentFactor*c.cfg.MaxLogBytes+c.logForHistory() || c.roomShort() || v.Copying
 }
 
 // due staggers the replicas, so that a quorum is seldom busy with checkpoints at once.
@@ -34,15 +42,20 @@ func (c *Checkpointer) due(v View) bool {
 		limit = min(limit, c.minLogBytes())
 	}
 	// One that ran out of room stays due, since only its success shows that the shortage is over.
-	return (c.logBytes >= limit || c.disk.ranOut) && v.Applied > c.latest.Index
+	newest := c.newest()
+	return (c.logBytes-newest.covers >= limit || c.disk.ranOut) && v.Applied > newest.Index
 }
 
 // baseDue reports whether the chain should start again: it is long, or an increment, which is about as
 // large as its log, would take the base's room. Where a base surely cannot fit, an increment may.
 func (c *Checkpointer) baseDue() bool {
+	chainBytes, rebased := c.futureChainBytes()
+	if rebased {
+		return false
+	}
 	// A new base, with all its history, must not already count as a long chain.
 	baseBytes := max(c.wholeFileBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
-	chainIsLong := c.chainBytes > 2*baseBytes
+	chainIsLong := chainBytes > 2*baseBytes
 	baseMayFit := c.cfg.Disk.DiskRoom() > c.cfg.Store.Bytes
 	return chainIsLong || (c.RoomBesideBase() < c.logBytes && baseMayFit)
 }
@@ -53,8 +66,10 @@ func (c *Checkpointer) WorthAwaiting(v View) bool {
 	return (c.exporting || c.due(v)) && !c.failed && !v.Diverged && !c.roomShort()
 }
 
-// DropLongBase gives up a base if an increment, which is no larger than its log, would end sooner.
-func (c *Checkpointer) DropLongBase() {
+// PrepareForCopy gives up the files that wait for more log, which will not come. It also gives up
+// a base if an increment, which is no larger than its log, would end sooner.
+func (c *Checkpointer) PrepareForCopy() {
+	c.giveUpDeferred()
 	if c.file.base && len(c.latest.Cursor) > 0 && c.wholeFileBytes()-c.file.bytes > c.logBytes {
 		c.exporting = false
 	}

@@ -91,6 +91,11 @@ func (c *Checkpointer) RoomBesideBase() int64 {
 	return c.cfg.Disk.DiskRoom() - c.wholeFileBytes() - (2*c.cfg.BacklogBytes + c.cfg.WindowBytes)
 }
 
+// hasRoomToDefer reports whether the log could be kept for as long as the history, with room still not short.
+func (c *Checkpointer) hasRoomToDefer() bool {
+	return c.defers() || c.RoomBesideBase()-2*c.cfg.Store.HistoryBytes > 2*c.wholeFileBytes()
+}
+
 // roomShort reports whether the disk is too small for checkpoints to take their time.
 func (c *Checkpointer) roomShort() bool { return c.RoomBesideBase() < c.wholeFileBytes() }
 

@@ -17,6 +17,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 		Limits: checkpointer.Limits{
 			ChunkBytes: l.BatchBytes, WindowBytes: int64(l.WindowBytes), BacklogBytes: int64(l.BacklogBytes),
 			MinLogBytes: l.MinLogBytes, MaxLogBytes: l.MaxLogBytes, HistoryBytes: l.HistoryBytes,
+			HeavyLogBytesASecond: l.HeavyLogBytesASecond,
 		},
 		Disk: r.cfg.Effects, Store: &r.summary, Budget: r.background, Log: r.log,
 		Hooks: checkpointer.Hooks{
@@ -27,7 +28,8 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 
 func (r *Replica) checkpointView() checkpointer.View {
 	return checkpointer.View{
-		Now: r.now, Applied: r.applied(), Rank: r.rank(r.cfg.ID), Members: len(r.roster.Members),
+		Now: r.now, Applied: r.applied(), SyncedCommit: r.walQueue.SyncedCommit(),
+		Rank: r.rank(r.cfg.ID), Members: len(r.roster.Members),
 		Copying: r.fetcher.importing(), CopyWaits: r.fetcher.Phase() == catchup.FinishingCheckpoint,
 		Diverged: r.gossip.diverged, FolderSpared: r.sparesFolder(),
 	}

@@ -116,6 +116,8 @@ type Limits struct {
 	// A checkpoint starts when the log since the last has grown to half the state's size,
 	// kept between these two.
 	MinLogBytes, MaxLogBytes int64
+	// HeavyLogBytesASecond is the rate of logging from which checkpoints leave the history to the log. With zero they never do.
+	HeavyLogBytesASecond int64
 
 	// HistoryBytes and QuotaBytes bound the store. The leader's apply to all.
 	HistoryBytes, QuotaBytes int64
@@ -166,6 +168,8 @@ func DefaultLimits() Limits {
 		BusyProbeEvery:   5 * time.Millisecond,
 		IdleProbeEvery:   50 * time.Millisecond,
 		CallTimeout:      7 * time.Second,
+
+		HeavyLogBytesASecond: 32 << 20,
 	}
 }
 

@@ -109,7 +109,7 @@ func (h fetcherHost) Due(at time.Duration) bool       { return h.r.due(at) }
 func (h fetcherHost) Again()                          { h.r.again() }
 
 func (h fetcherHost) CopyBegan() {
-	h.r.checkpoints.DropLongBase()
+	h.r.checkpoints.PrepareForCopy()
 	h.r.updateServing()
 }
 

@@ -36,7 +36,7 @@ func (r *Replica) lifecycle() lifecycle {
 		return lifeAbandoned
 	case r.fetcher.importing():
 		return lifeCopying
-	case !r.recovery.current() || !r.summary.Lineage.Named():
+	case !r.recovery.current() || !r.summary.Lineage.Named() || r.summary.LacksHistory:
 		return lifeUnconfirmed
 	case r.awaitsJump():
 		return lifeAwaitingJump

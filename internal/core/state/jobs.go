@@ -18,6 +18,7 @@ type Job interface{ run(*Loop) }
 type Export struct {
 	Cursor store.Cursor
 	Buffer []byte
+	Lean   bool // as in store.ExportLean
 	// Inspect, unless nil, is called on the state loop with a chunk that has been made. It may read the store.
 	Inspect func(store.Chunk, *store.Store)
 	// Done is for the consensus loop to call.
@@ -28,7 +29,11 @@ type Export struct {
 }
 
 func (e *Export) run(l *Loop) {
-	e.Chunk, e.Err = l.store.Export(e.Cursor, e.Buffer)
+	export := l.store.Export
+	if e.Lean {
+		export = l.store.ExportLean
+	}
+	e.Chunk, e.Err = export(e.Cursor, e.Buffer)
 	if e.Err == nil && e.Inspect != nil {
 		e.Inspect(e.Chunk, l.store)
 	}

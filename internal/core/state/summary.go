@@ -34,6 +34,9 @@ type Summary struct {
 	Whole    bool
 	Imported uint64
 	Swept    int64
+
+	LacksHistory bool
+	PastReads    uint64
 }
 
 // Sizes are the figures that may also change between entries, as the store is tidied.
@@ -71,6 +74,8 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 		Sizes: sizesOf(s), Expiries: expiriesOf(s, sparedMillis),
 
 		Whole: s.Whole(), Imported: s.Imported(), Swept: s.Swept(),
+
+		LacksHistory: s.LacksHistory(), PastReads: s.PastReads(),
 	}
 }
 

@@ -18,7 +18,9 @@ import (
 // The call that reaches the newest record begins the rest of the state, and the importer ends with
 // exactly this store's state at that moment. Any other store, given a cursor from within that rest,
 // goes on with its own newer records instead. No cursor is too old: see sweep.go.
-func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
+func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) { return s.export(from, buf, false) }
+
+func (s *Store) export(from Cursor, buf []byte, lean bool) (Chunk, error) {
 	at, detail := cursor{Seq: 1, Horizon: s.compacted}, cursorDetail{}
 	if len(from) != 0 {
 		var ok bool
@@ -28,10 +30,8 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	}
 	room := cmp.Or(cap(buf), defaultChunkBytes) - crc32.Size
 	b := append(buf[:0], make([]byte, chunkHeaderBytes)...)
-	if small := s.takeSmallExport(at, detail.small); small != nil {
-		h := small.header
-		h.From, h.RecordBytes = at.Seq, 0
-		return s.endWithSmallState(b, h, small, room), nil
+	if small := s.takeSmallExport(at, detail.small, lean); small != nil {
+		return s.exportTowards(small, b, room), nil
 	}
 	if s.partial || at.Index > s.index || at.Seq > s.nextSeq {
 		return Chunk{}, ErrCursorAhead
@@ -44,24 +44,64 @@ func (s *Store) Export(from Cursor, buf []byte) (Chunk, error) {
 	if at.needs(s.forgotten) {
 		at.Horizon, listRoom = overtaken, room/16
 	}
-	b, next, count := s.exportRecords(b, at.Seq, room-chunkHeaderBytes-listRoom)
 	h := chunkHeader{
 		Format: version.State, From: at.Seq,
-		Next:      cursor{Seq: next, Horizon: at.Horizon, Index: s.index},
+		Next:      cursor{Seq: s.nextSeq, Horizon: at.Horizon, Index: s.index},
 		Compacted: s.compacted, ForgottenRev: s.forgotten.rev, ForgottenSeq: s.forgotten.seq,
-		HistoryLimit: s.historyLimit, RecordBytes: uint64(len(b) - chunkHeaderBytes),
+		HistoryLimit: s.historyLimit,
 	}
-	if next == s.nextSeq && !s.Deleting() {
-		return s.endWithSmallState(b, h, s.beginSmallExport(h), room), nil
+	if lean && s.mayEndEarly(at) {
+		small := s.beginSmallExport(h)
+		small.next = at.Seq
+		c := s.exportTowards(small, b, room)
+		c.Current = true
+		return c, nil
 	}
-	if at.Horizon != overtaken {
-		return sealChunk(b, h, cursorDetail{}), nil
+	w := recordWriter{next: at.Seq, end: s.nextSeq}
+	if lean {
+		w.omitUntil = s.rev
 	}
-	// The lists go round several times as fast as records are sent, by count and by size, so that
-	// the dead keys that the importer holds stay a fraction of its state.
-	list, listed := s.shortList(detail.listed, at.Seq, listRoom-listRoom/8, 4*count+len(b)/256)
-	b = codec.AppendBlob(codec.AppendNumbers(b, int64(listed)), list)
-	return sealChunk(b, h, cursorDetail{listed: listed}), nil
+	if s.Deleting() {
+		w.end = max(at.Seq, s.writing[0].next) // a cursor must never pass a missing marker
+	}
+	b = w.appendRecords(s, b, room-chunkHeaderBytes-listRoom)
+	h.Next.Seq = w.next
+	h.RecordBytes = uint64(len(b) - chunkHeaderBytes)
+	var c Chunk
+	switch {
+	case w.next == s.nextSeq && !s.Deleting():
+		c = s.endWithSmallState(b, h, s.beginSmallExport(h), room)
+		c.Current = true
+	case at.Horizon == overtaken:
+		// The lists go round several times as fast as records are sent, by count and by size, so that
+		// the dead keys that the importer holds stay a fraction of its state.
+		list, listed := s.shortList(detail.listed, at.Seq, listRoom-listRoom/8, 4*w.count+len(b)/256)
+		b = codec.AppendBlob(codec.AppendNumbers(b, int64(listed)), list)
+		c = sealChunk(b, h, cursorDetail{listed: listed})
+	default:
+		c = sealChunk(b, h, cursorDetail{})
+	}
+	c.OmittedUntil = w.omittedUntil
+	return c, nil
+}
+
+// exportTowards goes on with an export whose end is settled: any records that remain, and then the small state.
+func (s *Store) exportTowards(small *smallExport, b []byte, room int) (c Chunk) {
+	h := small.header
+	h.From = small.next
+	w := recordWriter{next: small.next, end: h.Next.Seq, omitUntil: small.revision}
+	b = w.appendRecords(s, b, room-chunkHeaderBytes)
+	h.RecordBytes = uint64(len(b) - chunkHeaderBytes)
+	h.Next.Seq = w.next
+	small.next = w.next
+	if small.hasRecordsLeft() {
+		s.keepSmallExport(small)
+		c = sealChunk(b, h, cursorDetail{})
+	} else {
+		c = s.endWithSmallState(b, h, small, room)
+	}
+	c.OmittedUntil = w.omittedUntil
+	return c
 }
 
 // endWithSmallState adds the next part of small to a chunk.
@@ -69,7 +109,6 @@ func (s *Store) endWithSmallState(b []byte, h chunkHeader, small *smallExport, r
 	if h.Next.Horizon == overtaken {
 		b = codec.AppendBlob(codec.AppendNumbers(b, 0), nil)
 	}
-	current := small.sent.Bytes == 0
 	b, _ = binary.Append(b, binary.LittleEndian, small.sent) // cannot fail: the sizes are fixed
 	// The last item goes past the limit, and should still fit the buffer.
 	b, h.Final = small.appendPart(b, room-room/16)
@@ -80,9 +119,7 @@ func (s *Store) endWithSmallState(b []byte, h chunkHeader, small *smallExport, r
 		s.keepSmallExport(small)
 		detail.small = small.sent
 	}
-	c := sealChunk(b, h, detail)
-	c.Current = current
-	return c
+	return sealChunk(b, h, detail)
 }
 
 // sealChunk fills in the header and the checksum.
@@ -92,37 +129,58 @@ func sealChunk(b []byte, h chunkHeader, detail cursorDetail) Chunk {
 	return Chunk{Data: b, Next: h.cursorAfter(detail), Final: h.Final}
 }
 
-func (s *Store) exportRecords(b []byte, from uint64, room int) (_ []byte, next uint64, count int) {
-	next = s.nextSeq
-	if s.Deleting() {
-		next = max(from, s.writing[0].next) // a cursor must never pass a missing marker
-	}
-	used := 0
+// A recordWriter encodes the records of one chunk.
+type recordWriter struct {
+	next, end uint64 // the records still to be exported
+	omitUntil int64  // the versions replaced up to this revision are made hollow
+
+	count        int
+	omittedUntil int64 // the last revision that replaced one of those
+}
+
+func (w *recordWriter) appendRecords(s *Store, b []byte, room int) []byte {
+	from, used := w.next, 0
+	w.next = w.end
 	var ahead readAhead
 	s.bySeq.Ascend(from, func(seq uint64, at ref) bool {
-		if seq >= next {
+		if seq >= w.end {
 			return false
 		}
 		ahead.reach(&s.table, seq)
 		r := s.record(at)
 		skip := r.Until != 0 && obsolete(r.Rev, r.Until, s.compacted)
+		omit := r.Until != 0 && r.Until <= max(w.omitUntil, s.hollowUntil) && !r.Deleted()
 		size := maxRecordPrefix // even if skipped, so that the work of one call is bounded
 		if !skip {
-			size += len(s.keyOf(r)) + int(r.Size())
+			size += len(s.keyOf(r))
+		}
+		if !skip && !omit {
+			size += int(r.Size())
 		}
 		if used > 0 && used+size > room {
-			next = seq
+			w.next = seq
 			return false
 		}
-		if !skip {
-			before := len(b)
-			b = codec.AppendNumbers(b, int64(seq), r.Rev, r.Create, r.Version, r.Lease, r.Spent, r.PrevRev)
-			b = codec.AppendBlob(codec.AppendBlob(b, s.keyOf(r)), r.Value())
+		switch before := len(b); {
+		case skip:
+		case omit:
+			b = appendRecord(codec.AppendNumbers(b, hollowMark, r.Until), r, s.keyOf(r), nil)
+			w.count++
+			if r.Until > s.hollowUntil {
+				w.omittedUntil = max(w.omittedUntil, r.Until)
+			}
+		default:
+			b = appendRecord(b, r, s.keyOf(r), r.Value())
+			w.count++
 			size = len(b) - before
-			count++
 		}
 		used += size
 		return true
 	})
-	return b, next, count
+	return b
+}
+
+func appendRecord(b []byte, r *record, key, value []byte) []byte {
+	b = codec.AppendNumbers(b, int64(r.Seq), r.Rev, r.Create, r.Version, r.Lease, r.Spent, r.PrevRev)
+	return codec.AppendBlob(codec.AppendBlob(b, key), value)
 }

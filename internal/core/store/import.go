@@ -161,7 +161,8 @@ func openChunk(data []byte) (h chunkHeader, body []byte, err error) {
 
 type importedRecord struct {
 	record
-	key, value []byte
+	key, value  []byte
+	hollowUntil int64 // the revision that replaced it, if it is hollow
 }
 
 // Parsed is the part of an import that needs no store: a chunk, checked, decoded and hashed.
@@ -241,6 +242,7 @@ func (s *Store) importRecords(records []importedRecord) (added int, err error) {
 			}
 			s.addRecord(&r.record, r.value)
 			s.rev, s.nextSeq = r.Rev, r.Seq+1
+			s.hollowUntil = max(s.hollowUntil, r.hollowUntil)
 			added++
 		}
 	}
@@ -248,8 +250,13 @@ func (s *Store) importRecords(records []importedRecord) (added int, err error) {
 }
 
 func (r *importedRecord) decode(d *codec.Decoder) (ok bool) {
+	seq := d.Uint()
+	if seq == hollowMark {
+		r.hollowUntil = d.Int()
+		seq = d.Uint()
+	}
 	r.record = record{
-		Seq: d.Uint(), Rev: d.Int(), Create: d.Int(), Version: d.Int(),
+		Seq: seq, Rev: d.Int(), Create: d.Int(), Version: d.Int(),
 		Lease: d.Int(), Spent: d.Int(), PrevRev: d.Int(),
 	}
 	r.key, r.value = d.Blob(), d.Blob()

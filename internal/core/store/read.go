@@ -153,6 +153,8 @@ func (s *Store) checkRevision(rev int64) error {
 		return rpctypes.ErrGRPCFutureRev
 	case rev < s.compacted:
 		return rpctypes.ErrGRPCCompacted
+	case s.running != nil:
+		s.pastReads++
 	}
 	return nil
 }

@@ -21,6 +21,10 @@ const (
 type smallExport struct {
 	header chunkHeader // the same for all its parts
 	sent   progress
+	// A lean export may begin one early. The records from next up to the header's then go first.
+	next     uint64
+	revision int64
+
 	usedAt int64
 	stages codec.Stages
 
@@ -41,7 +45,7 @@ func (p progress) after(part []byte) progress {
 }
 
 func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
-	e := &smallExport{header: h, sessions: s.sessions.BeginExport()}
+	e := &smallExport{header: h, next: h.Next.Seq, revision: s.rev, sessions: s.sessions.BeginExport()}
 	head := codec.AppendNumbers(nil, int64(s.Hash()), int64(s.index), int64(s.term),
 		s.rev, s.spent, s.explicit, int64(s.historySeq), s.compactedSpent, s.clock, s.quotaLimit, int64(s.grants), int64(s.leaseRecords()))
 	rest := s.alarms.export(s.exportRoster(s.exportDeletions(s.exportFloorsAndSkips(s.exportLineage(nil)))))
@@ -58,8 +62,14 @@ func (s *Store) beginSmallExport(h chunkHeader) *smallExport {
 }
 
 // takeSmallExport returns the export that a cursor is in the middle of, or nil.
-func (s *Store) takeSmallExport(at cursor, held progress) *smallExport {
-	i := slices.IndexFunc(s.smallExports, func(e *smallExport) bool { return e.header.Next == at && e.sent == held })
+func (s *Store) takeSmallExport(at cursor, held progress, lean bool) *smallExport {
+	// The history that an export ends with may have no gaps.
+	s.endSmallExports(func(e *smallExport) bool { return e.hasRecordsLeft() && e.next < s.historySeq })
+	i := slices.IndexFunc(s.smallExports, func(e *smallExport) bool {
+		reached := e.header.Next
+		reached.Seq = e.next
+		return reached == at && e.sent == held && (lean || !e.hasRecordsLeft())
+	})
 	if i < 0 {
 		return nil
 	}
@@ -67,6 +77,8 @@ func (s *Store) takeSmallExport(at cursor, held progress) *smallExport {
 	s.smallExports = slices.Delete(s.smallExports, i, i+1)
 	return e
 }
+
+func (e *smallExport) hasRecordsLeft() bool { return e.next < e.header.Next.Seq }
 
 // keepSmallExport holds an unfinished export until its next part is asked for.
 func (s *Store) keepSmallExport(e *smallExport) {

@@ -96,6 +96,9 @@ type Store struct {
 	meter   meter // of the running command
 	nested  []nestedField
 
+	hollowUntil int64 // the last revision that replaced a hollow record; see leanexport.go
+	pastReads   uint64
+
 	omissions []Omission
 	observer  func(Place, *api.Command)
 	position  uint64 // of the latest command, in its entry

@@ -42,6 +42,8 @@ type Chunk struct {
 	// later chunk says so again. It comes with the final chunk or before it.
 	Current bool
 	Final   bool
+	// OmittedUntil is the last revision that replaced a version which ExportLean has omitted from this chunk, or zero.
+	OmittedUntil int64
 }
 
 type cursor struct {

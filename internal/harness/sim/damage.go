@@ -32,7 +32,11 @@ func (m *Machine) noteChunk(chunk checkpointer.Chunk, err error) {
 		m.c.Reached["checkpoints discarded"]++
 		m.chainless = append(m.chainless, m.Disk)
 	}
-	if chunk.Commit != nil && err == nil {
+	switch {
+	case err != nil:
+	case chunk.Action == checkpointer.Abandon:
+		m.c.Reached["lean checkpoint given up"]++
+	case chunk.Action == checkpointer.Write && chunk.Commit != nil:
 		m.endExcuse()
 	}
 }

@@ -42,7 +42,7 @@ type Meta struct {
 	Cursor []byte
 }
 
-// A Chain is for one goroutine at a time. Any error abandons the unfinished file
+// A Chain is for one goroutine at a time. Any error abandons the unfinished file and the deferred ones,
 // and leaves the chain as it was, so the caller may try again from Begin.
 type Chain struct {
 	fs          vfs.FS
@@ -50,7 +50,8 @@ type Chain struct {
 	bytes       int64
 	evidence    string // the file for Tidy to set aside
 	unfinished  *draft
-	superseded  []uint64 // files before the base, which Sweep has yet to free
+	deferred    []deferredFile // oldest first
+	superseded  []uint64       // files before the base, which Sweep has yet to free
 	beforeBegin func() error
 }
 
@@ -76,8 +77,8 @@ func (c *Chain) Begin(base bool) error {
 			return err
 		}
 	}
-	c.Abort()
-	if !base && c.bytes == 0 {
+	c.dropUnfinished()
+	if !base && c.bytes == 0 && len(c.deferred) == 0 {
 		return ErrNoBase
 	}
 	if base {
@@ -85,6 +86,7 @@ func (c *Chain) Begin(base bool) error {
 	}
 	file, err := c.fs.Create(unfinishedName)
 	if err != nil {
+		c.Abort()
 		return fmt.Errorf("begin checkpoint: %w", err)
 	}
 	c.unfinished = &draft{file: file, base: base}
@@ -156,23 +158,31 @@ func (c *Chain) Commit(m Meta) error {
 	if d == nil {
 		return ErrNotBegun
 	}
-	m.Cursor = slices.Clone(m.Cursor)
-	t := trailer{Meta: m, number: c.latest.number + 1, base: c.latest.base, lastSum: d.sum}
-	if d.base {
-		t.base = t.number
+	t, err := c.seal(m)
+	if len(c.deferred) > 0 {
+		err = errOutOfTurn
 	}
-	if err := c.publish(d, t); err != nil {
+	if err == nil {
+		err = c.rename(unfinishedName, fileName(t.number))
+	}
+	if err != nil {
 		c.Abort()
 		return fmt.Errorf("commit checkpoint: %w", err)
 	}
 	d.file.Close()
-	c.unfinished, c.latest = nil, t
-	c.bytes += d.length
-	if d.base {
-		c.bytes = d.length
+	c.unfinished = nil
+	c.extend(t, d.length)
+	return nil
+}
+
+// extend notes that a file has joined the chain.
+func (c *Chain) extend(t trailer, bytes int64) {
+	c.latest = t
+	c.bytes += bytes
+	if t.base == t.number {
+		c.bytes = bytes
 		c.findSuperseded()
 	}
-	return nil
 }
 
 // findSuperseded may miss files. The checkpoint stands regardless, and the next base or restart tries again.
@@ -208,30 +218,47 @@ func (c *Chain) SweepAll() {
 	}
 }
 
-func (c *Chain) publish(d *draft, t trailer) error {
-	if len(t.Cursor) > maxCursorBytes {
-		return fmt.Errorf("a cursor of %d bytes is too large", len(t.Cursor))
+// seal gives the unfinished file its trailer, and makes its contents durable.
+func (c *Chain) seal(m Meta) (trailer, error) {
+	if len(m.Cursor) > maxCursorBytes {
+		return trailer{}, fmt.Errorf("a cursor of %d bytes is too large", len(m.Cursor))
+	}
+	d, before := c.unfinished, c.newest()
+	m.Cursor = slices.Clone(m.Cursor)
+	t := trailer{Meta: m, number: before.number + 1, base: before.base, lastSum: d.sum}
+	if d.base {
+		t.base = t.number
 	}
 	if err := d.write(t.encode()); err != nil {
-		return err
+		return t, err
 	}
-	if err := d.file.Sync(); err != nil {
-		return err
-	}
-	if err := c.fs.Rename(unfinishedName, fileName(t.number)); err != nil {
+	return t, d.file.Sync()
+}
+
+// rename moves a sealed file, durably.
+func (c *Chain) rename(from, to string) error {
+	if err := c.fs.Rename(from, to); err != nil {
 		return err
 	}
 	err := c.fs.SyncDir()
 	if err != nil {
 		// A crash may bring the file back, so it must stay whole. It is then a
 		// true checkpoint; otherwise the next Commit takes its name.
-		_ = c.fs.Remove(fileName(t.number))
+		_ = c.fs.Remove(to)
 	}
 	return err
 }
 
-// Abort abandons the unfinished file, if there is one.
+// Abort abandons all files that are not yet part of the chain.
 func (c *Chain) Abort() {
+	c.dropUnfinished()
+	for _, f := range c.deferred {
+		_ = c.remove(f.name()) // or else the next of its number, or a restart, does
+	}
+	c.deferred = nil
+}
+
+func (c *Chain) dropUnfinished() {
 	if c.unfinished != nil {
 		c.unfinished.file.Close()
 		c.unfinished = nil
@@ -248,6 +275,9 @@ func (c *Chain) removeStrays() error {
 	}
 	if slices.Contains(names, unfinishedName) {
 		err = c.remove(unfinishedName)
+	}
+	for _, number := range vfs.Numbers(names, deferredPrefix) {
+		err = errors.Join(err, c.remove(vfs.NumberedName(deferredPrefix, number)))
 	}
 	for _, number := range vfs.Numbers(names, filePrefix) {
 		if number < c.latest.base || number > c.latest.number {
