@@ -31,6 +31,7 @@ type writer struct {
 	chunks   *queue.Queue[checkpointer.Chunk]
 	room     atomic.Int64
 	capacity atomic.Int64
+	logged   atomic.Int64  // bytes of entries, in all
 	release  atomic.Uint64 // kept apart from the records, which may be waiting for the room that it frees
 	failed   chan error    // the log cannot be trusted any more
 }
@@ -48,6 +49,9 @@ func newWriter(files *datadir.Storage, n *node) *writer {
 }
 
 func (w *writer) WriteLog(number uint64, r wal.Record) {
+	for _, e := range r.Entries {
+		w.logged.Add(wal.EntryBytes(e))
+	}
 	w.records.Force(logWork{number: number, record: r})
 }
 func (w *writer) ReleaseLog(index uint64) {
@@ -170,7 +174,7 @@ func (w *writer) measureCapacity(ctx context.Context) {
 // writeCheckpoints writes and frees in small steps, since the log's next sync may have to wait for a whole one.
 func (w *writer) writeCheckpoints(ctx context.Context) {
 	var chunks []checkpointer.Chunk
-	var steps flushSteps
+	var pacer checkpointer.Pacer
 	chain := w.files.Checkpoints
 	for {
 		var sweep <-chan time.Time
@@ -186,21 +190,30 @@ func (w *writer) writeCheckpoints(ctx context.Context) {
 		}
 		chunks = w.chunks.Take(chunks)
 		for _, chunk := range chunks {
-			w.files.Log.Yield(int64(len(chunk.Data)))
-			err := chunk.WriteTo(chain)
-			if began := time.Now(); err == nil && steps.due(chain.Unflushed(), chunk.Urgent, began) {
-				err = chain.Flush()
-				steps.flushed(began, time.Since(began), chunk.LoopDelay)
-			}
-			if err != nil {
-				w.records.Force(logWork{}) // in a damaged folder it may be the log that failed, with no record to show it
-			}
-			if chunk.Commit != nil || chunk.Action != checkpointer.Write {
-				w.room.Store(w.files.Log.Room()) // the next file is chosen by it
-			}
-			rest := steps.rest
+			err := w.writeChunk(chunk, &pacer)
+			rest := pacer.Rest(w.node.now())
 			w.node.inbox.Force(event{do: func(now time.Duration) { w.node.replica.ChunkWritten(err, rest, now) }})
 		}
 		clear(chunks)
 	}
+}
+
+func (w *writer) writeChunk(chunk checkpointer.Chunk, pacer *checkpointer.Pacer) error {
+	chain := w.files.Checkpoints
+	w.files.Log.Yield(int64(len(chunk.Data)))
+	err := chunk.WriteTo(chain)
+	began := w.node.now()
+	pacer.Wrote(len(chunk.Data), chunk.Behind, w.logged.Load(), began)
+	if err == nil && pacer.FlushDue(chain.Unflushed(), chunk.Urgent, began) {
+		err = chain.Flush()
+		now := w.node.now()
+		pacer.Flushed(now-began, chunk.LoopDelay, now)
+	}
+	if err != nil {
+		w.records.Force(logWork{}) // in a damaged folder it may be the log that failed, with no record to show it
+	}
+	if chunk.Commit != nil || chunk.Action != checkpointer.Write {
+		w.room.Store(w.files.Log.Room()) // the next file is chosen by it
+	}
+	return err
 }

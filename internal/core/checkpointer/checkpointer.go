@@ -111,6 +111,7 @@ type file struct {
 	base, begun bool
 	bytes       int64
 	began, took time.Duration
+	logSince    int64 // since it began
 	// The state that it ends with, and how much of logBytes comes before that.
 	checkpoint.Meta
 	covers int64
@@ -133,6 +134,7 @@ func New(cfg Config, from datadir.Recovered, now time.Duration) *Checkpointer {
 func (c *Checkpointer) LogGrew(bytes int) {
 	c.logBytes += int64(bytes)
 	c.load.bytes += int64(bytes)
+	c.file.logSince += int64(bytes)
 }
 
 // LogBytes is the size of the log since the latest checkpoint.
@@ -260,6 +262,7 @@ func (c *Checkpointer) WriteCopied(v View, chunk store.Chunk) {
 func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
 	f := &c.file
 	write := Chunk{Begin: !f.begun, Base: f.base, Discard: discard, Data: chunk.Data, Urgent: c.urgent(v), LoopDelay: c.cfg.LoopDelay()}
+	write.Behind = write.Urgent || f.logSince > c.cfg.MaxLogBytes/2
 	f.begun = true
 	f.bytes += int64(len(chunk.Data))
 	f.omittedUntil = max(f.omittedUntil, chunk.OmittedUntil)

@@ -40,6 +40,8 @@ type Chunk struct {
 	Discard     bool // the earlier files go before it, to make room
 	Data        []byte
 	Commit      *checkpoint.Meta // it ends the file
+	// Behind says that the file is taking long, beside the growth of the log.
+	Behind bool
 	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
 	Urgent bool
 	// LoopDelay is how long the replica has lately waited for a processor. A flush may wait as long on an idle disk.

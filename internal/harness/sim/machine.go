@@ -31,6 +31,8 @@ type Machine struct {
 	CPU float64
 	// Fsync is the usual time of a sync.
 	Fsync time.Duration
+	// DiskBytesASecond, if not zero, limits what the disk takes. It needs Hardware.
+	DiskBytesASecond float64
 	// Disk may be replaced while the machine is down.
 	Disk *vfs.Mem
 

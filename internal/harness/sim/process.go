@@ -58,6 +58,7 @@ type process struct {
 	release    uint64
 	logging    bool
 	chunks     []checkpointer.Chunk
+	throttle   throttle
 
 	calls, callBytes, renewalBytes int // taken and not answered
 
@@ -269,7 +270,7 @@ func (p *process) writeLog() {
 		return
 	}
 	p.records = nil
-	p.onDisk(p.c.around(p.Fsync), &p.logHungUntil, func() {
+	p.onDisk(p.c.around(p.Fsync)+p.throttleLog(records), &p.logHungUntil, func() {
 		if err := p.files.Log.Sync(); err != nil {
 			p.exit(err)
 			return
@@ -299,7 +300,11 @@ func (p *process) writeChunk() {
 	if chunk.Commit != nil {
 		takes = 2 * p.Fsync
 	}
-	p.onDisk(p.c.around(takes), &p.filesHungUntil, func() {
+	var delay, rest time.Duration
+	if p.DiskBytesASecond > 0 {
+		delay, rest = p.throttleChunk(chunk)
+	}
+	p.onDisk(p.c.around(takes)+delay, &p.filesHungUntil, func() {
 		p.files.Log.Yield(int64(len(chunk.Data)))
 		err := chunk.WriteTo(p.files.Checkpoints)
 		p.noteChunk(chunk, err)
@@ -307,7 +312,6 @@ func (p *process) writeChunk() {
 			p.exit(cmp.Or(failure, vfs.ErrCrashed))
 			return
 		}
-		var rest time.Duration
 		if p.Fsync > busyDiskSync {
 			rest = p.Fsync
 		}

@@ -25,11 +25,13 @@ const (
 	Freeze
 	// Delay adds so many milliseconds to all that the machine sends, to clients too.
 	Delay
+	// Throughput limits the disk to so many MB/s.
+	Throughput
 )
 
 var kindFormats = [...]string{
 	Fsync: "fsync +%g ms", Quota: "quota %g cores", Slowdown: "%gx slower", Loss: "loss %g%%",
-	Bandwidth: "%g Mbit/s", Delay: "delay %g ms",
+	Bandwidth: "%g Mbit/s", Delay: "delay %g ms", Throughput: "disk %g MB/s",
 }
 
 // A Target is a role, which picks a machine when a fault begins.
@@ -133,6 +135,8 @@ func (r *run) inject(f Fault, m *sim.Machine, lasts time.Duration) {
 		setFor(r.cluster, lasts, &m.Card.BytesASecond, f.Amount*1e6/8)
 	case Delay:
 		setFor(r.cluster, lasts, &m.Card.Delay, time.Duration(f.Amount*float64(ms)))
+	case Throughput:
+		setFor(r.cluster, lasts, &m.DiskBytesASecond, f.Amount*1e6)
 	case Freeze:
 		m.Pause(lasts)
 	}

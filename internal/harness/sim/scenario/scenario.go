@@ -49,6 +49,8 @@ type Machines struct {
 	Latency, Jitter time.Duration
 	Fsync           time.Duration
 	Card            nic.Card
+	// DiskBytesASecond, if not zero, limits each disk.
+	DiskBytesASecond float64
 	// Quota, if not zero, is in cores.
 	Quota float64
 	// Pauses stop each replica on its own, and SharedPauses all at once. Steal stops single threads.
@@ -122,7 +124,7 @@ func limits(scale int) replica.Limits {
 	} {
 		*bytes /= scale
 	}
-	for _, bytes := range []*int64{&l.MinLogBytes, &l.MaxLogBytes, &l.HistoryBytes} {
+	for _, bytes := range []*int64{&l.MinLogBytes, &l.MaxLogBytes, &l.HeavyLogBytesASecond, &l.HistoryBytes} {
 		*bytes /= int64(scale)
 	}
 	// With 2 GB of state a checkpoint follows a gigabyte of log, and the state here is small.
@@ -138,6 +140,7 @@ func (r *run) addNoise() {
 	}
 	for _, m := range c.Machines {
 		m.Cores.Quota = machines.Quota
+		m.DiskBytesASecond = machines.DiskBytesASecond
 		m.Cores.Pauses = slices.Clone(shared)
 		if n := machines.Pauses; n.Share > 0 {
 			m.Cores.Pauses = append(m.Cores.Pauses, cpu.NewPauses(c, r.rand.Uint64(), n.Mean, n.Share))

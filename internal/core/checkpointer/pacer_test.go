@@ -1,4 +1,4 @@
-package node
+package checkpointer
 
 import (
 	"slices"
@@ -16,23 +16,26 @@ type modelDisk struct {
 
 // write offers 200 MB a second for a simulated minute. It returns the rate that was taken, and the
 // longest flush once the steps have had ten seconds to adapt.
-func (d modelDisk) write(s *flushSteps, now *time.Time, urgent bool) (bytesASecond float64, longest time.Duration) {
+func (d modelDisk) write(p *Pacer, now *time.Duration, urgent bool) (bytesASecond float64, longest time.Duration) {
 	const chunkBytes, offered = 256 << 10, 200e6
 	seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 	var written, unflushed int64
 	flushes := 0
-	for start := *now; now.Sub(start) < time.Minute; {
-		if *now = now.Add(seconds(chunkBytes / offered)); !urgent {
-			*now = now.Add(s.rest)
+	for start := *now; *now-start < time.Minute; {
+		wait := seconds(chunkBytes / offered)
+		if !urgent {
+			wait += p.Rest(*now)
 		}
-		if unflushed += chunkBytes; s.due(unflushed, urgent, *now) {
+		*now += wait
+		p.Wrote(chunkBytes, true, 0, *now)
+		if unflushed += chunkBytes; p.FlushDue(unflushed, urgent, *now) {
 			took := d.fixed + seconds(float64(unflushed)/d.bytesASecond)
 			if flushes++; flushes%2 == 0 {
 				took += d.stolen
 			}
-			s.flushed(*now, took, d.stolen)
-			*now, written, unflushed = now.Add(took), written+unflushed, 0
-			if now.Sub(start) > 10*time.Second {
+			*now, written, unflushed = *now+took, written+unflushed, 0
+			p.Flushed(took, d.stolen, *now)
+			if *now-start > 10*time.Second {
 				longest = max(longest, took)
 			}
 		}
@@ -60,15 +63,47 @@ func TestACheckpointTakesWhatTheDiskCanSpare(t *testing.T) {
 		{"stays slower", append([]modelDisk{healthy}, slices.Repeat([]modelDisk{crowded}, 6)...), false, 100e6, 200e6, 25 * ms},
 		{"takes 300 ms to sync an urgent file", []modelDisk{healthy, {300 * ms, 1e9, 0}}, true, 50e6, 200e6, time.Second},
 	} {
-		var steps flushSteps
-		var now time.Time
+		var pacer Pacer
+		var now time.Duration
 		var rate float64
 		var longest time.Duration
 		for _, disk := range c.disks {
-			rate, longest = disk.write(&steps, &now, c.urgent)
+			rate, longest = disk.write(&pacer, &now, c.urgent)
 		}
 		if rate < c.least || rate > c.most || longest > c.longest {
 			t.Errorf("a disk that %s took %.0f MB/s, in flushes of up to %v", c.name, rate/1e6, longest)
+		}
+	}
+}
+
+// The disk takes any burst at once, until the ration of a tenth of a second is used up. Then the log waits too.
+func TestACheckpointLeavesARationedDiskToTheLog(t *testing.T) {
+	const ms, ration, chunkBytes = time.Millisecond, 100 * time.Millisecond, 256 << 10
+	for _, c := range []struct{ disk, log float64 }{{125e6, 70e6}, {125e6, 20e6}, {60e6, 30e6}, {250e6, 170e6}} {
+		var pacer Pacer
+		var paidUntil, nextChunk time.Duration
+		var logged, written int64
+		var waits []time.Duration
+		for now := time.Duration(0); now < time.Minute; now += ms {
+			write := func(bytes float64) time.Duration {
+				paidUntil = max(paidUntil, now.Truncate(ration)) + time.Duration(bytes/c.disk*float64(time.Second))
+				return max(paidUntil.Truncate(ration)-now, 0)
+			}
+			waits = append(waits, write(c.log/1000))
+			logged += int64(c.log / 1000)
+			if now >= nextChunk {
+				pacer.Wrote(chunkBytes, true, logged, now)
+				took := ms + write(chunkBytes)
+				pacer.Flushed(took, 0, now+took)
+				nextChunk = now + took + pacer.Rest(now+took)
+				written += chunkBytes
+			}
+		}
+		slices.Sort(waits)
+		p99, share := waits[len(waits)*99/100], float64(written)/60/(c.disk-c.log)
+		t.Logf("%.0f MB/s of log on %.0f: it waits %v at p99, and the checkpoint gets %.0f%% of the rest", c.log/1e6, c.disk/1e6, p99, 100*share)
+		if p99 > 10*ms || share < 0.7 {
+			t.Fail()
 		}
 	}
 }
