@@ -18,8 +18,8 @@ const (
 	// DamagedName is the last file found corrupt, kept for the operator.
 	DamagedName = "damaged-checkpoint"
 
-	// syncBytes bounds the dirty pages that a log sync may find in its way, however seldom Flush is called.
-	syncBytes = 32 << 20
+	// flushBytes bounds the dirty pages that a log sync may find in its way, however seldom Flush is called.
+	flushBytes = 32 << 20
 )
 
 var (
@@ -57,10 +57,10 @@ type Chain struct {
 
 // A draft is a file being written.
 type draft struct {
-	file           vfs.File
-	base           bool
-	length, synced int64
-	sum            uint32
+	file            vfs.File
+	base            bool
+	length, flushed int64
+	sum             uint32
 }
 
 // Latest describes the newest checkpoint, and gives the size of the whole chain.
@@ -114,15 +114,15 @@ func (d *draft) append(chunk []byte) error {
 	if err := d.write(le.AppendUint32(header, d.sum)); err != nil {
 		return err
 	}
-	if err := d.write(chunk); err != nil || d.length-d.synced < syncBytes {
+	if err := d.write(chunk); err != nil || d.length-d.flushed < flushBytes {
 		return err
 	}
-	return d.sync()
+	return d.flush()
 }
 
-func (d *draft) sync() error {
-	d.synced = d.length
-	return d.file.Sync()
+func (d *draft) flush() error {
+	d.flushed = d.length
+	return d.file.Flush()
 }
 
 // Unflushed is how many bytes of the unfinished file the disk has yet to be given.
@@ -130,7 +130,7 @@ func (c *Chain) Unflushed() int64 {
 	if c.unfinished == nil {
 		return 0
 	}
-	return c.unfinished.length - c.unfinished.synced
+	return c.unfinished.length - c.unfinished.flushed
 }
 
 // Flush gives them to it. It promises nothing: its use is to keep the disk's work in small steps.
@@ -138,7 +138,7 @@ func (c *Chain) Flush() error {
 	if c.unfinished == nil {
 		return ErrNotBegun
 	}
-	if err := c.unfinished.sync(); err != nil {
+	if err := c.unfinished.flush(); err != nil {
 		c.Abort()
 		return fmt.Errorf("write checkpoint: %w", err)
 	}

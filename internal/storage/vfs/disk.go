@@ -51,6 +51,8 @@ type File interface {
 	// Sync makes the contents durable. After a failure the unsynced writes may
 	// stay readable without ever reaching the disk, even if a later Sync succeeds.
 	Sync() error
+	// Flush waits for the disk to take the writes so far, but makes nothing durable. A failure is as for Sync.
+	Flush() error
 	// DropCache makes later reads show what the disk really holds, except for
 	// writes that no Sync has yet tried to flush.
 	DropCache() error

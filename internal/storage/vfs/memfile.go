@@ -150,13 +150,22 @@ func (f *memFile) Truncate(size int64) error {
 	})
 }
 
+func (f *memFile) Flush() error { return f.change(f.flush) }
+
+func (f *memFile) flush(n *inode) error {
+	if !f.mem.syncFails() {
+		return nil
+	}
+	for i, h := range n.unsynced {
+		n.unsynced[i] = history{h.versions[:1], true}
+	}
+	return ErrSyncFailed
+}
+
 func (f *memFile) Sync() error {
 	return f.change(func(n *inode) error {
-		if f.mem.syncFails() {
-			for i, h := range n.unsynced {
-				n.unsynced[i] = history{h.versions[:1], true}
-			}
-			return ErrSyncFailed
+		if err := f.flush(n); err != nil {
+			return err
 		}
 		maps.DeleteFunc(n.unsynced, func(_ int, h history) bool { return !h.failed })
 		n.durableSize = len(n.data)

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"strings"
@@ -11,6 +12,15 @@ import (
 
 func (f osFile) Sync() error {
 	return f.call("fdatasync", unix.Fdatasync)
+}
+
+// Flush is one write to the disk. For a file that grows, ext4's journal makes a Sync six, and cloud disks ration those too.
+func (f osFile) Flush() error {
+	err := f.call("sync_file_range", func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.Sync()
+	}
+	return err
 }
 
 func (f osFile) DropCache() error {

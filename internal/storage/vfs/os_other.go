@@ -7,6 +7,8 @@ import (
 	"syscall"
 )
 
+func (f osFile) Flush() error { return f.Sync() }
+
 // DropCache does nothing here: after a failed sync, reboot before restarting.
 func (f osFile) DropCache() error { return nil }
 
