@@ -45,6 +45,8 @@ type Hooks struct {
 	Due func(at time.Duration) bool
 	// LoopDelay is how long the replica has lately waited for a processor.
 	LoopDelay func() time.Duration
+	// UnsyncedLogBytes is how much log waits for the disk.
+	UnsyncedLogBytes func() int
 	// PutsRefused reports whether the leader is logging nothing that adds to the state.
 	PutsRefused func() bool
 	// OthersHaveItAll reports whether a quorum without this replica has every write that it has.
@@ -109,6 +111,7 @@ type Checkpointer struct {
 
 type file struct {
 	base, begun bool
+	own         bool // it is not a copy from a peer
 	bytes       int64
 	began, took time.Duration
 	logSince    int64 // since it began
@@ -191,7 +194,8 @@ func (c *Checkpointer) Step(v View) *state.Export {
 func (c *Checkpointer) beginExport(v View) {
 	c.cursor = c.begin(c.baseDue() && !v.CopyWaits, v.Now)
 	c.exporting = true
-	if c.roomShort() {
+	c.file.own = true
+	if c.roomNearlyOut() {
 		c.cfg.Log.Warn("the disk is short of room, so checkpoints are frequent and writes may wait for them",
 			"free_bytes", c.cfg.Disk.DiskRoom(), "state_bytes", c.wholeFileBytes())
 	}
@@ -262,7 +266,7 @@ func (c *Checkpointer) WriteCopied(v View, chunk store.Chunk) {
 func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
 	f := &c.file
 	write := Chunk{Begin: !f.begun, Base: f.base, Discard: discard, Data: chunk.Data, Urgent: c.urgent(v), LoopDelay: c.cfg.LoopDelay()}
-	write.Behind = write.Urgent || f.logSince > c.cfg.MaxLogBytes/2
+	write.Behind = write.Urgent || c.behind()
 	f.begun = true
 	f.bytes += int64(len(chunk.Data))
 	f.omittedUntil = max(f.omittedUntil, chunk.OmittedUntil)
@@ -282,6 +286,7 @@ func (c *Checkpointer) write(v View, chunk store.Chunk, discard bool) {
 }
 
 func (c *Checkpointer) enqueue(chunk Chunk) {
+	chunk.RoomShort = c.roomShort()
 	c.queued = append(c.queued, chunk)
 	c.cfg.Disk.WriteChunk(chunk)
 }

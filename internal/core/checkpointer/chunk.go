@@ -40,7 +40,9 @@ type Chunk struct {
 	Discard     bool // the earlier files go before it, to make room
 	Data        []byte
 	Commit      *checkpoint.Meta // it ends the file
-	// Behind says that the file is taking long, beside the growth of the log.
+	// RoomShort says that the room of a replaced chain may be needed at once.
+	RoomShort bool
+	// Behind says that the file should have all that the disk can spare.
 	Behind bool
 	// Urgent says that the file must get on, even if the log's syncs then wait behind it.
 	Urgent bool
@@ -50,6 +52,15 @@ type Chunk struct {
 
 // WriteTo carries the chunk out. After a failure, so do all others up to the next Begin.
 func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
+	err := c.perform(chain)
+	extendedChain := c.Action == Publish || (c.Action == Write && c.Commit != nil)
+	if extendedChain && (c.Urgent || c.RoomShort) {
+		chain.SweepAll()
+	}
+	return err
+}
+
+func (c Chunk) perform(chain *checkpoint.Chain) error {
 	if c.Action == Publish {
 		return chain.Publish()
 	}
@@ -71,9 +82,5 @@ func (c Chunk) WriteTo(chain *checkpoint.Chain) error {
 	if c.Action == Defer {
 		return chain.Defer(*c.Commit)
 	}
-	err := chain.Commit(*c.Commit)
-	if c.Urgent {
-		chain.SweepAll() // the room may be needed at once
-	}
-	return err
+	return chain.Commit(*c.Commit)
 }

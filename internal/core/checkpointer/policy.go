@@ -31,15 +31,24 @@ func (c *Checkpointer) Overdue(applied uint64) bool {
 // urgent reports whether clients had better feel the checkpoint than have it become
 // overdue on every replica. While this one is copying state, or waiting to, it has no clients.
 func (c *Checkpointer) urgent(v View) bool {
-	return c.logBytes > urgentFactor*c.cfg.MaxLogBytes+c.logForHistory() || c.roomShort() || v.Copying
+	return c.logBytes > urgentFactor*c.cfg.MaxLogBytes+c.logForHistory() || c.roomNearlyOut() || v.Copying
+}
+
+// behind reports whether the file should have all that the disk can spare.
+func (c *Checkpointer) behind() bool {
+	return c.file.logSince > c.cfg.MaxLogBytes/2 || (c.file.base && c.roomShort())
+}
+
+func (c *Checkpointer) logBetweenFiles() int64 {
+	return min(max(c.cfg.Store.Bytes/2, c.cfg.MinLogBytes), c.cfg.MaxLogBytes)
 }
 
 // due staggers the replicas, so that a quorum is seldom busy with checkpoints at once.
 func (c *Checkpointer) due(v View) bool {
-	limit := min(max(c.cfg.Store.Bytes/2, c.cfg.MinLogBytes), c.cfg.MaxLogBytes)
+	limit := c.logBetweenFiles()
 	limit -= limit * int64(v.Rank) / int64(2*max(v.Members, 1))
 	if c.roomShort() {
-		limit = min(limit, c.minLogBytes())
+		limit = min(limit, max(c.RoomBesideBase()/4, c.minLogBytes()))
 	}
 	// One that ran out of room stays due, since only its success shows that the shortage is over.
 	newest := c.newest()
@@ -57,7 +66,8 @@ func (c *Checkpointer) baseDue() bool {
 	baseBytes := max(c.wholeFileBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
 	chainIsLong := chainBytes > 2*baseBytes
 	baseMayFit := c.cfg.Disk.DiskRoom() > c.cfg.Store.Bytes
-	return chainIsLong || (c.RoomBesideBase() < c.logBytes && baseMayFit)
+	roomAfterIncrement := c.RoomBesideBase() - (c.logBytes - c.newest().covers)
+	return chainIsLong || (roomAfterIncrement < c.logDuringBase() && baseMayFit)
 }
 
 // WorthAwaiting reports whether a copy of state should let a checkpoint end first. The copy has to

@@ -88,16 +88,44 @@ func (c *Checkpointer) wholeFileBytes() int64 {
 // RoomBesideBase is what the disk has beyond the needs of a base, and of the entries on their way to
 // the log. Only a base shortens the chain, so a replica that lets this fall far below zero is full for good.
 func (c *Checkpointer) RoomBesideBase() int64 {
-	return c.cfg.Disk.DiskRoom() - c.wholeFileBytes() - (2*c.cfg.BacklogBytes + c.cfg.WindowBytes)
+	onTheirWay := min(2*c.cfg.BacklogBytes+c.cfg.WindowBytes, c.disk.capacity/8+int64(c.cfg.UnsyncedLogBytes()))
+	return c.cfg.Disk.DiskRoom() - max(c.wholeFileBytes()-c.baseWritten(), 0) - onTheirWay
 }
 
-// hasRoomToDefer reports whether the log could be kept for as long as the history, with room still not short.
+// baseWritten is how much of the next base has its room already. Writes outdate some of that. If they
+// outdate so much that the rest does not fit, it is written again in the same room, while the log stands still.
+func (c *Checkpointer) baseWritten() int64 {
+	for i := range c.deferred {
+		if c.deferred[i].base {
+			return c.deferred[i].bytes
+		}
+	}
+	if f := &c.file; f.base && f.own && !f.givenUp && (c.exporting || len(c.queued) > 0) {
+		return max(f.bytes-f.logSince/4-ChunksInFlight*int64(c.cfg.ChunkBytes), 0)
+	}
+	return 0
+}
+
+// logDuringBase is the room that the log should have while a base is written at leisure.
+func (c *Checkpointer) logDuringBase() int64 {
+	return min(c.wholeFileBytes()/4, 2*c.cfg.MaxLogBytes) + c.lastRoom()
+}
+
+// lastRoom is what is left to the log when a checkpoint stops giving way to it.
+func (c *Checkpointer) lastRoom() int64 { return min(c.wholeFileBytes()/8, c.cfg.MaxLogBytes) }
+
+// hasRoomToDefer reports whether the log could also be kept for as long as lean files need it.
 func (c *Checkpointer) hasRoomToDefer() bool {
-	return c.defers() || c.RoomBesideBase()-2*c.cfg.Store.HistoryBytes > 2*c.wholeFileBytes()
+	return c.defers() || c.RoomBesideBase() > c.logDuringBase()+2*(c.cfg.Store.HistoryBytes+c.logBetweenFiles())
 }
 
-// roomShort reports whether the disk is too small for checkpoints to take their time.
-func (c *Checkpointer) roomShort() bool { return c.RoomBesideBase() < c.wholeFileBytes() }
+// roomShort reports whether the disk lacks room for two more bases, so that files have to be planned by it.
+func (c *Checkpointer) roomShort() bool {
+	return c.RoomBesideBase()-c.baseWritten() < c.wholeFileBytes()
+}
+
+// roomNearlyOut reports whether the log will soon have to wait for a checkpoint.
+func (c *Checkpointer) roomNearlyOut() bool { return c.RoomBesideBase() < c.lastRoom() }
 
 // logCrowdsCheckpoint reports whether more log would take the room of the checkpoint that has to free it.
 // A short log is let be, or a small disk would have a checkpoint for every entry. On a disk that is

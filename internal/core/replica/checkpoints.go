@@ -22,6 +22,7 @@ func (r *Replica) startCheckpoints(from datadir.Recovered) {
 		Disk: r.cfg.Effects, Store: &r.summary, Budget: r.background, Log: r.log,
 		Hooks: checkpointer.Hooks{
 			Due: r.due, LoopDelay: r.loopDelay, PutsRefused: r.putsRefused, OthersHaveItAll: r.othersHaveItAll,
+			UnsyncedLogBytes: r.walQueue.BacklogBytes,
 		},
 	}, from, r.now)
 }
