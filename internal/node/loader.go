@@ -23,6 +23,7 @@ type loader struct {
 	machine datadir.Machine
 	steps   *queue.Queue[loadStep]
 	spare   chan *loadedChunk
+	loaded  func(bytes int)
 	stop    chan struct{}
 	failure error // the goroutine's: the first since the last Settle
 }
@@ -39,8 +40,8 @@ type loadedChunk struct {
 	data []byte
 }
 
-func newLoader(st *store.Store) *loader {
-	l := &loader{store: st, machine: replica.Machine(st), steps: queue.New[loadStep](loadAheadBytes),
+func newLoader(st *store.Store, loaded func(bytes int)) *loader {
+	l := &loader{store: st, loaded: loaded, machine: replica.Machine(st), steps: queue.New[loadStep](loadAheadBytes),
 		spare: make(chan *loadedChunk, spareChunks), stop: make(chan struct{})}
 	go func() {
 		var steps []loadStep
@@ -88,11 +89,13 @@ func (l *loader) Import(data []byte) error {
 		return err
 	}
 	l.steps.Put(loadStep{chunk: chunk}, len(data)+eventOverhead)
+	l.loaded(len(data))
 	return nil
 }
 
 func (l *loader) ApplyEntry(e *raftpb.Entry) {
 	l.steps.Put(loadStep{entry: e}, len(e.GetData())+eventOverhead)
+	l.loaded(len(e.GetData()))
 }
 
 func (l *loader) Settle() error {

@@ -57,7 +57,7 @@ func TestTheLoaderKeepsTheFilesBeforeOneThatDoesNotFit(t *testing.T) {
 		hashes = append(hashes, source.Hash())
 	}
 
-	l := newLoader(loaded)
+	l := newLoader(loaded, func(int) {})
 	_, damage, err := checkpoint.Load(folder, l)
 	l.close()
 	check(err)

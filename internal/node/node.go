@@ -166,7 +166,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 		return err
 	}
 	defer closeAll()
-	n.publishIdle(Starting + "reading the data folder")
+	n.publishIdle(Starting + readingFolder)
 	owner, _ := datadir.Owner(folder) // Opening the folder reports any error.
 	if err := n.prepareBackups(owner.MemberID == 0 && len(c.roster.GetMembers()) == 1); err != nil {
 		return err
@@ -286,7 +286,7 @@ func (n *node) recoverState(ctx context.Context, folder vfs.FS, st *store.Store)
 	n.loading.Store(true)
 	defer n.loading.Store(false)
 	for {
-		machine := newLoader(st)
+		machine := newLoader(st, n.newLoadProgress(datadir.BytesToLoad(folder)).add)
 		files, recovered, err := datadir.Open(folder, identity, datadir.Options{TailBytes: n.cfg.Budget.Limits.TailBytes / 4}, machine)
 		machine.close()
 		for _, damage := range recovered.Damage {

@@ -34,6 +34,9 @@ func fileName(number uint64) string { return vfs.NumberedName(filePrefix, number
 // Owns reports whether a file is a checkpoint, or will be.
 func Owns(name string) bool { return strings.HasPrefix(name, filePrefix) }
 
+// IsCommitted reports whether a file has joined a chain.
+func IsCommitted(name string) bool { return len(vfs.Numbers([]string{name}, filePrefix)) > 0 }
+
 // Meta says what the chain holds, up to and including one file.
 type Meta struct {
 	// Index and Term are those of the last log entry applied.

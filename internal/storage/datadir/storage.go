@@ -142,6 +142,18 @@ func (got *Recovered) load(fs *forgivingFS, label labelState, log *wal.Recovery,
 	return chain, how, nil
 }
 
+// BytesToLoad is about how much Open will read. It leaves any error for Open to find.
+func BytesToLoad(folder vfs.FS) (bytes int64) {
+	names, _ := folder.List()
+	for _, name := range names {
+		if wal.IsSegment(name) || checkpoint.IsCommitted(name) {
+			size, _ := vfs.SizeOf(folder, name)
+			bytes += size
+		}
+	}
+	return bytes
+}
+
 // Read recovers a folder into m as Open does, but alters nothing, and leaves nothing open.
 func Read(folder vfs.FS, id Identity, m Machine) (Recovered, error) {
 	if err := refuseLiveSkips(folder, id); err != nil {

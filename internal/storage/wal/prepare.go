@@ -87,8 +87,11 @@ func (l *Log) Fit(diskBytes int64) (slack int64) {
 
 // Owns reports whether a file is one of the log's, whose space it will give up or use again.
 func Owns(name string) bool {
-	return strings.HasPrefix(name, segmentPrefix) || strings.HasPrefix(name, sparePrefix)
+	return IsSegment(name) || strings.HasPrefix(name, sparePrefix)
 }
+
+// IsSegment reports whether a file holds a part of the log.
+func IsSegment(name string) bool { return strings.HasPrefix(name, segmentPrefix) }
 
 // recycle moves released segments to the pool.
 func (l *Log) recycle() error {
