@@ -74,7 +74,7 @@ func (c *Checkpointer) DiskHolds() int64 {
 	capacity := c.disk.capacity
 	// A window of entries may be taken after the log has become too long, and the state may grow by as much.
 	holds := (capacity - c.minLogBytes() - min(2*c.cfg.WindowBytes, capacity/8)) / 2
-	if holds/4 > c.cfg.Store.ExportBytes+c.cfg.HistoryBytes+c.cfg.WindowBytes {
+	if holds/4 > c.cfg.Store.ExportBytes+max(c.cfg.HistoryBytes, c.cfg.Store.HistoryBytes)+c.cfg.WindowBytes {
 		return 0
 	}
 	return max(holds, 1)

@@ -15,6 +15,10 @@ const damageCheck = "a torn write is not damage"
 
 func (m *Machine) checkDamage(damage []string) {
 	if len(damage) == 0 {
+		// A hollow history can also be copied from another disk that was damaged.
+		if m.store.LacksHistory() && m.flips == 0 && m.c.Reached["damage found"] == 0 {
+			m.c.fail("the log makes up for lean checkpoints", "%s lacks history", m.name)
+		}
 		m.endExcuse()
 		return
 	}
@@ -28,6 +32,7 @@ func (m *Machine) checkDamage(damage []string) {
 
 // noteChunk is told of each attempt to write part of a checkpoint.
 func (m *Machine) noteChunk(chunk checkpointer.Chunk, err error) {
+	m.checkpointBytes += len(chunk.Data)
 	if chunk.Discard {
 		m.c.Reached["checkpoints discarded"]++
 		m.chainless = append(m.chainless, m.Disk)

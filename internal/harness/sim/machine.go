@@ -27,6 +27,8 @@ type Machine struct {
 	bulkUntil    time.Duration
 	bulkBytes    int
 
+	checkpointBytes int // written in all
+
 	// CPU multiplies the time that work takes.
 	CPU float64
 	// Fsync is the usual time of a sync.

@@ -46,6 +46,7 @@ var rarePaths = []string{
 	"folder copied back", "member moved back", "report of a resumed run",
 	"unanimous vote asked", "confirmed by the cluster", "log suffix replaced", "backlog near its limit",
 	"checkpoint written, base=true", "checkpoint written, base=false", "a checkpoint failed, and will be tried again",
+	"lean checkpoint written, base=true", "lean checkpoint written, base=false", "lean checkpoint given up",
 	"follower beyond the leader's tail", "follower within the leader's tail told to fetch",
 	"a fetch is given more credit", "piece END_TOO_OLD", "piece END_UNABLE",
 	"copying state from a peer, everything=true", "copying state from a peer, everything=false",
