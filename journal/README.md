@@ -111,6 +111,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [routing](routing.md): clients spread their calls and move by the races that replicas lose; verdicts are only hints.
 - [sweep](sweep.md): the 126 faults on the new design; a hung disk fills its window, a pair meets a delay four times, and every store grows at once.
 - [late-checkpoints](late-checkpoints.md): a copy waits for a checkpoint that is due, and a checkpoint does not rest for stolen time.
+- [lean-checkpoints](lean-checkpoints.md): under heavy writes, checkpoints leave the history to the log.
+- [disk-share](disk-share.md): one limit on the disk's rate, of which checkpoints get what the log leaves.
 - [watch pools](watch-pools.md): a relay pools resting watches, merges them across credentials, and moves them at a bounded pace.
 - [stranded-relay](stranded-relay.md): why a plain gRPC watch waits on a relay that reaches no replica, as on etcd.
 
@@ -363,6 +365,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B432](b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
 - [B433](b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
 - [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
+- [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
 - [B440](b440-successors-disagree.md): `TimeToLive` overstated at a leader that had committed no tick.
 - [B441](b441-late-renewal-counts-again.md): a late copy of a renewal counted again after another sender's.

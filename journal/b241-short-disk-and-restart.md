@@ -27,3 +27,5 @@ No fix was found. The short replica could make room by giving up its checkpoints
 
 **Test.** `sim.TestAShortDiskAndAnotherThatCannotAcknowledgeStillTakeADelete`, `sim.TestAHungDiskBesideAShortOneRefusesPutsWhileItLastsAndKeepsTheHistory` and `sim.TestAHungDiskBesideAShortOneThatStillLogsRefusesNoPut`.
 `sim.TestARestartBesideAShortDiskThatNeedsACopyStopsNoDelete` is expected to fail.
+
+**Looked at again** when [the need for room fell](small-disks.md#disks-in-proportion). What remains is unchanged: the short replica can follow only by giving up its checkpoints, while the leader has the one state that is known to be whole.

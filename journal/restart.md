@@ -35,3 +35,15 @@ the import, limits a rebuild from nothing. It was left alone, since a faster don
 The second run is a failure. Its clients shared cores with other work, and their process stalled for seconds at a time, beginning before the first
 restart and while the replicas logged nothing amiss. That is the likely cause, but the run has not been repeated. Without the wait, only small rolling
 restarts have been run (`TestARollingRestartFailsNoCommand`), so its saving at full size, about 1.5 s, is an expectation.
+
+## Towards 15 GB
+
+`node.BenchmarkLoad` loads 1.5 GB in 1.2 million keys, written in random order, in 2.3 s on four cores of a busy machine. Of that the store's goroutine takes 2.0 s, the reader 1.4, and the page faults 1.3.
+The ordered index is 58% of the store's part, and grows dearer with the keys. So a base of 15 GB in 12 million should take a little over 30 s, and a long chain or a long log more. That is worked out, and was not run.
+
+| Adding a key to the ordered index, ns | 1.2 million keys | 12 million |
+|---|--:|--:|
+| Sorted by the chunk, as now | 1,702; 1,444; 1,409 | 2,274 |
+| Unsorted, with 32 searches in step ([patch](data/lockstep-search.patch)) | 1,515; 1,534; 1,289 | 1,929 |
+
+That is within the noise, and was not kept. The next thing to try is to build the index once at the end, from keys that several cores have sorted. The reader would then be the limit.

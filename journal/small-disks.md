@@ -31,3 +31,28 @@ On its smallest disk, of 4.72 MB, `TestTheChainLeavesRoomForABase` gets there wi
 160 KB for a log that needs 262. Those replicas stay full, and a majority of them stops the cluster. Five of the runs were then given 6.3 MB, and all served again with nothing lost.
 
 **Since then** [the state is kept within the disks](b45-small-disks.md), and a copy may replace the old chain.
+
+## Disks in proportion
+
+The safety net above was far dearer than it had to be, which is why the documents asked for 14 GB more.
+
+- A base that was being written counted twice: its bytes were gone from the room, and room for a whole one was still demanded.
+- 320 MiB were kept for entries on their way, on a disk of any size.
+- With room for less than two more bases, every checkpoint went at full speed.
+
+Now a base begins while the log still has room for a quarter of its size, takes all that the disk can spare, and goes at full speed only for the last of that room.
+One replica had an ext4 capped at 125 MB/s and Zipf-skewed writes. Each is one run, on a busy machine. Answers were not checked.
+
+| Data; disk; writes | p99 before | After |
+|---|--:|--:|
+| 100 MB; 1 GB; 10 MB/s | 1.7 s | 27 ms |
+| 100 MB; 1 GB; 20 MB/s | 1.9 s | 20 ms, with lean files and an earlier base than now |
+| 1.5 GB; 5.2 GB; 10 MB/s | not run | 59 ms: about 15, and a stall of 150 as each base ends, probably from freeing the old one at once |
+| 1.5 GB; 5.2 GB; 20 MB/s | 7,245 failed | 307 ms, before a base took all that was spare |
+
+**What failed.** Deducting all the log since a base began from what it had written: 2,700 calls failed in the last row. Deducting none, and keeping only two windows for entries, broke
+`TestTheChainLeavesRoomForABase`. A quarter is deducted now.
+
+**Not built: less than twice the data.** The chain is ordered by record, so its oldest files could be rewritten one at a time, each replacing the old ones once a later increment is committed.
+That would need about 1.3 times the data. It also needs a list of files in each trailer, a loader that skips the small states in between, and every rule above worked out again.
+As it is, 15 GB in 12 million keys should just fit on 32 GiB, with 1.5 GB left for the log. That was not run.
