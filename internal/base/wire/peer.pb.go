@@ -1612,7 +1612,8 @@ type Accusation struct {
 	Usual         int64                  `protobuf:"varint,4,opt,name=usual,proto3" json:"usual,omitempty"`
 	Loss          uint32                 `protobuf:"varint,5,opt,name=loss,proto3" json:"loss,omitempty"` // in millionths
 	UsualLoss     uint32                 `protobuf:"varint,6,opt,name=usual_loss,json=usualLoss,proto3" json:"usual_loss,omitempty"`
-	Pause         bool                   `protobuf:"varint,270,opt,name=pause,proto3" json:"pause,omitempty"` // delay and usual are silences, and not round trips
+	Pause         bool                   `protobuf:"varint,270,opt,name=pause,proto3" json:"pause,omitempty"`                             // delay and usual are silences, and not round trips
+	LossInward    bool                   `protobuf:"varint,381,opt,name=loss_inward,json=lossInward,proto3" json:"loss_inward,omitempty"` // the accuser's packets are being lost on their way to the member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1692,6 +1693,13 @@ func (x *Accusation) GetUsualLoss() uint32 {
 func (x *Accusation) GetPause() bool {
 	if x != nil {
 		return x.Pause
+	}
+	return false
+}
+
+func (x *Accusation) GetLossInward() bool {
+	if x != nil {
+		return x.LossInward
 	}
 	return false
 }
@@ -2170,7 +2178,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x182 \x01(\x04R\rrosterVersion\x12;\n" +
 	"\fintroduction\x18\x17 \x01(\v2\x17.steadyhand.wire.MemberR\fintroduction\x12&\n" +
 	"\x0fyou_are_leaving\x18\x18 \x01(\bR\ryouAreLeaving\x12\x18\n" +
-	"\adrained\x183 \x01(\bR\adrainedJ\x04\b\r\x10\x0eJ\x04\b+\x10,J\x04\b,\x10-\"\xb6\x01\n" +
+	"\adrained\x183 \x01(\bR\adrainedJ\x04\b\r\x10\x0eJ\x04\b+\x10,J\x04\b,\x10-\"\xd8\x01\n" +
 	"\n" +
 	"Accusation\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x1a\n" +
@@ -2180,7 +2188,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04loss\x18\x05 \x01(\rR\x04loss\x12\x1d\n" +
 	"\n" +
 	"usual_loss\x18\x06 \x01(\rR\tusualLoss\x12\x15\n" +
-	"\x05pause\x18\x8e\x02 \x01(\bR\x05pause\"?\n" +
+	"\x05pause\x18\x8e\x02 \x01(\bR\x05pause\x12 \n" +
+	"\vloss_inward\x18\xfd\x02 \x01(\bR\n" +
+	"lossInward\"?\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +

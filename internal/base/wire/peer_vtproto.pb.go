@@ -1535,6 +1535,18 @@ func (m *Accusation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossInward {
+		i--
+		if m.LossInward {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Pause {
 		i--
 		if m.Pause {
@@ -2431,6 +2443,9 @@ func (m *Accusation) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualLoss))
 	}
 	if m.Pause {
+		n += 3
+	}
+	if m.LossInward {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6381,6 +6396,26 @@ func (m *Accusation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Pause = bool(v != 0)
+		case 381:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossInward", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LossInward = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

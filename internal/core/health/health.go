@@ -55,6 +55,7 @@ type Accusation struct {
 	Delay, Usual    time.Duration
 	Loss, UsualLoss uint32 // in millionths
 	Pause           bool   // Delay and Usual are silences, and not round trips
+	LossInward      bool   // whatever else it names, the accuser's packets are being lost on their way to Member
 }
 
 // Evidence is the accusation in words.
@@ -343,9 +344,13 @@ func (d *Detector) Gross(id uint64, now time.Duration) bool {
 	return m.sentence.Loss == 0 && m.sentence.Gross() || m.lossInward.tripped(now) && inward.Gross()
 }
 
-// Lossy reports whether packets are being lost on their way to id, which its own bursts cannot cause.
+// Lossy reports whether packets are being lost on their way to id, which its own bursts cannot cause. The word of
+// any healthy member will do, since loss stalls a connection, which then carries too few packets to show it.
 func (d *Detector) Lossy(id uint64, now time.Duration) bool {
-	return d.member(id).lossInward.tripped(now)
+	shows := func(a Accusation) bool { return a.Member == id && a.LossInward }
+	return slices.ContainsFunc(d.members, func(witness *member) bool {
+		return witness.fresh(now) && witness.sentence.Resource == None && slices.ContainsFunc(witness.testimony.Accusations, shows)
+	})
 }
 
 // Restarted forgets what was held against id's previous run.
@@ -426,6 +431,7 @@ func (d *Detector) Update(own Testimony, now time.Duration) (accusations bool, v
 			m.stalls.observe(stallRule, m.testimony.StateDelay-m.throttling, usualStall, elapsed, now)
 		}
 		charge := m.diagnose(usualPause.tail, now)
+		charge.LossInward = m.lossInward.tripped(now)
 		accusations = accusations || (charge.Resource == None) != (m.charge.Resource == None)
 		if m.charge = charge; charge.Resource != None {
 			d.accusations = append(d.accusations, charge)

@@ -93,3 +93,31 @@ func TestLossIsGrossOnlyOnTheWayIn(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHealthyWitnessShowsThatLossIsInward(t *testing.T) {
+	for name, c := range map[string]struct{ inward, witnessSlow, want bool }{
+		"only what it sends is lost": {false, false, false},
+		"a healthy witness":          {true, false, true},
+		"a slow witness":             {true, true, false},
+	} {
+		w := newWorld(fast)
+		if c.witnessSlow {
+			w.machines[1].disk = time.Second
+		}
+		for range 10 {
+			for _, d := range w.detectors[:4] {
+				for id := range uint64(4) {
+					d.Carried(id, 1000, 0, w.now)
+				}
+				d.Carried(4, 20, 2, w.now)
+			}
+			if c.inward {
+				w.detectors[1].SentTo(4, 10, 1, w.now)
+			}
+			w.run(5 * ms)
+		}
+		if d := w.detectors[0]; !d.Slow(4) || d.Lossy(4, w.now) != c.want {
+			t.Errorf("%s: slow %v, lossy %v", name, d.Slow(4), d.Lossy(4, w.now))
+		}
+	}
+}

@@ -141,8 +141,9 @@ func (r *Replica) report() *wire.Report {
 		report.HashIndex, report.Hash = r.gossip.hashes[n-1].index, r.gossip.hashes[n-1].hash
 	}
 	for _, a := range r.health.Accusations() {
-		report.Accusations = append(report.Accusations,
-			&wire.Accusation{Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual), Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause})
+		report.Accusations = append(report.Accusations, &wire.Accusation{
+			Member: a.Member, Resource: uint32(a.Resource), Delay: int64(a.Delay), Usual: int64(a.Usual),
+			Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause, LossInward: a.LossInward})
 	}
 	return report
 }
@@ -255,7 +256,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	for _, a := range report.Accusations {
 		testimony.Accusations = append(testimony.Accusations, health.Accusation{
 			Member: a.Member, Resource: health.Resource(a.Resource), Delay: time.Duration(a.Delay), Usual: time.Duration(a.Usual),
-			Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause})
+			Loss: a.Loss, UsualLoss: a.UsualLoss, Pause: a.Pause, LossInward: a.LossInward})
 	}
 	lag := r.lagOf(report.Applied)
 	if report.Leading || r.leader == raft.None {
