@@ -1116,7 +1116,8 @@ type Report struct {
 	DiskDelay      int64  `protobuf:"varint,18,opt,name=disk_delay,json=diskDelay,proto3" json:"disk_delay,omitempty"`
 	DiskBacklogged bool   `protobuf:"varint,70,opt,name=disk_backlogged,json=diskBacklogged,proto3" json:"disk_backlogged,omitempty"` // the leader will soon stop sending it entries, for want of acknowledgements
 	LoopDelay      int64  `protobuf:"varint,19,opt,name=loop_delay,json=loopDelay,proto3" json:"loop_delay,omitempty"`
-	StateDelay     int64  `protobuf:"varint,380,opt,name=state_delay,json=stateDelay,proto3" json:"state_delay,omitempty"` // how long its state loop has now kept a batch waiting
+	LinksLosing    uint32 `protobuf:"varint,382,opt,name=links_losing,json=linksLosing,proto3" json:"links_losing,omitempty"` // with fenced: how many of its links had just lost a packet when the fence began
+	StateDelay     int64  `protobuf:"varint,380,opt,name=state_delay,json=stateDelay,proto3" json:"state_delay,omitempty"`    // how long its state loop has now kept a batch waiting
 	// On the sender's log connections to the recipient, in this run.
 	PacketsSent uint64        `protobuf:"varint,60,opt,name=packets_sent,json=packetsSent,proto3" json:"packets_sent,omitempty"`
 	PacketsLost uint64        `protobuf:"varint,61,opt,name=packets_lost,json=packetsLost,proto3" json:"packets_lost,omitempty"`
@@ -1383,6 +1384,13 @@ func (x *Report) GetDiskBacklogged() bool {
 func (x *Report) GetLoopDelay() int64 {
 	if x != nil {
 		return x.LoopDelay
+	}
+	return 0
+}
+
+func (x *Report) GetLinksLosing() uint32 {
+	if x != nil {
+		return x.LinksLosing
 	}
 	return 0
 }
@@ -2101,7 +2109,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xc0\x0f\n" +
+	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xe4\x0f\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2139,7 +2147,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"disk_delay\x18\x12 \x01(\x03R\tdiskDelay\x12'\n" +
 	"\x0fdisk_backlogged\x18F \x01(\bR\x0ediskBacklogged\x12\x1d\n" +
 	"\n" +
-	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12 \n" +
+	"loop_delay\x18\x13 \x01(\x03R\tloopDelay\x12\"\n" +
+	"\flinks_losing\x18\xfe\x02 \x01(\rR\vlinksLosing\x12 \n" +
 	"\vstate_delay\x18\xfc\x02 \x01(\x03R\n" +
 	"stateDelay\x12!\n" +
 	"\fpackets_sent\x18< \x01(\x04R\vpacketsSent\x12!\n" +

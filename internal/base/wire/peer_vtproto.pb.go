@@ -989,6 +989,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinksLosing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinksLosing))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.StateDelay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateDelay))
 		i--
@@ -2413,6 +2420,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.StateDelay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateDelay))
+	}
+	if m.LinksLosing != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LinksLosing))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6216,6 +6226,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StateDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 382:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinksLosing", wireType)
+			}
+			m.LinksLosing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinksLosing |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -353,6 +353,17 @@ func (d *Detector) Lossy(id uint64, now time.Duration) bool {
 	})
 }
 
+// LinksLosing counts this replica's links that have just lost any packet. That proves nothing, but it is
+// highest at a replica with a bad card long before there is a verdict.
+func (d *Detector) LinksLosing(now time.Duration) (links uint32) {
+	for _, m := range d.members {
+		if now < m.loss.recentUntil {
+			links++
+		}
+	}
+	return links
+}
+
 // Restarted forgets what was held against id's previous run.
 func (d *Detector) Restarted(id uint64, now time.Duration) {
 	m := d.member(id)

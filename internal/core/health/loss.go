@@ -21,6 +21,8 @@ const (
 type lossGauge struct {
 	level float64 // packets lost beyond the tolerated share
 	until time.Duration
+	// recentUntil is for how long it counts as having just lost a packet.
+	recentUntil time.Duration
 
 	spellSent, spellLost float64 // since level was last zero
 	longSent, longLost   float64
@@ -28,6 +30,9 @@ type lossGauge struct {
 }
 
 func (g *lossGauge) observe(sent, lost, usual float64, now time.Duration) {
+	if lost > 0 {
+		g.recentUntil = now + Freshness
+	}
 	kept := max(0, 1-sent/lossMemory)
 	g.longSent, g.longLost = kept*g.longSent+sent, kept*g.longLost+lost
 	g.spellSent, g.spellLost = g.spellSent+sent, g.spellLost+lost

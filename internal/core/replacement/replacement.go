@@ -101,6 +101,7 @@ type Replacer struct {
 type fence struct {
 	term        uint64
 	from, until time.Duration
+	linksLosing uint32 // when it began, so that all compare the same figures
 }
 
 // New returns a Replacer with a full budget.
@@ -109,8 +110,14 @@ func New(cfg Config) *Replacer { return &Replacer{cfg: cfg} }
 // Applied counts commands, so that the policy knows what leaders have been able to carry.
 func (r *Replacer) Applied(commands int, now time.Duration) { r.policy.Applied(commands, now) }
 
-// WantsChangeIn is the term whose leader this replica wants gone, or zero.
-func (r *Replacer) WantsChangeIn() uint64 { return r.wantsIn }
+// Describe adds this replica's part in a replacement to a report, which has its term.
+func (r *Replacer) Describe(report *wire.Report, now time.Duration) {
+	report.WantsChange = r.wantsIn
+	if r.Fenced(report.Term, now) {
+		report.Fenced = report.Term
+		report.LinksLosing = r.fence.linksLosing
+	}
+}
 
 // Fenced reports whether the messages of a term's leader must be dropped.
 func (r *Replacer) Fenced(term uint64, now time.Duration) bool {
@@ -193,6 +200,7 @@ func (r *Replacer) beginFence(reason failover.Reason) {
 	r.leader = v.Leader
 	roundTrip := min(r.cfg.Health.UsualReply(v.Now), r.cfg.MaxRoundTrip)
 	r.fence = fence{term: v.Term, from: v.Now, until: v.Now + fenceLasts + 4*roundTrip}
+	r.fence.linksLosing = r.cfg.Health.LinksLosing(v.Now)
 }
 
 // due reports whether the time has come, and otherwise asks for a Step when it does.

@@ -74,7 +74,8 @@ func (r *Replacer) isSuccessor() bool {
 			continue
 		}
 		byLog := cmp.Or(cmp.Compare(p.Report.LastTerm, v.LastTerm), cmp.Compare(p.Report.LastIndex, v.LastIndex))
-		better := cmp.Or(byLog, cmp.Compare(r.seniority(p.ID), r.seniority(self))) > 0
+		byLinks := cmp.Compare(r.fence.linksLosing, p.Report.LinksLosing)
+		better := cmp.Or(byLog, byLinks, cmp.Compare(r.seniority(p.ID), r.seniority(self))) > 0
 		if better && r.couldSucceed(p) && !r.passedOver(p.ID) {
 			return false
 		}

@@ -116,8 +116,7 @@ func (r *Replica) report() *wire.Report {
 		Standing: r.recovery.level, Whole: r.walQueue.State().Whole, Existing: r.cfg.Existing,
 		Claim: r.claim(), Resumed: r.recovery.resumed,
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
-		WantsChange: r.replacement.WantsChangeIn(),
-		DiskDelay:   int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
+		DiskDelay: int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
 		Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
@@ -134,9 +133,7 @@ func (r *Replica) report() *wire.Report {
 	report.StateDelay = int64(r.handoff.delay(r.now))
 	r.reportTickAge(report)
 	report.LongWrite = r.now < r.leaderState.longWriteUntil
-	if r.fenced(r.term) {
-		report.Fenced = r.term
-	}
+	r.replacement.Describe(report, r.now)
 	if n := len(r.gossip.hashes); n > 0 {
 		report.HashIndex, report.Hash = r.gossip.hashes[n-1].index, r.gossip.hashes[n-1].hash
 	}
