@@ -24,6 +24,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [links](links.md): judge a link by its least round trip and by what it delivers when full, and keep backlogs off the leader's.
 - [random-workloads](random-workloads.md): ten random workloads on real replicas; replace a lossy leader at once, and pass over a follower with a small quota.
 - [noisy-machines](noisy-machines.md): give a distant leader more time, in proportion to the round trip; runs on separate machines, and creeping load.
+- [two-slow-in-zones](two-slow-in-zones.md): the leader's leeway follows the jitter, and loss is acted on sooner (B513).
+- [busy-or-slow](busy-or-slow.md): a busy state loop or disk passed for slow, and slow replicas for saturation (B511, B512, B514); throughput in an overload.
 - [detector](detector.md): accuse by time spent late against a quorum's own delays, and not by a fixed timeout; since replaced by [who-leads](who-leads.md).
 - [retransmission](retransmission.md): count lost packets as evidence, since hiding the loss only blinds the detector.
 - [hedging](hedging.md): keep both hedges and pushed verdicts, and let one hedge scout for the rest; since replaced by [routing](routing.md).
@@ -364,6 +366,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B431](b431-noisy-vms.md): `TestNoisyVMs` blamed a fault for a stop of all machines.
 - [B432](b432-stamp-across-auth.md): a late copy of a renewal counted again if authentication had been switched.
 - [B433](b433-clock-behind-state-loop.md): a leader whose state loop had stalled committed writes, and logged no time.
+- [B510](b510-every-checkpoint-a-base.md): with a long history every checkpoint was a base, and leaders kept changing.
 - [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
 - [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
