@@ -59,11 +59,10 @@ type call struct {
 	renewals         int      // of its token, beside other copies; see outlivesToken
 	login            *attempt // for which its next copy waits
 
-	route    routing.Call[*endpoint] // its unanswered copies
-	sentAt   time.Time               // of the latest
-	mayRun   bool                    // a copy that is no longer among them may have been applied
+	route  routing.Call[*endpoint] // its unanswered copies
+	sentAt time.Time               // of the latest
+	routing.Fate
 	failures int
-	rebirths int
 	failedOn *link
 	notUntil time.Time // no further copy before this
 	paid     bool      // the next copy is the first, or the retry budget has allowed it
@@ -141,7 +140,7 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 	r.beginRouting(c)
 	c.command.Credential, c.logins = r.credentialFor(token, now), r.account.logins
 	if identity != nil {
-		c.command.Session, c.command.Sequence, c.command.Born, c.mayRun = identity.session, identity.sequence, identity.born, true
+		c.command.Session, c.command.Sequence, c.command.Born, c.MayRun = identity.session, identity.sequence, identity.born, true
 		c.command.LowestUnanswered, c.history = identity.lowest, identity.history
 	}
 	for r.await(c); c.err != nil && refusesToken(c.err); r.await(c) {
@@ -149,18 +148,18 @@ func (r *router) exchange(ctx context.Context, op api.Op, class class, body []by
 			return r.abandon(c, err)
 		}
 	}
-	if !c.done && !errors.Is(c.inconclusive, api.ErrResultDropped) {
+	if !c.done && !errors.Is(c.Inconclusive, api.ErrResultDropped) {
 		return r.abandon(c, c.stopped)
 	}
 	if !c.done {
-		c.err = c.inconclusive
+		c.err = c.Inconclusive
 	}
-	if c.err != nil && c.mayRun && errors.Is(c.err, rpctypes.ErrGRPCRequestTooLarge) {
+	if c.err != nil && c.MayRun && errors.Is(c.err, rpctypes.ErrGRPCRequestTooLarge) {
 		return r.abandon(c, rpctypes.ErrRequestTooLarge)
 	}
 	if c.err != nil && api.Unsettled(c.err) {
 		r.retire(c.session)
-		c.mayRun = true
+		c.MayRun = true
 		return r.abandon(c, c.err)
 	}
 	c.settle()
@@ -268,7 +267,7 @@ func (r *router) reasonToStop(c *call) error {
 
 // abandon ends a call that has no result, and returns its error.
 func (r *router) abandon(c *call, cause error) error {
-	if c.class != write || !c.mayRun && c.route.Copies() == 0 {
+	if c.class != write || !c.MayRun && c.route.Copies() == 0 {
 		c.settle()
 		return cause
 	}
@@ -285,13 +284,13 @@ func (r *router) abandon(c *call, cause error) error {
 
 func (c *call) settle() {
 	if c.session != nil {
-		c.session.settle(c.command.Sequence)
+		c.session.Settle(c.command.Sequence)
 	}
 }
 
 // sessionFor returns the session in which to number c.
 func (r *router) sessionFor(c *call) *session {
-	if c.rebirths > 0 {
+	if c.Rebirths > 0 {
 		// Connections that were made before and after a change of certificate would take the next from each other too.
 		return newSession()
 	}

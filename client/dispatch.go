@@ -79,14 +79,14 @@ func (r *router) releaseRetries(now time.Time) {
 func (r *router) advance(c *call, now time.Time) time.Time {
 	if c.route.Prune() {
 		// The delay between dials limits how often this can happen, so it needs no budget.
-		c.mayRun, c.paid = true, c.route.Copies() == 0
+		c.MayRun, c.paid = true, c.route.Copies() == 0
 	}
 	if c.login != nil {
 		return time.Time{}
 	}
-	if c.inconclusive != nil && !r.bearAgain(c) {
+	if c.Inconclusive != nil && !r.bearAgain(c) {
 		if c.route.Copies() == 0 && len(c.asideOn) == 0 {
-			c.done, c.err = true, c.inconclusive
+			c.done, c.err = true, c.Inconclusive
 			signal(c.wake)
 		}
 		r.fetchFromAside(c, now)
@@ -142,21 +142,20 @@ func (r *router) advance(c *call, now time.Time) time.Time {
 	return r.timeOf(next)
 }
 
-// bearAgain gives c a later born, if all its copies were refused as too old and none can have run. That
-// happens when others open sessions so fast that the cluster has forgotten some since c's born.
-// If they were refused because the client is now another user, c gets another session too.
+// bearAgain gives c a later born, if its fate allows.
+// If its copies were refused because the client is now another user, c gets another session too.
 func (r *router) bearAgain(c *call) bool {
-	if !api.Unsettled(c.inconclusive) || c.mayRun || c.route.Copies() > 0 ||
-		c.session == nil || c.history.Differs(r.history) || c.rebirths == api.MaxRebirths {
+	refusal := c.Inconclusive
+	if c.session == nil || c.history.Differs(r.history) || !c.BearAgain(c.route.Copies()) {
 		return false
 	}
-	if errors.Is(c.inconclusive, api.ErrNotOwner) {
+	if errors.Is(refusal, api.ErrNotOwner) {
 		c.settle()
 		r.retire(c.session)
 		c.session, c.command.Session = nil, 0
 	}
-	c.command.Born, c.inconclusive, c.paid = max(c.command.Born, r.born), nil, true
-	c.rebirths++
+	c.command.Born = max(c.command.Born, r.born)
+	c.paid = true
 	return true
 }
 
@@ -206,16 +205,16 @@ func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
 func (r *router) send(c *call, l *link, now time.Time) {
 	if c.class != read && c.command.Session == 0 {
 		c.session, c.history = r.sessionFor(c), r.history
-		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.begin(), r.born
+		c.command.Session, c.command.Sequence, c.command.Born = c.session.id, c.session.Begin(), r.born
 	}
 	if c.session != nil {
-		c.command.LowestUnanswered = c.session.lowest()
+		c.command.LowestUnanswered = c.session.Lowest()
 	} else if c.class == write {
 		c.history = c.history.Or(r.history) // A name says nothing of it.
 	}
 	hedge, guess := c.route.Copies() > 1, c.route.Guess()
 	r.request = api.Request{
-		Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(c.ctx, now), Hedge: hedge, Repeat: c.mayRun || hedge,
+		Id: c.id, Command: &c.command, TimeoutMs: timeoutMs(c.ctx, now), Hedge: hedge, Repeat: c.MayRun || hedge,
 		WaitedUs: uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
 	if c.class == renewal {
@@ -308,10 +307,7 @@ func inconclusive(a *api.Answer) bool { return a.Failure != nil && api.Inconclus
 
 // awaitOthers leaves c to the copies that are out, of which one may bring the only result that there is.
 func (r *router) awaitOthers(c *call, err error, notRun bool) {
-	if c.inconclusive == nil || errors.Is(err, api.ErrResultDropped) {
-		c.inconclusive = err
-	}
-	c.mayRun = c.mayRun || errors.Is(err, api.ErrResultDropped) || api.Unsettled(err) && !notRun
+	c.Doubt(err, notRun)
 	for _, l := range r.links {
 		if c.route.Awaits(l.endpoint.route) {
 			r.policy.Keep(l.endpoint.route, true)
@@ -378,7 +374,7 @@ func (r *router) reportAnswer(l *link, a *api.Answer, now time.Time) *call {
 
 // turnedDown handles an answer that calls for a retry.
 func (r *router) turnedDown(c *call, l *link, a *api.Answer, now time.Time) {
-	c.mayRun = c.mayRun || a.Outcome != api.Outcome_OUTCOME_REFUSED
+	c.MayRun = c.MayRun || a.Outcome != api.Outcome_OUTCOME_REFUSED
 	c.failures++
 	c.failedOn, c.notUntil = l, now.Add(jitter(backoff(firstRetryDelay, maxRetryDelay, c.failures)))
 	if refusedForLoad(a) && c.class != renewal {

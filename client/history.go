@@ -102,7 +102,7 @@ func (r *router) changeHistory(to api.History, now time.Time) {
 		}
 	}
 	for _, c := range r.calls {
-		if !c.done && (c.class != write || !c.mayRun && c.route.Copies() == 0) {
+		if !c.done && (c.class != write || !c.MayRun && c.route.Copies() == 0) {
 			c.history, c.session, c.command.Session = api.History{}, nil, 0
 		}
 	}

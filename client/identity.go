@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/routing"
 )
 
 // An UnknownOutcomeError reports a write that may have been applied, or may be yet.
@@ -100,27 +100,10 @@ func named(given []string, op api.Op, body []byte) (*reused, error) {
 	return &reused{id, c.LowestUnanswered}, nil
 }
 
-// A session numbers a client's writes, and tells the cluster which results it may forget.
+// A session is what the cluster knows a client's writes by.
 type session struct {
-	id, latest uint64
-	unanswered []uint64 // ascending
+	id uint64
+	routing.Sequence
 }
 
 func newSession() *session { return &session{id: rand.Uint64N(1<<64-1) + 1} }
-
-// begin numbers a new write.
-func (s *session) begin() uint64 {
-	s.latest++
-	s.unanswered = append(s.unanswered, s.latest)
-	return s.latest
-}
-
-// lowest is the lowest unanswered number. There must be one.
-func (s *session) lowest() uint64 { return s.unanswered[0] }
-
-// settle says that nobody will ask for a write's result again.
-func (s *session) settle(sequence uint64) {
-	if i, ok := slices.BinarySearch(s.unanswered, sequence); ok {
-		s.unanswered = slices.Delete(s.unanswered, i, i+1)
-	}
-}

@@ -188,7 +188,7 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 		return c.err
 	}
 	// An answer names only its call, so another replica's to the old token could pass for the new one's.
-	c.mayRun = c.mayRun || c.route.Copies() > 0
+	c.MayRun = c.MayRun || c.route.Copies() > 0
 	delete(r.calls, c.id)
 	r.lastID++
 	c.id, c.asideOn, c.login = r.lastID, nil, nil
@@ -197,7 +197,7 @@ func (r *router) logInAgain(ctx context.Context, c *call) error {
 	if err := r.awaitLogin(ctx, c.logins); err != nil {
 		return err
 	}
-	c.inconclusive = nil
+	c.Inconclusive = nil
 	c.done, c.err, c.paid, c.notUntil, c.began = false, nil, true, time.Time{}, time.Now()
 	c.command.Credential, c.logins = r.account.token, r.account.logins
 	return nil

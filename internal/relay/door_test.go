@@ -85,8 +85,8 @@ func TestAWriteThatRanIsAskedForAgain(t *testing.T) {
 		p.reply(api.Outcome_OUTCOME_REFUSED, rpctypes.ErrGRPCRequestTooManyRequests)
 		p.wait(100 * time.Millisecond)
 		p.reply(api.Outcome_OUTCOME_FINAL, nil)
-		if p.expect(service.Final, nil); p.lentSequence != 1 {
-			t.Errorf("it had %d identities", p.lentSequence)
+		if p.expect(service.Final, nil); p.lent.Latest() != 1 {
+			t.Errorf("it had %d identities", p.lent.Latest())
 		}
 
 		p = passWrite(t)
@@ -105,8 +105,8 @@ func TestAnExpiredTokenIsRefusedThoughOneVoterIsSilent(t *testing.T) {
 		t.Fatalf("there are %d copies", p.call.route.Copies())
 	}
 	p.reply(api.Outcome_OUTCOME_FINAL, rpctypes.ErrGRPCInvalidAuthToken)
-	if p.expect(service.Final, rpctypes.ErrGRPCInvalidAuthToken); p.lentSequence != 0 || p.room.Total() != 0 {
-		t.Errorf("%d writes were sent, and %d bytes are held", p.lentSequence, p.room.Total())
+	if p.expect(service.Final, rpctypes.ErrGRPCInvalidAuthToken); p.lent.Latest() != 0 || p.room.Total() != 0 {
+		t.Errorf("%d writes were sent, and %d bytes are held", p.lent.Latest(), p.room.Total())
 	}
 
 	p = passWriteAs(t, expired) // Authentication is off, which the relay has yet to hear.

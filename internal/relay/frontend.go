@@ -47,9 +47,8 @@ type frontend struct {
 
 	// Writes from etcd's own clients have no identity. The relay lends them one, so that it can
 	// send them again.
-	seed         maphash.Seed
-	lent         []*call // from the lowest unanswered on
-	lentSequence uint64
+	seed maphash.Seed
+	lent routing.Sequence
 
 	renewer, setsSent uint64        // the identity of the latest set of renewals
 	pingAt            time.Duration // see pingVoters
@@ -68,12 +67,11 @@ type call struct {
 	gatheredOver    time.Duration // how long before takenAt the oldest renewal of its set came
 	set             *renewals.Set // unless nil, it carries other calls' renewals, and has no room of its own
 	lane            laneKind
-	isWrite, isRead bool // known only of a command without an identity
-	returnsKeys     bool // it began in resultLane
-	mayRun          bool // an earlier copy got no answer
-	requeued        bool // it has begun, and waits its turn for another copy
-	inquired        bool // see furtherCopy
-	rebirths        int
+	isWrite, isRead bool   // known only of a command without an identity
+	returnsKeys     bool   // it began in resultLane
+	requeued        bool   // it has begun, and waits its turn for another copy
+	inquired        bool   // see furtherCopy
+	lentNumber      uint64 // zero unless the relay has given it its identity
 	upload          routing.Upload
 	uploadOn        *link
 	offers          offers
@@ -82,8 +80,9 @@ type call struct {
 	wantedBytes int  // if that is more, it must be set aside before another copy is sent
 	anyAmount   bool // an older voter has asked for more, and knows no limit above one value
 
-	restUntil    time.Duration   // no further copy before this
-	inconclusive *service.Answer // what to say if the copies that are out do no better
+	restUntil time.Duration // no further copy before this
+	routing.Fate
+	doubtful *service.Answer // that brought Inconclusive
 }
 
 func callBytes(c *service.Call) int64 { return int64(len(c.Command.Body) + overheadBytes) }
@@ -170,12 +169,9 @@ func (r *Relay) lend(c *call) {
 	if informed == nil {
 		return
 	}
-	for len(r.lent) > 0 && r.lent[0].Call == nil {
-		r.lent[0], r.lent = nil, r.lent[1:]
-	}
-	r.lent, r.lentSequence = append(r.lent, c), r.lentSequence+1
-	command.Session, command.Sequence, command.Born = r.sessionFor(command.Credential), r.lentSequence, informed.applied
-	command.LowestUnanswered = r.lent[0].Command.Sequence
+	c.lentNumber = r.lent.Begin()
+	command.Session, command.Sequence, command.Born = r.sessionFor(command.Credential), c.lentNumber, informed.applied
+	command.LowestUnanswered = r.lent.Lowest()
 }
 
 // sessionFor returns the session lent to a user's writes, since the voters let only one user have each.
@@ -225,14 +221,14 @@ func (r *Relay) routeCalls(by time.Duration) {
 // unless its outcome must be learned.
 func (r *Relay) forward(c *call) {
 	if c.route.Prune() {
-		c.mayRun = true
+		c.MayRun = true
 	}
 	if r.awaitsOffer(c) {
 		return
 	}
-	if c.inconclusive != nil && !c.bearAgain() {
+	if c.Inconclusive != nil && !c.bearAgain() {
 		if c.lookAt = routing.Never; c.route.Copies() == 0 {
-			r.answer(c, *c.inconclusive)
+			r.answer(c, *c.doubtful)
 		}
 		return
 	}
@@ -267,7 +263,7 @@ func (r *Relay) forward(c *call) {
 	case to != nil:
 		r.send(c, to.Value.link, left)
 	case lacksRoom, c.route.Copies() > 0:
-	case c.Lasting && c.mayRun && left > 0:
+	case c.Lasting && c.MayRun && left > 0:
 		c.lookAt = r.clock() + againRest
 		r.lookAt = min(r.lookAt, c.lookAt)
 	case inTime:
@@ -304,24 +300,23 @@ func (r *Relay) reserveResult(c *call) bool {
 
 func (c *call) wantsRoom() bool { return c.wantedBytes > c.resultBytes }
 
-// bearAgain gives a lent identity a later born, if all its copies were refused as too old and none can have run.
+// bearAgain gives a lent identity a later born, if its fate allows.
 func (c *call) bearAgain() bool {
-	if !c.isWrite || !c.inconclusive.NotRun || c.mayRun || c.route.Copies() > 0 || c.rebirths == api.MaxRebirths {
+	if !c.isWrite || !c.BearAgain(c.route.Copies()) {
 		return false
 	}
-	c.Command.Born, c.inconclusive = max(c.Command.Born, c.inconclusive.Index), nil
-	c.rebirths++
+	c.Command.Born = max(c.Command.Born, c.doubtful.Index)
 	return true
 }
 
 func (r *Relay) send(c *call, out *link, left time.Duration) {
 	hedge, guess := c.route.Copies() > 1, c.route.Guess()
 	r.request = api.Request{
-		Id: c.id, Command: c.Command, Origin: uint32(c.Client), Hedge: hedge, Repeat: c.Repeat || c.mayRun || hedge,
+		Id: c.id, Command: c.Command, Origin: uint32(c.Client), Hedge: hedge, Repeat: c.Repeat || c.MayRun || hedge,
 		TimeoutMs: uint32((min(left, time.Hour) + time.Millisecond - 1) / time.Millisecond),
 		WaitedUs:  uint32(guess.Waited.Microseconds()), WaitedFor: guess.Member,
 	}
-	if c.mayRun || hedge {
+	if c.MayRun || hedge {
 		r.request.Command = r.furtherCopy(c)
 	}
 	if c.lane == renewalLane {
@@ -378,7 +373,7 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 			r.forward(c)
 		}
 	case outcome == routing.Final:
-		c.mayRun = c.mayRun || c.route.Copies() > 0 && !c.isRead
+		c.MayRun = c.MayRun || c.route.Copies() > 0 && !c.isRead
 		r.learn(c.Call, answer)
 		r.earnPasses(c, answer)
 		if c.resultBytes > 0 && c.resultBytes < store.DefaultMaxCost && len(answer.Body) > c.resultBytes+store.OrdinaryAllowance {
@@ -387,10 +382,9 @@ func (r *Relay) answered(l *link, a *api.Answer) {
 		r.answer(c, answer)
 	case answer.Outcome == service.Final:
 		r.learn(c.Call, answer)
-		if c.inconclusive == nil || errors.Is(answer.Err, api.ErrResultDropped) {
-			c.inconclusive = new(answer)
+		if c.Doubt(answer.Err, answer.NotRun) {
+			c.doubtful = new(answer)
 		}
-		c.mayRun = c.mayRun || api.Unsettled(answer.Err) && !answer.NotRun
 		r.forward(c)
 	default:
 		r.turnedDown(c, l, answer)
@@ -415,7 +409,7 @@ func answerOf(a *api.Answer) service.Answer {
 // turnedDown handles an answer that is not final. The client of a write that may have run could retry
 // it only under a new identity, so the relay does that for it.
 func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
-	c.mayRun = c.mayRun || a.Outcome == service.Unknown && !c.isRead
+	c.MayRun = c.MayRun || a.Outcome == service.Unknown && !c.isRead
 	wantsRoom := errors.Is(a.Err, api.ErrWantsRoom)
 	if wantsRoom && c.resultBytes > 0 {
 		c.wantedBytes = max(c.wantedBytes, min(cmp.Or(a.ResultBytes, store.DefaultMaxCost), store.DefaultMaxCost))
@@ -424,14 +418,14 @@ func (r *Relay) turnedDown(c *call, l *link, a service.Answer) {
 	if wantsRoom {
 		a.Err, a.ResultBytes = rpctypes.ErrGRPCTimeout, 0
 	}
-	again := wantsRoom || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.mayRun && !c.isRead
+	again := wantsRoom || errors.Is(a.Err, api.ErrNoRoom) || (saysNotApplied(a) || c.Lasting) && c.MayRun && !c.isRead
 	patience := cmp.Or(c.Timeout, againFor)
 	switch {
 	case errors.Is(a.Err, api.ErrNotServing) && l.notice != nil:
 		l.notice.Serving = false // The voter is stopping, and its notice has yet to say so.
 		r.reportNotice(l)
 		r.reroute()
-	case c.inconclusive != nil, wantsRoom && c.wantsRoom():
+	case c.Inconclusive != nil, wantsRoom && c.wantsRoom():
 	case len(c.offers.open) > 0:
 	case c.route.Copies() > 0:
 		return // The other copy may do better.
@@ -468,13 +462,14 @@ var refusals = []error{
 func (r *Relay) answer(c *call, a service.Answer) {
 	if c.forestalled(a) {
 		a.Body, a.Err = nil, rpctypes.ErrGRPCInvalidAuthToken
-	} else if c.mayRun && saysNotApplied(a) && !c.changesNothing() {
+	} else if c.MayRun && saysNotApplied(a) && !c.changesNothing() {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
-	a.NotRun = a.NotRun && !c.mayRun
+	a.NotRun = a.NotRun && !c.MayRun
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)
+	r.lent.Settle(c.lentNumber)
 	c.forgoOffers()
 	if c.set == nil {
 		r.roomFor(request).Release(request.Holder(), callBytes(request))

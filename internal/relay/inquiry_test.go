@@ -88,8 +88,8 @@ func TestTheOutcomeOfAJoinIsLearnedAfterEveryVoterWasLost(t *testing.T) {
 	p.policy.Plan(p.clock())
 	p.wait(100 * time.Millisecond)
 	p.reply(api.Outcome_OUTCOME_FINAL, nil)
-	if p.expect(service.Final, nil); p.lentSequence != 1 {
-		t.Errorf("it had %d identities", p.lentSequence)
+	if p.expect(service.Final, nil); p.lent.Latest() != 1 {
+		t.Errorf("it had %d identities", p.lent.Latest())
 	}
 }
 
