@@ -27,6 +27,9 @@ import (
 // more than all the calls and watches that a relay holds.
 const unsentBytes = 2*doorBytes + feeds.MovingBytes
 
+// spentBatches is how many buffers a link keeps for reuse.
+const spentBatches = 4
+
 // A voter is an address to keep a link to.
 type voter struct {
 	url, address string
@@ -62,6 +65,7 @@ type link struct {
 	ctx    context.Context // ends with the link
 	cancel context.CancelFunc
 	outbox *queue.Queue[[]byte]
+	spent  chan []byte            // small batches that have been written, for the loop to fill again
 	heard  atomic.Int64           // when bytes last arrived, on the policy's clock
 	remote atomic.Pointer[string] // the address that it reached, so that its side link needs no look-up
 	main   *link                  // nil unless this is its side link
@@ -148,7 +152,7 @@ func (r *Relay) leaveSide(l *link) {
 
 func (r *Relay) connect(ctx context.Context, v *voter, address string) *link {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &link{voter: v, ctx: ctx, cancel: cancel, outbox: queue.New[[]byte](unsentBytes)}
+	l := &link{voter: v, ctx: ctx, cancel: cancel, outbox: queue.New[[]byte](unsentBytes), spent: make(chan []byte, spentBatches)}
 	l.heard.Store(int64(r.clock()))
 	r.running.Go(func() {
 		err := r.converse(ctx, l, address)
@@ -219,12 +223,18 @@ func (l *link) lastHeard() time.Duration { return time.Duration(l.heard.Load()) 
 // flush hands what is queued to the writers, and reports whether they had room.
 func (l *link) flush() bool {
 	out := l.out
-	l.out = nil
+	if len(out) > 0 {
+		select {
+		case l.out = <-l.spent:
+		default:
+			l.out = nil
+		}
+	}
 	return (len(out) == 0 || l.outbox.Offer(out, len(out))) && (l.side == nil || l.side.flush())
 }
 
 func (l *link) write(ctx context.Context, conn net.Conn) {
-	var batches [][]byte
+	var batches, writing [][]byte
 	for {
 		select {
 		case <-ctx.Done():
@@ -232,8 +242,15 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 		case <-l.outbox.Ready():
 		}
 		batches = l.outbox.Take(batches)
-		if l.writeBatches(conn, batches) != nil {
+		writing = append(writing[:0], batches...) // which writing may use up
+		if l.writeBatches(conn, writing) != nil {
 			return
+		}
+		clear(writing)
+		for _, batch := range batches {
+			if cap(batch) <= 2*largeBytes && len(l.spent) < cap(l.spent) {
+				l.spent <- batch[:0]
+			}
 		}
 	}
 }
