@@ -172,6 +172,7 @@ func (s *Store) Tidy(budget int) (more bool) {
 	for _, at := range s.batch {
 		s.settle(at)
 	}
+	s.turnover.Forget(s.tidiedSeq)
 	more = s.forgetMarkers(budget) || more
 	return s.defragment(budget) || more
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/codec"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
 // Import takes the next chunk of an export, and keeps none of its bytes. The store must hold
@@ -71,6 +72,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s.partial, s.readings, s.ending = true, nil, nil
 	s.Release() // A sweep passes over what Tidy has not reached, so nothing may hold Tidy back.
 	s.epoch++
+	s.turnover = mvcc.NewTurnover(&s.arena, &s.bySeq)
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 )
 
@@ -25,6 +26,10 @@ const (
 	visitsPerSort      = 8
 	// visitsPerCount is how many keys can be visited in the time it takes to count a range.
 	visitsPerCount = 16
+	// visitingShare is the fraction of a slice that goes to counting by visits, beside the other way.
+	visitingShare = 8
+	// turnoverShare is the memory for counting at past revisions, as a fraction of the history's limit.
+	turnoverShare = 8
 )
 
 // A ranging is one range request under way. It finds the records, sorts them, measures
@@ -37,6 +42,7 @@ type ranging struct {
 	detail    detail
 	pageBytes int  // with a limit, it returns fewer keys rather than more bytes than this
 	uncounted bool // it may stop at its limit; never so in a transaction, whose result may be logged
+	sliced    bool // it is a Reading's, and no part of a write
 
 	stage   stage
 	from    []byte // where scanning resumes
@@ -45,6 +51,7 @@ type ranging struct {
 	next    int // in found, within the stage
 	sorted  *btree.BTreeG[ref]
 	count   int64
+	rest    *remainder
 	more    bool
 	kvBytes int
 
@@ -90,7 +97,48 @@ func (r *ranging) prepare(budget *int) bool {
 	return r.stage == encoding
 }
 
+// scan finds the records, and counts the range. Once it has enough records there are two ways to count the
+// rest at a past revision. Either may be far the shorter, so they share each slice until one is done.
 func (r *ranging) scan(budget *int) (done bool) {
+	if r.rest == nil {
+		if done = r.visitKeys(budget); done || r.rest == nil {
+			return done
+		}
+	}
+	forKeys := *budget / visitingShare
+	*budget -= forKeys
+	done = r.countRest(budget)
+	*budget = max(*budget, 0) + max(forKeys, 1)
+	return done || r.visitKeys(budget)
+}
+
+// A remainder is the count of a range's keys beyond those that are returned: what the index
+// had at one moment, less what the range had gained by then since the revision that is read.
+type remainder struct {
+	mvcc.Count
+	indexed int64 // with the keys before the remainder
+}
+
+func (r *ranging) newRemainder(from []byte) *remainder {
+	return &remainder{
+		Count:   mvcc.Count{Key: from, End: r.o.End, From: r.s.seqAfter(r.rev), To: r.s.nextSeq},
+		indexed: r.count + r.s.countLive(from, r.o.End),
+	}
+}
+
+func (r *ranging) countRest(budget *int) (done bool) {
+	s := r.s
+	if d, unwritten := s.UnwrittenAfter(r.rev); unwritten && d.From < r.rest.To {
+		return false // Tidy is writing its markers
+	}
+	if done = s.turnover.Advance(&r.rest.Count, s.historyLimit/turnoverShare, budget); done {
+		r.count = r.rest.indexed - r.rest.Gain
+	}
+	return done
+}
+
+// visitKeys goes through the range. It stops early when the budget is spent, or it has begun a remainder.
+func (r *ranging) visitKeys(budget *int) (done bool) {
 	o := r.o
 	firstKeysSuffice := o.FirstKeysSuffice()
 	// While nothing has been written since the revision that is read, the index knows which keys count.
@@ -98,34 +146,22 @@ func (r *ranging) scan(budget *int) (done bool) {
 	done = true
 	visit := func(e ref) bool {
 		enough := o.CountOnly || firstKeysSuffice && int64(r.found.len) > o.Limit
-		if enough && r.uncounted {
+		switch {
+		case enough && r.uncounted:
 			return false
-		}
-		if present && enough {
+		case enough && present:
 			r.count += r.s.countLive(r.s.entry(e).Key(), o.End)
 			*budget -= visitsPerCount
 			return false
-		}
-		if *budget <= 0 {
-			r.from, done = bytes.Clone(r.s.entry(e).Key()), false
-			return false
-		}
-		version, found := r.s.versionAt(cmp.Or(r.newer, r.s.entry(e).Head), r.rev, budget)
-		if !found {
-			r.from, r.newer, done = bytes.Clone(r.s.entry(e).Key()), version, false
-			return false
-		}
-		r.newer = 0
-		*budget -= int(r.s.entry(e).Size()) / bytesPerVisit
-		if version == 0 {
+		case enough && r.sliced && r.rest == nil && len(o.End) > 0:
+			r.rest = r.newRemainder(bytes.Clone(r.s.entry(e).Key()))
+			*budget -= 2 * visitsPerCount
+		case *budget > 0 && r.visitKey(e, enough, budget):
 			return true
 		}
-		r.count++
-		if !enough && admits(&o.RangeOptions, r.s.record(version)) {
-			r.found.add(version)
-			r.sortBytes += r.s.sortBytes(o.Target, version)
-		}
-		return true
+		r.from = bytes.Clone(r.s.entry(e).Key())
+		done = false
+		return false
 	}
 	switch {
 	case present:
@@ -138,6 +174,26 @@ func (r *ranging) scan(budget *int) (done bool) {
 		r.s.each(r.from, o.End, visit)
 	}
 	return done
+}
+
+// visitKey counts a key if it existed, and takes its record if more are wanted. It reports whether the budget sufficed.
+func (r *ranging) visitKey(e ref, enough bool, budget *int) (done bool) {
+	version, done := r.s.versionAt(cmp.Or(r.newer, r.s.entry(e).Head), r.rev, budget)
+	if !done {
+		r.newer = version
+		return false
+	}
+	r.newer = 0
+	*budget -= int(r.s.entry(e).Size()) / bytesPerVisit
+	if version == 0 {
+		return true
+	}
+	r.count++
+	if !enough && admits(&r.o.RangeOptions, r.s.record(version)) {
+		r.found.add(version)
+		r.sortBytes += r.s.sortBytes(r.o.Target, version)
+	}
+	return true
 }
 
 // sortBytes is the most that comparing a record with another goes over.

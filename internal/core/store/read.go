@@ -232,6 +232,7 @@ func (s *Store) newLongRead(op api.Op, req request.Request) *longRead {
 		}
 	}
 	for i := range l.ranges {
+		l.ranges[i].sliced = true
 		l.oldest = min(l.oldest, l.ranges[i].rev)
 		l.present = l.present && l.ranges[i].o.Rev <= 0
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
 	"github.com/quarrystone/steadyhand/internal/core/store/index"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
 type (
@@ -24,6 +25,7 @@ type table struct {
 	byHash   index.ByHash           // entries, for finding one key
 	byKey    index.ByKey            // entries, for ranges; overwrites leave it alone
 	bySeq    index.BySeq            // records, in the order written
+	turnover *mvcc.Turnover         // of those records
 	attached *idmap.Map[attachment] // by lease
 	leases   *lease.Table
 
@@ -57,6 +59,7 @@ func (t *table) resetTable() {
 
 		largeLeases: map[int64]*leaseKeys{},
 	}
+	t.turnover = mvcc.NewTurnover(&t.arena, &t.bySeq)
 }
 
 func (t *table) record(r ref) *record   { return arena.View[record](&t.arena, r) }
