@@ -98,6 +98,16 @@ groups:
           summary: "The alarm {{ $labels.type }} is raised, and writes are refused"
           description: The replicas' logs name the limit that was reached, unless an operator raised the alarm.
 
+      - alert: SteadyhandHistoryShort
+        expr: |
+          max by (job) (steadyhand_history_seconds) < max by (job) (steadyhand_history_wanted_seconds) / 2
+            and max by (job) (delta(etcd_debugging_mvcc_compact_revision[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The history reaches back less than half as far as it should
+          description: Watchers that fall further behind must list again. docs/history.md says how to keep more.
+
       - alert: SteadyhandReplicaNotServing
         expr: steadyhand_serving == 0 or up{job=~".*steadyhand.*"} == 0
         for: 5m

@@ -61,6 +61,9 @@ tests:
       - {series: 'steadyhand_member_slow{job="steadyhand", instance="a", member="c", resource="cpu"}', values: 0x99 1x49 0x250}
       - {series: 'steadyhand_request_duration_seconds_bucket{job="steadyhand", instance="a", le="0.025"}', values: 0+980x400}
       - {series: 'steadyhand_request_duration_seconds_count{job="steadyhand", instance="a"}', values: 0+1000x400}
+      - {series: 'steadyhand_history_seconds{job="steadyhand", instance="a"}', values: 20x400}
+      - {series: 'steadyhand_history_wanted_seconds{job="steadyhand", instance="a"}', values: 300x400}
+      - {series: 'etcd_debugging_mvcc_compact_revision{job="steadyhand", instance="a"}', values: 0+1000x400}
       - {series: 'steadyhand_requests_failed_total{job="steadyhand", instance="a"}', values: 0+20x400}
       - {series: 'steadyhand_alarm{job="steadyhand", instance="a", type="NOSPACE"}', values: 1x400}
       - {series: 'steadyhand_alarm{job="steadyhand", instance="a", type="CORRUPT"}', values: 0x400}
@@ -81,4 +84,5 @@ tests:
           - {labels: '{alertname="SteadyhandRequestsFailing"}', value: 1}
           - {labels: '{alertname="SteadyhandQueueNearlyFull"}', value: 1}
           - {labels: '{alertname="SteadyhandWritesRefused"}', value: 1}
+          - {labels: '{alertname="SteadyhandHistoryShort"}', value: 1}
           - {labels: '{alertname="SteadyhandReplicaNotServing"}', value: 2}

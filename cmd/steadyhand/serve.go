@@ -30,7 +30,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	var wishes budget.Wishes
 	var httpURLs []string
 	var logging logFlags
-	var clusterState string
+	var clusterState, retentionMode, retention string
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one replica",
@@ -51,6 +51,9 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				return err
 			}
 			if err := settleSecurity(&cfg); err != nil {
+				return err
+			}
+			if wishes.Retention, err = etcdflags.Retention(retentionMode, retention); err != nil {
 				return err
 			}
 			if cfg.Budget, err = budget.Share(wishes); err != nil {
@@ -77,6 +80,7 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 	memberFlags(f, &cfg)
 	f.StringVar(&clusterState, "initial-cluster-state", "new", "new, or existing for a member that was added; an existing one never founds a cluster")
 	budgetFlags(f, &wishes)
+	retentionFlags(f, &retentionMode, &retention)
 	f.DurationVar(&cfg.WatchProgressEvery, "watch-progress-notify-interval", 10*time.Minute, "the time between a watch's progress notices")
 	f.StringVar(&cfg.RuntimeDir, "runtime-dir", runrecord.DefaultDir,
 		"a folder in memory that outlasts the process, for the record that tells a restart from an old disk; empty for none")
@@ -117,13 +121,19 @@ func (q quotaFlag) Set(text string) error {
 func budgetFlags(f *pflag.FlagSet, w *budget.Wishes) {
 	f.Var((*budget.Bytes)(&w.Total), "memory-budget", "the memory from which all limits derive, such as 8GiB (default: 3/4 of the machine's, or 9/10 of the container's)")
 	f.Var(quotaFlag{(*budget.Bytes)(&w.QuotaBytes)}, "quota-backend-bytes", "the size of the keys and values beyond which they may not grow (default: what the budget leaves, up to 8 GiB)")
-	f.Var((*budget.Bytes)(&w.HistoryBytes), "history-bytes", "how much history to keep for watches and reads at past revisions (default: 1/20 of the budget, up to 256 MiB)")
+	f.Var((*budget.Bytes)(&w.HistoryBytes), "history-bytes", "keep this much history, whatever its age unless --auto-compaction-retention is given, and never more (default: no fixed size)")
 	f.Var((*budget.Bytes)(&w.MaxCommandCost), "max-command-cost",
 		"the most work that one command may take, as bytes copied; a key visited counts as about 300 (default: 8MiB, or more with raised limits on requests)")
 	f.Uint64Var(&w.RequestBytes, "max-request-bytes", uint64(store.DefaultRequestLimits.Bytes), "the size of the largest write, up to 32 MiB and 1/48 of the budget")
 	f.Uint64Var(&w.TxnOps, "max-txn-ops", uint64(store.DefaultRequestLimits.TxnOps), "the most operations or comparisons in a list of a transaction, up to 16384")
 	f.Uint32Var(&w.LinkMbit, "link-mbit", 0, "what this machine's network can send, in Mbit/s; a leader that would use half of it has the others pass writes to each other (default: no limit)")
 	f.Uint32Var(&w.MaxWriteKeys, "max-write-keys", uint32(replica.DefaultLimits().MaxWriteKeys), "the most keys that a transaction or a delete with prev_kv may cover, or one lease hold, or 0 for any number")
+}
+
+func retentionFlags(f *pflag.FlagSet, mode, retention *string) {
+	f.StringVar(mode, "auto-compaction-mode", "periodic", "whether a bare --auto-compaction-retention counts hours (periodic) or revisions (revision)")
+	f.StringVar(retention, "auto-compaction-retention", "",
+		"how much history to keep as far as memory allows, such as 30m, or 0 for all (default: 5m, up to 1 GiB or the size of the data; all while a client compacts)")
 }
 
 func gatewayFlags(f *pflag.FlagSet, cfg *node.Config) {

@@ -21,6 +21,9 @@ type Figures struct {
 	// DiskDelay is the latest sync, or the one in progress if that is longer.
 	DiskDelay, LoopDelay time.Duration
 
+	// HistorySpan is how far back the history is known to reach, and HistoryPeriod how far it should, or zero.
+	HistorySpan, HistoryPeriod time.Duration
+
 	Pending                       int // writes taken and not answered
 	Compacted                     int64
 	Leases                        int

@@ -898,6 +898,7 @@ type Tick struct {
 	ElapsedMs    int64 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	HistoryBytes int64 `protobuf:"varint,3,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	QuotaBytes   int64 `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	TrimTo       int64 `protobuf:"varint,370,opt,name=trim_to,json=trimTo,proto3" json:"trim_to,omitempty"` // the oldest revision that is still wanted, or zero to leave that as it is
 	// How long renewals may have been on their way to the log. This tick spares the leases that ran out so lately.
 	RenewalWaitMs int64 `protobuf:"varint,5,opt,name=renewal_wait_ms,json=renewalWaitMs,proto3" json:"renewal_wait_ms,omitempty"`
 	// The sessions of relays that have fallen silent. This tick reprieves the leases that they renewed last.
@@ -966,6 +967,13 @@ func (x *Tick) GetHistoryBytes() int64 {
 func (x *Tick) GetQuotaBytes() int64 {
 	if x != nil {
 		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *Tick) GetTrimTo() int64 {
+	if x != nil {
+		return x.TrimTo
 	}
 	return 0
 }
@@ -1356,14 +1364,15 @@ const file_internal_base_wire_log_proto_rawDesc = "" +
 	"credential\x12\x16\n" +
 	"\x06leases\x18\x02 \x03(\x10R\x06leases\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x06R\bsessions\x12\x1c\n" +
-	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xb0\x02\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xca\x02\n" +
 	"\x04Tick\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\x12#\n" +
 	"\rhistory_bytes\x18\x03 \x01(\x03R\fhistoryBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x03R\n" +
-	"quotaBytes\x12&\n" +
+	"quotaBytes\x12\x18\n" +
+	"\atrim_to\x18\xf2\x02 \x01(\x03R\x06trimTo\x12&\n" +
 	"\x0frenewal_wait_ms\x18\x05 \x01(\x03R\rrenewalWaitMs\x12$\n" +
 	"\rsilent_relays\x18\xb6\x02 \x03(\x06R\fsilentRelays\x12\x1c\n" +
 	"\tunread_ms\x18\xf5\x01 \x01(\x03R\bunreadMs\x12\x1b\n" +

@@ -904,6 +904,13 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrimTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimTo))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.SilentRelays) > 0 {
 		for iNdEx := len(m.SilentRelays) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1566,6 +1573,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if len(m.SilentRelays) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SilentRelays)*8)) + len(m.SilentRelays)*8
+	}
+	if m.TrimTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4081,6 +4091,25 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentRelays", wireType)
+			}
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrimTo", wireType)
+			}
+			m.TrimTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrimTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1003,6 +1003,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.OldestRead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestRead))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TickAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickAge))
 		i--
@@ -2417,6 +2424,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.TickAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TickAge))
+	}
+	if m.OldestRead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestRead))
 	}
 	if m.StateDelay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateDelay))
@@ -6207,6 +6217,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TickAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestRead", wireType)
+			}
+			m.OldestRead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestRead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

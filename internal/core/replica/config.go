@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 	"github.com/quarrystone/steadyhand/internal/core/uplink"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 	"github.com/quarrystone/steadyhand/internal/storage/wal"
@@ -121,6 +122,10 @@ type Limits struct {
 
 	// HistoryBytes and QuotaBytes bound the store. The leader's apply to all.
 	HistoryBytes, QuotaBytes int64
+	// HistoryBorrows lets the history pass HistoryBytes, into the part of StateBytes that is not in use.
+	HistoryBorrows bool
+	// Retention says how much history is wanted, within those limits. The leader's applies to all.
+	Retention mvcc.Policy
 	// StateBytes bounds the store's Footprint, as QuotaBytes does its Bytes, and MaxWriteKeys the
 	// keys that one write's ranges cover. The leader's apply to all, and zero means no limit.
 	StateBytes, MaxWriteKeys int64

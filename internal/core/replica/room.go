@@ -64,8 +64,9 @@ func (r *Replica) baseBytes() int64 {
 // if the log is all that can still be written, its room is saved for deletes and renewals.
 func (r *Replica) limitByDisks(everyone bool) diskLimit {
 	most, withRoom, short := r.surveyDisks(everyone)
+	ceiling := r.limits.historyCeiling(r.summary.Footprint)
 	if most == 0 {
-		return diskLimit{historyBytes: r.limits.HistoryBytes}
+		return diskLimit{historyBytes: ceiling}
 	}
 	state := r.summary.ExportBytes
 	history := min(max(state/64, int64(r.limits.BatchBytes)), r.limits.HistoryBytes) // the least
@@ -73,7 +74,7 @@ func (r *Replica) limitByDisks(everyone bool) diskLimit {
 		return diskLimit{noGrowth: true, noPuts: true, historyBytes: history}
 	}
 	// The history's limit lags by a tick, so it has only half of what is left.
-	limit := diskLimit{noGrowth: r.baseBytes() >= most, historyBytes: min(max((most-state)/2, history), r.limits.HistoryBytes)}
+	limit := diskLimit{noGrowth: r.baseBytes() >= most, historyBytes: min(max((most-state)/2, history), ceiling)}
 	if short && !everyone && r.commitsAwaitShortDisk() {
 		limit.noGrowth, limit.noPuts = true, true // The history stays, since a disk that seems hung may only be very slow.
 	}
@@ -111,7 +112,7 @@ func (r *Replica) commitsAwaitShortDisk() bool {
 func (r *Replica) decideDiskLimit() diskLimit {
 	o := &r.leaderState
 	limit, all := r.limitByDisks(false), r.limitByDisks(true)
-	if limit == all || limit == (diskLimit{historyBytes: r.limits.HistoryBytes}) {
+	if limit == all || limit == (diskLimit{historyBytes: r.limits.historyCeiling(r.summary.Footprint)}) {
 		o.fewerDisksSince = 0
 		return limit
 	}
@@ -140,7 +141,7 @@ func (r *Replica) stepDiskLimit() {
 // historyCrowdsDisks reports whether a tick is needed soon, to lower the history's limit.
 func (r *Replica) historyCrowdsDisks() bool {
 	limit := r.leaderState.diskLimit.historyBytes
-	return limit < r.limits.HistoryBytes && min(r.summary.HistoryBytes, r.summary.HistoryLimit) > limit+limit/8
+	return limit < r.limits.historyCeiling(r.summary.Footprint) && min(r.summary.HistoryBytes, r.summary.HistoryLimit) > limit+limit/8
 }
 
 // historyOverflows reports whether ticks are needed soon, since each trims a little of a history that is far over its limit.

@@ -12,7 +12,7 @@ import (
 func (r *Replica) startStateLoop(st *store.Store) {
 	r.stateLoop = state.New(state.Config{
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID,
-		StepBytes: r.limits.BatchBytes, CostUnit: r.costUnit(), Memory: r.limits.Memory,
+		StepBytes: r.limits.BatchBytes, CostUnit: r.costUnit(), Memory: r.limits.Memory, Retention: r.limits.Retention,
 		ResponseBytes: r.limits.ResponseBytes, LargestResponseBytes: r.limits.LargestResponseBytes,
 		Watches: r.limits.Watches, WatchProgressEvery: r.cfg.WatchProgressEvery,
 		Stopwatch: r.cfg.Stopwatch,

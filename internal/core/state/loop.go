@@ -25,6 +25,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/core/pace"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 	"github.com/quarrystone/steadyhand/internal/core/watch"
 )
 
@@ -50,6 +51,7 @@ type Config struct {
 	StepBytes            int   // of entries, after which a step applies no more
 	CostUnit             int64 // as for pace.New
 	Memory               store.MemoryLimits
+	Retention            mvcc.Policy
 	ResponseBytes        int // zero for no limit
 	LargestResponseBytes int
 	Watches              watch.Limits  // zero for the defaults
@@ -74,6 +76,7 @@ type Loop struct {
 // New takes over a store.
 func New(cfg Config, st *store.Store) *Loop {
 	st.LimitMemory(cfg.Memory)
+	st.Retain(cfg.Retention)
 	st.LimitResponses(cmp.Or(cfg.ResponseBytes, math.MaxInt32))
 	st.AllowOversized(cfg.LargestResponseBytes)
 

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
 // A Summary describes the store as it was after one entry. Nothing that it refers to ever
@@ -30,6 +31,7 @@ type Summary struct {
 
 	Sizes
 	Expiries Expiries
+	Horizon  mvcc.Horizon
 
 	Whole    bool
 	Imported uint64
@@ -71,7 +73,7 @@ func summarize(s *store.Store, sparedMillis int64) Summary {
 		Lineage: s.Lineage(), JumpDue: s.JumpDue(), HasSkips: s.HasSkips(),
 		Roster: s.Roster(), Auth: s.Auth(), Alarms: slices.Clone(s.Alarms()),
 
-		Sizes: sizesOf(s), Expiries: expiriesOf(s, sparedMillis),
+		Sizes: sizesOf(s), Horizon: s.Horizon(), Expiries: expiriesOf(s, sparedMillis),
 
 		Whole: s.Whole(), Imported: s.Imported(), Swept: s.Swept(),
 

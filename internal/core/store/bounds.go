@@ -51,7 +51,7 @@ func (s *Store) smallStateBytes() int64 {
 	return int64(s.leaseRecords()*leaseBytes + s.sessions.ExportBytes())
 }
 
-// HistoryLimit is how much history is kept.
+// HistoryLimit is the most history that may be kept.
 func (s *Store) HistoryLimit() int64 { return s.historyLimit }
 
 // HistoryBytes is how much of it there is now.

@@ -17,6 +17,8 @@ const (
 	wideRevision = 256
 	// markerOverhead is the memory of a deleted key, beside the key itself.
 	markerOverhead = index.RecordBytes + index.EntryBytes + 96
+	// maxMarkerBytes is the most that markers may take after their history has gone.
+	maxMarkerBytes = 64 << 20
 	// minHeldBytes is the least that unfinished readings may hold back from Tidy.
 	minHeldBytes = 64 << 20
 )
@@ -34,13 +36,20 @@ func (s *Store) compact(rev int64) error {
 		return rpctypes.ErrGRPCFutureRev
 	}
 	s.explicit = rev
-	if rev > s.compacted {
-		s.compacted, s.historySeq = rev, s.seqAfter(rev)
-		if spent, ok := s.spentThrough(s.historySeq - 1); ok {
-			s.compactedSpent = spent
-		}
-	}
+	s.raiseCompacted(rev)
+	s.retention.NoteCompaction(s.loggedTime())
 	return nil
+}
+
+func (s *Store) raiseCompacted(rev int64) {
+	if rev <= s.compacted {
+		return
+	}
+	s.compacted = rev
+	s.historySeq = s.seqAfter(rev)
+	if spent, ok := s.spentThrough(s.historySeq - 1); ok {
+		s.compactedSpent = spent
+	}
 }
 
 // seqAfter returns the position of the first record after a revision. The history must have
@@ -145,7 +154,7 @@ func obsolete(rev, until, compacted int64) bool { return until <= compacted && r
 // before calling Tidy misses none. Before all that, it writes the changes that are Unwritten.
 //
 // It spares what unfinished readings need, up to MemoryLimits.HeldBytes; past that, they
-// fail or begin again. Deletion markers outlive the history, within a quarter of its limit. It may also move
+// fail or begin again. Deletion markers outlive the history, within a quarter of its limit and maxMarkerBytes. It may also move
 // records, to return memory to the system: see defragment.go.
 func (s *Store) Tidy(budget int) (more bool) {
 	budget = max(budget, 1)
@@ -254,7 +263,7 @@ func (s *Store) unlistMarker(r *record) {
 }
 
 func (s *Store) forgetMarkers(budget int) (more bool) {
-	limit := s.historyLimit / 4
+	limit := min(s.historyLimit/4, maxMarkerBytes)
 	for ; s.markerBytes > limit; budget-- {
 		_, at, _ := s.markers.Min()
 		r := s.record(at)

@@ -72,6 +72,7 @@ func (s *Store) receive(chunk *Parsed) (next Cursor, final bool, err error) {
 	s.partial, s.readings, s.ending = true, nil, nil
 	s.Release() // A sweep passes over what Tidy has not reached, so nothing may hold Tidy back.
 	s.epoch++
+	s.retention.Forget()
 	s.turnover = mvcc.NewTurnover(&s.arena, &s.bySeq)
 	s.compacted, s.historyLimit = max(s.compacted, h.Compacted), max(h.HistoryLimit, 1)
 	s.raiseForgotten(position{rev: h.ForgottenRev, seq: h.ForgottenSeq})

@@ -78,6 +78,7 @@ func (s *Store) jumpIfDue(term uint64, e *wire.Entry) {
 	if clock := e.GetClockMicros(); clock != 0 { // or else it was logged before histories jumped
 		s.rev = s.jump.from(s.rev, clock)
 		_ = s.compact(s.rev) // it cannot fail at a new revision
+		s.retention.Begin(s.moment())
 	}
 	s.jump = 0
 }

@@ -235,6 +235,9 @@ func (s *Store) newLongRead(op api.Op, req request.Request) *longRead {
 		l.ranges[i].sliced = true
 		l.oldest = min(l.oldest, l.ranges[i].rev)
 		l.present = l.present && l.ranges[i].o.Rev <= 0
+		if o := l.ranges[i].o; o.Rev > 0 && len(o.End) > 0 {
+			s.NoteReader(o.Rev)
+		}
 	}
 	return l
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 	"github.com/quarrystone/steadyhand/internal/core/lineage"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 	"github.com/quarrystone/steadyhand/internal/core/store/request"
 	"github.com/quarrystone/steadyhand/internal/core/store/session"
 )
@@ -81,6 +82,7 @@ type Store struct {
 
 	smallExports []*smallExport // unfinished, the least recently used first
 
+	retention mvcc.Retention
 	responses responses
 	limits    MemoryLimits
 	heldSeq   uint64 // Tidy stops here, for watchers; 0 if nowhere
@@ -165,8 +167,9 @@ func (s *Store) Reset() {
 			historyLimit: DefaultHistoryBytes, quotaLimit: DefaultQuotaBytes,
 		},
 		tidiedSeq: 1, responses: s.responses, limits: s.limits, awaited: s.awaited, renewed: s.renewed,
-		epoch: s.epoch + 1, observer: s.observer, omissions: s.omissions,
+		epoch: s.epoch + 1, observer: s.observer, omissions: s.omissions, retention: s.retention,
 	}
+	s.retention.Forget()
 	s.resetTable()
 	s.leases = lease.NewTable(0)
 	s.sessions.Reset()
@@ -285,6 +288,8 @@ func (s *Store) tick(t *wire.Tick) {
 	s.noteRoom()
 	s.sessions.Expire(s.clock)
 	s.expireSmallExports(s.clock)
+	s.trimTo(t.TrimTo)
+	s.retention.Tick(s.moment())
 }
 
 // Applied identifies the last entry applied.

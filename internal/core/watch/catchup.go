@@ -21,6 +21,7 @@ type lag struct {
 	survey  *store.Survey
 	visited int  // by the survey
 	busy    bool // the range has too many keys or changes for a survey to pay
+	first   bool // the watcher has never been up to date, as when it follows a list
 
 	// held is where it reads on, while the store is asked to keep the changes from there, or else 0.
 	// It is for a watcher that the hub has made to wait, which should not find itself compacted.
@@ -107,6 +108,9 @@ func (l *lane) takeTurn(st *Stream, budget int) (cost int) {
 // good part of what reading would.
 func (l *lane) catchUp(w *watcher, budget int) (cost int) {
 	s := l.hub.store
+	if w.lag.first && w.next > s.Compacted() {
+		s.NoteReader(max(w.next-1, 1))
+	}
 	switch {
 	case w.lag.encoding != nil || w.lag.resumeAt != 0:
 		cost = l.sendLarge(w, budget)

@@ -288,6 +288,7 @@ func (st *Stream) create(r request, usersAreCurrent bool) (answered bool) {
 		st.lane.current.add(w)
 	} else {
 		st.lane.startLag(w)
+		w.lag.first = true
 	}
 	return true
 }

@@ -350,3 +350,23 @@ func TestUnreadRepliesCountAgainstTheirParty(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAWatcherThatHasNeverCaughtUpAsksForItsHistory(t *testing.T) {
+	r := newRig(t, 1<<20)
+	slow := r.client()
+	slow.room = 1
+	slow.watch(&pb.WatchCreateRequest{Key: []byte("k")})
+	listed := r.put("k", 1)
+	r.put("k", 1)
+	r.settle()
+	slow.resume(10)
+	r.settle()
+	if read := r.store.Horizon().Read; read != 0 {
+		t.Errorf("a slow watcher keeps revision %d", read)
+	}
+	r.client().watch(&pb.WatchCreateRequest{Key: []byte("k"), StartRevision: listed + 1})
+	r.settle()
+	if read := r.store.Horizon().Read; read != listed {
+		t.Errorf("a watcher that follows a list at %d keeps revision %d", listed, read)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
 const (
@@ -80,11 +81,12 @@ type Plan struct {
 
 // Wishes are an operator's figures.
 type Wishes struct {
-	Total, HistoryBytes, QuotaBytes int64  // zero leaves one to be derived
-	MaxWriteKeys                    uint32 // zero means any number
-	MaxCommandCost                  int64  // zero leaves the default
-	RequestBytes, TxnOps            uint64 // likewise
-	LinkMbit                        uint32 // what the network can send; zero if that is no limit
+	Total, HistoryBytes, QuotaBytes int64        // zero leaves one to be derived
+	Retention                       *mvcc.Policy // nil leaves it to HistoryBytes, or else to the default
+	MaxWriteKeys                    uint32       // zero means any number
+	MaxCommandCost                  int64        // zero leaves the default
+	RequestBytes, TxnOps            uint64       // likewise
+	LinkMbit                        uint32       // what the network can send; zero if that is no limit
 }
 
 // Share makes a plan. Without a total it takes one from the machine.
@@ -121,7 +123,7 @@ func (m machine) share(w Wishes) (Plan, error) {
 		return Plan{}, err
 	}
 	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
-	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(shrink(int(l.HistoryBytes))))
+	p.planHistory(w)
 
 	l.StateBytes = p.Total - p.reserved()
 	if p.Total < Least && l.HistoryBytes <= p.Total/20 { // It fits only while the queues are not all full.
@@ -134,6 +136,19 @@ func (m machine) share(w Wishes) (Plan, error) {
 	l.LargestResponseBytes = min(p.HeapBytes()/5*3, maxResponseBytes)
 	l.QuotaBytes = cmp.Or(w.QuotaBytes, min(l.QuotaBytes, l.StateBytes))
 	return p, nil
+}
+
+// planHistory sets aside a fixed size if one is wished for. Otherwise it sets aside a little, and the history borrows the rest.
+func (p *Plan) planHistory(w Wishes) {
+	l := &p.Limits
+	l.HistoryBytes = cmp.Or(w.HistoryBytes, int64(p.shrink(int(l.HistoryBytes))))
+	l.HistoryBorrows = w.HistoryBytes == 0
+	switch {
+	case w.Retention != nil:
+		l.Retention = *w.Retention
+	case w.HistoryBytes == 0:
+		l.Retention = mvcc.DefaultPolicy()
+	}
 }
 
 func (p Plan) shrink(bytes int) int { return int(float64(bytes) * min(1, float64(p.Total)/full)) }
@@ -174,7 +189,7 @@ func (p Plan) HeapBytes() int { return int(p.RuntimeLimit(p.Total)) }
 
 // String describes the plan for the log.
 func (p Plan) String() string {
-	return fmt.Sprintf("%s, of which %s for keys and leases with their overhead, and %s for history",
+	return fmt.Sprintf("%s, of which %s for keys and leases with their overhead, and %s set aside for history",
 		text(p.Total), text(p.Limits.StateBytes), text(p.Limits.HistoryBytes))
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
 )
 
 func TestFiveGiBHoldTwoMillionKeysAtFullSpeed(t *testing.T) {
@@ -17,6 +18,7 @@ func TestFiveGiBHoldTwoMillionKeysAtFullSpeed(t *testing.T) {
 	want.StateBytes, want.QuotaBytes, want.ResponseBytes = got.StateBytes, got.StateBytes, got.ResponseBytes
 	want.LargestResponseBytes = got.LargestResponseBytes
 	want.Memory, want.Watches, want.CatchUpTailBytes = got.Memory, got.Watches, 5<<30/8
+	want.HistoryBorrows, want.Retention = true, mvcc.DefaultPolicy()
 	if got != want {
 		t.Errorf("limits are %+v, want %+v", got, want)
 	}
@@ -84,4 +86,11 @@ func liveBytes(p Plan) int {
 		2*p.InboxBytes + 2*p.UnsentBytes + p.EtcdBytes + p.LoginBytes + l.ResponseBytes +
 		l.Watches.EventBytes + l.Watches.WatcherBytes + p.FrameBytes + p.WatchStreams*streamBytes +
 		fixedBytes - programBytes
+}
+
+func TestAFixedSizeOfHistoryIsNeitherCutByAgeNorPassed(t *testing.T) {
+	p, err := Share(Wishes{Total: 5 << 30, HistoryBytes: 1 << 30})
+	if l := p.Limits; err != nil || l.HistoryBytes != 1<<30 || l.HistoryBorrows || l.Retention != (mvcc.Policy{}) {
+		t.Errorf("limits are %+v, %v", l, err)
+	}
 }

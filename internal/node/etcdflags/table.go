@@ -19,8 +19,7 @@ var rules = []rule{
 	{flags: "backend-batch-interval backend-batch-limit backend-bbolt-freelist-type bootstrap-defrag-threshold-megabytes " +
 		"stop-grpc-service-on-defrag? txn-mode-write-with-shared-buffer?",
 		why: "there is no database file to tune or defragment"},
-	{flags: "auto-compaction-mode auto-compaction-retention compaction-batch-limit compaction-sleep-interval",
-		why: "history is always trimmed, to --history-bytes"},
+	{flags: "compaction-batch-limit compaction-sleep-interval", why: "history is freed a little at a time, with no pause"},
 	{flags: "memory-mlock?", why: "memory is not locked, so run without swap"},
 	{flags: "corrupt-check-time compact-hash-check-time initial-corrupt-check? compact-hash-check-enabled?",
 		why: "the log and checkpoints are checked whenever they are read"},
@@ -61,7 +60,7 @@ var differences = map[string]string{
 	"peer-cert-file": "", "peer-key-file": "", "peer-trusted-ca-file": "", "peer-client-cert-file": "", "peer-client-key-file": "",
 	"peer-crl-file": "", "peer-cert-allowed-cn": "", "peer-cert-allowed-hostname": "",
 	"cipher-suites": "", "tls-min-version": "", "tls-max-version": "",
-	"log-level": "", "initial-cluster-state": "",
+	"log-level": "", "initial-cluster-state": "", "auto-compaction-mode": "",
 
 	"advertise-client-urls":             "defaults to --listen-client-urls",
 	"config-file":                       "may also set Steadyhand's own flags",
@@ -69,6 +68,7 @@ var differences = map[string]string{
 	"data-dir":                          "defaults to NAME.steadyhand; a folder of etcd's is refused",
 	"auth-token":                        "a [JWT](security.md#jwts) from a login outlives changes to other users and to roles",
 	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it, [through a relay too](security.md#relays)",
+	"auto-compaction-retention":         "five minutes by default, and always [within the memory budget](history.md)",
 	"bcrypt-cost":                       "a cost out of range is an error",
 	"max-concurrent-streams":            "16,384 by default, and if given also limits a native connection's watches",
 	"max-request-bytes":                 "lowered, with a warning, to 32 MiB or a 48th of the memory budget",

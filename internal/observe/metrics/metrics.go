@@ -100,6 +100,8 @@ func (s scrape) traffic() {
 	s.gauge("steadyhand_clients", clients, float64(f.EtcdClients), "protocol", "etcd")
 	s.gauge("steadyhand_serving", "1 unless this replica is starting, catching up, stopping or diverged.", bit(s.status.Serving))
 	s.gauge("steadyhand_figures_age_seconds", "The age of the snapshot behind most of these metrics.", f.Age.Seconds())
+	s.gauge("steadyhand_history_seconds", "How far back the history is known to reach.", f.HistorySpan.Seconds())
+	s.gauge("steadyhand_history_wanted_seconds", "How far back it should reach, or 0 if that does not go by time.", f.HistoryPeriod.Seconds())
 	s.gauge("steadyhand_leases", "Leases that have not expired.", float64(f.Leases))
 	s.gauge("steadyhand_disk_delay_seconds", "The latest sync of the log, or the one in progress if that is longer.", f.DiskDelay.Seconds())
 	s.gauge("steadyhand_loop_delay_seconds", "The most that the loop has lately been kept waiting.", f.LoopDelay.Seconds())

@@ -1,0 +1,30 @@
+package replica
+
+import "github.com/quarrystone/steadyhand/internal/core/store/mvcc"
+
+// The leader decides how much history there is, and logs that in its ticks: a limit in bytes, and a revision to trim to.
+// So no other replica's flags, memory or readers decide what a command does.
+
+// historyCeiling is the most history that the memory allows. It borrows only half of what the keys leave, since the
+// limit lags by a tick, values are rounded up, and counting at past revisions takes memory too.
+func (l *Limits) historyCeiling(footprint int64) int64 {
+	if !l.HistoryBorrows {
+		return l.HistoryBytes
+	}
+	return l.HistoryBytes + max(l.StateBytes-footprint, 0)/2
+}
+
+// trimTo is the revision before which no replica wants the history. A peer's readers still count after it
+// falls silent, since their next pages will come to another.
+func (r *Replica) trimTo() int64 {
+	read := r.summary.Horizon.Read
+	for _, p := range r.peers {
+		if r.now-p.heardAt < mvcc.ReaderTimeout {
+			read = mvcc.OlderRead(read, p.report.OldestRead)
+		}
+	}
+	if rev := r.summary.Horizon.TrimTo(read); rev > max(r.summary.Compacted, 1) {
+		return rev
+	}
+	return 0
+}

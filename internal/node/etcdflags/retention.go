@@ -1,0 +1,34 @@
+package etcdflags
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/core/store/mvcc"
+)
+
+// Retention reads --auto-compaction-mode and --auto-compaction-retention. It returns nil if no retention is given.
+// As in etcd, a bare number is hours unless the mode is "revision", and zero keeps everything.
+func Retention(mode, retention string) (*mvcc.Policy, error) {
+	if mode != "" && mode != "periodic" && mode != "revision" {
+		return nil, fmt.Errorf("--auto-compaction-mode must be periodic or revision, not %q", mode)
+	}
+	if retention == "" {
+		return nil, nil
+	}
+	number, err := strconv.ParseInt(retention, 10, 64)
+	isCount := err == nil && number >= 0
+	if mode == "revision" && isCount {
+		return &mvcc.Policy{Revisions: number}, nil
+	}
+	text := retention
+	if isCount {
+		text += "h"
+	}
+	period, err := time.ParseDuration(text)
+	if err != nil || period < 0 {
+		return nil, fmt.Errorf("--auto-compaction-retention must be a time such as 30m, or a number of hours or revisions, not %q", retention)
+	}
+	return &mvcc.Policy{Period: period}, nil
+}
