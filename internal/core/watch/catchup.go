@@ -119,7 +119,7 @@ func (l *lane) catchUp(w *watcher, budget int) (cost int) {
 		s.WriteChanges(budget)
 		cost = budget
 	case w.lag.held >= s.Tidied():
-		cost = l.readHistory(w, w.lag.held, budget)
+		cost = l.readHeld(w, budget)
 	case w.next < s.Compacted():
 		l.hub.moveHold(w, 0)
 		cost = l.survey(w, budget)
@@ -139,6 +139,29 @@ func (l *lane) catchUp(w *watcher, budget int) (cost int) {
 		l.current.add(w)
 	}
 	return turnCost + cost
+}
+
+// readHeld is for a watcher whose changes the store is keeping. One with few keys takes a short survey, or else
+// each of a fleet's watchers would read through the whole of a deletion of all their keys.
+func (l *lane) readHeld(w *watcher, budget int) (cost int) {
+	h := l.hub
+	w.lag.survey = nil
+	if near := h.store.Head()-w.lag.held <= shortHistory; near || w.lag.busy {
+		return l.readHistory(w, w.lag.held, budget)
+	}
+	survey := h.store.Survey([]byte(w.key), []byte(w.end), w.next)
+	survey.Resumed = true // what is held outlasts a client's compaction
+	cost, done := survey.Step(shortHistory)
+	w.lag.busy = true
+	if !done {
+		return cost
+	}
+	changes, through, ok := survey.Result(h.changes[:0])
+	count, _ := measureBatch(changes, w.view, 0, w.stream.stepLimit())
+	if fitsOneResponse := ok && count == len(changes); fitsOneResponse {
+		cost += l.replay(w, changes, through) // which ends its lag, and so its hold
+	}
+	return cost
 }
 
 // readHistory sends whole revisions from a position, which is the first of one.

@@ -3,6 +3,8 @@ package watch
 import (
 	"cmp"
 	"hash/maphash"
+
+	"github.com/tidwall/btree"
 )
 
 // A span is an etcd key range: one key if end is empty, and all from key if end is "\x00".
@@ -15,6 +17,14 @@ func (s span) contains(key []byte) bool {
 		return s.key == string(key)
 	}
 	return s.key <= string(key) && before(key, s.end)
+}
+
+// everything is the span of all keys.
+var everything = span{end: unbounded}
+
+// overlaps reports whether s has any key of a span that has an end.
+func (s span) overlaps(wide span) bool {
+	return s.contains([]byte(wide.key)) || wide.contains([]byte(s.key))
 }
 
 func before(key []byte, end string) bool { return end == unbounded || string(key) < end }
@@ -44,8 +54,9 @@ type group struct {
 
 // An index finds the groups that a key concerns.
 type index struct {
-	keys   map[string]*group
-	ranges *group // a treap by span, in which lastEnd prunes the search
+	keys    map[string]*group
+	ordered btree.Map[string, *group] // the same groups, for a deletion of a range
+	ranges  *group                    // a treap by span, in which lastEnd prunes the search
 	// seed makes the priorities. They decide no result, and a client that knew them could make the tree a list.
 	seed maphash.Seed
 }
@@ -58,6 +69,7 @@ func (x *index) add(w *watcher) {
 		g = &group{span: w.span, lastEnd: w.end}
 		if w.end == "" {
 			x.keys[w.key] = g
+			x.ordered.Set(w.key, g)
 		} else {
 			g.priority = maphash.Comparable(x.seed, g.span)
 			below, above := x.ranges.split(g.span)
@@ -79,6 +91,7 @@ func (x *index) remove(w *watcher) {
 	case n > 0:
 	case g.end == "":
 		delete(x.keys, g.key)
+		x.ordered.Delete(g.key)
 	default:
 		x.ranges = x.ranges.without(g)
 	}
@@ -118,6 +131,45 @@ func (g *group) match(key []byte, groups []*group) []*group {
 		}
 	}
 	return groups
+}
+
+// someWatchers returns up to so many of the watchers that overlap a span that has an end, and whether those are all.
+func (x *index) someWatchers(wide span, most int) (watchers []*watcher, all bool) {
+	all = true
+	x.overlapping(wide, func(g *group) bool {
+		taken := min(len(g.watchers), most-len(watchers))
+		watchers = append(watchers, g.watchers[:taken]...)
+		all = taken == len(g.watchers)
+		return all
+	})
+	return watchers, all
+}
+
+// overlapping visits the groups that overlap a span that has an end, until visit returns false. Visit must not add or remove any.
+func (x *index) overlapping(wide span, visit func(*group) bool) {
+	more := true
+	x.ordered.Ascend(wide.key, func(key string, g *group) bool {
+		if !before([]byte(key), wide.end) {
+			return false
+		}
+		more = visit(g)
+		return more
+	})
+	if more {
+		x.ranges.overlapping(wide, visit)
+	}
+}
+
+func (g *group) overlapping(wide span, visit func(*group) bool) (more bool) {
+	for ; g != nil && before([]byte(wide.key), g.lastEnd); g = g.right {
+		if !g.left.overlapping(wide, visit) || !before([]byte(g.key), wide.end) {
+			return false
+		}
+		if g.overlaps(wide) && !visit(g) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s span) less(other span) bool {

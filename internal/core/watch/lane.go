@@ -37,6 +37,7 @@ type lane struct {
 	position uint64
 	revision int64
 	round    round
+	demoting bool // the last pump left watchers that must lag before the lane can move
 
 	lagging   list.List // of *Stream with lagging watchers, in turn; a full one drops out until Resume
 	unread    list.List // of *Stream that is charged for a response, the oldest first
@@ -132,15 +133,19 @@ func (l *lane) busy() bool {
 
 func (l *lane) pump(budget int) {
 	s := l.hub.store
+	l.demoting = false
 	switch {
 	case l.position == s.Head():
 	case l.current.empty() || l.position < s.Tidied():
-		l.skipAhead()
+		l.skipAhead(budget)
 	default:
 		l.deliver(deliveryFactor * budget)
 	}
 	if l.round.phase != idle {
 		return // a watcher that caught up now would miss what the round has matched already
+	}
+	if l.demoting {
+		return // or they would catch up with the lane, which has not moved, and be demoted again
 	}
 	for budget > 0 && l.canFeed() {
 		l.feed()
@@ -155,28 +160,23 @@ func (l *lane) pump(budget int) {
 
 // skipAhead is for a lane that nobody depends on, or that has fallen so far behind that the store no
 // longer has its changes. Each watcher must then find out for itself whether it missed anything.
-func (l *lane) skipAhead() {
-	for e := l.hub.streams.Front(); e != nil && !l.current.empty(); e = e.Next() {
-		st := e.Value.(*Stream)
-		if st.lane != l {
-			continue
-		}
-		st.watchers.Scan(func(_ int64, w *watcher) bool {
-			if w.group != nil {
-				l.demote(w)
-			}
-			return true
-		})
+func (l *lane) skipAhead(budget int) {
+	watchers, all := l.current.someWatchers(everything, budget)
+	for _, w := range watchers {
+		l.demote(w)
 	}
 	l.round = round{}
-	l.position, l.revision = l.hub.store.Head(), l.hub.store.Revision()
+	l.demoting = !all
+	if all {
+		l.position, l.revision = l.hub.store.Head(), l.hub.store.Revision()
+	}
 }
 
 // deliver works on the present round, or begins one.
 func (l *lane) deliver(budget int) {
 	r := &l.round
 	if r.phase == idle {
-		if l.passUnwritten() {
+		if l.passUnwritten(budget) {
 			return
 		}
 		*r = round{phase: matching, end: l.position, revision: l.revision, touched: r.touched[:0], left: -1}
