@@ -35,7 +35,7 @@ Three things could show a hollow record.
 - **The store runs ahead of its own log.** So publishing goes by the commit index on the disk.
 - **A damaged log** may end too soon. The store knows what it lacks, passes that on in its exports, and its replica does not serve until it has been compacted.
 
-Each of the first two conditions, and the wait for compaction, was removed in turn, and a test in `sim/lean_test.go` failed each time. The third is tested in the store, but no test reaches the replica's refusal to serve.
+Each of these conditions, and the wait for compaction, was removed in turn, and a test in `sim/lean_test.go` failed each time.
 
 ## What it gains by itself
 

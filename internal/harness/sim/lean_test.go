@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
 
 // heavilyWritten returns three replicas whose history is several times the log between two checkpoints, and
@@ -143,5 +144,28 @@ func TestTheLogIsFreedWhenHeavyWritesStop(t *testing.T) {
 				t.Errorf("%s keeps %d bytes of log", m.name, q.Depth)
 			}
 		}
+	}
+}
+
+// Only damage can leave such a file in the chain with too short a log. Here it is put there by hand.
+func TestAReplicaDoesNotServeAHollowHistory(t *testing.T) {
+	t.Parallel()
+	c, write := heavilyWritten(t)
+	m := followers(c)[0]
+	m.PowerOff()
+	names, _ := m.Disk.List()
+	for _, number := range vfs.Numbers(names, "checkpoint-deferred-") {
+		_ = m.Disk.Rename(vfs.NumberedName("checkpoint-deferred-", number), vfs.NumberedName("checkpoint-", number))
+	}
+	m.flips++
+	m.Start()
+	c.Run(2 * time.Second)
+	if !m.store.LacksHistory() || m.Status().Serving {
+		t.Fatalf("it lacks history: %v%s", m.store.LacksHistory(), c.describe())
+	}
+	write(5*time.Second, c.Whole)
+	c.Run(100 * ms)
+	if !c.Whole() || !bytes.Equal(historyOf(m), historyOf(c.Leader())) {
+		t.Errorf("it does not serve the leader's history%s", c.describe())
 	}
 }
