@@ -48,6 +48,9 @@ Each of these conditions, and the wait for compaction, was removed in turn, and 
 The second run was starved of processors, so its latencies say nothing. Copying on the state loop falls with the bytes. It was not moved off that loop, where it goes in steps of 256 KiB:
 another goroutine could read records only if tidying and defragmenting left them in place.
 
+With [the new pacing](disk-share.md) too, a million keys and a history of 1 GiB, the disk took 78 MB/s once the first base was written: 66 for the log, and the rest for increments.
+No further base fell within those 100 s. Bases should add about 5.
+
 ## What it costs
 
 - The log is kept for as long as the history, and a restart replays that in place of importing it.
