@@ -72,11 +72,10 @@ type call struct {
 	place    int // in the minder's agenda, from 1; 0 if it is looked at only when nudged
 	nudged   bool
 
-	upload       upload
-	arrivesOn    *link   // which is bringing its large answer, so that no further copy is wanted
-	asideOn      []*link // may yet bring its only result; see setAside
-	fetched      bool    // see fetchFromAside
-	inconclusive error   // how it ends if the copies that are out do no better; see api.Inconclusive
+	upload    upload
+	arrivesOn *link   // which is bringing its large answer, so that no further copy is wanted
+	asideOn   []*link // may yet bring its only result; see setAside
+	fetched   bool    // see fetchFromAside
 
 	stopped error // why it ended without an answer
 	done    bool

@@ -19,7 +19,7 @@ since they answer reads themselves. Relays also hide a fault: at a verdict a few
 
 **Merging watches.** Every watch starts on a stream of its own, so that a replica checks its credential and its start. It joins another once both have caught up, and the other has had no
 event since its place. A client that stops reading leaves the shared stream and later reads history, so the relay queues nothing for it. A stream with several watches is passed on as it is.
-Its progress answer needs one revision for all of them, which separate feeds might never agree on (only reasoned about).
+Its progress answer needs one revision for all of them, which separate feeds might never agree on (only reasoned about). [Pools](watch-pools.md) have since replaced this.
 
 **Finding members** is automatic only when the endpoints are a majority under their advertised URLs. Always following would pull clients off the relays, and hand out addresses that fail behind a NAT.
 

@@ -35,6 +35,24 @@ so a verdict that is withdrawn moves nothing more. Leaving a replica that is onl
 - Joining asks for a watch again, which an expired token can do only with a receipt. A stream without one stays where it is. So tokens are not merged in the first of a chain of two relays.
 - Two equal watches of one stream would get an event one after the other, though the first may fill the stream. Such a stream is not pooled.
 
+**Gain.** The commit alone against its parent, alternately, three runs each, on a busy 32-core machine. 60,000 workers, 50 to a connection, had two watches each through four relays, and the shared key changed every 5 s. Every event was checked.
+
+| | Before | Pools |
+|---|---|---|
+| p99 of a renewal, ms | 703, 295, 351 | 60, 71, 92 |
+| A change reaches 99%, ms | 951, 418, 644 | 176, 192, 218 |
+| The relays' cores | 2.7, 2.9, 2.5 | 2.5, 2.3, 2.1 |
+| The relays' peak MiB | 2,586, 2,609, 2,722 | 1,964, 2,002, 1,955 |
+
+A resting worker's two watches take about 0.7 KB of a relay's heap, where they took 1.4. `feeds.BenchmarkAChange` passes a change on in 58 ns a worker, without the sockets.
+Busy watches are no slower, within a noise of 50%: 500 of one prefix, by either client, and 5,000 of their own keys.
+
+40,000 workers on four relays then lost no event, call or lease through two slow replicas, a killed relay, a reconnection of all and the death of half, in one run on that machine.
+**Reconnection still stalls them:** 99% had their watches back after 3.5 s, and renewals, which this pace does not hold up, took 2.8 s. The load's own processes were short of CPU then too.
+
+Reusing the buffers of a link's batches cut what they allocate, from a relay's start to 8 s into the load, from 61 MB to 6. Those were single profiles, with 15,000 and 10,000 workers.
+Spacing a link's writes was not tried: they are 9% of a relay's time, and a timer would add up to a millisecond to a call.
+
 **Cost.** Each lasting watch is created twice. For the millisecond that joining takes, a `Compact` can end it, as it can any watch that moves, if that removes an event which it needs.
 
 **Tests.** `feeds.TestNoEventReachesAUserWhoMayNotReadIt` revokes users at random among moves, joins and slow readers. Of its 100 seeds, 24 fail without the guard at a merge, 83 without guards at a move,
