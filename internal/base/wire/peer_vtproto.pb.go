@@ -1003,6 +1003,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HistoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryBytes))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.OldestRead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestRead))
 		i--
@@ -2427,6 +2434,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.OldestRead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestRead))
+	}
+	if m.HistoryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryBytes))
 	}
 	if m.StateDelay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StateDelay))
@@ -6236,6 +6246,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestRead |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 371:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBytes", wireType)
+			}
+			m.HistoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

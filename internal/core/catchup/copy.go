@@ -116,6 +116,15 @@ func (f *Fetcher) restartFile(v *View) {
 	f.copy.rebase = true
 }
 
+// historyBytes is about the most history that a copy has to bring. The limit may be far above that, since it follows the free memory.
+func (v *View) historyBytes() int64 {
+	largest := int64(store.DefaultHistoryBytes)
+	for _, p := range v.Peers {
+		largest = max(largest, p.Report.HistoryBytes)
+	}
+	return min(largest, v.Summary.HistoryLimit)
+}
+
 // reviewCopy begins a copy, or starts it again, if the disk or the history calls for that.
 func (f *Fetcher) reviewCopy(v *View) {
 	c := &f.copy
@@ -127,7 +136,7 @@ func (f *Fetcher) reviewCopy(v *View) {
 		f.log.Info("the leader is in another era; copying everything")
 		f.restartCopy(v, true)
 	}
-	hopelessBytes := hopelessFactor*(v.Summary.Footprint+v.Summary.HistoryLimit) + f.limits.MaxLogBytes
+	hopelessBytes := hopelessFactor*(v.Summary.Footprint+v.historyBytes()) + f.limits.MaxLogBytes
 	if c.phase == Receiving && f.disk.File().Bytes > hopelessBytes {
 		f.log.Warn("the copy is slower than the writes; starting it again, to free the disk", "bytes", f.disk.File().Bytes)
 		f.restartFile(v)

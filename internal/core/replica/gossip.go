@@ -122,7 +122,7 @@ func (r *Replica) report() *wire.Report {
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,
-		MemoryHolds: r.limits.StateBytes, OldestRead: r.summary.Horizon.Read,
+		MemoryHolds: r.limits.StateBytes, OldestRead: r.summary.Horizon.Read, HistoryBytes: r.summary.HistoryBytes,
 		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
 		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)),
