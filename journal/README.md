@@ -104,6 +104,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
 - [new-user](new-user.md): the README and every example, followed from a fresh clone on two cores, and what that found.
 - [command-cost](command-cost.md): every command is priced before it runs; costly ones are deferred and paced.
+- [past-pages](past-pages.md): a page at a past revision is counted from the index, less what has been created and deleted since.
+- [retention](retention.md): the leader logs a revision to trim to, by age, size and the lists under way.
 - [range-deletion](range-deletion.md): a range of any size is deleted at once, and its markers are written afterwards.
 - [test-changes](test-changes.md): every changed test, and its separate review.
 - [shares](shares.md): dividing limits among users, addresses and strangers, and bounding the clients' part of a step.
@@ -438,3 +440,4 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B312, B316, B317](b312-probes.md): probes that pass on etcd failed, the boot waited for peers, and failed dials were not logged.
 - [B314](b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
 - [B319](b319-lock-on-nfs.md): the data folder's lock did not cross hosts.
+- [B500](b500-deletion-scans-watchers.md): a large deletion visited every watcher, and each that it concerned read all of it.

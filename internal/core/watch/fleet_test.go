@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 func workerKey(i int) string { return fmt.Sprintf("/workers/%07d/orders", i) }
@@ -121,6 +123,10 @@ func BenchmarkIdleFleet(b *testing.B) {
 			r.put("b", 1)
 			r.delete("a", "c")
 			r.settle()
+			for range 2 { // which settle the deletion, so that the next is done in slices too
+				r.index++
+				r.store.Apply(r.index, 1, &wire.Entry{Tick: new(wire.Tick)}, nil)
+			}
 		}
 	})
 }
