@@ -168,6 +168,7 @@ func (t *Transport) greet(ctx context.Context, socket net.Conn, address string, 
 	t.noteClientURLs(to.id, answer)
 	_ = l.SetDeadline(time.Time{})
 	l.roundTrip = time.Since(began)
+	l.flow.timed(l.roundTrip)
 	return l, nil
 }
 

@@ -32,10 +32,27 @@ type message interface {
 	UnmarshalVTUnsafe([]byte) error
 }
 
-// appendFrame appends m, after its length.
+// A frame begins with four bytes: two bits for its kind, and a number.
+type frameKind uint32
+
+const (
+	wholeFrame frameKind = iota // a message of so many bytes follows
+	beginFrame                  // a message of so many bytes will come in parts
+	partFrame                   // so many of its bytes follow
+	ackFrame                    // so many more parts have arrived
+
+	headerBytes = 4
+	kindShift   = 30
+)
+
+func appendHeader(buffer []byte, kind frameKind, number int) []byte {
+	return binary.BigEndian.AppendUint32(buffer, uint32(kind)<<kindShift|uint32(number))
+}
+
+// appendFrame appends m whole.
 func appendFrame(buffer []byte, m message) []byte {
 	size := m.SizeVT()
-	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, 4+size), uint32(size))
+	buffer = appendHeader(slices.Grow(buffer, headerBytes+size), wholeFrame, size)
 	if _, err := m.MarshalToSizedBufferVT(buffer[len(buffer) : len(buffer)+size]); err != nil {
 		panic(err)
 	}
@@ -47,28 +64,54 @@ var (
 	errOtherVersion = fmt.Errorf("%w", errRefused)
 )
 
-// readFrame reads the next frame into m, which keeps the frame's memory.
+// readFrame reads the next frame, which must be a whole message, into m. That keeps the frame's memory.
 func readFrame(r *bufio.Reader, m message, limit int) (size int, err error) {
-	header, err := r.Peek(4)
+	kind, size, err := readHeader(r, limit)
 	if err != nil {
 		return 0, err
 	}
-	if size = int(binary.BigEndian.Uint32(header)); size > limit {
-		return 0, fmt.Errorf("%w: %d bytes is over the limit of %d", errMalformed, size, limit)
+	if kind != wholeFrame {
+		return 0, fmt.Errorf("%w: a frame of kind %d", errMalformed, kind)
 	}
-	_, _ = r.Discard(4)
-	var frame []byte
-	for filled := 0; filled < size; filled = len(frame) {
-		more := min(size-filled, max(trustedFrameBytes, 3*filled))
-		frame = slices.Grow(frame, more)[:filled+more]
-		if _, err := io.ReadFull(r, frame[filled:]); err != nil {
-			return 0, err
+	encoded, err := readMore(r, nil, size)
+	if err != nil {
+		return 0, err
+	}
+	return size, decode(encoded, m)
+}
+
+func readHeader(r *bufio.Reader, limit int) (kind frameKind, number int, err error) {
+	encoded, err := r.Peek(headerBytes)
+	if err != nil {
+		return 0, 0, err
+	}
+	header := binary.BigEndian.Uint32(encoded)
+	number = int(header & (1<<kindShift - 1))
+	if number > limit {
+		return 0, 0, fmt.Errorf("%w: %d bytes is over the limit of %d", errMalformed, number, limit)
+	}
+	_, _ = r.Discard(headerBytes)
+	return frameKind(header >> kindShift), number, nil
+}
+
+// readMore appends so many bytes to b.
+func readMore(r io.Reader, b []byte, bytes int) ([]byte, error) {
+	for end := len(b) + bytes; len(b) < end; {
+		filled := len(b)
+		more := min(end-filled, max(trustedFrameBytes, 3*filled))
+		b = slices.Grow(b, more)[:filled+more]
+		if _, err := io.ReadFull(r, b[filled:]); err != nil {
+			return nil, err
 		}
 	}
-	if err := m.UnmarshalVTUnsafe(frame); err != nil {
-		return 0, fmt.Errorf("%w: %w", errMalformed, err)
+	return b, nil
+}
+
+func decode(encoded []byte, m message) error {
+	if err := m.UnmarshalVTUnsafe(encoded); err != nil {
+		return fmt.Errorf("%w: %w", errMalformed, err)
 	}
-	return size, nil
+	return nil
 }
 
 // A progressReader gives notice of bytes that came and completed no frame. A megabyte takes seconds on a

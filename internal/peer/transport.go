@@ -86,10 +86,14 @@ func New(cfg Config) *Transport {
 
 // Send queues a message, or drops it if the lane is full or leads to no peer. It never blocks.
 func (t *Transport) Send(to uint64, lane wire.Lane, m *wire.Message) {
-	const overhead = 256
 	if r := t.route(to); r != nil {
-		r.lanes[lane].Offer(m, m.SizeVT()+overhead)
+		r.lanes[lane].Offer(m, queuedBytes(m))
 	}
+}
+
+func queuedBytes(m *wire.Message) int {
+	const overhead = 256
+	return m.SizeVT() + overhead
 }
 
 // Queues measures every lane.

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
@@ -27,7 +26,8 @@ type uplinkWatch struct {
 }
 
 type watchedSocket struct {
-	conn syscall.RawConn
+	link *link
+	peer uint64
 	lane wire.Lane
 	last socketProgress
 }
@@ -50,9 +50,9 @@ func (t *Transport) Uplink() uplink.Sample {
 }
 
 // watch includes a connection in the samples, until the function that it returns is called.
-func (w *uplinkWatch) watch(conn syscall.RawConn, lane wire.Lane) (stop func()) {
-	s := &watchedSocket{conn: conn, lane: lane}
-	s.last, _ = readProgress(conn) // it may have been watched before
+func (w *uplinkWatch) watch(l *link, peer uint64, lane wire.Lane) (stop func()) {
+	s := &watchedSocket{link: l, peer: peer, lane: lane}
+	s.last, _ = s.progress() // it may have been watched before
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.sockets[s] = struct{}{}
@@ -67,6 +67,7 @@ func (w *uplinkWatch) run(ctx context.Context) {
 	began := time.Now()
 	var sockets []*watchedSocket
 	var delivered uint64
+	waiting := map[uint64]bool{} // by peer
 	for {
 		select {
 		case <-w.asked:
@@ -82,10 +83,12 @@ func (w *uplinkWatch) run(ctx context.Context) {
 
 		sample := uplink.Sample{At: time.Since(began), Delivered: delivered}
 		for _, s := range sockets {
-			if progress, ok := readProgress(s.conn); ok {
-				s.add(progress, &sample)
+			if s.add(&sample) {
+				waiting[s.peer] = true
 			}
 		}
+		sample.Waiting = len(waiting)
+		clear(waiting)
 		delivered = sample.Delivered
 		w.mu.Lock()
 		w.latest = sample
@@ -94,15 +97,26 @@ func (w *uplinkWatch) run(ctx context.Context) {
 	}
 }
 
-// add counts a connection's progress since the last look.
-func (s *watchedSocket) add(now socketProgress, sample *uplink.Sample) {
-	sample.Delivered += now.acked - s.last.acked
+// progress is the kernel's account of the connection, or failing that its flow's.
+func (s *watchedSocket) progress() (_ socketProgress, full bool) {
+	delivered, full := s.link.flow.progress()
+	if s.link.raw != nil {
+		if progress, ok := readProgress(s.link.raw); ok {
+			return progress, full
+		}
+	}
+	return socketProgress{acked: delivered}, full
+}
+
+// add counts a connection's progress since the last look, and reports whether its data waits for the link.
+func (s *watchedSocket) add(sample *uplink.Sample) (waits bool) {
+	now, waits := s.progress()
+	sample.Delivered += max(now.acked, s.last.acked) - s.last.acked // A socket that has just closed has no account.
 	if s.lane == wire.Log {
 		sample.Peers++
 		// The kernel's figure for its queue includes overheads, so the acknowledgements must bear it out.
-		if now.written-s.last.written < now.queued && now.acked < s.last.written {
-			sample.Waiting++
-		}
+		waits = waits || (now.written-s.last.written < now.queued && now.acked < s.last.written)
 	}
 	s.last = now
+	return waits
 }

@@ -271,6 +271,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 		r.leave()
 	}
 	if report.AwaitsRest == r.term {
+		p.link.entriesAt = r.now // Heartbeats pass a long append, and Raft may answer each answer by repeating it.
 		r.countActive(p)
 	}
 	if r.role == raft.StateLeader {
