@@ -270,6 +270,9 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 		f.reject(v, job.Err)
 		return
 	}
+	if !c.tied() {
+		c.course.tiedAt = v.Now
+	}
 	c.cursor = job.Next
 	chunk := store.Chunk{Data: job.Data, Next: job.Next, Current: job.Final, Final: job.Final}
 	if !job.Final {
@@ -278,6 +281,7 @@ func (f *Fetcher) takeImport(v *View, job *state.Import) {
 	}
 	c.phase = Sweeping
 	c.final = chunk
+	c.course.receivedAt = v.Now
 	f.closeStream(v.Now)
 	f.tiedPatience = 0
 }
@@ -311,6 +315,8 @@ func (f *Fetcher) endCopy(v *View) {
 	f.host.CopyEnded()
 	f.log.Info("state copied", "index", v.Summary.Index, "bytes", f.disk.File().Bytes,
 		"took", (v.Now - c.course.began).Round(time.Millisecond), "waited_for_disk", c.course.diskWait.Round(time.Millisecond),
+		"small_state_took", (c.course.receivedAt - c.course.tiedAt).Round(time.Millisecond),
+		"installing_took", (v.Now - c.course.receivedAt).Round(time.Millisecond),
 		"fetches", c.course.fetches, "abandoned", c.course.abandoned)
 	f.host.Again()
 }

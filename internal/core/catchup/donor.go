@@ -8,6 +8,10 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
+// chunksARun is the most that one step of the state loop makes. A busy loop applies more than one chunk's
+// worth of entries in each, and a copy can only end by outrunning those.
+const chunksARun = 4
+
 // A Source is what a Donor asks of its replica.
 type Source interface {
 	// Applied returns the last entry applied. The state is not sound during a copy, or once it has diverged.
@@ -31,7 +35,7 @@ type Donor struct {
 	source Source
 
 	turns     []*outStream // those with more to send
-	exporting bool         // the state loop is making a chunk for one more
+	exporting bool         // the state loop is making chunks for one more
 }
 
 // An outStream is the pieces that answer one fetch.
@@ -97,9 +101,7 @@ func (d *Donor) Step() {
 	case !sound || applied < s.after:
 		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
 	case s.state:
-		d.exporting = true
-		done := func(chunk store.Chunk, err error) { d.sendChunk(s, chunk, err) }
-		d.source.StartJob(&state.Export{Cursor: s.cursor, Buffer: make([]byte, 0, s.pieceBytes), Done: done})
+		d.export(s)
 	default:
 		d.sendEntries(s, applied)
 	}
@@ -117,23 +119,44 @@ func (d *Donor) sendEntries(s *outStream, applied uint64) {
 		piece.End = wire.Piece_END_HEAD
 	}
 	d.send(s, piece)
-}
-
-func (d *Donor) sendChunk(s *outStream, chunk store.Chunk, err error) {
-	d.exporting = false
-	switch _, sound := d.source.Applied(); {
-	case s.to.served != s:
-	case err != nil || !sound:
-		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
-	case chunk.Final:
-		d.send(s, &wire.Piece{Chunk: chunk.Data, End: wire.Piece_END_HEAD})
-	default:
-		s.cursor = chunk.Next
-		d.send(s, &wire.Piece{Chunk: chunk.Data, StateBytes: d.source.StateBytes()})
+	if s.after < applied {
+		d.queue(s)
 	}
 }
 
-// send numbers a piece and sends it, and gives the stream another turn if it has more, and credit for that.
+// export asks the state loop for as many chunks as the credit and the budget allow.
+func (d *Donor) export(s *outStream) {
+	run := &state.ExportRun{Cursor: s.cursor, ChunkBytes: s.pieceBytes, Done: func(run *state.ExportRun) { d.sendChunks(s, run) }}
+	for more := true; more; {
+		run.Count++
+		d.source.Spend(run.ChunkBytes)
+		more = run.Count < chunksARun && s.spent+int64(run.Count*run.ChunkBytes) < s.credit && d.source.MayWork()
+	}
+	d.source.Spend(-run.Count * run.ChunkBytes) // Each is paid for when its size is known.
+	d.exporting = true
+	d.source.StartJob(run)
+}
+
+func (d *Donor) sendChunks(s *outStream, run *state.ExportRun) {
+	d.exporting = false
+	switch _, sound := d.source.Applied(); {
+	case s.to.served != s:
+	case run.Err != nil || !sound:
+		d.send(s, &wire.Piece{End: wire.Piece_END_UNABLE})
+	default:
+		for _, chunk := range run.Chunks {
+			if chunk.Final {
+				d.send(s, &wire.Piece{Chunk: chunk.Data, End: wire.Piece_END_HEAD})
+				return
+			}
+			s.cursor = chunk.Next
+			d.send(s, &wire.Piece{Chunk: chunk.Data, StateBytes: d.source.StateBytes()})
+		}
+		d.queue(s)
+	}
+}
+
+// send numbers a piece, pays for it and sends it.
 func (d *Donor) send(s *outStream, piece *wire.Piece) {
 	piece.Fetch = s.fetch
 	piece.Number = s.pieces
@@ -147,9 +170,6 @@ func (d *Donor) send(s *outStream, piece *wire.Piece) {
 	s.pieces++
 	s.spent += int64(size)
 	piece.Spent = s.spent
-	if piece.End == wire.Piece_END_NONE {
-		d.queue(s)
-	}
 	s.reply(piece)
 	d.source.Again()
 }

@@ -15,6 +15,8 @@ type course struct {
 	fetches, abandoned         int
 	stateBytes                 int64 // by the donor's estimate
 
+	tiedAt, receivedAt time.Duration // when the small state began, and ended
+
 	loggedAt    time.Duration
 	loggedBytes int64
 }

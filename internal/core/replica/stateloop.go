@@ -91,6 +91,8 @@ func (r *Replica) takeJob(job state.Job) {
 	switch job := job.(type) {
 	case *state.Export:
 		job.Done(job.Chunk, job.Err)
+	case *state.ExportRun:
+		job.Done(job)
 	case *state.Forecast:
 		r.loggedAuth.take(job)
 	default:
