@@ -24,6 +24,13 @@ const (
 	// turn is how long huge reads have the loop at a time. It costs two turns' worth of the budget, so
 	// they have at most half of the loop.
 	turn = time.Millisecond
+
+	// A long catch-up takes what is spare. After calmReviews with no delay to speak of, each further one adds
+	// spareStep to its level, up to mostSpare. One with a delay undoes spareSetback of them.
+	calmReviews  = 30
+	spareStep    = 0.02
+	mostSpare    = 3
+	spareSetback = 10
 )
 
 // A Job is a kind of background work.
@@ -43,6 +50,7 @@ type Budget struct {
 	fullRate float64
 	delay    time.Duration // as of the last review
 	leeway   time.Duration
+	calm     int // reviews in favour of the present catch-up
 	accounts [jobs]account
 	turnEnds time.Duration
 
@@ -86,6 +94,14 @@ func (b *Budget) review(now time.Duration) {
 		slices.Sort(b.delays[:n])
 		b.delay = b.delays[n-1-n/8]
 	}
+	switch {
+	case now-b.accounts[CatchUp].activeUntil > reviewEvery:
+		b.calm = 0
+	case b.delay > tolerableDelay:
+		b.calm = max(b.calm-spareSetback, 0)
+	default:
+		b.calm = min(b.calm+1, calmReviews+mostSpare/spareStep)
+	}
 	b.observed, b.reviewAt = 0, now+reviewEvery
 }
 
@@ -95,6 +111,9 @@ func (b *Budget) SetLeeway(leeway time.Duration) { b.leeway = leeway }
 
 // level is the part of the full rate that a job is given.
 func (b *Budget) level(job Job) float64 {
+	if job == CatchUp && b.delay <= tolerableDelay {
+		return 1 + spareStep*float64(max(b.calm-calmReviews, 0))
+	}
 	tolerable := tolerableDelay
 	if job == CatchUp {
 		tolerable += b.leeway

@@ -96,3 +96,27 @@ func TestOnlyACatchUpIsAllowedTheLeeway(t *testing.T) {
 		t.Errorf("a catch-up has %v, and a checkpoint %v", b.level(CatchUp), b.level(Checkpoint))
 	}
 }
+
+func TestALongCatchUpTakesOnlyWhatIsSpare(t *testing.T) {
+	for _, spare := range []float64{1, 2.5, 100} {
+		b := New(rate, piece, piece)
+		level, delayed := 1.0, 0
+		const reviews = 1000
+		for i := range time.Duration(reviews) {
+			now := i * reviewEvery
+			b.ReadyAt(CatchUp, now)
+			if b.level(CatchUp) > spare {
+				b.Observe(2*tolerableDelay, now)
+				delayed++
+			}
+			level = max(level, b.level(CatchUp))
+		}
+		if want := min(spare, 1+mostSpare); math.Abs(level-want) > 0.1 || delayed > reviews/10 || b.level(Checkpoint) > 1 {
+			t.Errorf("with room for %v it reached %v, and delayed clients in %d reviews", spare, level, delayed)
+		}
+		b.ReadyAt(CatchUp, 2*reviews*reviewEvery)
+		if b.level(CatchUp) != 1 {
+			t.Errorf("the next catch-up began at %v", b.level(CatchUp))
+		}
+	}
+}
