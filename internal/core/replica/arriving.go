@@ -12,8 +12,7 @@ import (
 )
 
 // Heartbeats, reports and their answers share a connection with entries, and one entry can take seconds
-// on a modest link. Its bytes then stand in for them as signs of life. Probes still wait behind it, so a
-// link that is slower than the others is still found out.
+// on a modest link. They pass it unless the link was once wide (package peer). Either way its bytes count as signs of life.
 
 const (
 	// One write of longWriteBytes fills a modest link by itself, however light the load.
@@ -35,6 +34,16 @@ func (r *Replica) noteLongWrite(batches []wire.SizedBatch) {
 	if news {
 		r.broadcast(wire.Control)
 	}
+}
+
+// inheritLongWrite has a new leader say that it is sending a long write, if it must send on one that the last had begun.
+// Otherwise that would draw a verdict with no excuse, and so would the next leader's attempt.
+func (r *Replica) inheritLongWrite() {
+	if r.role != raft.StateLeader || r.now >= r.gossip.longWriteUntil {
+		return
+	}
+	r.leaderState.longWriteIndex = r.memLog.last().Index
+	r.leaderState.longWriteUntil = r.now + longWriteLingers
 }
 
 // noteArriving is told that more of a long message has come from that run of p, which may be nil.

@@ -266,6 +266,7 @@ func (r *Replica) leadershipChanged() {
 	r.statusChanged, r.gossip.urgent = true, true
 	r.resetElection()
 	r.resetLeaderState()
+	r.inheritLongWrite()
 	r.frontend.ResendWrites(r.frontendView())
 	r.frontend.ResendReads()
 	r.again()

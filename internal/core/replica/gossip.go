@@ -74,12 +74,13 @@ type gossip struct {
 	busyAt     time.Duration
 	interval   time.Duration // until the next probe, as the last one promised
 
-	assessedAt   time.Duration
-	newTestimony bool
-	meter        health.Meter
-	uplink       uplink.Meter
-	capacity     health.Capacity // as last assessed
-	linkTest     linkTest
+	assessedAt     time.Duration
+	newTestimony   bool
+	meter          health.Meter
+	uplink         uplink.Meter
+	capacity       health.Capacity // as last assessed
+	linkTest       linkTest
+	longWriteUntil time.Duration // a leader has lately said that it was sending one
 
 	hashes   []stateHash
 	diverged bool
@@ -269,6 +270,9 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	}
 	if report.YouAreLeaving && report.Term >= r.term {
 		r.leave()
+	}
+	if report.LongWrite {
+		r.gossip.longWriteUntil = r.now + longWriteLingers
 	}
 	if report.AwaitsRest == r.term {
 		p.link.entriesAt = r.now // Heartbeats pass a long append, and Raft may answer each answer by repeating it.

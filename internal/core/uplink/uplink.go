@@ -19,6 +19,8 @@ const (
 	rateWindow = 100 * time.Millisecond
 	// rateWindows is how many of those count as recent. They must outlast what a full link was accused of.
 	rateWindows = 10
+	// Below slowRate, in bytes a second, a few acknowledgements more or less would halve or double what fullWindow measures.
+	slowRate = 8e6
 )
 
 // A Sample is a look at all the connections to peers.
@@ -68,12 +70,16 @@ func (m *Meter) Observe(s Sample) {
 		m.rates[m.next] = 0
 		m.rateFrom = s
 	}
+	window := fullWindow
+	if f.Recent < slowRate && rate(m.fullFrom, s) < slowRate {
+		window = rateWindow
+	}
 	// Data that waits for a minority shows only that they are slow. A gap between samples may be a pause
 	// of this machine, in which it sent nothing.
-	if 2*s.Waiting <= s.Peers || s.At-m.last.At > fullWindow/2 {
+	if 2*s.Waiting <= s.Peers || s.At-m.last.At > window/2 {
 		m.fullFrom = s
 		f.Full = 0
-	} else if s.At-m.fullFrom.At >= fullWindow {
+	} else if s.At-m.fullFrom.At >= window {
 		f.Full = rate(m.fullFrom, s)
 		f.Limit = max(f.Limit, f.Full)
 		m.rates[m.next] = max(m.rates[m.next], f.Full)

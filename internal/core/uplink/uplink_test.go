@@ -45,3 +45,14 @@ func TestFigures(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLinkIsMeasuredThroughItsBursts(t *testing.T) {
+	var l link
+	for range 20 {
+		l.send(4, 4, SampleEvery, fullWindow)
+		l.send(0, 4, SampleEvery, fullWindow)
+	}
+	if f := l.Figures(); f.Full < 1.5e6 || f.Limit > 2.5e6 {
+		t.Errorf("2 MB a second were taken for %+v", f)
+	}
+}
