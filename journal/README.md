@@ -16,6 +16,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [absent-voters](absent-voters.md): a removal that would cost the quorum waits 2 s for paused voters before it is refused.
 - [bad-links](bad-links.md): two replicas that cannot reach each other send their messages by way of a third.
 - [link-estimate](link-estimate.md): a catch-up streams against credit, with a window and a timeout that follow the path.
+- [long-messages](long-messages.md): on a narrow link a long message goes in paced parts, which heartbeats and reads can pass.
 - [catch-up](catch-up.md): send the log while it is in memory, then the changed keys, and everything only as a last resort.
 
 ## Slowness and load

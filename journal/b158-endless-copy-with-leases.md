@@ -14,3 +14,16 @@ Every replica keeps the log from there, up to `CatchUpTailBytes` as before, and 
 A copy still cannot end if more than that is written while the small state is sent and installed.
 
 **Test.** `sim.TestACopyEndsThoughItsReceiverIsSlowToInstallIt`, with a slow disk and with one long step.
+
+## A busy donor
+
+It came back with the state loop. With a budget of 1 GiB full of leases, 60 MB/s of writes offered and an overloaded machine, a copy ran at 45 MB/s, took 21 s and was then too old.
+The budget pays a copy half again as much as is written, but the donor made one chunk for each round trip to its state loop, in which that loop applies two chunks' worth or more.
+
+**Fix.** One job makes up to four chunks, as far as the credit and the budget go. `sim.TestACopyOutrunsTheWritesThoughItsDonorIsBusy` fails with one.
+
+With a million leases in that budget, and the same writes, the first copy then ended on the overloaded machine: the small state took 0.7 s to come, and 2.2 s to install.
+That is no clean comparison. The store was not full, and at a calmer moment the code without the fix took 0.13 and 0.5 s, and also ended.
+
+**The bound stays:** the log that is written in those two times must fit in an eighth of the budget. The times grow with the leases, which the budget limits, so it is a limit on the rate of writes for a given processor: about 200 MB/s by the calmer figures.
+The receiver could double that by fetching entries while it installs. Only a donor that read its log from disk would remove it. Neither was built.

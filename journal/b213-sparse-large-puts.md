@@ -18,3 +18,5 @@ Probably each door that has a copy sends it again to each new leader. That was n
 **Cost.** The leader's note of writes also holds those that it has not applied, which `WindowBytes` bounds.
 
 **Test.** `replica.TestAHedgeIsNotLoggedWhileItsWriteIsCrossing` fails without the fix. `client.TestALargeWriteThatIsCrossingToTheFollowersIsSentOnce` is expected to fail. It shows the further copy, and not the timeouts.
+
+**Later,** [pacing long messages](long-messages.md) removed most of what was open.

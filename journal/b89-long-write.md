@@ -36,3 +36,5 @@ Giving the first 4 s and the second under one would only move the limit, and no 
 
 That rules out a fix in package `failover`, and not every fix. The followers could time each other's padding as it *arrives*, which needs no help from the kernel and would see through a proxy.
 It needs a new field in reports, and was not built.
+
+**Later,** [pacing long messages](long-messages.md) removed most of what was open.

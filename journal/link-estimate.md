@@ -37,9 +37,17 @@ So B294 was three faults, and the fetch was only the first:
 - **That a window may grow from two pieces.** A second away that takes four seconds, in which the entries left the donor's memory. The first window is now what the donor's pace sends in a round trip.
 - **That the least recent round trip would show when to slow the probes.** It lags by a second and by the queue itself, which reached 3.4 s. The age of the oldest unanswered probe does not.
 
+With the follower killed for 6 s, so that its socket held nothing, the finished design took 18 s at 5 Mbit/s, and 20 and 31 s at 2. The far follower took 49 s in a second run.
+
+## Taking what is spare
+
+A catch-up had at most 100 MiB a second beyond what it earns by the writes, and half of that beside its donor's checkpoint. 15 GB in three minutes needs 83. So one that has delayed nobody for 3 s now speeds up by 2% of that in each
+100 ms, to four times as much, and falls back by ten steps at each delay. Going straight to the top was only reasoned about: on a link that cannot carry it, it would fill the queue in every other review.
+Only `background.TestALongCatchUpTakesOnlyWhatIsSpare` shows this. The machine had nothing to spare, and no copy of 15 GB was timed.
+
 ## What is left
 
-One connection carries at most its send buffer in a round trip, about 5.5 MB/s at 500 ms with Linux's defaults. The leader's appends have the same limit, so a follower that cannot catch up could not have followed either.
+One connection carries at most its send buffer in a round trip, 7 to 8.5 MB/s at 500 ms with Linux's defaults. The leader's appends have the same limit, so a follower that cannot catch up could not have followed either.
 Several connections for a catch-up were not built.
 
 **Tests.** `sim.TestAFarFollowerCatchesUpOverTCP` and `sim.TestAFollowerCatchesUpThroughOneNarrowQueue` fail without this.
