@@ -41,8 +41,11 @@ The runs without the kernel's counts showed why one change still led to many:
 | Frames alone | Not built. The socket takes the whole write at once, so nothing would be left to pass. |
 | Heartbeats on the control lane | Not built. It passes the socket's buffer, but meets the same overflowing queue. |
 | **Parts, paced by acknowledgements** | Chosen. The acknowledgements also show a full link through a proxy, and off Linux. |
-| The same on every connection, always | Not built. A window that follows delay shrinks when the receiver is merely busy, which must not slow the log at a peak. So a connection that has carried a megabyte at 8 MB/s is never paced again. |
+| The same on every connection, always | Not built. A window that follows delay must not slow the log at a peak. So a connection that has carried a megabyte of long messages at 8 MB/s, or of others in a second, is never paced again. |
 | The same for a catch-up's pieces | Dropped. They have credit of their own. With both windows a far follower took 57 s, against 32 and 49. |
+
+The first version shrank its window to 4 KiB when the receiver was merely short of a processor, and so could never prove the path wide. On a machine with six times as much work as cores, 22,125 of 26,617 puts
+then failed, against none with whole messages. A second pair of runs was lost in the noise, but `peer.TestABusyReceiverDoesNotPassForANarrowLink` shows it. A link spaces acknowledgements out and a busy processor bunches them, so the window is now at least twice the latest bunch.
 
 Nothing passes more than 256 KiB of other messages, so probes still show a link that cannot carry its load. A leader whose link alone was capped was replaced at the first write.
 

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/core/netpath"
@@ -9,7 +10,9 @@ import (
 
 const (
 	leastPartBytes = 2 << 10
-	// A path is wide once provingBytes of long messages have crossed it at wideBytesASecond. That is more than a shaper's burst.
+	burstLasts     = time.Millisecond
+	// A path is wide once provingBytes of long messages have crossed it at wideBytesASecond, or as many
+	// bytes of others have been sent in a second. That is more than a shaper's burst.
 	provingBytes     = 1 << 20
 	wideBytesASecond = 8e6
 	// A path is full once every part has queued for over leastQueue, all through fullAfter. No pause of the receiver does that.
@@ -24,12 +27,19 @@ const (
 type flow struct {
 	opened chan struct{} // the window may have room
 	epoch  time.Time
+	wide   atomic.Bool
 
 	mu          sync.Mutex
 	path        netpath.Estimate
 	parts       []sentPart // unacknowledged, oldest first
 	outstanding int
-	wide        bool
+	// What has been sent whole, in the second from wholeSince.
+	whole      int
+	wholeSince time.Duration
+	// Parts that are acknowledged together waited for a processor, and not for the link, which would have spaced them out.
+	// So the window is at least twice the latest such burst, or else a busy machine would make it shrink to nothing.
+	burst, burstWindow int
+	burstAt            time.Duration
 	// What has crossed since the path was last judged, the time that it took, and when that was last added to.
 	crossed      int
 	took, busyAt time.Duration
@@ -45,10 +55,23 @@ type sentPart struct {
 
 func newFlow() *flow { return &flow{opened: make(chan struct{}, 1), epoch: time.Now()} }
 
-func (f *flow) isWide() bool {
+func (f *flow) isWide() bool { return f.wide.Load() }
+
+// sentWhole counts a message that was not paced.
+func (f *flow) sentWhole(bytes int) {
+	if f.isWide() {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.wide
+	if now := time.Since(f.epoch); now-f.wholeSince > time.Second {
+		f.whole = 0
+		f.wholeSince = now
+	}
+	f.whole += bytes
+	if f.whole >= provingBytes {
+		f.wide.Store(true)
+	}
 }
 
 // progress returns the bytes that have been acknowledged, and whether the path is now full. Unlike the kernel, it sees past a proxy.
@@ -80,7 +103,7 @@ func (f *flow) begin() {
 func (f *flow) take(left int) int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	window := max(f.path.Window(), 2*leastPartBytes)
+	window := max(f.path.Window(), f.burstWindow, 2*leastPartBytes)
 	if f.outstanding >= window {
 		return 0
 	}
@@ -99,7 +122,13 @@ func (f *flow) acknowledged(parts int) bool {
 	}
 	now := time.Since(f.epoch)
 	f.queuedFor += min(now-f.busyAt, fullAfter/4)
+	if now-f.burstAt > burstLasts {
+		f.burst = 0
+		f.burstAt = now
+	}
 	for _, part := range f.parts[:parts] {
+		f.burst += part.bytes
+		f.burstWindow = max(f.burstWindow-part.bytes/2, 2*f.burst)
 		f.path.Timed(now-part.at, f.path.Window() > 2*leastPartBytes, now)
 		f.path.Carried(part.bytes, now)
 		f.outstanding -= part.bytes
@@ -113,7 +142,9 @@ func (f *flow) acknowledged(parts int) bool {
 	f.took += now - f.busyAt
 	f.busyAt = now
 	if f.crossed >= provingBytes {
-		f.wide = f.wide || float64(f.crossed) >= wideBytesASecond*f.took.Seconds()
+		if float64(f.crossed) >= wideBytesASecond*f.took.Seconds() {
+			f.wide.Store(true)
+		}
 		f.crossed = 0
 		f.took = 0
 	}

@@ -132,3 +132,33 @@ func TestBadParts(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyReceiverDoesNotPassForANarrowLink(t *testing.T) {
+	f := newFlow()
+	f.timed(100 * time.Microsecond)
+	f.begin()
+	for range 20 {
+		parts := 0
+		for f.take(maxFrameBytes) > 0 {
+			parts++
+		}
+		f.epoch = f.epoch.Add(-40 * time.Millisecond)
+		if f.acknowledged(parts) && f.isWide() {
+			return
+		}
+	}
+	t.Errorf("20 turns of the receiver took in %d bytes", f.delivered)
+}
+
+func TestABusyConnectionIsNeverPaced(t *testing.T) {
+	for every, want := range map[time.Duration]bool{100 * time.Millisecond: false, time.Millisecond: true} {
+		f := newFlow()
+		for range 1000 {
+			f.epoch = f.epoch.Add(-every)
+			f.sentWhole(10 << 10)
+		}
+		if f.isWide() != want {
+			t.Errorf("with 10 KiB in every %v, wide is %v", every, !want)
+		}
+	}
+}

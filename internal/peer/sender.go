@@ -82,6 +82,7 @@ func (s *sender) write(ctx context.Context, messages []*wire.Message) error {
 			s.passOrHold(messages[i+1:])
 			return s.writeParts(ctx, encoded)
 		}
+		s.link.flow.sentWhole(len(encoded))
 		if len(s.buffer) < writeBytes {
 			continue
 		}
