@@ -37,3 +37,5 @@ Both fail if leaders are never replaced, and if only the last replacement is hel
 **Cost.** Two more runs of 30 simulated seconds. A change that makes a stop of all machines dearer, with and without faults alike, fails this test only beyond that factor of three, which a review of the change added.
 
 **Still open.** Seed 2 still fails. The slow clearing of a backlog is B86, whose only known remedy is spreading.
+
+**Since then** batches are [always spread](fan-out.md#without-a-flag), and the test has its first scoring again.

@@ -67,3 +67,5 @@ So the test charges to a fault what happens without one. The system is not blame
 
 A scoring that left out the windows around such stops passed on 69 of the seeds 101 to 130 and 201 to 240. On 218 the leader alone pauses for 109 ms, and that second's p99 is 264 ms.
 It was not kept, since it bounds no latency in those windows, and so is less strict.
+
+**Closed** by [spreading always](fan-out.md#without-a-flag).

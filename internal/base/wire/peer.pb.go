@@ -1101,10 +1101,9 @@ type Report struct {
 	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
 	RiskUntil   int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
 	AuthEnabled bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
-	AuthHash    uint64 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"` // of its users and roles
-	Existing    bool   `protobuf:"varint,71,opt,name=existing,proto3" json:"existing,omitempty"`                  // it was told that the cluster exists, and so takes no part in founding it
-	// From the leader: doors should send copies of their batches. From a follower: it wants them.
-	Spreading bool `protobuf:"varint,26,opt,name=spreading,proto3" json:"spreading,omitempty"`
+	AuthHash    uint64 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"`         // of its users and roles
+	Existing    bool   `protobuf:"varint,71,opt,name=existing,proto3" json:"existing,omitempty"`                          // it was told that the cluster exists, and so takes no part in founding it
+	WantsCopies bool   `protobuf:"varint,26,opt,name=wants_copies,json=wantsCopies,proto3" json:"wants_copies,omitempty"` // it takes appends, so frontends may send it their batches
 	// From the leader only.
 	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
@@ -1320,9 +1319,9 @@ func (x *Report) GetExisting() bool {
 	return false
 }
 
-func (x *Report) GetSpreading() bool {
+func (x *Report) GetWantsCopies() bool {
 	if x != nil {
-		return x.Spreading
+		return x.WantsCopies
 	}
 	return false
 }
@@ -2125,7 +2124,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xac\x10\n" +
+	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\xb1\x10\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2149,8 +2148,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"risk_until\x18L \x01(\x03R\triskUntil\x12!\n" +
 	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1b\n" +
 	"\tauth_hash\x18K \x01(\x06R\bauthHash\x12\x1a\n" +
-	"\bexisting\x18G \x01(\bR\bexisting\x12\x1c\n" +
-	"\tspreading\x18\x1a \x01(\bR\tspreading\x12\x1a\n" +
+	"\bexisting\x18G \x01(\bR\bexisting\x12!\n" +
+	"\fwants_copies\x18\x1a \x01(\bR\vwantsCopies\x12\x1a\n" +
 	"\belectors\x18\x0e \x03(\x06R\belectors\x12$\n" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +
 	"\fwants_change\x18\x10 \x01(\x04R\vwantsChange\x12\x16\n" +

@@ -1314,9 +1314,9 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Spreading {
+	if m.WantsCopies {
 		i--
-		if m.Spreading {
+		if m.WantsCopies {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2324,7 +2324,7 @@ func (m *Report) SizeVT() (n int) {
 	if m.AuthEnabled {
 		n += 3
 	}
-	if m.Spreading {
+	if m.WantsCopies {
 		n += 3
 	}
 	if len(m.Convicts) > 0 {
@@ -5452,7 +5452,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.AuthEnabled = bool(v != 0)
 		case 26:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Spreading", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsCopies", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5469,7 +5469,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Spreading = bool(v != 0)
+			m.WantsCopies = bool(v != 0)
 		case 30:
 			if wireType == 1 {
 				var v uint64

@@ -163,8 +163,8 @@ func (r *Replica) refuseRisk(credential []byte) error {
 // run if authentication were off by then. Without users a duplicate does no harm. A door sends again
 // whatever is dropped in error.
 func (r *Replica) mayHaveHad(p *peer, m *wire.Message) bool {
-	id := batchID{m.Boot, m.Forward.Number}
-	if m.Boot != p.boot || m.ToBoot != r.boot || id.boot == p.batch.boot && id.number <= p.batch.number {
+	id := wire.BatchID{Boot: m.Boot, Number: m.Forward.Number}
+	if m.Boot != p.boot || m.ToBoot != r.boot || id.Boot == p.batch.Boot && id.Number <= p.batch.Number {
 		return r.Auth() != nil
 	}
 	p.batch = id

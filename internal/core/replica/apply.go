@@ -119,7 +119,6 @@ func (r *Replica) takeApplied(entries []*state.Apply) {
 		logBytes += e.Bytes
 		written += int(e.Written)
 		took += e.Took
-		r.noteFanOut(e.Bytes - entryOverhead)
 		r.applier.recycle(e)
 	}
 	r.dropUntracedEntries()

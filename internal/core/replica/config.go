@@ -111,8 +111,8 @@ type Limits struct {
 	// CopyBytesASecond is the budget that checkpoints, backups and catch-ups share while clients
 	// are not delayed. Each also earns by the writes, which it has to outrun.
 	CopyBytesASecond int
-	// LinkBytesASecond is what this replica's network can send, or zero if that is no limit. A leader
-	// whose fan-out would take half of it has the doors spread their batches.
+	// LinkBytesASecond is what a replica's network can send, or zero if that is not known. Batches that
+	// could take half of it at the leader go from their frontends straight to the followers.
 	LinkBytesASecond int64
 	// A checkpoint starts when the log since the last has grown to half the state's size,
 	// kept between these two.

@@ -137,9 +137,10 @@ func (r *Replica) skipCommitted(m *raftpb.Message) *raftpb.Message {
 }
 
 // hasRoom reports whether the replica can take more entries into its log. Those not yet
-// committed are bounded by the leader.
+// committed are bounded by the leader. The rest share a window with what waits in the filler.
 func (r *Replica) hasRoom() bool {
-	return !r.diskOverwhelmed() && r.memLog.total(r.commit)-r.memLog.total(r.applied()) < r.limits.WindowBytes
+	unapplied := r.memLog.total(r.commit) - r.memLog.total(r.applied())
+	return !r.diskOverwhelmed() && unapplied+r.filler.Bytes() < r.limits.WindowBytes
 }
 
 // diskBacklogged reports whether what waits for the disk has nearly filled the leader's window. The rest of

@@ -58,7 +58,7 @@ func (f *duplicateFilter) take(b *wire.Batch, applied, next uint64) *wire.Batch 
 
 // note records a write, unless it has a copy after applied, and reports whether it did.
 func (f *duplicateFilter) note(c *api.Command, applied, next uint64) bool {
-	credential := crc32.Checksum(c.Credential, castagnoli)
+	credential := crc32.ChecksumIEEE(c.Credential)
 	fingerprint := splitmix.Hash(f.seed^c.Session, c.Sequence, uint64(credential))
 	place, _ := bits.Mul64(fingerprint, uint64(len(f.sets)))
 	set := &f.sets[place]

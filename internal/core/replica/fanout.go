@@ -5,109 +5,22 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 )
 
-const (
-	// The log's growth is measured over fanOutWindow. Spreading goes on for spreadLingers after
-	// the last window that called for it.
-	fanOutWindow  = 50 * time.Millisecond
-	spreadLingers = 5 * time.Second
-	// copiesKept is the least time that a copy is kept, if there is room. The leader
-	// names a batch for at most half as long.
-	copiesKept = time.Second
-	// A follower that has applied all but the last copiesLag is sent copies. One that is further
-	// behind would have dropped them by the time that it needs them.
-	copiesLag = 500 * time.Millisecond
-)
+// This file joins package fanout to the rest of the replica.
 
-// A fanout takes the fan-out off a leader whose link is too narrow for it. Each door sends a copy
-// of its batch to the other followers, and the leader's appends leave those bytes out (gaps.go).
-// It only saves traffic: the followers put them back (held.go), so raft sees the same messages.
-//
-// The leader asks for it in its reports, and a follower's reports say whether it takes part.
-type fanout struct {
-	windowEnd time.Duration
-	logged    int // bytes applied in this window
-	until     time.Duration
+// gapTimeout is how long an append is held for a batch that neither its frontend nor the leader
+// delivers. It is then lost like any message, and raft sends the entries again, whole.
+const gapTimeout = 250 * time.Millisecond
 
-	keeping bool // this replica follows a leader that has asked
-	copies  recent[[]byte]
-}
-
-type batchID struct{ boot, number uint64 }
-
-// recent remembers something of each batch until it is old or crowded out. It forgets a
-// generation at a time, which needs no order and no search.
-type recent[V any] struct {
-	young, old map[batchID]V
-	bytes      int // put into young
-	since      time.Duration
-}
-
-func (c *recent[V]) get(id batchID) (v V, ok bool) {
-	if v, ok = c.young[id]; !ok {
-		v, ok = c.old[id]
-	}
-	return v, ok
-}
-
-func (c *recent[V]) put(id batchID, v V, bytes int) {
-	if c.young == nil {
-		c.young = map[batchID]V{}
-	}
-	c.young[id], c.bytes = v, c.bytes+bytes+entryOverhead
-}
-
-// age begins a generation if the present one has lasted that long, or taken in that much.
-func (c *recent[V]) age(length time.Duration, bytes int, now time.Duration) {
-	if now-c.since >= length || c.bytes >= bytes {
-		*c = recent[V]{old: c.young, since: now}
-	}
-}
-
-// noteFanOut is told of each entry that is applied. Every replica measures, so that a new leader
-// spreads from its first entry.
-func (r *Replica) noteFanOut(bytes int) {
-	s := &r.fanout
-	if r.limits.LinkBytesASecond == 0 {
-		return
-	}
-	if r.now >= s.windowEnd {
-		s.windowEnd, s.logged = r.now+fanOutWindow, 0
-	}
-	// Half of the link is left for clients, backlogs and catching up.
-	if s.logged += bytes; int64(s.logged*len(r.peers)) > r.limits.LinkBytesASecond/2/int64(time.Second/fanOutWindow) {
-		s.until = r.now + spreadLingers
-	}
-}
-
-// spreading is what this replica's reports say: as the leader, that doors should send copies,
-// and as a follower, that it wants them.
-func (r *Replica) spreading() bool {
-	if r.role == raft.StateLeader {
-		return r.now < r.fanout.until
-	}
-	return r.fanout.keeping && r.recovery.admitted() && !r.fetcher.importing() && r.hasRoom()
-}
-
-func (r *Replica) stepSpread() {
-	s := &r.fanout
-	if leader := r.peer(r.leader); leader == nil {
-		s.keeping = s.keeping && r.leader == raft.None
-	} else if leader.report.Leading { // or else its first report is still to come
-		s.keeping = leader.report.Spreading
-	}
-	r.ageCopies()
-	r.leaderState.holders.age(copiesKept/4, r.limits.WindowBytes/2, r.now)
-	r.askForGaps()
-}
-
-// spreadBatch sends copies of a batch that is about to go to the leader. It returns who has one.
+// spreadBatch sends copies of a batch that is about to go to the leader, if it is worth that. It returns who has one.
 func (r *Replica) spreadBatch(b *wire.Batch) (holders []uint64) {
-	if !r.fanout.keeping || b.Calls() == 0 {
+	if b.Calls() == 0 || !r.worthCopying(b.SizeVT()) {
 		return nil
 	}
 	data, err := b.MarshalVT()
@@ -115,10 +28,10 @@ func (r *Replica) spreadBatch(b *wire.Batch) (holders []uint64) {
 		panic(err)
 	}
 	c := &wire.Copy{Boot: b.Boot, Number: b.Number, Data: data}
-	r.keepCopy(c)
+	r.filler.Keep(c)
 	holders = append(make([]uint64, 0, len(r.peers)), r.cfg.ID)
 	for _, p := range r.peers {
-		if p.ID != r.leader && p.report.Spreading && p.present(r.now) && r.lagOf(p.report.Applied) < copiesLag && !r.slowToReach(p.ID) {
+		if r.wouldUseCopy(p) {
 			r.send(p, wire.Log, &wire.Message{Copy: c})
 			holders = append(holders, p.ID)
 		}
@@ -126,21 +39,96 @@ func (r *Replica) spreadBatch(b *wire.Batch) (holders []uint64) {
 	return holders
 }
 
-// slowToReach reports whether this replica accuses id of anything that would delay a copy.
+// worthCopying reports whether a batch would burden the leader's link, and its copies would be in time.
+func (r *Replica) worthCopying(bytes int) bool {
+	carried := max(r.gossip.capacity.Link.Best, r.peer(r.leader).report.LinkBest)
+	least := fanout.LeastBytes(r.limits.LinkBytesASecond, r.limits.BatchSpacing, len(r.peers))
+	return bytes >= least && bytes <= fanout.MostBytes(carried, len(r.peers))
+}
+
+// wouldUseCopy reports whether p takes the leader's appends, and would have a copy before the one that needs it.
+func (r *Replica) wouldUseCopy(p *peer) bool {
+	follows := p.ID != r.leader && p.report.WantsCopies && p.present(r.now)
+	return follows && r.lagOf(p.report.LastIndex) < laggardAfter+2*p.path.Distance() && !r.slowToReach(p.ID)
+}
+
+func (r *Replica) wantsCopies() bool {
+	return r.recovery.admitted() && !r.fetcher.importing() && r.hasRoom()
+}
+
+// slowToReach reports whether this replica accuses id of anything that would delay a message.
 func (r *Replica) slowToReach(id uint64) bool {
 	return slices.ContainsFunc(r.health.Accusations(), func(a health.Accusation) bool {
 		return a.Member == id && a.Resource != health.Disk && a.Resource != health.Behind
 	})
 }
 
-func (r *Replica) ageCopies() { r.fanout.copies.age(copiesKept, r.limits.WindowBytes/2, r.now) }
+// entriesFor returns an append's entries for the wire, without the batches that p has copies of.
+func (r *Replica) entriesFor(p *peer, m *raftpb.Message) []*wire.LogEntry {
+	entries := entriesToWire(m.Entries)
+	for _, e := range entries {
+		r.leaderState.elider.Elide(e, p.ID, r.now)
+	}
+	return entries
+}
 
-func (r *Replica) keepCopy(c *wire.Copy) {
-	r.ageCopies()
-	r.fanout.copies.put(batchID{c.Boot, c.Number}, c.Data, len(c.Data))
+// receiveWant sends a follower the batches that it lacks.
+func (r *Replica) receiveWant(p *peer, w *wire.Want) {
+	if r.role != raft.StateLeader || w.Index <= r.memLog.base.Index || w.Index > r.memLog.last().Index {
+		return
+	}
+	for _, c := range r.leaderState.elider.Supply(r.memLog.at(w.Index).Data, w.Gaps, p.ID, r.now) {
+		r.send(p, wire.Log, &wire.Message{Copy: c})
+	}
+}
+
+// receiveInOrder passes a message on to raft, by way of the filler if it is an append.
+func (r *Replica) receiveInOrder(p *peer, m *wire.Message) {
+	r.filler.DropBefore(m.Raft.Term)
+	_, waiting := r.filler.WaitingSince()
+	mayWait := waiting || slices.ContainsFunc(m.Raft.Entries, fanout.HasGaps)
+	switch {
+	case raftpb.MessageType(m.Raft.Type) != raftpb.MsgApp || !mayWait:
+		r.receiveRaft(p, m)
+	case m.Raft.Term >= r.term:
+		r.filler.Hold(fanout.Append{From: p.ID, Message: m}, r.now)
+		r.releaseAppends()
+	}
 }
 
 func (r *Replica) receiveCopy(c *wire.Copy) {
-	r.keepCopy(c)
+	r.filler.Keep(c)
 	r.releaseAppends()
+}
+
+func (r *Replica) releaseAppends() {
+	for r.filler.Ready() {
+		whole, err := r.filler.Pop()
+		if err != nil {
+			r.log.Warn(err.Error())
+		} else if p := r.peer(whole.From); p != nil {
+			r.receiveRaft(p, whole.Message)
+		}
+	}
+}
+
+// stepFiller runs after all the messages that came together, among which the missing copies often are.
+func (r *Replica) stepFiller() {
+	since, waiting := r.filler.WaitingSince()
+	if !waiting {
+		return
+	}
+	giveUpAt := since + gapTimeout
+	if leader := r.peer(r.leader); leader != nil {
+		giveUpAt = max(giveUpAt, leader.arrivingUntil) // that may be the batch
+	}
+	if r.due(giveUpAt) {
+		r.log.Info("a batch that the leader left out never came; it will send the entry whole")
+		r.filler.DropAll()
+	}
+	r.filler.AskForMissing(func(leader uint64, w *wire.Want) {
+		if p := r.peer(leader); p != nil {
+			r.send(p, wire.Log, &wire.Message{Want: w})
+		}
+	})
 }

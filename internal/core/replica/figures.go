@@ -49,7 +49,7 @@ func (r *Replica) queues() []service.Queue {
 		service.Bytes("unsynced_log", r.walQueue.BacklogBytes(), l.BacklogBytes),
 		service.Bytes("log_since_checkpoint", r.checkpoints.LogBytes(), r.checkpoints.LogLimit()),
 		service.Bytes("tail", r.memLog.total(applied)-r.memLog.start, l.TailBytes).Retaining(),
-		service.Bytes("held_appends", r.held.bytes, l.WindowBytes),
+		service.Bytes("held_appends", r.filler.Bytes(), l.WindowBytes/2),
 		service.Items("held_messages", r.walQueue.Held(), walqueue.MaxHeld),
 		service.Items("read_rounds", len(r.leaderState.readRounds), maxReadRounds),
 		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),

@@ -71,7 +71,7 @@ func (r *Replica) forward(batch *wire.Batch) {
 	if p := r.peer(r.leader); p != nil {
 		r.send(p, wire.Log, &wire.Message{Forward: batch, Holders: r.spreadBatch(batch), Applied: r.applied()})
 	} else {
-		r.takeBatch(wire.Sized(batch), r.cfg.ID, r.applied(), nil)
+		r.takeBatch(wire.Sized(batch), r.applied(), nil)
 	}
 }
 

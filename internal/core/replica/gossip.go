@@ -50,7 +50,7 @@ type peer struct {
 	// The latest counts of packets to it, and from it in its present run.
 	packetsOut, packetsIn Packets
 
-	batch   batchID // the latest that it has forwarded
+	batch   wire.BatchID // the latest that it has forwarded
 	catchUp catchup.Peer
 }
 
@@ -119,7 +119,7 @@ func (r *Replica) report() *wire.Report {
 		Importing: r.fetcher.importing(), KeepAfter: r.fetcher.KeepAfter(&r.summary, r.commit), Unfit: r.unfit(),
 		DiskDelay: int64(r.diskDelay()), LoopDelay: int64(r.loopDelay()), Convicts: r.health.Convicts(),
 		RosterVersion: r.roster.Version, Introduction: r.introduction, Drained: r.drained(), AuthEnabled: users.Enabled(),
-		Spreading: r.spreading(), DiskBacklogged: r.diskBacklogged(),
+		WantsCopies: r.wantsCopies(), DiskBacklogged: r.diskBacklogged(),
 		CpuLimit: uint32(1000 * capacity.Limit), CpuUsed: uint32(1000 * capacity.Used), CpuCores: uint32(capacity.Cores),
 		Cost:       int64(capacity.Cost),
 		LinkRecent: capacity.Link.Recent, LinkBest: capacity.Link.Best, LinkLimit: capacity.Link.Limit, LinkFull: capacity.Link.Full,

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
 )
 
@@ -38,8 +39,7 @@ type leaderState struct {
 	longWriteUntil time.Duration
 
 	duplicates *duplicateFilter // nil until the first batch
-	holders    recent[holders]
-	supplies   map[supplyRoute]supply
+	elider     *fanout.Elider
 
 	electedAt   time.Duration
 	heartbeatAt time.Duration
@@ -68,12 +68,12 @@ type leaderRound struct {
 }
 
 func (r *Replica) resetLeaderState() {
-	r.leaderState = leaderState{electedAt: r.now, proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, supplies: map[supplyRoute]supply{}}
+	r.leaderState = leaderState{electedAt: r.now, proposedAt: longAgo, heartbeatAt: r.now + heartbeatEvery, elider: fanout.NewElider()}
 }
 
 // takeBatch queues a front door's batch for the log. It drops what there is no room for, and
 // the door sends those commands again.
-func (r *Replica) takeBatch(sized wire.SizedBatch, frontend, appliedThere uint64, holders []uint64) {
+func (r *Replica) takeBatch(sized wire.SizedBatch, appliedThere uint64, holders []uint64) {
 	o := &r.leaderState
 	b := sized.Batch()
 	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() {
@@ -97,7 +97,7 @@ func (r *Replica) takeBatch(sized wire.SizedBatch, frontend, appliedThere uint64
 	if b != sized.Batch() {
 		sized = wire.Sized(b)
 	}
-	r.noteHolders(sized, frontend, holders)
+	o.elider.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, sized.Size(), holders)
 	o.proposals.push(sized)
 }
 

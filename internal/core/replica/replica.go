@@ -24,6 +24,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
+	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/core/lease"
@@ -70,8 +71,7 @@ type Replica struct {
 	replacement *replacement.Replacer
 	leaderState leaderState
 	frontend    *frontend.Frontend
-	fanout      fanout
-	held        held
+	filler      *fanout.Filler
 	applier     applier
 	timekeeper  lease.Timekeeper
 	relays      lease.Relays
@@ -128,6 +128,8 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	// A donor earns by whole entries, of up to batchesAnEntry.
 	r.background = background.New(r.limits.CopyBytesASecond, r.limits.BatchBytes, 2*batchesAnEntry*r.limits.BatchBytes)
 	r.startFrontend()
+	r.filler = fanout.NewFiller(r.limits.WindowBytes / 2)
+	r.resetLeaderState()
 	r.restartTicks(now)
 	r.gossip.busyAt = longAgo
 	r.startWALQueue(from)
@@ -181,11 +183,11 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.receiveReport(p, m)
 	case m.Forward != nil:
 		if !r.mayHaveHad(p, m) {
-			r.takeBatch(m.Forwarded(), from, m.Applied, m.Holders)
+			r.takeBatch(m.Forwarded(), m.Applied, m.Holders)
 		}
 	case m.Copy != nil:
 		r.receiveCopy(m.Copy)
-	case m.Want != nil && r.role == raft.StateLeader:
+	case m.Want != nil:
 		r.receiveWant(p, m.Want)
 	case m.ReadRequest != nil:
 		r.takeReadRequest(readRequest{from: from, boot: m.Boot, number: m.ReadRequest.Number})
@@ -219,7 +221,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepLinkTest()
 	r.stepResumption()
 	r.stepElection()
-	r.stepSpread()
+	r.stepFiller()
 	r.stepFrontend()
 	r.stepLeader()
 	r.drainRaft()

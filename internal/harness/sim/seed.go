@@ -96,7 +96,7 @@ func randomConfig(seed uint64) Config {
 			Stock: pick(r, 0, 0.3), HedgeAfter: pick(r, 0, 3*ms, 50*ms), Watchers: 2, LeaseHolders: pick(r, 0, 1, 3),
 		},
 	}
-	cfg.Limits.LinkBytesASecond = pick[int64](r, 0, 0, 0, 1, 1, 200*kb) // never spread, always, or in bursts
+	cfg.Limits.LinkBytesASecond = pick[int64](r, 0, 0, 0, 1, 1, 200*kb) // spread the largest batches, or all
 	cfg.Load.Jobs = pick(r, 0, 0.2, 0.6)
 	cfg.Load.Costly = pick(r, 0, 0, 0, 0, 0.05, 0.3)
 	cfg.Records = r.IntN(4) != 0

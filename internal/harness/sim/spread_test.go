@@ -19,8 +19,8 @@ func narrow(bytesASecond int64) Config {
 	return cfg
 }
 
-func TestOnlyANarrowLinkIsSpared(t *testing.T) {
-	for link, spared := range map[int64]bool{0: false, 1 << 30: false, 100 << 10: true} {
+func TestALeadersLinkIsSparedUnlessItIsKnownToBeWide(t *testing.T) {
+	for link, spared := range map[int64]bool{0: true, 1 << 30: false, 100 << 10: true} {
 		t.Run(fmt.Sprint(link), func(t *testing.T) {
 			c, _ := warm(t, narrow(link))
 			var forwarded, appended, copied int

@@ -86,7 +86,7 @@ type Wishes struct {
 	MaxWriteKeys                    uint32       // zero means any number
 	MaxCommandCost                  int64        // zero leaves the default
 	RequestBytes, TxnOps            uint64       // likewise
-	LinkMbit                        uint32       // what the network can send; zero if that is no limit
+	LinkMbit                        uint32       // what the network can send; zero if that is not known
 }
 
 // Share makes a plan. Without a total it takes one from the machine.
@@ -159,9 +159,6 @@ func (p Plan) reserved() int64 {
 	// The log is in the tail, unapplied, or waiting for the disk; peers' queues refer to those same
 	// bytes. One inbox fills while the loop empties another.
 	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*p.shrink(replica.DefaultLimits().FetchBytes)
-	if l.LinkBytesASecond > 0 {
-		log += 2 * l.WindowBytes // copies of batches, and the appends that wait for them
-	}
 	calls := l.DoorBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
 	bursts := p.EtcdBytes + p.LoginBytes + l.Watches.EventBytes
 	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)

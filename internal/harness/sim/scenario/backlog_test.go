@@ -72,6 +72,13 @@ func TestABacklogDoesNotFloodTheLeadersLink(t *testing.T) {
 	})
 }
 
+// unspread tells the replicas that their links are very wide. The leader then sends every write itself, and fills a narrow one.
+func unspread(s Scenario) Scenario {
+	s.Name += "-unspread"
+	s.Machines.LinkMbit = 1e6
+	return s
+}
+
 // The second leader's link is as narrow as the first one's, but others have carried more.
 func TestTwoLeadersInTurnLoseTheirBandwidth(t *testing.T) {
 	t.Parallel()
@@ -81,6 +88,7 @@ func TestTwoLeadersInTurnLoseTheirBandwidth(t *testing.T) {
 		{At: 5 * second, For: 3 * second, Kind: Bandwidth, Amount: 500},
 	}
 	play(t, s, recovers(second))
+	play(t, unspread(s), recovers(second))
 }
 
 // A follower that thaws is owed seconds of log, and the leader's link has room for little more than the load.
@@ -115,4 +123,5 @@ func TestTwoNarrowLinksAreToldFromAllNarrow(t *testing.T) {
 		{At: 2 * second, For: 6 * second, Target: Heir, Kind: Bandwidth, Amount: 500},
 	}
 	eachSeed(t, 3, func(uint64) Scenario { return s }, recovers(3*second))
+	play(t, unspread(s), recovers(3*second))
 }

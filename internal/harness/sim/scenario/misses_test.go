@@ -77,16 +77,15 @@ func TestAWeakLeaderIsJudgedWhileTwoAreOnProbation(t *testing.T) {
 }
 
 // These machines pause for this long by themselves, now and then. The leader keeps its place, and sends
-// all that has gathered at once, which overflows its card.
+// all that has gathered at once.
 func TestAPauseOnNoisyVMsCostsNoMoreThanItsLength(t *testing.T) {
 	t.Parallel()
 	pause := Fault{At: 3 * second, For: 60 * ms, Kind: Freeze}
 	s := Scenario{Name: "vms-pause", Lasts: 4 * second, Machines: NoisyVMs(), Load: Mixed(60_000), Faults: []Fault{pause}}
-	expectMiss(t, "B86", "cards dropped", s, func(r *Result) error {
+	eachSeed(t, 8, func(uint64) Scenario { return s }, func(t *testing.T, r *Result) {
 		p99, dropped := r.Sheet.P99(pause.At, r.Lasts), r.Seconds[3].Dropped
 		if dropped > 0 && p99 > pause.For+r.Healthy(0.99) {
-			return fmt.Errorf("cards dropped %d segments, and p99 was %v, against %v", dropped, p99, r.Healthy(0.99))
+			t.Errorf("cards dropped %d segments, and p99 was %v, against %v", dropped, p99, r.Healthy(0.99))
 		}
-		return nil
 	})
 }

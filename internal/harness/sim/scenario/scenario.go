@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/harness/sim"
 	"github.com/quarrystone/steadyhand/internal/harness/sim/cpu"
@@ -55,6 +56,8 @@ type Machines struct {
 	Quota float64
 	// Pauses stop each replica on its own, and SharedPauses all at once. Steal stops single threads.
 	Pauses, SharedPauses, Steal Noise
+	// LinkMbit is what the replicas are told that their links can send, if anything.
+	LinkMbit int64
 	// OldKernel is as in sim.Hardware.
 	OldKernel bool
 }
@@ -83,7 +86,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 	s.Scale = cmp.Or(s.Scale, DefaultScale)
 	var violation error
 	c := sim.New(sim.Config{
-		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Limits: limits(s.Scale), Trace: trace, Verbose: verbose,
+		Seed: s.Seed, Replicas: cmp.Or(s.Replicas, replicas), Limits: limits(s.Scale, s.Machines.LinkMbit), Trace: trace, Verbose: verbose,
 		Latency: s.Machines.Latency, Fsync: s.Machines.Fsync,
 		Hardware: &sim.Hardware{Scale: s.Scale, Jitter: s.Machines.Jitter, Card: s.Machines.Card, OldKernel: s.Machines.OldKernel},
 		Fail:     func(v sim.Violation) { violation = cmp.Or(violation, error(v)) },
@@ -116,7 +119,7 @@ func (s Scenario) Run(trace io.Writer, verbose bool) (*Result, error) {
 }
 
 // limits are the default ones, for commands that each stand for many.
-func limits(scale int) replica.Limits {
+func limits(scale int, linkMbit int64) replica.Limits {
 	l := replica.DefaultLimits()
 	for _, bytes := range []*int{
 		&l.DoorBytes, &l.RenewalBytes, &l.BatchBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes, &l.FetchBytes,
@@ -127,6 +130,7 @@ func limits(scale int) replica.Limits {
 	for _, bytes := range []*int64{&l.MinLogBytes, &l.MaxLogBytes, &l.HeavyLogBytesASecond, &l.HistoryBytes} {
 		*bytes /= int64(scale)
 	}
+	l.LinkBytesASecond = cmp.Or(linkMbit*1e6/8, fanout.ModestLink) / int64(scale)
 	// With 2 GB of state a checkpoint follows a gigabyte of log, and the state here is small.
 	l.MinLogBytes = l.MaxLogBytes
 	return l

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/invariant"
-	"github.com/quarrystone/steadyhand/internal/harness/sim/score"
 )
 
 var (
@@ -167,7 +166,8 @@ func TestAFaultAtPeak(t *testing.T) {
 	// A real host pauses now and then, which must not delay the answer to a link that has plainly narrowed.
 	pausing := Peak("peak-bandwidth-pauses", Fault{Kind: Bandwidth, Amount: 400}, Fault{Target: Follower, Kind: Fsync, Amount: 100})
 	pausing.Machines.Pauses = Noise{4 * ms, 0.005}
-	play(t, pausing, func(t *testing.T, r *Result) {
+	play(t, pausing, recovers(second))
+	play(t, unspread(pausing), func(t *testing.T, r *Result) { // or else the link nearly carries the load
 		recovers(second)(t, r)
 		if len(r.Changes) != 1 || r.Changes[0].At > r.Faults[0].At+75*ms {
 			t.Errorf("the changes of leader were %v", r.Changes)
@@ -207,44 +207,11 @@ func TestNoisyVMs(t *testing.T) {
 		{At: 13 * second, For: 6 * second, Kind: Quota, Amount: 0.05},
 		{At: 22 * second, For: 6 * second, Kind: Loss, Amount: 10},
 	}
-	unstopped := faulty
-	unstopped.Name = "vms-unstopped"
-	unstopped.Machines.SharedPauses.Share = 1e-7 // Zero would give the other pauses different seeds.
-	for _, s := range []Scenario{calm, unstopped} {
+	for _, s := range []Scenario{calm, faulty} {
 		play(t, s, func(t *testing.T, r *Result) {
 			recovers(5*second)(t, r)
 			atMostUnprovoked(t, r, 1)
 		})
-	}
-	play(t, faulty, func(t *testing.T, r *Result) {
-		clean(t, r)
-		recoversLikeItsTwin(t, r, 5*second)
-		atMostUnprovoked(t, r, 1)
-	})
-}
-
-// recoversLikeItsTwin is as recovers, except that a span's p99 may also be as high as in the same run without
-// faults, up to three times the healthy one. That run has the same stops of all machines, which no fault is to blame for.
-func recoversLikeItsTwin(t *testing.T, r *Result, limit time.Duration) {
-	t.Helper()
-	faultless := r.Scenario
-	faultless.Faults = nil
-	twin, err := faultless.Run(nil, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	normal := func(from, to time.Duration) bool {
-		excused := min(twin.Sheet.P99(from, to), 3*r.Healthy(0.99))
-		return r.Sheet.P99(from, to) <= max(2*r.Healthy(0.99), excused)
-	}
-	for _, f := range r.Faults {
-		recovered, end := false, f.At+f.For
-		for at := f.At; !recovered && at <= min(f.At+limit, end-second); at += score.Window {
-			recovered = normal(at, at+second) && normal(at, end)
-		}
-		if !recovered {
-			t.Errorf("%v: no recovery within %v", f, limit)
-		}
 	}
 }
 
@@ -276,7 +243,7 @@ func TestLinksThatAreAllNarrow(t *testing.T) {
 	step := Scenario{Name: "narrow-step", Lasts: 5 * second, Machines: NoisyVMs(), Load: Writes(28_000)}
 	creep := Creep("narrow-creep", 0, 40_000)
 	creep.Machines.Card = step.Machines.Card
-	for _, s := range []Scenario{step, creep} {
+	for _, s := range []Scenario{step, creep, unspread(creep)} {
 		play(t, s, func(t *testing.T, r *Result) { atMostUnprovoked(t, r, 1) })
 	}
 }

@@ -1,0 +1,128 @@
+package fanout
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+const (
+	// Each miss adds two to a frontend's score with a follower, and each batch left out takes one off.
+	// At missesTolerated the leader sends that frontend's batches itself, for missBackoff.
+	missesTolerated = 32
+	missBackoff     = 100 * time.Millisecond
+	// notedBytes bounds the notes of who holds what. That is thousands of batches.
+	notedBytes = 1 << 20
+)
+
+// An Elider leaves out of a leader's appends the batches that a follower has copies of. It lasts for one term.
+//
+// A batch is left out once for each follower. So whatever goes wrong with a gap, Raft's next sending
+// mends it, and a follower can drop a copy that it has used.
+type Elider struct {
+	batches  recent[*copied]
+	supplies map[route]supply // only those that have had misses
+}
+
+type copied struct {
+	holders []uint64 // for whom it has yet to be left out
+	size    int      // A batch that came twice may also be in the log with only its renewals.
+}
+
+// A route leads from one run of a frontend to one follower.
+type route struct{ boot, follower uint64 }
+
+// A supply is how well copies travel a route.
+type supply struct {
+	score    int
+	resumeAt time.Duration
+}
+
+// NewElider returns one that knows of no copies.
+func NewElider() *Elider {
+	return &Elider{batches: recent[*copied]{limit: notedBytes}, supplies: map[route]supply{}}
+}
+
+// Note is told who has copies of a batch that will be logged unchanged. It takes over holders.
+func (l *Elider) Note(id wire.BatchID, size int, holders []uint64) {
+	if _, known := l.batches.get(id); !known && len(holders) > 0 {
+		l.batches.put(id, &copied{holders, size}, 8*len(holders))
+	}
+}
+
+// Elide makes gaps in an entry that is about to go to a follower. It does not alter the bytes that e refers to.
+func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
+	var rest []byte
+	from := 0
+	for at, batch := range wire.BatchesIn(e.Data) {
+		id := batch.ID()
+		if !l.useCopy(id, len(batch), follower) || !l.useRoute(route{id.Boot, follower}, now) {
+			continue
+		}
+		rest = append(rest, e.Data[from:at]...)
+		from = at + len(batch)
+		e.Gaps = append(e.Gaps, &wire.Gap{At: uint32(len(rest)), Boot: id.Boot, Number: id.Number})
+	}
+	if HasGaps(e) {
+		e.Checksum = crc32.Checksum(e.Data, castagnoli)
+		e.Data = append(rest, e.Data[from:]...)
+	}
+}
+
+// useCopy reports whether a follower has an unused copy of a batch, and counts it as used.
+func (l *Elider) useCopy(id wire.BatchID, size int, follower uint64) bool {
+	c, known := l.batches.get(id)
+	if !known || c.size != size {
+		return false
+	}
+	i := slices.Index(c.holders, follower)
+	if i < 0 {
+		return false
+	}
+	c.holders = slices.Delete(c.holders, i, i+1)
+	return true
+}
+
+// useRoute reports whether a route is relied on, and counts one more batch in its favour.
+func (l *Elider) useRoute(r route, now time.Duration) bool {
+	s := l.supplies[r]
+	switch {
+	case now < s.resumeAt:
+		return false
+	case s.score > 0:
+		l.supplies[r] = supply{score: s.score - 1}
+	default:
+		delete(l.supplies, r)
+	}
+	return true
+}
+
+// Supply returns the batches of an encoded entry that a follower has found missing.
+func (l *Elider) Supply(entry []byte, missing []*wire.Gap, follower uint64, now time.Duration) []*wire.Copy {
+	whole := map[wire.BatchID]wire.EncodedBatch{}
+	for _, batch := range wire.BatchesIn(entry) {
+		if id := batch.ID(); len(batch) > len(whole[id]) {
+			whole[id] = batch
+		}
+	}
+	var copies []*wire.Copy
+	for _, g := range missing {
+		if batch, found := whole[gapID(g)]; found {
+			delete(whole, gapID(g))
+			copies = append(copies, &wire.Copy{Boot: g.Boot, Number: g.Number, Data: batch})
+			l.noteMiss(route{g.Boot, follower}, now)
+		}
+	}
+	return copies
+}
+
+func (l *Elider) noteMiss(r route, now time.Duration) {
+	s := l.supplies[r]
+	s.score += 2
+	if s.score >= missesTolerated {
+		s = supply{resumeAt: now + missBackoff}
+	}
+	l.supplies[r] = s
+}

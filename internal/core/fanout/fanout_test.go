@@ -1,0 +1,99 @@
+package fanout
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+const follower = 2
+
+func batchOf(number uint64, commands int) *wire.Batch {
+	b := &wire.Batch{Boot: 7, Number: number}
+	for range commands {
+		b.Commands = append(b.Commands, &api.Command{Op: api.Op_OP_PUT, Body: make([]byte, 1000)})
+	}
+	return b
+}
+
+func copyOf(b *wire.Batch) *wire.Copy {
+	data, _ := b.MarshalVT()
+	return &wire.Copy{Boot: b.Boot, Number: b.Number, Data: data}
+}
+
+func entryOf(batches ...*wire.Batch) []byte {
+	data, _ := (&wire.Entry{Batches: batches, Rules: 3}).MarshalVT()
+	return data
+}
+
+func note(l *Elider, b *wire.Batch) {
+	l.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, b.SizeVT(), []uint64{follower})
+}
+
+func appendOf(l *Elider, entry []byte, now time.Duration) (Append, *wire.LogEntry) {
+	e := &wire.LogEntry{Term: 1, Data: entry}
+	l.Elide(e, follower, now)
+	return Append{From: 1, Message: &wire.Message{Raft: &wire.Raft{Term: 1, Entries: []*wire.LogEntry{e}}}}, e
+}
+
+func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
+	whole, cut := batchOf(1, 2), batchOf(1, 1)
+	for _, entry := range [][]byte{entryOf(whole, cut), entryOf(cut, whole)} {
+		sent := NewElider().Supply(entry, []*wire.Gap{{Boot: 7, Number: 1}}, follower, 0)
+		if len(sent) != 1 || !bytes.Equal(sent[0].Data, copyOf(whole).Data) {
+			t.Errorf("the leader sent %v", sent)
+		}
+	}
+}
+
+func TestABatchThatIsLoggedTwiceNeedsOneCopy(t *testing.T) {
+	l, f, b := NewElider(), NewFiller(1<<20), batchOf(1, 2)
+	f.Keep(copyOf(b))
+	for range 2 {
+		note(l, b)
+		a, e := appendOf(l, entryOf(b, b), 0)
+		f.Hold(a, 0)
+		if !f.Ready() {
+			t.Fatal("the append waits")
+		}
+		if _, err := f.Pop(); err != nil || !bytes.Equal(e.Data, entryOf(b, b)) {
+			t.Fatalf("the entry is not the leader's: %v", err)
+		}
+	}
+	if tally := f.TakeTally(); tally.Filled != 1 || f.Bytes() != 0 {
+		t.Errorf("%+v, and %d bytes of copies are left", tally, f.Bytes())
+	}
+}
+
+func TestCopiesThatAreNeverLoggedAreBounded(t *testing.T) {
+	f := NewFiller(200_000)
+	for number := range uint64(1000) {
+		f.Keep(copyOf(batchOf(number+1, 1)))
+		if kept := len(f.copies.young) + len(f.copies.old); kept > 100 || kept < min(int(number), 40) {
+			t.Fatalf("%d of %d are kept", kept, number+1)
+		}
+	}
+}
+
+func TestALeaderSendsWholeWhatKeepsGoingMissing(t *testing.T) {
+	l := NewElider()
+	number := uint64(0)
+	missed := func(now time.Duration) bool {
+		number++
+		b := batchOf(number, 1)
+		note(l, b)
+		_, e := appendOf(l, entryOf(b), now)
+		return len(l.Supply(entryOf(b), e.Gaps, follower, now)) > 0
+	}
+	for missed(0) {
+		if number > missesTolerated {
+			t.Fatal("it goes on leaving gaps")
+		}
+	}
+	if missed(missBackoff-1) || !missed(missBackoff) {
+		t.Error("it does not try again when its backoff ends")
+	}
+}
