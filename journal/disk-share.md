@@ -37,3 +37,19 @@ Writes that reached a loop device under ext4, for each step:
 | The last, with the checkpoint's space allocated first | 5 |
 
 A step now uses `sync_file_range`. Allocating first was not built, since it would blur the measure of room.
+
+## Five real replicas
+
+On a quiet 32-core machine, with 1,000 clients, 60,000 commands a second, 2 GB and disks of 125 MB/s. Each is one run, in which every answer was checked and none failed.
+`b7bb64e` also has lean checkpoints, a longer history and much else.
+
+| | Commit | p50; p99, ms | MB/s written | Recovery |
+|---|---|--:|--:|--:|
+| All writes, for 43 s | `861b0a1` | 18.1; 31.8 | 105 to 107 | |
+| | `b7bb64e` | 6.5; **33.7** | 120 to 123 | |
+| Mixed, with two disks at 12 MB/s for 40 s | `b7bb64e` | 5.0 while healthy; 12.1 | 54 to 63 | 0 |
+
+**The writes still miss 25 ms.** p99 was 9 to 15 ms in nearly every second, then 31 in one, and 43 to 50 in the last three. The cause is not known. The one machine may have run out of memory, since it holds
+five disks and their caches. But a single replica also had 44 to 47 ms just before its first base ended, so look there first.
+
+The run writes more than before because it is spent on the first base, which is behind, and so takes all that is spare. The throttled replicas were whole 9.6 s after their load ended, having first had to write a base.
