@@ -180,7 +180,7 @@ func (r *router) payForRetry(c *call, now time.Time) bool {
 
 // admits reports whether l can take a copy of c. If not, it returns when it is expected to, or zero.
 func (r *router) admits(l *link, c *call, now time.Time) (bool, time.Time) {
-	if l.full() {
+	if l.full() || (c.class == write && r.policy.Behind(l.endpoint.route, r.clock(now))) {
 		return false, time.Time{}
 	}
 	if c.class == write && r.bringsUnwanted(l, now) {

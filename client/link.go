@@ -102,7 +102,9 @@ func (l *link) readFrames() error {
 		}
 		switch kind {
 		case api.Kind_KIND_ANSWER:
-			if err = answer.UnmarshalVTUnsafe(message); err == nil {
+			if err = answer.UnmarshalVTUnsafe(message); err == nil && answer.Id == probeID {
+				l.router.echoed(l)
+			} else if err == nil {
 				l.router.answered(l, &answer, frames)
 			}
 			answer = api.Answer{}

@@ -86,6 +86,9 @@ func (r *router) reroute(now time.Time) {
 	for _, e := range plan.Ping {
 		r.ping(e.Value.link)
 	}
+	for _, e := range plan.Probe {
+		r.probe(e.Value.link)
+	}
 	r.trackLeader(now)
 	r.releaseRetries(now)
 	if plan.RouteCalls || r.changed {

@@ -268,6 +268,9 @@ func (r *Router[T]) load(e *Endpoint[T]) int {
 // send records a copy, and returns when to look at the call again.
 func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	s.generation = s.to.generation
+	if s.to.outstanding == 0 {
+		s.to.reading.busySince = s.at
+	}
 	s.to.outstanding++
 	r.lastUsed, s.to.usedAt = s.to, s.at
 	c.copies = append(c.copies, s)
@@ -298,6 +301,7 @@ const (
 func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outcome, now time.Duration) {
 	e.heardAt = now
 	e.outstanding = max(e.outstanding-1, 0)
+	r.noteAnswer(e)
 	if e.surplus && e.outstanding == 0 {
 		r.due = 0
 	}
@@ -309,6 +313,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	}
 	i := c.copyOn(e)
 	answered := c.copies[i]
+	r.noteRead(&e.reading, answered.at, now)
 	c.copies = slices.Delete(c.copies, i, i+1)
 	if outcome == Retry {
 		c.refusedBy = e

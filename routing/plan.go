@@ -97,6 +97,8 @@ type Plan[T any] struct {
 	Dial []*Endpoint[T]
 	// Ping these, so that each sends a notice at once if it is running.
 	Ping []*Endpoint[T]
+	// Probe these, and tell Echoed of each answer. An owner that does not ask Behind need not.
+	Probe []*Endpoint[T]
 	// RouteCalls asks for Route to be called for every unanswered call.
 	RouteCalls bool
 	// CheckWatches asks for every watch to be moved, unless its endpoint is Suitable.
@@ -124,7 +126,10 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 		if e.pingDue && e.phase == connected {
 			plan.Ping = append(plan.Ping, e)
 		}
-		e.pingDue = false
+		if e.reading.probeDue {
+			plan.Probe = append(plan.Probe, e)
+		}
+		e.pingDue, e.reading.probeDue = false, false
 	}
 	plan.CheckWatches = r.statesChanged
 	plan.RouteCalls = r.statesChanged || r.ranksChanged

@@ -48,6 +48,8 @@ type Router[T any] struct {
 	lastUsed  *Endpoint[T]
 	due       time.Duration
 
+	distance time.Duration // the least time from any call to its answer, or zero
+
 	evidence
 	pool
 	hedging
@@ -66,6 +68,7 @@ type Endpoint[T any] struct {
 	kept            bool // see Keep
 	outstanding     int  // requests on this connection without an answer
 	usedAt, heardAt time.Duration
+	reading         reading
 	pingDue         bool
 	pingedAt        time.Duration
 
@@ -212,6 +215,7 @@ func (r *Router[T]) disconnect(e *Endpoint[T]) {
 	}
 	e.generation++
 	e.kept = false
+	e.reading = reading{}
 	e.phase, e.state, e.surplus, e.outstanding, e.race = disconnected, Absent, false, 0, race[T]{}
 	r.due = 0
 }

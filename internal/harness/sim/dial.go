@@ -79,6 +79,13 @@ func (conn *Connection) Ping() {
 	conn.up.Send(frameBytes, func() { conn.machine.threads.clientsIn.Do(conn.work(frameBytes), conn.sendNotice) })
 }
 
+// Probe asks for an answer as soon as all that was sent before has been read.
+func (conn *Connection) Probe(echoed func()) {
+	t, work := conn.machine.threads, conn.work(frameBytes)
+	write := func() { conn.writeAnswer(service.Answer{}, func(service.Answer) { echoed() }) }
+	conn.up.Send(frameBytes, func() { t.clientsIn.Do(work, func() { t.clientsOut.Do(work, write) }) })
+}
+
 // A Hedge says that a call is a second copy. Its replica either acknowledges it with a notice or declines it, in
 // which case Declined is called instead of the call's Done.
 type Hedge struct {

@@ -511,7 +511,11 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		c.renewer.pinged(c.server.backend, request.Renewer, c.server.clock())
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.acknowledge()
+		if request.Id == 0 {
+			c.acknowledge()
+		} else {
+			c.enqueue(outgoing{kind: api.Kind_KIND_ANSWER, id: request.Id})
+		}
 		return nil
 	}
 	answer := outgoing{kind: api.Kind_KIND_ANSWER, id: request.Id}

@@ -110,6 +110,12 @@ func (c *client) plan() {
 	for _, e := range plan.Ping {
 		e.Value.conn.Ping()
 	}
+	for _, e := range plan.Probe {
+		e.Value.conn.Probe(func() {
+			c.router.Echoed(e, c.now())
+			c.schedulePlan()
+		})
+	}
 	if plan.RouteCalls {
 		c.lookAtAll()
 	}
@@ -230,6 +236,9 @@ func (c *client) dispatch(k *call) time.Duration {
 	to, next := c.router.Route(&k.route, now, func(e *route) bool {
 		if now < e.Value.awayUntil && !k.isRenewal() {
 			opensAt = min(opensAt, e.Value.awayUntil)
+			return false
+		}
+		if k.inWindow && c.router.Behind(e, now) {
 			return false
 		}
 		return k.isRenewal() || c.throttle.allows(e.Value.inFlight)

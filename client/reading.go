@@ -1,0 +1,27 @@
+package client
+
+import (
+	"math"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// Writes are held back from a connection that its replica is slow to read. The rules are in package routing.
+
+// probeID is no call's.
+const probeID = math.MaxUint64
+
+func (r *router) probe(l *link) {
+	l.enqueue(api.Kind_KIND_PING, &api.Request{Id: probeID, Command: &api.Command{Credential: r.account.token}})
+}
+
+func (r *router) echoed(l *link) {
+	r.mu.Lock()
+	defer r.unlock()
+	if !l.closed {
+		now := time.Now()
+		r.policy.Echoed(l.endpoint.route, r.clock(now))
+		r.schedulePlan(now)
+	}
+}

@@ -1,0 +1,99 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Fewer unanswered calls than this hide no renewal for long.
+	backlogCalls = 4
+	// probeAfter is how long a connection may go without a sign that it is read. A probe may take as long again, beside its distance.
+	probeAfter = 200 * time.Millisecond
+	// probeRest follows a prompt echo, so that slow disks cause few probes.
+	probeRest = 500 * time.Millisecond
+)
+
+// A reading follows how far a replica has read one connection.
+//
+// A connection is read in order, so a renewal waits for all that was sent before it. While a replica is behind, writes therefore wait
+// in the client, where renewals can pass them. That costs them little, since they would have waited in the socket.
+// Late answers do not show this, for they may be waiting for a disk. A probe does, which is echoed as soon as it is read.
+type reading struct {
+	busySince time.Duration // it has had unanswered calls since then
+	trustedTo time.Duration // it has been seen to keep up, which is believed until then
+	doubtedTo time.Duration // likewise for an echo that came late
+
+	probeDue, probing bool
+	probedAt          time.Duration
+	holdsBack         bool // some call
+}
+
+// Behind reports whether writes other than renewals should not be sent to e. A plan says when that may have changed.
+// Once any probe is late, every connection must show that it is read, or the backlog would only be thrown at the next.
+// It is only for an owner that sends the plans' probes.
+func (r *Router[T]) Behind(e *Endpoint[T], now time.Duration) bool {
+	g := &e.reading
+	if e.outstanding < backlogCalls || now < g.trustedTo {
+		return false
+	}
+	behind := slices.ContainsFunc(r.connected, func(other *Endpoint[T]) bool {
+		return now < other.reading.doubtedTo || r.probeIsLate(&other.reading, now)
+	})
+	if !g.probing && (behind || now >= g.busySince+probeAfter) {
+		g.probeDue, g.probing = true, true
+		g.probedAt = now
+		r.due = 0
+	}
+	g.holdsBack = g.holdsBack || behind
+	return behind
+}
+
+func (r *Router[T]) probeIsLate(g *reading, now time.Duration) bool {
+	return g.probing && now >= g.probedAt+probeAfter+2*r.distance
+}
+
+// noteAnswer is told of any answer from e, once that has been counted.
+func (r *Router[T]) noteAnswer(e *Endpoint[T]) {
+	if e.outstanding < backlogCalls {
+		r.release(&e.reading)
+	}
+}
+
+// noteRead is told of a copy that has had an answer.
+func (r *Router[T]) noteRead(g *reading, sentAt, now time.Duration) {
+	if took := max(now-sentAt, 1); r.distance == 0 || took < r.distance {
+		r.distance = took
+	}
+	if until := sentAt + probeAfter; now < until {
+		r.trust(g, until)
+	}
+}
+
+// Echoed records the answer to a probe.
+func (r *Router[T]) Echoed(e *Endpoint[T], now time.Duration) {
+	g := &e.reading
+	e.heardAt = now
+	if r.probeIsLate(g, now) {
+		g.doubtedTo = now + windowLasts
+	} else {
+		r.trust(g, now+probeRest)
+	}
+	g.probing = false
+	r.release(g) // Those that must still wait cause another probe.
+}
+
+func (r *Router[T]) trust(g *reading, until time.Duration) {
+	g.trustedTo = max(g.trustedTo, until)
+	g.doubtedTo = 0
+	r.release(g)
+}
+
+// release has the calls routed again, if any has been held back.
+func (r *Router[T]) release(g *reading) {
+	if g.holdsBack {
+		g.holdsBack = false
+		r.ranksChanged = true
+		r.due = 0
+	}
+}
