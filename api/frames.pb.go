@@ -192,6 +192,8 @@ type Request struct {
 	RelayWaitMs uint32 `protobuf:"varint,247,opt,name=relay_wait_ms,json=relayWaitMs,proto3" json:"relay_wait_ms,omitempty"`
 	// In a relay's regular ping: the session of its renewals. If the pings stop, the leases that it renewed are spared for a while.
 	Renewer uint64 `protobuf:"fixed64,310,opt,name=renewer,proto3" json:"renewer,omitempty"`
+	// How many calls the client has begun, and not sent, since its last request. A swamped replica tells a crowd from its bystanders by what they want.
+	HeldBack uint32 `protobuf:"varint,311,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// See Receipt. These concern the command's credential.
 	WantReceipt bool   `protobuf:"varint,95,opt,name=want_receipt,json=wantReceipt,proto3" json:"want_receipt,omitempty"`
 	Receipt     []byte `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -301,6 +303,13 @@ func (x *Request) GetRelayWaitMs() uint32 {
 func (x *Request) GetRenewer() uint64 {
 	if x != nil {
 		return x.Renewer
+	}
+	return 0
+}
+
+func (x *Request) GetHeldBack() uint32 {
+	if x != nil {
+		return x.HeldBack
 	}
 	return 0
 }
@@ -1220,7 +1229,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xd4\x03\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xf2\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1233,7 +1242,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12#\n" +
 	"\rrelay_wait_ms\x18\xf7\x01 \x01(\rR\vrelayWaitMs\x12\x19\n" +
-	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x12!\n" +
+	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x12\x1c\n" +
+	"\theld_back\x18\xb7\x02 \x01(\rR\bheldBack\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
 	"\fwanted_scope\x18\x96\x01 \x01(\fR\vwantedScope\x12\"\n" +

@@ -57,6 +57,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HeldBack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBack))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Renewer != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Renewer))
@@ -1052,6 +1059,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Renewer != 0 {
 		n += 10
 	}
+	if m.HeldBack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBack))
+	}
 	if m.OfferBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferBytes))
 	}
@@ -1698,6 +1708,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Renewer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBack", wireType)
+			}
+			m.HeldBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldBack |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 332:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OfferBytes", wireType)

@@ -230,6 +230,9 @@ func (r *router) begin(class class, now time.Time) (c *call) {
 	r.lastID++
 	c.id, c.class, c.paid, c.began = r.lastID, class, true, now
 	r.calls[c.id] = c
+	if class != renewal {
+		r.begunSinceSend++
+	}
 	r.laneOf(c).budget.earn(1)
 	r.release(r.laneOf(c), now)
 	return c

@@ -219,6 +219,9 @@ func (r *router) send(c *call, l *link, now time.Time) {
 	}
 	if c.class == renewal {
 		r.request.Receipt = r.account.receipt
+	} else {
+		r.request.HeldBack = max(r.begunSinceSend, 1) - 1
+		r.begunSinceSend = 0
 	}
 	if l.owedSince.IsZero() {
 		l.owedSince = now

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 func TestWritesWaitInTheClientOnlyWhileTheirReplicaDoesNotRead(t *testing.T) {
@@ -49,4 +52,19 @@ func copiesOut(cli *clientv3.Client) (n int) {
 		n += l.inFlight
 	}
 	return n
+}
+
+func TestAClientThatStaysAwaySaysHowMuchItHoldsBack(t *testing.T) {
+	simulate(t, func(t *testing.T, c *fakeCluster) {
+		cli := c.client(withOneEndpoint)
+		c.follow(answer(service.Answer{Err: rpctypes.ErrGRPCRequestTooManyRequests, Outcome: service.Refused, RetryAfter: 3 * time.Second}))
+		offer(cli, 100, 100*time.Millisecond, 2*time.Second)
+		sent, wanted := c.calls(), 0
+		for _, call := range sent {
+			wanted += 1 + int(call.HeldBack)
+		}
+		if len(sent) > 10 || wanted < 50 || wanted > 100+len(sent) {
+			t.Errorf("of 100 calls it sent %d, and told of %d", len(sent), wanted)
+		}
+	})
 }

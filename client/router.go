@@ -46,13 +46,14 @@ type router struct {
 	sessions map[string]*session // by the token that calls bring, which for most is none
 	account  account
 
-	lastID    uint64
-	calls     map[uint64]*call
-	idle      []*call // for reuse
-	callBytes int     // of the calls' bodies
-	scheduler scheduler
-	bypass    *bypass
-	watches   map[uint64]*watch
+	lastID         uint64
+	calls          map[uint64]*call
+	idle           []*call // for reuse
+	callBytes      int     // of the calls' bodies
+	begunSinceSend uint32  // calls, renewals aside; see api.Request.HeldBack
+	scheduler      scheduler
+	bypass         *bypass
+	watches        map[uint64]*watch
 
 	floors   [2]latencyFloor // of reads, and of the rest
 	throttle throttle

@@ -76,6 +76,8 @@ type Call struct {
 	Timeout time.Duration
 	// RelayWait is how long a renewal waited in a relay before it was sent here.
 	RelayWait time.Duration
+	// HeldBack is as in api.Request.
+	HeldBack uint32
 	// Room, unless nil, is asked before a write runs that may have a large result.
 	Room ResultRoom
 	// ResultBytes, unless zero, is all the room that the result has beyond that, at a relay.

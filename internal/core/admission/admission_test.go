@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 )
 
@@ -403,16 +402,18 @@ func TestLightClientsGetOnlyATrickleFromASwampedDoor(t *testing.T) {
 	}
 }
 
-// A crowd that stays away as it is told asks for little, and so lowers the average.
+// A crowd that stays away as it is told sends little, but says how much it holds back.
 func TestAProbeIsServedBesideACrowdThatStaysAway(t *testing.T) {
 	c := New(Bytes{1 << 30, 1 << 30}, batchBytes)
 	swamp(c)
 	for client := range uint64(500) {
+		c.HeldBack(share.Holder{Client: client}, 10, 2*callBytes, 0)
 		c.takes(Ordinary, share.Holder{Client: client}, 2*callBytes, 0)
 	}
-	var err error
 	if !c.takes(Ordinary, share.Holder{Client: 500}, callBytes, time.Second) {
-		err = errors.New("a client's one small call was refused")
+		t.Error("a client's one small call was refused")
 	}
-	knownbug.Expect(t, "B211", "was refused", err)
+	if c.takes(Ordinary, share.Holder{Client: 499}, callBytes, time.Second) {
+		t.Error("one of the crowd was let in")
+	}
 }

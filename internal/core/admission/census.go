@@ -11,6 +11,8 @@ const (
 	lightPart = 4
 	// maxCounted bounds the clients in a count. Further ones are not light.
 	maxCounted = 1 << 13
+	// maxHeldBack bounds by how much one call can raise the average.
+	maxHeldBack = 1 << 8
 )
 
 // A census counts the bytes of each client's recent calls, refused ones too, to tell a crowd from its bystanders.
@@ -26,6 +28,14 @@ type count struct {
 
 // asked is the bytes of one client's calls in a count, and in the count before it.
 type asked struct{ bytes, before int }
+
+// HeldBack is told of calls that a client has not sent, and their likely size. A crowd that stays away as it is told
+// would otherwise ask for no more than its bystanders.
+func (c *Controller) HeldBack(h share.Holder, calls uint32, bytesEach int, now time.Duration) {
+	if c.Swamped(now) {
+		c.census.note(h, int(min(calls, maxHeldBack))*bytesEach, now)
+	}
+}
 
 // note counts a call, and reports whether its client is light.
 func (c *census) note(h share.Holder, bytes int, now time.Duration) (light bool) {

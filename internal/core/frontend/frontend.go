@@ -154,6 +154,9 @@ func (f *Frontend) admit(c *service.Call) (admission.Ticket, error) {
 	if !f.view.Serving {
 		return admission.Ticket{}, api.ErrNotServing
 	}
+	if c.HeldBack > 0 {
+		f.admission.HeldBack(c.Holder(), c.HeldBack, callBytes(c), f.view.Now)
+	}
 	ticket, admitted := f.admission.Admit(classOf(c), c.Holder(), callBytes(c), f.view.Now)
 	if !admitted {
 		return admission.Ticket{}, rpctypes.ErrGRPCRequestTooManyRequests

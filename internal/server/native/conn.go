@@ -327,12 +327,13 @@ func (c *conn) submit(message []byte, w waiting) error {
 		command.ProtoReflect().SetUnknown(nil)
 	}
 	call.Call = service.Call{
-		Command: &call.command,
-		Party:   party,
-		Client:  c.clientFor(c.request.Origin),
-		Repeat:  c.request.Repeat,
-		Timeout: time.Duration(c.request.TimeoutMs) * time.Millisecond,
-		Done:    call.done,
+		Command:  &call.command,
+		Party:    party,
+		Client:   c.clientFor(c.request.Origin),
+		Repeat:   c.request.Repeat,
+		Timeout:  time.Duration(c.request.TimeoutMs) * time.Millisecond,
+		HeldBack: c.request.HeldBack,
+		Done:     call.done,
 	}
 	if c.relay {
 		call.RelayWait = time.Duration(c.request.RelayWaitMs) * time.Millisecond
