@@ -313,7 +313,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B208](b208-relay-token-leaves-key.md): through a relay, a Lock whose token expired in an outage failed and kept the lock.
 - [B209](b209-lease-memory.md): leases took more memory than the budget counted.
 - [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
-- [B211](b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused (partly open).
+- [B211](b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused.
 - [B212](b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.
 - [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out (partly open).
 - [B214](b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
@@ -374,6 +374,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
 - [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
+- [Leases for a fleet](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.
 - [B440](b440-successors-disagree.md): `TimeToLive` overstated at a leader that had committed no tick.
 - [B441](b441-late-renewal-counts-again.md): a late copy of a renewal counted again after another sender's.
 - [B425](b425-successor-counts-more.md): a lease could end before `TimeToLive` said, if the next leader counted more time.

@@ -1,4 +1,4 @@
-# B211: a few heavy clients had light ones, and /health, refused (partly open)
+# B211: a few heavy clients had light ones, and /health, refused
 
 **Found by** an independent test of the fix for [B57](b57-starved-overload.md), which caused it.
 
@@ -28,3 +28,10 @@ A client that asks for more than a quarter of the average still counts as one of
 **Test.** `admission.TestAFewHeavyClientsDoNotSwampADoor` and `TestSwampingEndsWithTheLoadThoughRenewalsStayLate`, which fail without the fix. `TestASwampedDoorTakesRenewalsAndLittleElse` now begins with a crowd.
 `TestACrowdThatIsBeingAnsweredShutsOutNoLightClient` and `TestLightClientsGetOnlyATrickleFromASwampedDoor` fail without the second fix.
 `TestAProbeIsServedBesideACrowdThatStaysAway` is expected to fail.
+
+## Third fix: a client says what it holds back
+
+A crowd that obeys hides its demand, so no rule at the door could tell it from a bystander. Each request of this module's client now says how many calls it has begun and not sent since the last, and a swamped door counts those too.
+A client that says too little gains only the light clients' trickle. One that says too much is heavy itself, and makes others look light, which is how it was before.
+
+`TestAProbeIsServedBesideACrowdThatStaysAway` now has its crowd say so, and passes. `client.TestAClientThatStaysAwaySaysHowMuchItHoldsBack` shows that the client does. The run with 1,500 real clients was not repeated.
