@@ -128,10 +128,14 @@ which is echoed as soon as it is read. Once a probe is 200 ms late, writes go on
 | Simulated, 150,000 writes a second, a lag of 5 s, three seeds | Lost of 1,500 | Answered a second, after the first 10 s |
 |---|---|---|
 | Each connection judged alone, by its own distance | 260, 230, 50 | 0, 0, 0 |
-| One late probe casts doubt on all (kept) | 0, 0, 0 | 2,270, 2,230, 2,140 |
+| One late probe casts doubt on all | 0, 0, 0 | 2,270, 2,230, 2,140 |
 | The same after 50 ms | 0, 0, 0 | 3,220, 2,560, 2,710 |
 
 The first failed because clients dial every other replica, and a new connection's first answer took seconds, which passed for distance. The last was not kept, since 50 ms is within an ordinary change of leader.
+
+With the second, `scenario.TestNoisyVMs` failed seeds 1 and 2 of 13, where its parent failed none of 16. Seed 1 failed with no probes too, so a few bytes less in each report can tip it.
+But seed 2 failed with only the client's change, and one slow replica did cast doubt on healthy connections. So doubt now spreads only while no connection at all is seen to be read.
+Six seeds of each starved scenario then passed, as did seeds 2 to 6 of that test. Seed 1 failed in another way: a different replica led, and was replaced unprovoked in the last second of a fault. Nothing was done about that. It passed once [fan-out](fan-out.md) had changed the run.
 
 **Still open.** With either, 1,400 or more leases go a TTL without an answer. What is sent in the first half second, with 9,000 dials, takes these replicas over 6 s to read.
 

@@ -30,16 +30,16 @@ type reading struct {
 }
 
 // Behind reports whether writes other than renewals should not be sent to e. A plan says when that may have changed.
-// Once any probe is late, every connection must show that it is read, or the backlog would only be thrown at the next.
+// While no connection is seen to be read, one late probe counts against all, or the backlog would only be thrown at the next.
 // It is only for an owner that sends the plans' probes.
 func (r *Router[T]) Behind(e *Endpoint[T], now time.Duration) bool {
 	g := &e.reading
 	if e.outstanding < backlogCalls || now < g.trustedTo {
 		return false
 	}
-	behind := slices.ContainsFunc(r.connected, func(other *Endpoint[T]) bool {
-		return now < other.reading.doubtedTo || r.probeIsLate(&other.reading, now)
-	})
+	isDoubted := func(e *Endpoint[T]) bool { return now < e.reading.doubtedTo || r.probeIsLate(&e.reading, now) }
+	noneIsRead := now >= r.trustedTo+probeAfter
+	behind := isDoubted(e) || (noneIsRead && slices.ContainsFunc(r.connected, isDoubted))
 	if !g.probing && (behind || now >= g.busySince+probeAfter) {
 		g.probeDue, g.probing = true, true
 		g.probedAt = now
@@ -85,6 +85,7 @@ func (r *Router[T]) Echoed(e *Endpoint[T], now time.Duration) {
 
 func (r *Router[T]) trust(g *reading, until time.Duration) {
 	g.trustedTo = max(g.trustedTo, until)
+	r.trustedTo = max(r.trustedTo, until)
 	g.doubtedTo = 0
 	r.release(g)
 }

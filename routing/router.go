@@ -48,7 +48,8 @@ type Router[T any] struct {
 	lastUsed  *Endpoint[T]
 	due       time.Duration
 
-	distance time.Duration // the least time from any call to its answer, or zero
+	distance  time.Duration // the least time from any call to its answer, or zero
+	trustedTo time.Duration // the latest of any connection; see reading
 
 	evidence
 	pool
