@@ -19,20 +19,28 @@ Five real replicas in namespaces, on a machine with two to three times as much w
 | | | 0 | 0 | 0 | 0.40 |
 | | parts, and the two fixes below | 2 | 0 | 0 | 0.36 |
 | | | 3 | 0 | 0 | 0.42 |
+| | | 2 | 0 | 0 | 0.55 |
+| | and the third; four runs, on a busier machine | 0, 0, 1, 2 | 0, 0, 1, 0 | 0, 0, 3, 0 | 0.65 to 1.4 |
 | The same, with the kernel's counts hidden | parts | 2 | 0 | 0 | 0.28 |
 | | | 9 | 0 | 0 | 0.70 |
 | | | 20 | 0 | 3 | 2.5 |
 | | parts, and the two fixes | 1 | 0 | 0 | 0.38 |
 | | | 6 | 1 | 8 | 0.33 |
+| | | 4 | 0 | 0 | 0.38 |
+| | and the third; two runs, on a busier machine | 10, 10 | 4, 3 | 19, 52 | 2.6, 2.9 |
 | Fifteen of 1 MB at 20 Mbit/s, from our client | before | 20 | 2 | 178 | 7 |
 | | | 22 | 0 | 0 | 4.4 |
 | | parts | 0 | 0 | 0 | 0.31 |
 | | parts, and the two fixes | 1 | 0 | 0 | 0.31 |
+| | | 0 | 0 | 0 | 0.35 |
 
 The runs without the kernel's counts showed why one change still led to many:
 
 - A new leader sends on the write that the last one began, but did not say so, and was replaced at once.
 - At 2 MB/s, a rate taken over 20 ms was out by a factor of two either way, which passed for a link that had narrowed. A slow link is now measured over 100 ms.
+
+A third fault remained. In four shorter runs, three first changes came half a second after a write had crossed. The leader had stopped saying that it was sending one a second after the commit,
+though its link stayed full until the last follower had it. It now counts from then. The changes in the later runs with the kernel's counts were for stalls of over 100 ms, which the machine really had.
 
 ## Options
 
@@ -51,5 +59,5 @@ Nothing passes more than 256 KiB of other messages, so probes still show a link 
 
 ## What is left
 
-On a busy machine the followers' links are not always shown to be as narrow as the leader's, and it is then replaced 3 s into its verdict. In the changes that were traced, the write had just crossed.
+Without the kernel's counts, a machine that is short of processors takes in acknowledgements in bunches, and its link then seems to have narrowed.
 Small writes still wait behind a large one, since the log has one order. Our client still hedges a large write.

@@ -46,6 +46,21 @@ func (r *Replica) inheritLongWrite() {
 	r.leaderState.longWriteUntil = r.now + longWriteLingers
 }
 
+// noteLongMessages acts on what p's latest report says of them.
+func (r *Replica) noteLongMessages(p *peer) {
+	if p.report.LongWrite {
+		r.gossip.longWriteUntil = r.now + longWriteLingers
+	}
+	if p.report.AwaitsRest != r.term {
+		return
+	}
+	r.countActive(p)
+	p.link.entriesAt = r.now // Heartbeats pass a long append, and Raft may answer each answer by repeating it.
+	if o := &r.leaderState; p.report.LastIndex < o.longWriteIndex {
+		o.longWriteUntil = r.now + longWriteLingers // It still fills the link, though a quorum may have it.
+	}
+}
+
 // noteArriving is told that more of a long message has come from that run of p, which may be nil.
 func (r *Replica) noteArriving(p *peer, boot uint64) {
 	if p == nil || p.boot != boot || !p.knowsMe {

@@ -271,13 +271,7 @@ func (r *Replica) receiveReport(p *peer, m *wire.Message) {
 	if report.YouAreLeaving && report.Term >= r.term {
 		r.leave()
 	}
-	if report.LongWrite {
-		r.gossip.longWriteUntil = r.now + longWriteLingers
-	}
-	if report.AwaitsRest == r.term {
-		p.link.entriesAt = r.now // Heartbeats pass a long append, and Raft may answer each answer by repeating it.
-		r.countActive(p)
-	}
+	r.noteLongMessages(p)
 	if r.role == raft.StateLeader {
 		r.adoptTerm(report.Term) // an unconfirmed replica in a later term has no other way to say so
 	}

@@ -40,3 +40,27 @@ func TestANewLeaderSendsOnALargeWriteOnceAndSaysSo(t *testing.T) {
 		t.Errorf("it was sent %d times to %d followers, and the leader says that it is sending one: %v", sent, len(rest), said)
 	}
 }
+
+func TestALargeWriteIsCrossingUntilTheLastFollowerHasIt(t *testing.T) {
+	t.Parallel()
+	const writeBytes = 100 << 10
+	c := founded(t, Config{})
+	leader, last, said := c.Leader(), followers(c)[0], false
+	c.overhear = func(from, to *Machine, m *wire.Message) {
+		if from == leader && m.Report != nil {
+			said = m.Report.LongWrite
+		}
+		if m.Raft.SizeVT() > writeBytes && to == last {
+			m.Raft = nil
+		}
+	}
+	offer(c, leader, service.Call{Command: putOf(1, writeBytes)})
+	for range 200 {
+		noteArriving(leader, last, wire.Log)
+		c.Run(10 * ms)
+	}
+	whileArriving := said
+	if c.Run(2 * time.Second); !whileArriving || said {
+		t.Errorf("the leader said %v while it was arriving, and %v once nothing was", whileArriving, said)
+	}
+}
