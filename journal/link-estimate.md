@@ -34,6 +34,7 @@ So B294 was three faults, and the fetch was only the first:
 ## Wrong guesses
 
 - **That bytes in flight need no room at the receiver.** Credit was given for them on top of the room, and pieces that did not fit were dropped. But a window can arrive all at once, and the far copy then never ended. All credit is now backed by room.
+- **That a piece may be kept as it is until the leader is heard again.** A donor's history is checked against the leader's on arrival, which cannot be done without one. An empty replica could so have logged another history's entries. It was found by reading, and each kept piece is now checked when it is appended.
 - **That a window may grow from two pieces.** A second away that takes four seconds, in which the entries left the donor's memory. The first window is now what the donor's pace sends in a round trip.
 - **That the least recent round trip would show when to slow the probes.** It lags by a second and by the queue itself, which reached 3.4 s. The age of the oldest unanswered probe does not.
 

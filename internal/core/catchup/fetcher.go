@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/core/lineage"
 )
 
 // A Fetcher is the receiving end of a replica's catch-ups.
@@ -29,10 +30,16 @@ type Fetcher struct {
 // An inbox holds fetched entries while the log has no room, or the leader is unheard. On a narrow link the
 // leader's reports wait behind the very pieces, so to drop those would be to fetch them for ever.
 type inbox struct {
-	pieces []*wire.Piece
+	pieces []heldPiece
 	bytes  int
 	// They were fetched under this leader, and are never appended under another, whose history could differ.
 	leader, term uint64
+}
+
+type heldPiece struct {
+	*wire.Piece
+	// lineage is its donor's. With no leader heard, nobody could check it on arrival.
+	lineage lineage.Lineage
 }
 
 // NewFetcher returns one that has nothing under way.
@@ -100,10 +107,11 @@ func (f *Fetcher) appendEntries(v *View) {
 		return
 	}
 	piece := in.pieces[0]
-	in.pieces[0] = nil
+	in.pieces[0] = heldPiece{}
 	in.pieces = in.pieces[1:]
 	in.bytes -= piece.SizeVT()
-	if !f.host.Append(piece) {
+	foreign := lineage.Compare(v.Leader.Lineage, piece.lineage) != lineage.None
+	if foreign || !f.host.Append(piece.Piece) {
 		f.dropEntries(v)
 		f.askAt = v.Now + fetchBackoff
 	}
@@ -118,7 +126,7 @@ func (f *Fetcher) Receive(v *View, from *Peer, piece *wire.Piece) {
 	case f.Copying():
 		f.takeChunk(v, from, piece)
 	default:
-		f.inbox.pieces = append(f.inbox.pieces, piece)
+		f.inbox.pieces = append(f.inbox.pieces, heldPiece{piece, from.Lineage})
 		f.inbox.bytes += piece.SizeVT()
 		f.appendEntries(v)
 	}
