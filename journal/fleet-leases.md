@@ -30,6 +30,14 @@ The first 6 MiB of them need no account for each holder, which had been 4% of a 
 Workers with a credential each cannot share a set. A link took 224 renewals in a round trip, and a connection 1,024 calls, so slow commits would have cost such a fleet its leases.
 A link now takes 4,096, and a connection counts renewals only by their bytes. A set with several credentials was considered, but each would have to be checked where the frame is read.
 
+Two profiles of 8 s, at about 100,000 renewals a second, give these times for each. They include 2,000 other commands a second, and other changes lie between them. The second run lost no lease and failed no call.
+
+| | Before | After |
+|---|---|---|
+| A relay's loop and `Submit`, less the scan of its watches | 13.8 µs | 3.7 µs |
+| The leader's `Submit` | 0.21 µs | 0.08 µs |
+| The store | 0.50 µs | 0.31 µs |
+
 **Not shown.** A run for 300,000 renewals a second through relays had a load average of over 100, and its generator was up to 15 s late. It registered 236,000 workers with leases of 3 s, and lost 213 of those.
 So the gain of this change by itself, and that rate, have yet to be measured on a quiet machine.
 
