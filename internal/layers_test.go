@@ -29,7 +29,7 @@ var layers = []string{
 	"relay client checker budget",
 	"feeds renewals",
 	"replica etcdapi native peer login secure",
-	"frontend fanout catchup checkpointer walqueue",
+	"frontend fanout direct catchup checkpointer walqueue",
 	"state replacement",
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint",

@@ -2,6 +2,7 @@
  * Steadyhand's elections, rejoining, and return from a power cut: internal/core/replica's
  * recovery.go, election.go, consensus.go, walqueue.go, fetcher.go and leader.go.
  * With RECORDS, also record.go and floors.go: see resume.pml.
+ * With DIRECT, followers count acknowledgements and poll for reads too (internal/core/direct).
  * journal/rejoin.md says what is abstracted, and why that hides no violation.
  *
  * There are no message queues. A grant or an acknowledgement is tallied when it is sent and
@@ -72,6 +73,20 @@
 #define confirms(e, i) true
 #else
 #define confirms(e, i) (e > r[i].bootedAt)
+#endif
+
+/* A follower goes on counting in a term whose leader is gone. */
+#ifdef DIRECT
+#define FOLLOWERS_COUNT true
+#else
+#define FOLLOWERS_COUNT false
+#endif
+#define counted(c) (FOLLOWERS_COUNT || campaign[c].live)
+
+#ifdef BUG_OLD_TERM_COUNTS
+#define countsIn(e, c) true
+#else
+#define countsIn(e, c) (entry[e].term == campaign[c].term)
 #endif
 
 #define UNCONFIRMED 0
@@ -195,7 +210,7 @@ inline closeBallot(ballot) {
 inline endCampaign() {
 	k = r[who].running;
 	if
-	:: k != 0 && campaign[k].won ->
+	:: k != 0 && campaign[k].won && !FOLLOWERS_COUNT ->
 		EACH_REPLICA(j) {
 			r[j].echoed = r[j].echoed & ~only(k);
 			EACH_ENTRY(e) { WHEN(entry[e].term == campaign[k].term, r[j].acked = r[j].acked & ~only(e)) }
@@ -261,7 +276,7 @@ inline append(c, last) {
 	WHEN(r[who].running != c, follow(campaign[c].term));
 	WHEN(!holds(r[who].log, last), r[who].log = last);
 	EACH_ENTRY(e) {
-		WHEN(campaign[c].live && holds(last, e) && entry[e].term == campaign[c].term,
+		WHEN(counted(c) && holds(last, e) && countsIn(e, c),
 			r[who].acked = r[who].acked | only(e))
 	}
 }
@@ -339,7 +354,7 @@ inline checkLeaders() {
 		fi;
 		/* A read begins once a later leader has committed, and gathers answers for ever. */
 		if
-		:: campaign[k].won && campaign[k].live && entry[committed].term > campaign[k].term ->
+		:: campaign[k].won && counted(k) && entry[committed].term > campaign[k].term ->
 			EACH_REPLICA(j) { WHEN(mayAck(j) && r[j].term <= campaign[k].term, r[j].echoed = r[j].echoed | only(k)) };
 			COUNT(n, has(r[j].echoed, k));
 			NEVER(staleRead, n >= QUORUM)
@@ -442,7 +457,7 @@ inline sortReplicas() {
 #define canPropose(i, a, b) (leading(i) && entries < ENTRIES)
 #define canAppend(i, c, last) (c <= campaigns && last <= entries && campaign[c].won && holds(campaign[c].tip, last) && \
 	mayAck(i) && r[i].term <= campaign[c].term && \
-	(!holds(r[i].log, last) || campaign[c].live && entry[last].term == campaign[c].term && !has(r[i].acked, last)))
+	(!holds(r[i].log, last) || counted(c) && countsIn(last, c) && !has(r[i].acked, last)))
 #define canPull(i, last, b) (last <= entries && holds(committed, last) && \
 	(!holds(r[i].log, last) || r[i].term < entry[last].committedIn))
 

@@ -123,7 +123,7 @@ func (x Piece_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_End.Descriptor instead.
 func (Piece_End) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Hello opens a peer connection, and is answered with a Hello.
@@ -314,6 +314,8 @@ type Message struct {
 	Forward           *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // may come with holders
 	ReadRequest       *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
 	ReadReply         *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
+	Poll              *ReadRound             `protobuf:"bytes,350,opt,name=poll,proto3" json:"poll,omitempty"` // answer with durable
+	Durable           *Durable               `protobuf:"bytes,351,opt,name=durable,proto3" json:"durable,omitempty"`
 	Report            *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
 	Echo              *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
 	Fetch             *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
@@ -404,6 +406,20 @@ func (x *Message) GetReadRequest() *ReadRound {
 func (x *Message) GetReadReply() *ReadRound {
 	if x != nil {
 		return x.ReadReply
+	}
+	return nil
+}
+
+func (x *Message) GetPoll() *ReadRound {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+func (x *Message) GetDurable() *Durable {
+	if x != nil {
+		return x.Durable
 	}
 	return nil
 }
@@ -1080,6 +1096,83 @@ func (x *ReadRound) GetClockMs() int64 {
 	return 0
 }
 
+// Durable says how much of a term's log is on the sender's disk. Package direct explains it.
+type Durable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // the sender's
+	RosterVersion uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // zero if the disk has no entry of that term
+	Released      uint64                 `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"` // from the leader: followers may commit up to here, once a quorum has it
+	Round         uint64                 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`       // of the poll that this answers, if any
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Durable) Reset() {
+	*x = Durable{}
+	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Durable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Durable) ProtoMessage() {}
+
+func (x *Durable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Durable.ProtoReflect.Descriptor instead.
+func (*Durable) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Durable) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Durable) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *Durable) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Durable) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *Durable) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // A Report is what a replica tells each other one about itself, many times a second.
 type Report struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1099,11 +1192,12 @@ type Report struct {
 	Importing  bool                   `protobuf:"varint,11,opt,name=importing,proto3" json:"importing,omitempty"` // it is replacing its state
 	Unfit      bool                   `protobuf:"varint,12,opt,name=unfit,proto3" json:"unfit,omitempty"`         // it should not lead: it is stopping, diverged or short of state
 	// An operator lets those present elect a leader until then, on the recipient's clock; or 0.
-	RiskUntil   int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
-	AuthEnabled bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
-	AuthHash    uint64 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"`         // of its users and roles
-	Existing    bool   `protobuf:"varint,71,opt,name=existing,proto3" json:"existing,omitempty"`                          // it was told that the cluster exists, and so takes no part in founding it
-	WantsCopies bool   `protobuf:"varint,26,opt,name=wants_copies,json=wantsCopies,proto3" json:"wants_copies,omitempty"` // it takes appends, so frontends may send it their batches
+	RiskUntil    int64  `protobuf:"varint,76,opt,name=risk_until,json=riskUntil,proto3" json:"risk_until,omitempty"`
+	AuthEnabled  bool   `protobuf:"varint,25,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	AuthHash     uint64 `protobuf:"fixed64,75,opt,name=auth_hash,json=authHash,proto3" json:"auth_hash,omitempty"`             // of its users and roles
+	Existing     bool   `protobuf:"varint,71,opt,name=existing,proto3" json:"existing,omitempty"`                              // it was told that the cluster exists, and so takes no part in founding it
+	WantsCopies  bool   `protobuf:"varint,26,opt,name=wants_copies,json=wantsCopies,proto3" json:"wants_copies,omitempty"`     // it takes appends, so frontends may send it their batches
+	WantsDurable bool   `protobuf:"varint,350,opt,name=wants_durable,json=wantsDurable,proto3" json:"wants_durable,omitempty"` // it is far from its leader, so voters should tell it of their syncs
 	// From the leader only.
 	Electors     []uint64 `protobuf:"fixed64,14,rep,packed,name=electors,proto3" json:"electors,omitempty"`                       // the boots that elected it unanimously
 	YouAreBehind bool     `protobuf:"varint,15,opt,name=you_are_behind,json=youAreBehind,proto3" json:"you_are_behind,omitempty"` // the recipient needs entries that the leader no longer holds
@@ -1157,7 +1251,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1263,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[11]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1276,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetSentAt() int64 {
@@ -1321,6 +1415,13 @@ func (x *Report) GetExisting() bool {
 func (x *Report) GetWantsCopies() bool {
 	if x != nil {
 		return x.WantsCopies
+	}
+	return false
+}
+
+func (x *Report) GetWantsDurable() bool {
+	if x != nil {
+		return x.WantsDurable
 	}
 	return false
 }
@@ -1635,7 +1736,7 @@ type Accusation struct {
 
 func (x *Accusation) Reset() {
 	*x = Accusation{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1748,7 @@ func (x *Accusation) String() string {
 func (*Accusation) ProtoMessage() {}
 
 func (x *Accusation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[12]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1761,7 @@ func (x *Accusation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accusation.ProtoReflect.Descriptor instead.
 func (*Accusation) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Accusation) GetMember() uint64 {
@@ -1730,7 +1831,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1843,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[13]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1856,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Invitation) GetTerm() uint64 {
@@ -1781,7 +1882,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1894,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[14]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1907,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -1832,7 +1933,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1945,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[15]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1958,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetNumber() uint64 {
@@ -1927,7 +2028,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2040,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_peer_proto_msgTypes[16]
+	mi := &file_internal_base_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2053,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Piece) GetFetch() uint64 {
@@ -2046,7 +2147,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xab\b\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x91\t\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -2055,6 +2156,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\fread_request\x18\x05 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\vreadRequest\x129\n" +
 	"\n" +
 	"read_reply\x18\x06 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\treadReply\x12/\n" +
+	"\x04poll\x18\xde\x02 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\x04poll\x123\n" +
+	"\adurable\x18\xdf\x02 \x01(\v2\x18.steadyhand.wire.DurableR\adurable\x12/\n" +
 	"\x06report\x18\a \x01(\v2\x17.steadyhand.wire.ReportR\x06report\x12)\n" +
 	"\x04echo\x18\b \x01(\v2\x15.steadyhand.wire.EchoR\x04echo\x12,\n" +
 	"\x05fetch\x18\t \x01(\v2\x16.steadyhand.wire.FetchR\x05fetch\x12,\n" +
@@ -2116,7 +2219,13 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\tReadRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\x8f\x10\n" +
+	"\bclock_ms\x18\xf0\x01 \x01(\x03R\aclockMs\"\x8c\x01\n" +
+	"\aDurable\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
+	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb5\x10\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2141,7 +2250,8 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\fauth_enabled\x18\x19 \x01(\bR\vauthEnabled\x12\x1b\n" +
 	"\tauth_hash\x18K \x01(\x06R\bauthHash\x12\x1a\n" +
 	"\bexisting\x18G \x01(\bR\bexisting\x12!\n" +
-	"\fwants_copies\x18\x1a \x01(\bR\vwantsCopies\x12\x1a\n" +
+	"\fwants_copies\x18\x1a \x01(\bR\vwantsCopies\x12$\n" +
+	"\rwants_durable\x18\xde\x02 \x01(\bR\fwantsDurable\x12\x1a\n" +
 	"\belectors\x18\x0e \x03(\x06R\belectors\x12$\n" +
 	"\x0eyou_are_behind\x18\x0f \x01(\bR\fyouAreBehind\x12!\n" +
 	"\fwants_change\x18\x10 \x01(\x04R\vwantsChange\x12\x16\n" +
@@ -2261,7 +2371,7 @@ func file_internal_base_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_base_wire_peer_proto_goTypes = []any{
 	(Standing)(0),       // 0: steadyhand.wire.Standing
 	(Piece_End)(0),      // 1: steadyhand.wire.Piece.End
@@ -2276,57 +2386,60 @@ var file_internal_base_wire_peer_proto_goTypes = []any{
 	(*Copy)(nil),        // 10: steadyhand.wire.Copy
 	(*Want)(nil),        // 11: steadyhand.wire.Want
 	(*ReadRound)(nil),   // 12: steadyhand.wire.ReadRound
-	(*Report)(nil),      // 13: steadyhand.wire.Report
-	(*Accusation)(nil),  // 14: steadyhand.wire.Accusation
-	(*Invitation)(nil),  // 15: steadyhand.wire.Invitation
-	(*Echo)(nil),        // 16: steadyhand.wire.Echo
-	(*Fetch)(nil),       // 17: steadyhand.wire.Fetch
-	(*Piece)(nil),       // 18: steadyhand.wire.Piece
-	(*Roster)(nil),      // 19: steadyhand.wire.Roster
-	(*Batch)(nil),       // 20: steadyhand.wire.Batch
-	(*api.Vitals)(nil),  // 21: steadyhand.api.Vitals
-	(*Lineage)(nil),     // 22: steadyhand.wire.Lineage
-	(*Floors)(nil),      // 23: steadyhand.wire.Floors
-	(*Mark)(nil),        // 24: steadyhand.wire.Mark
-	(*Member)(nil),      // 25: steadyhand.wire.Member
+	(*Durable)(nil),     // 13: steadyhand.wire.Durable
+	(*Report)(nil),      // 14: steadyhand.wire.Report
+	(*Accusation)(nil),  // 15: steadyhand.wire.Accusation
+	(*Invitation)(nil),  // 16: steadyhand.wire.Invitation
+	(*Echo)(nil),        // 17: steadyhand.wire.Echo
+	(*Fetch)(nil),       // 18: steadyhand.wire.Fetch
+	(*Piece)(nil),       // 19: steadyhand.wire.Piece
+	(*Roster)(nil),      // 20: steadyhand.wire.Roster
+	(*Batch)(nil),       // 21: steadyhand.wire.Batch
+	(*api.Vitals)(nil),  // 22: steadyhand.api.Vitals
+	(*Lineage)(nil),     // 23: steadyhand.wire.Lineage
+	(*Floors)(nil),      // 24: steadyhand.wire.Floors
+	(*Mark)(nil),        // 25: steadyhand.wire.Mark
+	(*Member)(nil),      // 26: steadyhand.wire.Member
 }
 var file_internal_base_wire_peer_proto_depIdxs = []int32{
-	19, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	20, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	3,  // 1: steadyhand.wire.Hello.endorsements:type_name -> steadyhand.wire.Endorsement
 	7,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	20, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
+	21, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
 	12, // 4: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
 	12, // 5: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	13, // 6: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	16, // 7: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	17, // 8: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	18, // 9: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	21, // 10: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	15, // 11: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	10, // 12: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	11, // 13: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	6,  // 14: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	5,  // 15: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
-	19, // 16: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	22, // 17: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	23, // 18: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
-	4,  // 19: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 20: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	9,  // 21: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 22: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 23: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	24, // 24: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	23, // 25: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
-	14, // 26: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	24, // 27: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
-	25, // 28: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 29: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 30: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	12, // 6: steadyhand.wire.Message.poll:type_name -> steadyhand.wire.ReadRound
+	13, // 7: steadyhand.wire.Message.durable:type_name -> steadyhand.wire.Durable
+	14, // 8: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	17, // 9: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	18, // 10: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	19, // 11: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	22, // 12: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	16, // 13: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	10, // 14: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	11, // 15: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	6,  // 16: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	5,  // 17: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
+	20, // 18: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	23, // 19: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	24, // 20: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
+	4,  // 21: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 22: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	9,  // 23: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 24: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 25: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	25, // 26: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	24, // 27: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	15, // 28: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	25, // 29: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	26, // 30: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 31: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 32: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }
@@ -2341,7 +2454,7 @@ func file_internal_base_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_peer_proto_rawDesc), len(file_internal_base_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,8 +45,8 @@ type Config struct {
 
 // Effects is what a frontend wants done. Only Forward may call it back.
 type Effects struct {
-	Forward  func(*wire.Batch)  // sends a batch to the leader
-	AskIndex func(round uint64) // asks the leader for the index of a round of reads
+	Forward  func(*wire.Batch)                   // sends a batch to the leader
+	AskIndex func(round uint64, needsClock bool) // for a round of reads; only the leader has the clock
 	Read     func(state.Read)
 	LookUp   func(state.Lookup)
 	Queued   func(time.Duration)    // reports how long a batch waited on its way

@@ -15,7 +15,7 @@ import (
 )
 
 // reads takes each linearizable read through three queues: it waits for a round to start,
-// for the leader to name an index, and for that entry to go to the state loop, which it then follows.
+// for the leader or a poll to name an index, and for that entry to go to the state loop, which it then follows.
 // A read never joins a round that has started, but a later round's index is good for an earlier one's
 // reads, so a lost round is made up for by the next.
 type reads struct {
@@ -28,11 +28,18 @@ type reads struct {
 
 type readRound struct {
 	number       uint64
+	needsClock   bool // its reads ask for the time left to a lease, so no poll confirms it
 	confirmed    bool
 	index        uint64
 	clockCeiling int64
 	calls        []*call
 }
+
+func unconfirmed(round readRound) bool { return !round.confirmed }
+
+func awaitsClock(round readRound) bool { return round.needsClock && !round.confirmed }
+
+func needsClock(c *call) bool { return c.Command.Op == api.Op_OP_LEASE_TIME_TO_LIVE }
 
 func (f *Frontend) takeRead(c *call, kind store.Kind) {
 	if kind == store.StaleRead {
@@ -46,11 +53,10 @@ func (f *Frontend) takeRead(c *call, kind store.Kind) {
 // ResendReads asks again at once for the rounds that are unconfirmed.
 func (f *Frontend) ResendReads() { f.reads.askNow = true }
 
-// StepReadRounds asks the leader for an index, if reads wait for one.
+// StepReadRounds asks for an index, if reads wait for one.
 func (f *Frontend) StepReadRounds(v View) {
 	f.view = v
 	q := &f.reads
-	unconfirmed := len(q.rounds) > 0 && !q.rounds[len(q.rounds)-1].confirmed
 	switch {
 	case !f.view.HasLeader:
 		return
@@ -59,7 +65,7 @@ func (f *Frontend) StepReadRounds(v View) {
 		if f.sentAt != f.view.Now && !f.due(max(q.askedAt, f.sentAt)+f.cfg.BatchSpacing) {
 			return
 		}
-	case !unconfirmed:
+	case !slices.ContainsFunc(q.rounds, unconfirmed):
 		return
 	case !q.askNow && !f.due(q.askedAt+NudgeAfter):
 		return
@@ -67,11 +73,26 @@ func (f *Frontend) StepReadRounds(v View) {
 	q.number++
 	q.askedAt = f.view.Now
 	q.askNow = false
+	q.startRounds()
+	f.cfg.Effects.AskIndex(q.number, slices.ContainsFunc(q.rounds, awaitsClock))
+}
+
+// startRounds gives the waiting reads the latest number, in one round for those that need the clock and one for the rest.
+func (q *reads) startRounds() {
+	var timed []*call
+	for _, c := range q.waiting {
+		if needsClock(c) {
+			timed = append(timed, c)
+		}
+	}
+	if len(timed) > 0 {
+		q.rounds = append(q.rounds, readRound{number: q.number, needsClock: true, calls: timed})
+		q.waiting = slices.DeleteFunc(q.waiting, needsClock)
+	}
 	if len(q.waiting) > 0 {
 		q.rounds = append(q.rounds, readRound{number: q.number, calls: q.waiting})
-		q.waiting = nil
 	}
-	f.cfg.Effects.AskIndex(q.number)
+	q.waiting = nil
 }
 
 // ConfirmReads takes the leader's index, and its lease.Ceiling, for the rounds up to a number.
@@ -89,22 +110,34 @@ func (f *Frontend) ConfirmReads(number, index uint64, clockCeiling int64) {
 	f.again()
 }
 
+// ConfirmPolledReads takes an index for the rounds up to a number, but for those that need the leader's clock.
+func (f *Frontend) ConfirmPolledReads(number, index uint64) {
+	for i := range f.reads.rounds {
+		round := &f.reads.rounds[i]
+		if round.number <= number && !round.confirmed && !round.needsClock {
+			round.confirmed, round.index = true, index
+		}
+	}
+}
+
 // StartReads starts the confirmed reads whose entries, up to the given index, have gone to the state loop.
 func (f *Frontend) StartReads(v View, handed uint64) {
 	f.view = v
 	q := &f.reads
-	for len(q.rounds) > 0 && q.rounds[0].confirmed && q.rounds[0].index <= handed {
-		for _, c := range q.rounds[0].calls {
-			f.startConfirmed(c, &q.rounds[0])
+	q.rounds = slices.DeleteFunc(q.rounds, func(round readRound) bool {
+		if !round.confirmed || round.index > handed {
+			return false
 		}
-		q.rounds[0] = readRound{}
-		q.rounds = q.rounds[1:]
-	}
+		for _, c := range round.calls {
+			f.startConfirmed(c, &round)
+		}
+		return true
+	})
 }
 
 // startConfirmed starts a read, unless it needs the time left to a lease and the leader is too new to bound that.
 func (f *Frontend) startConfirmed(c *call, round *readRound) {
-	if c.Command.Op == api.Op_OP_LEASE_TIME_TO_LIVE && round.clockCeiling == lease.UnknownCeiling {
+	if round.needsClock && round.clockCeiling == lease.UnknownCeiling {
 		f.reads.waiting = append(f.reads.waiting, c)
 		f.again()
 		return

@@ -87,10 +87,13 @@ type leaver struct {
 	since, askedAt time.Duration
 }
 
-func (r *Replica) mayChange() bool {
-	index, term := r.summary.Index, r.summary.Term
-	return r.role == raft.StateLeader && !r.fetcher.importing() && !r.diskOverwhelmed() && term == r.term && index >= r.leaderState.changes.index
+// rosterIsSettled reports whether this replica leads, and has applied every change in its log.
+func (r *Replica) rosterIsSettled() bool {
+	appliedAll := r.summary.Term == r.term && r.summary.Index >= r.leaderState.changes.index
+	return r.role == raft.StateLeader && !r.fetcher.importing() && appliedAll
 }
+
+func (r *Replica) mayChange() bool { return r.rosterIsSettled() && !r.diskOverwhelmed() }
 
 // takeChanges deals with the membership commands in a batch, and returns the rest of it. Those that
 // are not root's stay in it, for the store to deny, and so take no turn from those that are.

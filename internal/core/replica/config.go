@@ -143,6 +143,9 @@ type Limits struct {
 
 	// BatchSpacing is the least time between two batches, entries or read rounds.
 	BatchSpacing time.Duration
+	// DirectFrom is the round trip to the leader from which a follower bypasses it, for commits and reads.
+	// Nearer than that, the packets cost more than the hops (journal/fewer-hops.md).
+	DirectFrom time.Duration
 	// Probes go out this often while there are clients' requests, and while there are none.
 	BusyProbeEvery, IdleProbeEvery time.Duration
 	// CallTimeout is the longest that a call is kept.
@@ -168,6 +171,7 @@ func DefaultLimits() Limits {
 		MaxCost:          store.DefaultMaxCost,
 		DeleteSliceKeys:  4096,
 		BatchSpacing:     400 * time.Microsecond,
+		DirectFrom:       time.Millisecond,
 		BusyProbeEvery:   5 * time.Millisecond,
 		IdleProbeEvery:   50 * time.Millisecond,
 		CallTimeout:      7 * time.Second,

@@ -115,7 +115,7 @@ func (r *Replica) receiveRaft(p *peer, envelope *wire.Message) {
 	case kind == raftpb.MsgApp && len(m.Entries) > 0 && !r.hasRoom():
 	case kind == raftpb.MsgHeartbeat && m.Term >= r.term && m.Commit > last:
 	case kind == raftpb.MsgAppResp && m.Term == r.term && !m.Reject && m.Index > last:
-	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.startedReadRound(m.Context):
+	case kind == raftpb.MsgHeartbeatResp && len(m.Context) != 0 && !r.leaderState.readRounds.hasStarted(m.Context):
 	default:
 		r.stepRaft(r.skipCommitted(r.fromWire(p.ID, m)))
 		if fromLeader {
@@ -202,8 +202,9 @@ func (r *Replica) drainRaft() {
 			r.holdUntilSynced(m)
 		}
 		for _, s := range ready.ReadStates {
-			r.finishReadRound(s)
+			r.leaderState.readRounds.confirm(s)
 		}
+		r.leaderState.readRounds.finish(r.commit, r.answerReadRequest)
 		if role != r.role || leader != r.leader || term != r.term {
 			r.leadershipChanged()
 		}
@@ -292,6 +293,10 @@ func (r *Replica) sendRaft(m *raftpb.Message, toBoot uint64) {
 	switch m.GetType() {
 	case raftpb.MsgVote:
 		lane, unanimous = wire.Control, m.GetTerm() == r.election.unanimous.term
+	case raftpb.MsgHeartbeatResp:
+		if answersOwnHeartbeat(m) {
+			return
+		}
 	case raftpb.MsgPreVote:
 		lane = wire.Control
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:

@@ -51,7 +51,7 @@ func (r *Replica) queues() []service.Queue {
 		service.Bytes("tail", r.memLog.total(applied)-r.memLog.start, l.TailBytes).Retaining(),
 		service.Bytes("held_appends", r.filler.Bytes(), l.WindowBytes/2),
 		service.Items("held_messages", r.walQueue.Held(), walqueue.MaxHeld),
-		service.Items("read_rounds", len(r.leaderState.readRounds), maxReadRounds),
+		service.Items("read_rounds", r.leaderState.readRounds.inProgress(), maxReadRounds),
 		service.Items("long_reads", r.handoff.gauges.LongReads, state.MaxLongReads),
 		chunks,
 	}

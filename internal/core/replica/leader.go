@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -20,8 +19,6 @@ const (
 	// have skipped the last, by copying state.
 	rejoinEvery = 100 * time.Millisecond
 
-	// maxReadRounds bounds the rounds that await a quorum. Further requests share the next.
-	maxReadRounds = 16
 	// batchesAnEntry is how many full batches one entry may hold.
 	batchesAnEntry = 4
 	// Beyond a full window, renewals have room of one part in renewalPart of it.
@@ -55,16 +52,7 @@ type leaderState struct {
 	warnOfDisksAt   time.Duration
 	fewerDisksSince time.Duration // since when the limit has been tighter for want of a voter, or zero
 
-	readRequests []readRequest // at most one for each replica
-	readRounds   []leaderRound
-	readNumber   uint64
-}
-
-type readRequest struct{ from, boot, number uint64 }
-
-type leaderRound struct {
-	number   uint64
-	requests []readRequest
+	readRounds readRounds
 }
 
 func (r *Replica) resetLeaderState() {
@@ -117,13 +105,7 @@ func (r *Replica) takeReadRequest(request readRequest) {
 		return
 	}
 	r.gossip.busyAt = r.now
-	o := &r.leaderState
-	switch i := slices.IndexFunc(o.readRequests, func(q readRequest) bool { return q.from == request.from }); {
-	case i < 0:
-		o.readRequests = append(o.readRequests, request)
-	case o.readRequests[i].boot != request.boot || o.readRequests[i].number < request.number:
-		o.readRequests[i] = request
-	}
+	r.leaderState.readRounds.request(request)
 }
 
 func (r *Replica) stepLeader() {
@@ -153,11 +135,11 @@ func (r *Replica) stepLeader() {
 	}
 
 	// Reads and writes leave together, so that they share system calls.
-	canRead := len(o.readRequests) > 0 && len(o.readRounds) < maxReadRounds && r.committedInTerm()
+	canRead := o.readRounds.canStart() && r.committedInTerm()
 	if (o.proposals.waiting() || canRead) && r.due(o.proposedAt+r.limits.BatchSpacing) {
 		o.proposedAt = r.now
 		if canRead {
-			r.startReadRound()
+			r.raft.ReadIndex(o.readRounds.start())
 		}
 		for o.proposals.waiting() {
 			r.proposeBatches()
@@ -237,35 +219,16 @@ func (r *Replica) proposeUpkeep() {
 	}
 }
 
-func (r *Replica) startReadRound() {
-	o := &r.leaderState
-	o.readNumber++
-	o.readRounds, o.readRequests = append(o.readRounds, leaderRound{o.readNumber, o.readRequests}), nil
-	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, o.readNumber))
-}
-
-// startedReadRound reports whether a heartbeat's context, which is raft's own count of this
-// term's rounds, names one of them.
-func (r *Replica) startedReadRound(context []byte) bool {
-	return len(context) == 8 && binary.LittleEndian.Uint64(context) <= r.leaderState.readNumber
-}
-
-// finishReadRound tells those who asked that a quorum has confirmed this leader since.
-func (r *Replica) finishReadRound(s raft.ReadState) {
-	o := &r.leaderState
-	for number := binary.BigEndian.Uint64(s.RequestCtx); len(o.readRounds) > 0 && o.readRounds[0].number <= number; {
-		for _, q := range o.readRounds[0].requests {
-			reply := &wire.ReadRound{Number: q.number, Index: s.Index, ClockMs: o.ceiling.At(r.commit, r.now)}
-			if p := r.peer(q.from); p != nil {
-				r.send(p, wire.Log, &wire.Message{ToBoot: q.boot, ReadReply: reply})
-			} else if q.from == r.cfg.ID {
-				r.takeReadReply(reply)
-			}
-		}
-		o.readRounds = slices.Delete(o.readRounds, 0, 1)
+func (r *Replica) answerReadRequest(to readRequest, index uint64) {
+	reply := &wire.ReadRound{Number: to.number, Index: index, ClockMs: r.leaderState.ceiling.At(r.commit, r.now)}
+	if p := r.peer(to.from); p != nil {
+		r.send(p, wire.Log, &wire.Message{ToBoot: to.boot, ReadReply: reply})
+	} else if to.from == r.cfg.ID {
+		r.takeReadReply(reply)
 	}
 }
 
 func (r *Replica) takeReadReply(reply *wire.ReadRound) {
+	r.direct.Close(reply.Number)
 	r.frontend.ConfirmReads(reply.Number, reply.Index, reply.ClockMs)
 }

@@ -18,7 +18,10 @@ const (
 	hugeReadsInterval = 500 * time.Microsecond
 )
 
-func (r *Replica) askIndex(round uint64) {
+func (r *Replica) askIndex(round uint64, needsClock bool) {
+	if r.poll(round) && !needsClock {
+		return
+	}
 	if p := r.peer(r.leader); p != nil {
 		r.send(p, wire.Log, &wire.Message{ReadRequest: &wire.ReadRound{Number: round}})
 	} else {

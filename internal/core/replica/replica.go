@@ -24,6 +24,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/catchup"
 	"github.com/quarrystone/steadyhand/internal/core/checkpointer"
 	"github.com/quarrystone/steadyhand/internal/core/detour"
+	"github.com/quarrystone/steadyhand/internal/core/direct"
 	"github.com/quarrystone/steadyhand/internal/core/fanout"
 	"github.com/quarrystone/steadyhand/internal/core/frontend"
 	"github.com/quarrystone/steadyhand/internal/core/health"
@@ -72,6 +73,7 @@ type Replica struct {
 	leaderState leaderState
 	frontend    *frontend.Frontend
 	filler      *fanout.Filler
+	direct      direct.Tally
 	applier     applier
 	timekeeper  lease.Timekeeper
 	relays      lease.Relays
@@ -181,6 +183,10 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		if !r.mayHaveHad(p, m) {
 			r.takeBatch(m.Forwarded(), m.Applied, m.Holders)
 		}
+	case m.Poll != nil:
+		r.answerPoll(p, m)
+	case m.Durable != nil && forMe:
+		r.countDurable(from, m.Durable)
 	case m.Copy != nil:
 		r.receiveCopy(m.Copy)
 	case m.Want != nil:
@@ -222,6 +228,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.stepLeader()
 	r.drainRaft()
 
+	r.stepDirect()
 	r.stepApply()
 	r.stepReads()
 	r.stepForecast()

@@ -219,6 +219,9 @@ func (s *script) startCluster(a arguments) {
 	s.limits.TailBytes = a.number("tail-bytes", s.limits.TailBytes)
 	s.limits.BatchBytes = a.number("batch-bytes", s.limits.BatchBytes)
 	s.replacement = slices.Contains(a.words(), "replacement")
+	if slices.Contains(a.words(), "far") {
+		s.limits.DirectFrom = 0
+	}
 	s.found(a.number("size", 0))
 	s.waitFor("the founding", func() bool {
 		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return !n.status.Serving })

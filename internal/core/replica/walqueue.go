@@ -81,6 +81,7 @@ func (r *Replica) LogSynced(number uint64, now time.Duration) {
 	r.walQueue.MarkSynced(number, &r.record.synced, now)
 	r.keepRecord()
 	r.walQueue.Release(r.sendRaft)
+	r.announceDurable()
 }
 
 func (r *Replica) diskDelay() time.Duration { return r.walQueue.Delay(r.now) }

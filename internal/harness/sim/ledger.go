@@ -278,6 +278,10 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 			l.c.Reached["state copy goes on from another donor"]++
 		}
 		w.donor = to
+	case m.Poll != nil:
+		l.c.Reached["voter polled for a read"]++
+	case m.Durable != nil:
+		l.sentDurable(p, m.Durable)
 	case m.Copy != nil && m.Copy.Boot == m.Boot:
 		l.c.Reached["batch copied to a follower"]++
 	case m.Copy != nil:
@@ -318,6 +322,22 @@ func (l *ledger) sentRaft(p *process, to uint64, m *wire.Raft) {
 			l.requireCaughtUp(p, "votes")
 			p.promises.votedIn = max(p.promises.votedIn, m.Term)
 		}
+	}
+}
+
+func (l *ledger) sentDurable(p *process, d *wire.Durable) {
+	if d.Index == 0 {
+		return
+	}
+	e := l.find(p, wal.Position{Index: d.Index, Term: d.Term})
+	switch {
+	case e.durableOn>>p.index&1 != 0:
+		p.promises.acknowledge(e)
+	case int(e.Index) >= len(l.committed): // or else it may have come in a copy of the state
+		l.c.fail("durable on a majority", "%s vouched for %v, which is not on its disk", p.name, e.Position)
+	}
+	if d.Released > 0 {
+		l.c.Reached["entries released to far followers"]++
 	}
 }
 

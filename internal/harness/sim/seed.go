@@ -101,6 +101,7 @@ func randomConfig(seed uint64) Config {
 	cfg.Load.Costly = pick(r, 0, 0, 0, 0, 0.05, 0.3)
 	cfg.Records = r.IntN(4) != 0
 	cfg.StateDelay = pick(r, 0, 50*time.Microsecond, 50*time.Microsecond, ms, 4*ms)
+	cfg.Limits.DirectFrom = pick(r, 0, ms, time.Hour) // every follower bypasses the leader, the far ones, or none
 	if cfg.Load.Costly > 0 {
 		cfg.Limits.MaxCost = smallMaxCost
 	}

@@ -57,6 +57,7 @@ var rarePaths = []string{
 	"replica is slow, resource=behind", "replica is slow, resource=silent", "replica is healthy again",
 	"call refused by a full door", "door nudges the leader", "outcome unknown", "second copy got the first's result",
 	"deferred write sent again", "fault: stalled state loop", "batches waited for the state loop",
+	"voter polled for a read", "entries released to far followers",
 	"batch copied to a follower", "append with gaps", "missing batch sent by the leader",
 	"a batch that the leader left out never came; it will send the entry whole",
 	"message sent by a detour", "request hedged", "client moved by a verdict",

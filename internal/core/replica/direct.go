@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// This file joins package direct, which states the rules, to the rest of the replica.
+
+// pollPatience, in round trips to the leader, is longer than a read through the leader takes.
+const pollPatience = 3
+
+// ownHeartbeat is the context of a heartbeat that no leader sent, and whose answer goes nowhere.
+var ownHeartbeat = []byte("own")
+
+// farFromLeader reports whether this replica follows a leader that is worth bypassing.
+func (r *Replica) farFromLeader() bool {
+	leader := r.peer(r.leader)
+	return leader != nil && leader.path.Distance() >= r.limits.DirectFrom && r.mayVouch()
+}
+
+func (r *Replica) mayVouch() bool { return r.recovery.admitted() && !r.fetcher.importing() }
+
+// vouch returns this replica's word on its disk, as the answer to a poll unless round is zero.
+func (r *Replica) vouch(round uint64) *wire.Durable {
+	d := &wire.Durable{Term: r.term, RosterVersion: r.roster.Version, Round: round}
+	if last := r.record.synced.Last; last.Term == r.term {
+		d.Index = last.Index
+	}
+	if r.rosterIsSettled() {
+		d.Released = d.Index
+		r.leaderState.readRounds.release(d.Index)
+	}
+	return d
+}
+
+// announceDurable tells those who have asked that this replica's disk has synced.
+func (r *Replica) announceDurable() {
+	if !r.mayVouch() || !r.votes() {
+		return
+	}
+	for _, p := range r.peers {
+		if p.report.WantsDurable && p.present(r.now) && !r.slowToReach(p.ID) {
+			r.send(p, wire.Log, &wire.Message{Durable: r.vouch(0)})
+		}
+	}
+	if r.farFromLeader() {
+		r.countDurable(r.cfg.ID, r.vouch(0))
+	}
+}
+
+func (r *Replica) countDurable(from uint64, d *wire.Durable) {
+	r.direct.Enter(r.term, r.roster.Version, r.voters)
+	r.direct.Count(from, d)
+}
+
+// poll asks the voters how far their disks have got, and reports whether that should serve a round of reads.
+func (r *Replica) poll(round uint64) bool {
+	if !r.farFromLeader() || !r.committedInTerm() || !r.rosterIsRecent() {
+		return false
+	}
+	r.direct.Enter(r.term, r.roster.Version, r.voters)
+	if !r.direct.Open(round, pollPatience*r.peer(r.leader).path.Distance(), r.now) {
+		return false
+	}
+	r.direct.Count(r.cfg.ID, r.vouch(round))
+	for _, p := range r.peers {
+		if p.attends(r.now) && !r.slowToReach(p.ID) {
+			r.send(p, wire.Log, &wire.Message{Poll: &wire.ReadRound{Number: round}})
+		}
+	}
+	return true
+}
+
+func (r *Replica) answerPoll(p *peer, m *wire.Message) {
+	r.gossip.busyAt = r.now
+	if r.mayVouch() && r.rosterIsRecent() {
+		r.send(p, wire.Log, &wire.Message{ToBoot: m.Boot, Durable: r.vouch(m.Poll.Number)})
+	}
+}
+
+// stepDirect acts on what the voters have said.
+func (r *Replica) stepDirect() {
+	if r.role != raft.StateFollower || r.leader == raft.None || !r.mayVouch() {
+		return
+	}
+	r.direct.Enter(r.term, r.roster.Version, r.voters)
+	last := r.memLog.last()
+	// A log that ends in this term is the leader's.
+	if index := min(r.direct.Committed(), last.Index); index > r.commit && last.Term == r.term {
+		heartbeat := &wire.Raft{Type: int32(raftpb.MsgHeartbeat), Term: r.term, Commit: index, Context: ownHeartbeat}
+		r.stepRaft(r.fromWire(r.leader, heartbeat))
+		r.drainRaft()
+	}
+	if round := r.direct.Confirm(r.commit); round != 0 {
+		r.frontend.ConfirmPolledReads(round, r.commit)
+	}
+}
+
+func answersOwnHeartbeat(m *raftpb.Message) bool { return bytes.Equal(m.Context, ownHeartbeat) }
