@@ -71,7 +71,7 @@ func TestAProbePassesALongMessageButNoBacklog(t *testing.T) {
 	sender, r := narrowPath(t)
 	sent := []*wire.Message{
 		longMessage(3, 500<<10),
-		{Boot: 4, Forward: &wire.Batch{Number: 1}},
+		{Boot: 4, Forward: (&wire.Batch{Number: 1}).Encode()},
 		{Boot: 2, Report: &wire.Report{Probe: true}},
 		longMessage(5, backlogBytes),
 		longMessage(6, backlogBytes),

@@ -12,9 +12,8 @@ import (
 // other fields to the generated code. What they return shares the bytes that they were given.
 
 const (
-	entryBatchesField   protowire.Number = 1
-	batchCommandsField  protowire.Number = 3
-	messageForwardField protowire.Number = 4
+	entryBatchesField  protowire.Number = 1
+	batchCommandsField protowire.Number = 3
 )
 
 // commandsAtOnce bounds what is wasted when a batch has fewer commands than it seemed to.
@@ -27,21 +26,6 @@ func (e *Entry) Decode(data []byte) error {
 		e.Batches = append(e.Batches, b)
 		return err
 	})
-}
-
-// Received decodes a peer's message so that it keeps the bytes of a forwarded batch, which a leader logs as they are.
-type Received struct{ *Message }
-
-// UnmarshalVTUnsafe decodes data into the message, which must be empty.
-func (m Received) UnmarshalVTUnsafe(data []byte) error {
-	var forward []byte
-	err := splitFields(data, messageForwardField, m.Message.UnmarshalVTUnsafe, func(encoded []byte) (err error) {
-		forward = encoded
-		m.Forward, err = decodeBatch(encoded)
-		return err
-	})
-	m.ForwardAsReceived = forward
-	return err
 }
 
 func decodeBatch(data []byte) (*Batch, error) {

@@ -46,15 +46,7 @@ func FuzzEntriesDecodeAsTheGeneratedCodeDoes(f *testing.F) {
 
 func TestForwardedBatchesMakeTheSameEntry(t *testing.T) {
 	theirs, own := sampleBatch(3, 200), sampleBatch(2, 1)
-	frame, _ := (&Message{Boot: 7, Forward: theirs, Applied: 9, ForwardAsReceived: []byte("not believed")}).MarshalVT()
-	m := Received{new(Message)}
-	if err := m.UnmarshalVTUnsafe(frame); err != nil || m.Applied != 9 || !proto.Equal(m.Forward, theirs) {
-		t.Fatalf("got %v and %v", m, err)
-	}
-	if m.Forwarded().encoded == nil {
-		t.Error("the batch's bytes were not kept")
-	}
-	got := AppendEntry(nil, []SizedBatch{m.Forwarded(), Sized(own), Sized(new(Batch))}, &Entry{Rules: 3})
+	got := AppendEntry(nil, []EncodedBatch{theirs.Encode(), own.Encode(), new(Batch).Encode()}, &Entry{Rules: 3})
 	want, _ := (&Entry{Batches: []*Batch{theirs, own, {}}, Rules: 3}).MarshalVT()
 	if !bytes.Equal(got, want) {
 		t.Errorf("got %x, want %x", got, want)
@@ -74,6 +66,44 @@ func BenchmarkDecode(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_ = decode(new(Entry), data)
+			}
+		})
+	}
+}
+
+func TestAFilteredBatchLosesOnlyWhatIsRefused(t *testing.T) {
+	b := sampleBatch(200, 10)
+	whole, seen := b.Encode(), 0
+	got, err := whole.Filter(func(*api.Command) bool {
+		seen++
+		return seen != 1 && seen != 200
+	})
+	b.Commands = b.Commands[1:199]
+	if err != nil || !bytes.Equal(got, b.Encode()) {
+		t.Errorf("got %v and %v", got.Decode(), err)
+	}
+	all := func(*api.Command) bool { return true }
+	if n := testing.AllocsPerRun(10, func() { _, _ = whole.Filter(all) }); n > 8 {
+		t.Errorf("it allocates %v times", n)
+	}
+	if _, err := whole[:len(whole)-1].Filter(all); err == nil {
+		t.Error("a batch that is cut short passes")
+	}
+}
+
+// BenchmarkBatch times what is done to a batch of 64 commands of 1 KB on its way to the log.
+func BenchmarkBatch(b *testing.B) {
+	batch := sampleBatch(64, 1024)
+	encoded := batch.Encode()
+	for name, do := range map[string]func(){
+		"encode": func() { batch.Encode() },
+		"decode": func() { encoded.Decode() },
+		"filter": func() { _, _ = encoded.Filter(func(*api.Command) bool { return true }) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				do()
 			}
 		})
 	}

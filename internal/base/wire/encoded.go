@@ -2,8 +2,11 @@ package wire
 
 import (
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quarrystone/steadyhand/api"
 )
 
 // Fields are encoded in the order of their numbers. So an Entry begins with its batches, and a Batch with its boot and number.
@@ -18,6 +21,64 @@ type BatchID struct{ Boot, Number uint64 }
 
 // An EncodedBatch is a Batch as its frontend encoded it. Its bytes never change.
 type EncodedBatch []byte
+
+// Encode returns the bytes in which a batch goes to the leader, to the followers and into the log.
+func (b *Batch) Encode() EncodedBatch {
+	return appendMessage(nil, b.SizeVT(), b.MarshalToSizedBufferVT)
+}
+
+// Decode returns the batch, or nil if there is none or it is malformed. It shares b's bytes.
+func (b EncodedBatch) Decode() *Batch {
+	if len(b) == 0 {
+		return nil
+	}
+	batch, err := decodeBatch(b)
+	if err != nil {
+		return nil
+	}
+	return batch
+}
+
+// Filter returns the batch without the commands that keep refuses, or b itself if there are none. It allocates
+// nothing for a command, so what keep is shown lasts only for that call. It fails if the batch is malformed.
+func (b EncodedBatch) Filter(keep func(*api.Command) bool) (EncodedBatch, error) {
+	var command api.Command
+	var others Batch
+	var refused []int
+	position := 0
+	err := splitFields(b, batchCommandsField, others.UnmarshalVTUnsafe, func(encoded []byte) error {
+		command = api.Command{}
+		position++
+		err := command.UnmarshalVTUnsafe(encoded)
+		if err == nil && !keep(&command) {
+			refused = append(refused, position)
+		}
+		return err
+	})
+	if err != nil || len(refused) == 0 {
+		return b, err
+	}
+	return b.without(refused)
+}
+
+// without copies a batch, but for the commands at some positions, which rise and count from 1.
+func (b EncodedBatch) without(positions []int) (EncodedBatch, error) {
+	rest := make([]byte, 0, len(b))
+	copyField := func(field []byte) error {
+		rest = append(rest, field...)
+		return nil
+	}
+	position := 0
+	err := splitFields(b, batchCommandsField, copyField, func(encoded []byte) error {
+		position++
+		if _, unwanted := slices.BinarySearch(positions, position); !unwanted {
+			rest = protowire.AppendTag(rest, batchCommandsField, protowire.BytesType)
+			rest = protowire.AppendBytes(rest, encoded)
+		}
+		return nil
+	})
+	return rest, err
+}
 
 // ID returns the batch's, or zero if it has none.
 func (b EncodedBatch) ID() BatchID {
@@ -40,4 +101,21 @@ func BatchesIn(entry []byte) iter.Seq2[int, EncodedBatch] {
 			}
 		}
 	}
+}
+
+// AppendEntry appends what the generated code would for an Entry with these batches, and the other fields of rest.
+func AppendEntry(buffer []byte, batches []EncodedBatch, rest *Entry) []byte {
+	for _, b := range batches {
+		buffer = protowire.AppendBytes(append(buffer, entryBatchTag), b)
+	}
+	return appendMessage(buffer, rest.SizeVT(), rest.MarshalToSizedBufferVT)
+}
+
+func appendMessage(buffer []byte, size int, marshal func([]byte) (int, error)) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)[:start+size]
+	if _, err := marshal(buffer[start:]); err != nil {
+		panic(err)
+	}
+	return buffer
 }

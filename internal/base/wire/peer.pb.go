@@ -307,35 +307,34 @@ func (x *Endorsement) GetSignature() []byte {
 // A Message goes from one replica to another, with one of its bodies set. Any message may
 // be lost, repeated or overtaken. Times are nanoseconds.
 type Message struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Boot              uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
-	ToBoot            uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
-	Raft              *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
-	Forward           *Batch                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // may come with holders
-	ReadRequest       *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
-	ReadReply         *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
-	Poll              *ReadRound             `protobuf:"bytes,350,opt,name=poll,proto3" json:"poll,omitempty"` // answer with durable
-	Durable           *Durable               `protobuf:"bytes,351,opt,name=durable,proto3" json:"durable,omitempty"`
-	Report            *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
-	Echo              *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
-	Fetch             *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Piece             *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
-	Vitals            *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
-	Invitation        *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
-	Copy              *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
-	Want              *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
-	Detour            *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
-	Arriving          bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
-	BulkArriving      bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
-	Padding           *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
-	Roster            *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`                                                   // for a recipient whose own is older; alone, or with a report
-	Holders           []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                        // the members that have been sent a copy of forward, and its sender
-	ForwardAsReceived []byte                 `protobuf:"bytes,290,opt,name=forward_as_received,json=forwardAsReceived,proto3" json:"forward_as_received,omitempty"` // never sent: the recipient's decoder notes here the bytes of forward
-	Applied           uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`                                                // with a forward: the last entry that the sender has applied
-	Lineage           *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`                                                 // of the sender's state and log; it comes with every body
-	Floors            *Floors                `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`                                                  // the sender's, with a vote or a piece
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`                   // names this run of the sender
+	ToBoot        uint64                 `protobuf:"fixed64,2,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the run of the recipient that the sender has in mind
+	Raft          *Raft                  `protobuf:"bytes,3,opt,name=raft,proto3" json:"raft,omitempty"`
+	Forward       []byte                 `protobuf:"bytes,4,opt,name=forward,proto3" json:"forward,omitempty"` // an encoded Batch, which may come with holders
+	ReadRequest   *ReadRound             `protobuf:"bytes,5,opt,name=read_request,json=readRequest,proto3" json:"read_request,omitempty"`
+	ReadReply     *ReadRound             `protobuf:"bytes,6,opt,name=read_reply,json=readReply,proto3" json:"read_reply,omitempty"`
+	Poll          *ReadRound             `protobuf:"bytes,350,opt,name=poll,proto3" json:"poll,omitempty"` // answer with durable
+	Durable       *Durable               `protobuf:"bytes,351,opt,name=durable,proto3" json:"durable,omitempty"`
+	Report        *Report                `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
+	Echo          *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
+	Fetch         *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
+	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
+	Invitation    *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
+	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
+	Detour        *Detour                `protobuf:"bytes,14,opt,name=detour,proto3" json:"detour,omitempty"`
+	Arriving      bool                   `protobuf:"varint,101,opt,name=arriving,proto3" json:"arriving,omitempty"`                             // made by the recipient's transport: more of a long message has come on the log lane
+	BulkArriving  bool                   `protobuf:"varint,340,opt,name=bulk_arriving,json=bulkArriving,proto3" json:"bulk_arriving,omitempty"` // the same, on the bulk lane
+	Padding       *Padding               `protobuf:"bytes,105,opt,name=padding,proto3" json:"padding,omitempty"`
+	Roster        *Roster                `protobuf:"bytes,20,opt,name=roster,proto3" json:"roster,omitempty"`            // for a recipient whose own is older; alone, or with a report
+	Holders       []uint64               `protobuf:"fixed64,13,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the members that have been sent a copy of forward, and its sender
+	Applied       uint64                 `protobuf:"varint,90,opt,name=applied,proto3" json:"applied,omitempty"`         // with a forward: the last entry that the sender has applied
+	Lineage       *Lineage               `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`          // of the sender's state and log; it comes with every body
+	Floors        *Floors                `protobuf:"bytes,260,opt,name=floors,proto3" json:"floors,omitempty"`           // the sender's, with a vote or a piece
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -389,7 +388,7 @@ func (x *Message) GetRaft() *Raft {
 	return nil
 }
 
-func (x *Message) GetForward() *Batch {
+func (x *Message) GetForward() []byte {
 	if x != nil {
 		return x.Forward
 	}
@@ -518,13 +517,6 @@ func (x *Message) GetRoster() *Roster {
 func (x *Message) GetHolders() []uint64 {
 	if x != nil {
 		return x.Holders
-	}
-	return nil
-}
-
-func (x *Message) GetForwardAsReceived() []byte {
-	if x != nil {
-		return x.ForwardAsReceived
 	}
 	return nil
 }
@@ -2147,12 +2139,12 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x91\t\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc8\b\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
-	"\x04raft\x18\x03 \x01(\v2\x15.steadyhand.wire.RaftR\x04raft\x120\n" +
-	"\aforward\x18\x04 \x01(\v2\x16.steadyhand.wire.BatchR\aforward\x12=\n" +
+	"\x04raft\x18\x03 \x01(\v2\x15.steadyhand.wire.RaftR\x04raft\x12\x18\n" +
+	"\aforward\x18\x04 \x01(\fR\aforward\x12=\n" +
 	"\fread_request\x18\x05 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\vreadRequest\x129\n" +
 	"\n" +
 	"read_reply\x18\x06 \x01(\v2\x1a.steadyhand.wire.ReadRoundR\treadReply\x12/\n" +
@@ -2174,8 +2166,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\rbulk_arriving\x18\xd4\x02 \x01(\bR\fbulkArriving\x122\n" +
 	"\apadding\x18i \x01(\v2\x18.steadyhand.wire.PaddingR\apadding\x12/\n" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12\x18\n" +
-	"\aholders\x18\r \x03(\x06R\aholders\x12/\n" +
-	"\x13forward_as_received\x18\xa2\x02 \x01(\fR\x11forwardAsReceived\x12\x18\n" +
+	"\aholders\x18\r \x03(\x06R\aholders\x12\x18\n" +
 	"\aapplied\x18Z \x01(\x04R\aapplied\x122\n" +
 	"\alineage\x18\x0f \x01(\v2\x18.steadyhand.wire.LineageR\alineage\x120\n" +
 	"\x06floors\x18\x84\x02 \x01(\v2\x17.steadyhand.wire.FloorsR\x06floors\"\x1d\n" +
@@ -2394,52 +2385,50 @@ var file_internal_base_wire_peer_proto_goTypes = []any{
 	(*Fetch)(nil),       // 18: steadyhand.wire.Fetch
 	(*Piece)(nil),       // 19: steadyhand.wire.Piece
 	(*Roster)(nil),      // 20: steadyhand.wire.Roster
-	(*Batch)(nil),       // 21: steadyhand.wire.Batch
-	(*api.Vitals)(nil),  // 22: steadyhand.api.Vitals
-	(*Lineage)(nil),     // 23: steadyhand.wire.Lineage
-	(*Floors)(nil),      // 24: steadyhand.wire.Floors
-	(*Mark)(nil),        // 25: steadyhand.wire.Mark
-	(*Member)(nil),      // 26: steadyhand.wire.Member
+	(*api.Vitals)(nil),  // 21: steadyhand.api.Vitals
+	(*Lineage)(nil),     // 22: steadyhand.wire.Lineage
+	(*Floors)(nil),      // 23: steadyhand.wire.Floors
+	(*Mark)(nil),        // 24: steadyhand.wire.Mark
+	(*Member)(nil),      // 25: steadyhand.wire.Member
 }
 var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	20, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	3,  // 1: steadyhand.wire.Hello.endorsements:type_name -> steadyhand.wire.Endorsement
 	7,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
-	21, // 3: steadyhand.wire.Message.forward:type_name -> steadyhand.wire.Batch
-	12, // 4: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
-	12, // 5: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
-	12, // 6: steadyhand.wire.Message.poll:type_name -> steadyhand.wire.ReadRound
-	13, // 7: steadyhand.wire.Message.durable:type_name -> steadyhand.wire.Durable
-	14, // 8: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
-	17, // 9: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
-	18, // 10: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
-	19, // 11: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	22, // 12: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	16, // 13: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	10, // 14: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	11, // 15: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	6,  // 16: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	5,  // 17: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
-	20, // 18: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	23, // 19: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	24, // 20: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
-	4,  // 21: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 22: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	9,  // 23: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 24: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 25: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	25, // 26: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	24, // 27: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
-	15, // 28: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	25, // 29: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
-	26, // 30: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 31: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 32: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
+	12, // 4: steadyhand.wire.Message.read_reply:type_name -> steadyhand.wire.ReadRound
+	12, // 5: steadyhand.wire.Message.poll:type_name -> steadyhand.wire.ReadRound
+	13, // 6: steadyhand.wire.Message.durable:type_name -> steadyhand.wire.Durable
+	14, // 7: steadyhand.wire.Message.report:type_name -> steadyhand.wire.Report
+	17, // 8: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
+	18, // 9: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
+	19, // 10: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
+	21, // 11: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	16, // 12: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	10, // 13: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	11, // 14: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	6,  // 15: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	5,  // 16: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
+	20, // 17: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	22, // 18: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	23, // 19: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
+	4,  // 20: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 21: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	9,  // 22: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 23: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 24: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	24, // 25: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	23, // 26: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	15, // 27: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	24, // 28: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	25, // 29: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 30: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 31: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }

@@ -268,15 +268,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if len(m.ForwardAsReceived) > 0 {
-		i -= len(m.ForwardAsReceived)
-		copy(dAtA[i:], m.ForwardAsReceived)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForwardAsReceived)))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0x92
-	}
 	if m.Floors != nil {
 		size, err := m.Floors.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -477,13 +468,10 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.Forward != nil {
-		size, err := m.Forward.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if len(m.Forward) > 0 {
+		i -= len(m.Forward)
+		copy(dAtA[i:], m.Forward)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Forward)))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -2052,8 +2040,8 @@ func (m *Message) SizeVT() (n int) {
 		l = m.Raft.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Forward != nil {
-		l = m.Forward.SizeVT()
+	l = len(m.Forward)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReadRequest != nil {
@@ -2129,10 +2117,6 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.Floors != nil {
 		l = m.Floors.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.ForwardAsReceived)
-	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BulkArriving {
@@ -3222,7 +3206,7 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3232,27 +3216,22 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Forward == nil {
-				m.Forward = &Batch{}
-			}
-			if err := m.Forward.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Forward = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -3892,37 +3871,6 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Floors.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 290:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForwardAsReceived", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ForwardAsReceived = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 340:
 			if wireType != 0 {

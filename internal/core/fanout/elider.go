@@ -28,7 +28,7 @@ type Elider struct {
 
 type copied struct {
 	holders []uint64 // for whom it has yet to be left out
-	size    int      // A batch that came twice may also be in the log with only its renewals.
+	size    int      // If commands have been left out of what is logged, the copies are of no use.
 }
 
 // A route leads from one run of a frontend to one follower.
@@ -45,7 +45,7 @@ func NewElider() *Elider {
 	return &Elider{batches: recent[*copied]{limit: notedBytes}, supplies: map[route]supply{}}
 }
 
-// Note is told who has copies of a batch that will be logged unchanged. It takes over holders.
+// Note is told who has copies of a batch that is about to be logged. It takes over holders.
 func (l *Elider) Note(id wire.BatchID, size int, holders []uint64) {
 	if _, known := l.batches.get(id); !known && len(holders) > 0 {
 		l.batches.put(id, &copied{holders, size}, 8*len(holders))

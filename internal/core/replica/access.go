@@ -163,7 +163,7 @@ func (r *Replica) refuseRisk(credential []byte) error {
 // run if authentication were off by then. Without users a duplicate does no harm. A door sends again
 // whatever is dropped in error.
 func (r *Replica) mayHaveHad(p *peer, m *wire.Message) bool {
-	id := wire.BatchID{Boot: m.Boot, Number: m.Forward.Number}
+	id := wire.BatchID{Boot: m.Boot, Number: wire.EncodedBatch(m.Forward).ID().Number}
 	if m.Boot != p.boot || m.ToBoot != r.boot || id.Boot == p.batch.Boot && id.Number <= p.batch.Number {
 		return r.Auth() != nil
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -21,10 +20,10 @@ const (
 	longWriteLingers = time.Second
 )
 
-// noteLongWrite is shown the batches that the leader is about to propose. The followers must hear of a long write
+// noteLongWrite is called when the leader is about to propose batches. The followers must hear of a long write
 // before they judge the delay that it causes, so the news leaves ahead of it.
-func (r *Replica) noteLongWrite(batches []wire.SizedBatch) {
-	if !slices.ContainsFunc(batches, hasLongWrite) {
+func (r *Replica) noteLongWrite() {
+	if !r.leaderState.proposals.hasLongWrite() {
 		return
 	}
 	r.drainRaft()

@@ -95,23 +95,22 @@ func (r *Replica) rosterIsSettled() bool {
 
 func (r *Replica) mayChange() bool { return r.rosterIsSettled() && !r.diskOverwhelmed() }
 
-// takeChanges deals with the membership commands in a batch, and returns the rest of it. Those that
-// are not root's stay in it, for the store to deny, and so take no turn from those that are.
-func (r *Replica) takeChanges(b *wire.Batch) *wire.Batch {
-	isChange := func(c *api.Command) bool { return members.Changes(c.GetOp()) && r.RequireRoot(c.Credential) == nil }
-	if !slices.ContainsFunc(b.Commands, isChange) {
-		return b
+// isChange reports whether a command is the leader's to decide. Those that are not root's stay
+// in their batch, for the store to deny, and so take no turn from those that are.
+func (r *Replica) isChange(c *api.Command) bool {
+	return members.Changes(c.Op) && r.RequireRoot(c.Credential) == nil
+}
+
+// takeChanges deals with the membership commands of one frontend's batch.
+func (r *Replica) takeChanges(frontend uint64, commands []*api.Command) {
+	if len(commands) > 0 && !r.committedInTerm() {
+		r.leaderState.changes.early = &wire.Batch{Boot: frontend, Commands: commands}
 	}
-	if !r.committedInTerm() {
-		r.leaderState.changes.early = b
-	}
-	for _, c := range b.Commands {
-		if isChange(c) && r.mayChange() {
-			r.decide(c, b.Boot)
+	for _, c := range commands {
+		if r.isChange(c) && r.mayChange() { // the users may have changed since an early one came
+			r.decide(c, frontend)
 		}
 	}
-	rest := slices.DeleteFunc(slices.Clone(b.Commands), isChange)
-	return withCommands(b, rest)
 }
 
 func (r *Replica) decide(c *api.Command, frontend uint64) {
@@ -233,7 +232,7 @@ func (r *Replica) asksToLeave(id uint64) bool {
 func (r *Replica) tendRoster() {
 	c := &r.leaderState.changes
 	if c.early != nil && r.mayChange() {
-		r.takeChanges(c.early)
+		r.takeChanges(c.early.Boot, c.early.Commands)
 		c.early = nil
 	}
 	if r.now < c.tendAt || !r.mayChange() {

@@ -106,6 +106,9 @@ func kindOf(m *wire.Message) string {
 	if m.Raft != nil {
 		return raftpb.MessageType(m.Raft.Type).String()
 	}
+	if m.Forward != nil {
+		return "forward"
+	}
 	fields := m.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if f := fields.Get(i); f.Message() != nil && m.ProtoReflect().Has(f) {

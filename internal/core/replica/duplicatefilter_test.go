@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 func TestOnlyACopyThatWillBeAnsweredIsLeftOut(t *testing.T) {
@@ -24,8 +23,7 @@ func TestOnlyACopyThatWillBeAnsweredIsLeftOut(t *testing.T) {
 		{"a lent write", &api.Command{Session: 3, Sequence: 1}, 11, 13, true},
 		{"the same again", &api.Command{Session: 3, Sequence: 1}, 11, 13, true},
 	} {
-		b := f.take(&wire.Batch{Boot: 3, Commands: []*api.Command{step.command}}, step.applied, step.next)
-		if logged := len(b.Commands) == 1; logged != step.logged {
+		if logged := f.take(step.command, 3, step.applied, step.next); logged != step.logged {
 			t.Errorf("%s: logged is %v", step.what, logged)
 		}
 	}

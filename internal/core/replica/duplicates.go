@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/splitmix"
-	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
 // When the leader's link has a queue, clients hedge, and a second door forwards the same write. Logging it
@@ -37,23 +36,11 @@ func newDuplicateFilter(writes int, seed uint64) *duplicateFilter {
 	return &duplicateFilter{seed: seed, sets: make([][4]takenWrite, writes/4+1)}
 }
 
-// take returns a batch without the writes that are on their way to its sender, which had applied the
-// given index when it sent the batch. It notes that the rest will be logged at next, or later.
-func (f *duplicateFilter) take(b *wire.Batch, applied, next uint64) *wire.Batch {
-	var rest []*api.Command // nil until one is dropped
-	for i, c := range b.Commands {
-		lent := c.Session == b.Boot // so no other replica has it
-		duplicate := !lent && !f.note(c, applied, next)
-		if duplicate && rest == nil {
-			rest = append(make([]*api.Command, 0, len(b.Commands)), b.Commands[:i]...)
-		} else if !duplicate && rest != nil {
-			rest = append(rest, c)
-		}
-	}
-	if rest == nil {
-		return b
-	}
-	return withCommands(b, rest)
+// take reports whether to log a write from the frontend of the given boot, which had applied the given index
+// when it sent it. If so it notes that the write will be logged at next, or later.
+func (f *duplicateFilter) take(c *api.Command, boot, applied, next uint64) bool {
+	lent := c.Session == boot // so no other replica has it
+	return lent || f.note(c, applied, next)
 }
 
 // note records a write, unless it has a copy after applied, and reports whether it did.
@@ -75,11 +62,11 @@ func (f *duplicateFilter) note(c *api.Command, applied, next uint64) bool {
 	return true
 }
 
-// dropDuplicates passes a batch through this term's filter.
-func (r *Replica) dropDuplicates(b *wire.Batch, applied uint64) *wire.Batch {
+// duplicateFilter returns this term's.
+func (r *Replica) duplicateFilter() *duplicateFilter {
 	o := &r.leaderState
 	if o.duplicates == nil {
 		o.duplicates = newDuplicateFilter(r.limits.WindowBytes/windowBytesAWrite, r.boot)
 	}
-	return o.duplicates.take(b, applied, r.memLog.last().Index+1)
+	return o.duplicates
 }

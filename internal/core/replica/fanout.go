@@ -18,16 +18,8 @@ import (
 // delivers. It is then lost like any message, and raft sends the entries again, whole.
 const gapTimeout = 250 * time.Millisecond
 
-// spreadBatch sends copies of a batch that is about to go to the leader, if it is worth that. It returns who has one.
-func (r *Replica) spreadBatch(b *wire.Batch) (holders []uint64) {
-	if b.Calls() == 0 || !r.worthCopying(b.SizeVT()) {
-		return nil
-	}
-	data, err := b.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	c := &wire.Copy{Boot: b.Boot, Number: b.Number, Data: data}
+// spreadBatch sends copies of a batch that is about to go to the leader. It returns who has one.
+func (r *Replica) spreadBatch(c *wire.Copy) (holders []uint64) {
 	r.filler.Keep(c)
 	holders = append(make([]uint64, 0, len(r.peers)), r.cfg.ID)
 	for _, p := range r.peers {

@@ -68,11 +68,17 @@ func (r *Replica) stepFrontend() {
 }
 
 func (r *Replica) forward(batch *wire.Batch) {
-	if p := r.peer(r.leader); p != nil {
-		r.send(p, wire.Log, &wire.Message{Forward: batch, Holders: r.spreadBatch(batch), Applied: r.applied()})
-	} else {
-		r.takeBatch(wire.Sized(batch), r.applied(), nil)
+	encoded := batch.Encode()
+	leader := r.peer(r.leader)
+	if leader == nil {
+		r.takeBatch(encoded, r.applied(), nil)
+		return
 	}
+	m := &wire.Message{Forward: encoded, Applied: r.applied()}
+	if batch.Calls() > 0 && r.worthCopying(len(encoded)) {
+		m.Holders = r.spreadBatch(&wire.Copy{Boot: batch.Boot, Number: batch.Number, Data: encoded})
+	}
+	r.send(leader, wire.Log, m)
 }
 
 func (r *Replica) noteBatchApplied(b *wire.Batch) {

@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -61,43 +61,43 @@ func (r *Replica) resetLeaderState() {
 
 // takeBatch queues a front door's batch for the log. It drops what there is no room for, and
 // the door sends those commands again.
-func (r *Replica) takeBatch(sized wire.SizedBatch, appliedThere uint64, holders []uint64) {
+func (r *Replica) takeBatch(whole wire.EncodedBatch, appliedThere uint64, holders []uint64) {
 	o := &r.leaderState
-	b := sized.Batch()
 	if r.role != raft.StateLeader || r.fetcher.importing() || r.diskOverwhelmed() {
 		return
 	}
-	switch {
-	case o.proposals.takenBytes()+r.memLog.bytesAfter(r.applied()) < r.limits.WindowBytes:
-		o.beyondBytes = 0
-	case o.beyondBytes < r.limits.WindowBytes/renewalPart: // Ticks go on, so renewals must.
-		b, holders = onlyRenewals(b), nil
-		o.beyondBytes += b.SizeVT() + entryOverhead
-	default:
+	full := o.proposals.takenBytes()+r.memLog.bytesAfter(r.applied()) >= r.limits.WindowBytes
+	if full && o.beyondBytes >= r.limits.WindowBytes/renewalPart {
 		return
 	}
-	if rest := r.takeChanges(b); rest != b {
-		b, holders = rest, nil // it is no longer what they hold
+	id, next := whole.ID(), r.memLog.last().Index+1
+	duplicates := r.duplicateFilter()
+	var changes []*api.Command
+	hasLongWrite := false
+	rest, err := whole.Filter(func(c *api.Command) bool {
+		switch {
+		case full && !service.IsRenewal(c): // Ticks go on, so renewals must.
+			return false
+		case r.isChange(c):
+			changes = append(changes, proto.CloneOf(c))
+			return false
+		case len(holders) == 0 && !duplicates.take(c, id.Boot, appliedThere, next): // A copied batch costs the link nothing.
+			return false
+		}
+		hasLongWrite = hasLongWrite || len(c.Body) >= longWriteBytes
+		return true
+	})
+	if err != nil {
+		return
 	}
-	if len(holders) == 0 { // or else its bytes do not cross the leader's link
-		b = r.dropDuplicates(b, appliedThere)
+	r.takeChanges(id.Boot, changes)
+	if full {
+		o.beyondBytes += len(rest) + entryOverhead
+	} else {
+		o.beyondBytes = 0
 	}
-	if b != sized.Batch() {
-		sized = wire.Sized(b)
-	}
-	o.elider.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, sized.Size(), holders)
-	o.proposals.push(sized)
-}
-
-// onlyRenewals returns a batch without its other commands. Even an empty one shows its door what was lost.
-func onlyRenewals(b *wire.Batch) *wire.Batch {
-	renewals := slices.DeleteFunc(slices.Clone(b.Commands), func(c *api.Command) bool { return !service.IsRenewal(c) })
-	return withCommands(b, renewals)
-}
-
-// withCommands returns a batch that is like b, but for its commands.
-func withCommands(b *wire.Batch, commands []*api.Command) *wire.Batch {
-	return &wire.Batch{Boot: b.Boot, Number: b.Number, Commands: commands, CostAllowance: b.CostAllowance, Renewals: b.Renewals}
+	o.elider.Note(id, len(whole), holders)
+	o.proposals.push(rest, hasLongWrite) // Even an empty batch shows its frontend what was lost.
 }
 
 func (r *Replica) takeReadRequest(request readRequest) {
@@ -165,12 +165,12 @@ func (r *Replica) committedInTerm() bool {
 func (r *Replica) proposeBatches() {
 	waiting := &r.leaderState.proposals
 	batches := waiting.peek(batchesAnEntry * r.limits.BatchBytes)
-	r.noteLongWrite(batches)
+	r.noteLongWrite()
 	r.propose(new(wire.Entry), batches...)
 	waiting.drop(len(batches))
 }
 
-func (r *Replica) propose(e *wire.Entry, batches ...wire.SizedBatch) {
+func (r *Replica) propose(e *wire.Entry, batches ...wire.EncodedBatch) {
 	o := &r.leaderState
 	e.MaxWriteKeys, e.NoSpace = r.limits.MaxWriteKeys, r.limits.StateBytes > 0 && r.summary.Footprint >= r.limits.StateBytes
 	e.NoSpace, e.NoPuts = e.NoSpace || o.diskLimit.noGrowth, o.diskLimit.noPuts

@@ -181,7 +181,7 @@ func (r *Replica) receive(from uint64, m *wire.Message) {
 		r.receiveReport(p, m)
 	case m.Forward != nil:
 		if !r.mayHaveHad(p, m) {
-			r.takeBatch(m.Forwarded(), m.Applied, m.Holders)
+			r.takeBatch(m.Forward, m.Applied, m.Holders)
 		}
 	case m.Poll != nil:
 		r.answerPoll(p, m)

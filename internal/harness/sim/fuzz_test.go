@@ -30,13 +30,16 @@ func FuzzPeerMessages(f *testing.F) {
 		c.Machines[2].StartAfter(c.upTo(time.Second))
 		odds := pick(c.rand, 0, 0.02, 0.3)
 		c.tamper = func(m *wire.Message) {
+			if b := forwarded(m); b != nil && c.chance(odds) {
+				alter(c.rand, b.ProtoReflect())
+				m.Forward = b.Encode()
+			}
 			if c.chance(odds) {
 				alter(c.rand, m.ProtoReflect())
-				m.ForwardAsReceived = nil // so that it is the altered batch that is logged
 			}
 		}
 		given := new(wire.Message)
-		if (wire.Received{Message: given}).UnmarshalVTUnsafe(raw) == nil {
+		if given.UnmarshalVTUnsafe(raw) == nil {
 			forge(c, given)
 		}
 		for range pick(c.rand, 0, 10, 100) {

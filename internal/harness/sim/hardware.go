@@ -188,7 +188,7 @@ func (p *process) meteredTurn() {
 			in.do(now)
 			continue
 		}
-		p.spend(messageWork + c.rack.scaled(in.message.Forward.Calls(), proposeWork))
+		p.spend(messageWork + c.rack.scaled(forwarded(in.message).Calls(), proposeWork))
 		p.hedges.Heard(in.from, c.now)
 		p.replica.Receive(in.from, in.message, now)
 	}
@@ -305,7 +305,7 @@ func (p *process) sendMetered(to *Machine, lane wire.Lane, m *wire.Message) {
 	read := func() {
 		way.conn.Read(bytes)
 		received := new(wire.Message)
-		if err := (wire.Received{Message: received}).UnmarshalVTUnsafe(data); err != nil {
+		if err := received.UnmarshalVTUnsafe(data); err != nil {
 			panic(err)
 		}
 		if to.process != nil {

@@ -286,9 +286,9 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 		l.c.Reached["batch copied to a follower"]++
 	case m.Copy != nil:
 		l.c.Reached["missing batch sent by the leader"]++
-	case m.Forward != nil && m.Forward.Calls() == 0:
+	case m.Forward != nil && forwarded(m).Calls() == 0:
 		l.c.Reached["door nudges the leader"]++
-	case m.Forward.GetCostAllowance() == math.MaxInt64:
+	case forwarded(m).GetCostAllowance() == math.MaxInt64:
 		l.c.Reached["deferred write sent again"]++
 	}
 }

@@ -109,7 +109,7 @@ func (c *Cluster) deliver(from, to *Machine, data []byte) {
 		return
 	}
 	received := new(wire.Message)
-	if err := (wire.Received{Message: received}).UnmarshalVTUnsafe(data); err != nil {
+	if err := received.UnmarshalVTUnsafe(data); err != nil {
 		panic(err)
 	}
 	if c.overhear != nil {

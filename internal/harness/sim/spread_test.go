@@ -25,7 +25,7 @@ func TestALeadersLinkIsSparedUnlessItIsKnownToBeWide(t *testing.T) {
 			c, _ := warm(t, narrow(link))
 			var forwarded, appended, copied int
 			c.overhear = func(_, _ *Machine, m *wire.Message) {
-				forwarded, copied = forwarded+m.Forward.SizeVT(), copied+m.Copy.SizeVT()
+				forwarded, copied = forwarded+len(m.Forward), copied+m.Copy.SizeVT()
 				for _, e := range m.Raft.GetEntries() {
 					appended += e.SizeVT()
 				}

@@ -56,7 +56,10 @@ func summary(m *wire.Message) string {
 	case m.Copy != nil:
 		return fmt.Sprintf("copy of batch %d from %x", m.Copy.Number, m.Copy.Boot)
 	case m.Forward != nil:
-		return fmt.Sprintf("batch %d of %d", m.Forward.Number, m.Forward.Calls())
+		return fmt.Sprintf("batch %d of %d", forwarded(m).GetNumber(), forwarded(m).Calls())
 	}
 	return m.String()
 }
+
+// forwarded returns the batch that a message forwards, or nil.
+func forwarded(m *wire.Message) *wire.Batch { return wire.EncodedBatch(m.Forward).Decode() }

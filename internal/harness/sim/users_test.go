@@ -57,7 +57,7 @@ func TestAWriteRefusedForItsTokenNeverRuns(t *testing.T) {
 
 			var late *wire.Message // the door's first batch
 			c.overhear = func(_, _ *Machine, m *wire.Message) {
-				if len(m.Forward.GetCommands()) > 0 && late == nil {
+				if len(forwarded(m).GetCommands()) > 0 && late == nil {
 					if late = proto.CloneOf(m); fate != "duplicated" {
 						m.Forward = nil
 					}
