@@ -29,6 +29,16 @@ first rule went and the second became 500 ms. That was reasoning, after the firs
 
 **Problem.** With default flags, on links of 1 Gbit/s, a third of 60,000 writes a second failed.
 
+Both remedies were built, and played once in the scenarios' model. Writes step from 10,000 a second to 60,000, for two seconds.
+
+| Spread | p99 on 1 Gbit/s and 2 ms | p99 on wide links | Cores there: leader, follower |
+|---|--:|--:|--:|
+| never | 2,764 ms | 4.8 ms | 1.94, 1.26 |
+| [once a link has been measured full](data/fan-out-by-measure.patch) | 69 ms | 4.8 ms | 1.94, 1.26 |
+| **always** | 13 ms | 4.9 ms | 1.86, 1.54 |
+
+A link shows its rate only by filling, so measuring costs a stall at the first peak after each start of the cluster. Always spreading costs each follower a quarter of a core, which leaves it less busy than the leader.
+
 **Choice.** A frontend copies every batch from 781 bytes up. There is no mode, no meter, and nothing for the leader to announce, and four timing constants went.
 `--link-mbit` only scales that size. Above 64 KB, a batch is copied only if links have been seen to carry its copies in 100 ms. Otherwise the followers would ask the leader for it too, on the very links that can least afford that.
 
