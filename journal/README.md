@@ -101,6 +101,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
+- [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
 - [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.
 - [audit](audit.md): each promise, its check and the result, with the checks made before reading the code.
 - [right-answers](right-answers.md): the wrong answers that five audits missed, sorted by the kind of mistake.
