@@ -42,8 +42,7 @@ type link struct {
 	term                 uint64
 	first, end, commit   uint64 // of the appends
 	entriesAt, appendsAt time.Duration
-	furthest             uint64 // of the entries sent while batches were being spread
-	laggard              bool   // it is to fetch its entries, and is sent none
+	laggard              bool // it is to fetch its entries, and is sent none
 	acked                uint64
 	ackedAt              time.Duration
 }
