@@ -126,6 +126,26 @@ func TestAPageCountsWhatTheWholeRangeHolds(t *testing.T) {
 	}
 }
 
+// The first page needs none of the deletion's markers, but shares a block of changes with them.
+func TestAPageReadDuringADeletionSpoilsNoLaterCount(t *testing.T) {
+	const keys, deleted = 3000, 500
+	c := newChurner(t, keys, 0, DefaultHistoryBytes)
+	apply(c.s, &wire.Entry{DeleteSliceKeys: 4})
+	before := c.s.Revision()
+	apply(c.s, entryOf(command(&pb.DeleteRangeRequest{Key: keyName(100), RangeEnd: keyName(100 + deleted)})))
+	after := c.s.Revision()
+	apply(c.s, entryOf(command(putOf(keyName(0), 16))))
+
+	page, _ := readInSteps(t, c.s, c.page(0, 3, after), 512, func() {})
+	if page.Count != keys-deleted || !c.s.Deleting() {
+		t.Fatalf("after the deletion a page counted %d keys; markers are missing: %v", page.Count, c.s.Deleting())
+	}
+	tidy(c.s)
+	if page, _ := readInSteps(t, c.s, c.page(0, 3, before), 512, func() {}); page.Count != keys {
+		t.Errorf("before the deletion a page counted %d keys of %d", page.Count, keys)
+	}
+}
+
 // BenchmarkPastPage reads pages of 500 from a million keys, at one revision, in order.
 func BenchmarkPastPage(b *testing.B) {
 	c := newChurner(b, 1_000_000, 0.2, 4<<30)

@@ -128,7 +128,8 @@ func (r *ranging) newRemainder(from []byte) *remainder {
 
 func (r *ranging) countRest(budget *int) (done bool) {
 	s := r.s
-	if d, unwritten := s.UnwrittenAfter(r.rev); unwritten && d.From < r.rest.To {
+	// Even a deletion before the revision matters: it may share a block with later changes, and other counts use that block.
+	if d, unwritten := s.UnwrittenAfter(0); unwritten && d.From < r.rest.To {
 		return false // Tidy is writing its markers
 	}
 	if done = s.turnover.Advance(&r.rest.Count, s.historyLimit/turnoverShare, budget); done {

@@ -77,7 +77,8 @@ func (b *block) size() int64 {
 }
 
 // A Count is the question of how many more keys were created than deleted in an etcd key range, by the
-// changes from position From to just before To. None of those may be missing from the history.
+// changes from position From to just before To. None of those may have been freed, and no change
+// before To, however old, may be waiting to be written.
 type Count struct {
 	Key, End []byte
 	From, To uint64
