@@ -13,6 +13,12 @@ A stuck leader is still replaced, after 72 ms where it was 80. `sim.TestABusySta
 **What is not shown.** The first script, with 330 commands a second, drew no verdict. Nor did steps of 5, 8 or 16 ms with 2,000, since a probe that comes just after a step clears the evidence.
 So this is one cause, and may not be the real runs' only one. Another suspect is `heap.spareProcessors`, which was chosen when there was one busy goroutine fewer. It was not measured, and is unchanged.
 
+**On real replicas,** one run each on a 32-core machine, at 180,000 a second for 43 s and then twice that for 7 s. `861b0a1` was overloaded throughout, with up to two cores stolen, and changed leader five times:
+once for a silence of 35 ms, three times for syncs of 38 to 208 ms, and once as unfit. **None was for late replies,** so B512 was not that run's cause. Of the three for syncs, B514 would have spared none.
+`60869f1a`, with nothing stolen, had no verdict and no change, and failed nothing until the load doubled. It also checkpoints far less, which may be why.
+
+Its p99 was 183 ms, though. In the later seconds the replicas applied 193,000 to 203,000 commands of 180,000 offered. Those are probably hedged copies, which the leader does not drop from a batch that has been spread.
+
 **[B433](b433-clock-behind-state-loop.md)'s hold was reviewed, and kept.** It needs a single step of over 100 ms, which a backlog does not produce. A leader that stalls for so long is normally replaced first.
 
 ## B511: slow replicas counted as saturation
@@ -34,13 +40,14 @@ Excusing such a follower would keep clients on it until it fell out of the leade
 
 ## Overload
 
-No change was made. These are commands answered a second.
+No change was made. These are commands a second: answered in the scenario, and applied, repeats included, with the referee.
 
 | Where | Best | At about twice that |
 |---|---|---|
 | Scenario, even machines, offered 400,000 | 254,500 | 243,000 or more in each second |
 | Referee at `861b0a1`, offered 360,000; only seconds with at most 3 cores stolen | 179,000 | 128,000 in the first, with 3 stolen; then 138,000 to 175,000 |
 | The same with B510 and B511 | 209,000 | 183,000 or more |
+| `60869f1a`, on a quiet machine | 203,000 | 179,000 to 191,000, or 92% on average |
 | Three replicas of one core on a busy host: µs for each command on the busiest, near its limit and far beyond | 27 to 29 | 16 to 24, after a first 2 s at 68 |
 
-So a command gets cheaper in an overload. The referee's clients used 10 to 12 of their 12 cores, and the host was too noisy to settle the 90%.
+So a command gets cheaper in an overload. The referee's clients used 10 to 12 of their 12 cores, and drop what they have no room for, so its runs do not settle the 90%.

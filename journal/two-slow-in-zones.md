@@ -2,8 +2,9 @@
 
 **Problem.** With round trips of 2 ms the referee's `two-slow` took 2,450 ms to recover, against an aim of 1,000.
 
-**Wrong guess.** That the healthy three were worn out by hedges, or by clients that move at once. In the scenarios, at 130,000 commands a second, clients sent 1 to 10% more copies in a fault's first second.
-All nineteen cases, with either retransmission timeout, recovered within 400 ms. So routing was left alone. The time went on deciding to replace the leader.
+**The first guess** was that the healthy three were worn out by hedges, or by clients that move at once. But in the scenarios, at 130,000 commands a second, clients sent 1 to 10% more copies in a fault's first second.
+All nineteen cases, with either retransmission timeout, recovered within 400 ms. There the time went on deciding to replace the leader, so routing was left alone.
+That was only half of it: simulated clients have processors without limit, and [real ones do not](#on-real-replicas).
 
 The figures below are from the scenarios, in ms. *Old kernel* gives peers' connections a least retransmission timeout of 200 ms, as before Linux 6.15.
 
@@ -54,6 +55,22 @@ Preferring a replica in the client's own zone would save a round trip at the med
 
 ## On real replicas
 
-One attempt, at `861b0a1` and with B510 and B511, says little: the host took 10 to 18 of the 32 cores for half of every 16 s, and all six runs failed hundreds of thousands of commands.
-In the calm seconds of `large-fleet`, p99 was 13 to 25 with two slow and 10 to 17 without. The busiest replica used about 3.2 cores either way, and the clients 10 of their 12.
-With 2 ms round trips the clients and the delay lines use 9 to 10 at only 60,000 a second, so any backlog drains slowly there.
+One run each, in turn, on a quiet 32-core machine. The workloads were shortened to 47 s, 500,000 keys and faults of 7 s. All four were clean.
+`60869f1a` has many other changes, [fan-out](fan-out.md) among them, so no gain here belongs to these alone.
+
+| Referee | Commit | Healthy p99 | Whole p99 | Recoveries |
+|---|---|--:|--:|---|
+| `large-fleet` | `861b0a1` | 8.4 | 13.5 | 0, 100, 350 |
+| | `60869f1a` | 10.6 | 14.5 | 0, 50, 250 |
+| `two-slow -rtt 2ms -link-mbit 2000` | `861b0a1` | 26.7 | 655 | 650, 1,250, 1,950 |
+| | `60869f1a` | 23.8 | **1,021** | 0, 550, **3,500** |
+
+In `large-fleet` the busiest replica used 2.7 to 3.3 cores with two slow, and about 3.2 without.
+
+**The aim of 1,000 across zones is missed, and its worst fault did worse than before.** That was loss on the leader beside a starved follower. Both had verdicts within 10 ms of each other, and the leader went 20 ms later.
+But the replicas then received only 41,000, 67,000 and 56,000 calls a second, with cores to spare. The clients and the delay lines, which need 10 of their 12 cores when all is well, used 11.
+So the backlog was on the clients' side, where a call seems to get dearer once it is late. Which of hedges, pings, dials and moving watches does that has not been profiled.
+
+**Next.** Give the scenarios' clients a shared processor with a cost for each packet, so that this shows there. Then bound the hedges that need no budget, and the pings.
+
+An earlier attempt, with only B510 and B511, says nothing: the host took 10 to 18 cores for half of every 16 s, and all six runs failed hundreds of thousands of commands or more.
