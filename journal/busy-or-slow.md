@@ -15,7 +15,7 @@ So this is one cause, and may not be the real runs' only one. Another suspect is
 
 **On real replicas,** one run each on a 32-core machine, at 180,000 a second for 43 s and then twice that for 7 s. `861b0a1` was overloaded throughout, with up to two cores stolen, and changed leader five times:
 once for a silence of 35 ms, three times for syncs of 38 to 208 ms, and once as unfit. **None was for late replies,** so B512 was not that run's cause. Of the three for syncs, B514 would have spared none.
-`60869f1a`, with nothing stolen, had no verdict and no change, and failed nothing until the load doubled. It also checkpoints far less, which may be why.
+`60869f1a`, with nothing stolen, had no verdict and no change, and kept up until the load doubled. It also checkpoints far less, which may be why.
 
 Its p99 was 183 ms, though. In the later seconds the replicas applied 193,000 to 203,000 commands of 180,000 offered. Those are probably hedged copies, which the leader does not drop from a batch that has been spread.
 
