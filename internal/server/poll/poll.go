@@ -14,6 +14,16 @@ import (
 // A socket is established once it is read again so long after its first read.
 const establishedAfter = time.Second
 
+// hangUps counts the deferred sockets that have hung up, over all pollers, since descriptors belong to the process.
+var hangUps atomic.Int64
+
+// Closing reports whether many descriptors are about to be freed. Their clients may be dialling again, and should
+// not be accepted yet, only to be refused for want of room.
+func Closing() bool {
+	const many = 128
+	return hangUps.Load() >= many
+}
+
 // A Socket is a TCP connection that can be used without blocking.
 type Socket struct {
 	*net.TCPConn

@@ -157,6 +157,9 @@ func (p *Poller[C]) Run() {
 		}
 		return true
 	})
+	for len(p.deferred) > 0 {
+		p.takeDeferred()
+	}
 }
 
 func (p *Poller[C]) serve(events []unix.EpollEvent, r *reader) {
@@ -207,16 +210,27 @@ func (p *Poller[C]) read(e entry[C], r *reader, now time.Duration) {
 func (p *Poller[C]) setAside(e entry[C]) {
 	p.update(e.socket, func(e *entry[C]) { e.deferred = true })
 	p.deferred = append(p.deferred, e)
+	if e.hungUp {
+		hangUps.Add(1)
+	}
 }
 
-// readDeferred gives the oldest its turn, unless it has been removed since.
-func (p *Poller[C]) readDeferred(r *reader, now time.Duration) {
+func (p *Poller[C]) takeDeferred() entry[C] {
 	e := p.deferred[0]
 	p.deferred[0] = entry[C]{}
 	p.deferred = p.deferred[1:]
 	if len(p.deferred) == 0 {
 		p.deferred = nil
 	}
+	if e.hungUp {
+		hangUps.Add(-1)
+	}
+	return e
+}
+
+// readDeferred gives the oldest its turn, unless it has been removed since.
+func (p *Poller[C]) readDeferred(r *reader, now time.Duration) {
+	e := p.takeDeferred()
 	if p.isDeferred(e.socket) {
 		p.read(e, r, now)
 		p.update(e.socket, func(e *entry[C]) { e.deferred = false })

@@ -134,7 +134,9 @@ func TestAnEstablishedSocketIsReadAheadOfACrowdThatComesOrGoes(t *testing.T) {
 	for _, leaving := range []bool{false, true} {
 		var p *Poller[int]
 		sockets, reads := map[int]*Socket{}, make(chan int, crowd+1)
+		closing := false
 		p = New(func(conn int, in Input) {
+			closing = closing || Closing()
 			if len(in.Data) == 0 {
 				p.Remove(sockets[conn])
 			}
@@ -172,5 +174,8 @@ func TestAnEstablishedSocketIsReadAheadOfACrowdThatComesOrGoes(t *testing.T) {
 		}
 		p.Close()
 		running.Wait()
+		if closing != leaving || Closing() {
+			t.Errorf("leaving %v: Closing was %v meanwhile, and is %v", leaving, closing, Closing())
+		}
 	}
 }

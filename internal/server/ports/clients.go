@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 const http2Preface = "PRI * HT"
@@ -22,7 +23,7 @@ func AcceptClients(
 ) {
 	clients := &headcount{limit: limit, native: nativeServer}
 	all := clientRoom(limit)
-	all.busy = etcdServer.Preoccupied
+	all.busy = func() bool { return poll.Closing() || etcdServer.Preoccupied() }
 	Accept(ctx, listeners, all, func(l net.Listener, socket net.Conn) {
 		leave, room := clients.enter()
 		if !room {
