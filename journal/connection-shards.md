@@ -34,4 +34,8 @@ A plain sleep would not do: each packet would still wake the thread in the runti
 We expected a quarter less, and it was dearer in six pairs of seven. On a host so busy, threads wait for a core and packets gather anyway, so it may do better on a quiet one.
 But the scheduler was only a tenth of the cost. The flusher was 30 to 33% and the poller 16 to 19%, and those need fewer packets, not fewer wakings.
 
-**Next.** Time the patch and the shards on a quiet host. Try one goroutine that both reads and writes for each shard.
+## On a quiet machine
+
+One relay with eleven cores served 15,000 workers and 50,000 commands a second, once each way. With two shards the renewals' p50 and p99 were 4.6 and 14 ms, on 3.4 cores.
+With one they were 5.5 and 21 ms, on 2.9. So the shards stay. Waking by the batch [saved 9%](resting-workers.md#measurements), for a millisecond, and stays out.
+One goroutine that both reads and writes for each shard has not been tried.
