@@ -30,7 +30,10 @@ The poller now has epoll stop reporting those, and reads eight in each round. Ou
 it leaves cores idle while workers whose leases are running out wait in the kernel's queue.
 
 With closing deferred, a relay that had 15,000 of its 20,000 descriptors in use accepted the returning clients before it had freed theirs. In one run 45,000 workers needed 51,709 dials, which we put down to that.
-Accepts now wait while over a hundred sockets are to be closed, and two further runs needed 45,000. The server's settings also share a packet with its acknowledgement of the client's; that was not timed by itself.
+Accepts now wait while over a hundred sockets are to be closed, and two further runs needed 45,000.
+
+We also held back the server's settings, to share a packet with its acknowledgement of the client's. Three tests have clients that wait for them before sending their own, and those hung, so it was dropped.
+The last three runs of a reconnection below had it.
 
 ## Measurements
 
