@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"math"
 	"time"
 )
 
@@ -47,7 +48,7 @@ func ParseToken(credential []byte) (t Token, ok bool) {
 	return Token{User: binary.BigEndian.Uint32(raw[:]), Expires: int64(binary.BigEndian.Uint32(raw[4:])), Seal: [16]byte(raw[8:])}, true
 }
 
-// Expiry is when replicas stop taking the token, each by its own clock.
+// Expiry is when replicas stop taking the token, each by its own clock. A simple token lasts longer if it is used.
 func (t Token) Expiry() time.Time { return time.Unix(t.Expires, 0) }
 
 // Vouch returns the credential which says that the caller has shown a certificate with this
@@ -123,11 +124,16 @@ func ScopeOfReceipt(receipt []byte) Scope {
 // ReceiptLife is how long a Receipt serves after it was given, or after its token's expiry if that is later.
 const ReceiptLife = time.Minute
 
-// ReceiptLimit is how long after a token's expiry its last Receipt lapses, however often that was renewed.
+// ReceiptLimit is how long after a JWT's expiry its last Receipt lapses, however often that was renewed.
 const ReceiptLimit = 24 * time.Hour
 
-// LastLapse is when ReceiptLimit is reached.
-func (t Token) LastLapse() time.Time { return t.Expiry().Add(ReceiptLimit) }
+// LastLapse is when ReceiptLimit is reached. For a simple token, which lasts as long as it is used, it never is.
+func (t Token) LastLapse() time.Time {
+	if !t.IsJWT() {
+		return time.Unix(math.MaxUint32, 0)
+	}
+	return t.Expiry().Add(ReceiptLimit)
+}
 
 // LapseOfReceipt returns when a Receipt says that it lapses, in Unix seconds. It does not check the seal.
 func LapseOfReceipt(receipt []byte) int64 {

@@ -558,6 +558,8 @@ type Notice struct {
 	Ancestry []uint64 `protobuf:"fixed64,70,rep,packed,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Callers without a valid credential are strangers, and share a small allowance.
 	AuthEnabled bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
+	// How long a simple token lasts after a use, at least.
+	TokenSeconds uint32 `protobuf:"varint,410,opt,name=token_seconds,json=tokenSeconds,proto3" json:"token_seconds,omitempty"`
 	// For a relay's probes: there is a leader and yet no write has completed for seconds, and the
 	// types of the alarms that are raised, as etcd numbers them.
 	Stalled       bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
@@ -678,6 +680,13 @@ func (x *Notice) GetAuthEnabled() bool {
 		return x.AuthEnabled
 	}
 	return false
+}
+
+func (x *Notice) GetTokenSeconds() uint32 {
+	if x != nil {
+		return x.TokenSeconds
+	}
+	return 0
 }
 
 func (x *Notice) GetStalled() bool {
@@ -1120,7 +1129,7 @@ func (x *WatchControl) GetOwnCredential() bool {
 // for it. It lets a relay carry on what a stream or a wait at a replica would: once the token has expired, it
 // serves for watches, and for the later steps of the one lasting call that its scope names (see api.Scope).
 // Whatever revokes the token voids it. It lapses after api.ReceiptLife. Until then, a frame that shows it may ask
-// for a new one, of the same scope.
+// for a new one, of the same scope. A simple token counts as in use until its receipt lapses.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"` // the token, when it lapses, a seal, and the scope if any
@@ -1264,7 +1273,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x96\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xbc\x03\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1279,7 +1288,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\x06R\thistoryId\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12!\n" +
-	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\x12\x19\n" +
+	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\x12$\n" +
+	"\rtoken_seconds\x18\x9a\x03 \x01(\rR\ftokenSeconds\x12\x19\n" +
 	"\astalled\x18\x87\x01 \x01(\bR\astalled\x12\x17\n" +
 	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +

@@ -377,6 +377,13 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenSeconds))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Alarms) > 0 {
 		var pksize2 int
 		for _, num := range m.Alarms {
@@ -1186,6 +1193,9 @@ func (m *Notice) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.TokenSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2583,6 +2593,25 @@ func (m *Notice) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Alarms", wireType)
+			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenSeconds", wireType)
+			}
+			m.TokenSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

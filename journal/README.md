@@ -385,9 +385,9 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B330](b330-copy-keeps-deleted-key.md): a copy that changes donors shows a deleted key in the past.
 - [B255](b255-namesake-list.md): a list from a CA with the same name let a revoked certificate in again.
 - [B256](b256-import-widens-permission.md): an import turned a permission with an empty key into a real one.
-- [B257](b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired (partly open).
+- [B257](b257-fixed-token-loses-leases.md): this module's client lost its leases when a fixed token expired.
 - [B258](b258-blip-ends-session.md): a one-way fault of 2 s ended a session that required a leader.
-- [B259](b259-blip-ends-fixed-token.md): a one-way fault of 2 s ended the streams of etcd's Go client if its fixed token had expired (partly open).
+- [B259](b259-blip-ends-fixed-token.md): a one-way fault of 2 s ended the streams of etcd's Go client if its fixed token had expired.
 - [B260](b260-expired-token-times-out.md): through a relay with a paused replica, a write whose token had expired timed out.
 - [B261](b261-login-timeout-ends-watch.md): a login that timed out ended the watches of etcd's Go client.
 - [B262](b262-no-inodes.md): a replica with no inodes left was called healthy.
@@ -414,7 +414,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B283](b283-skip-ends-relay-watches.md): a fix had a harmless skip end a relay's quiet watches as compacted, and was undone.
 - [B284](b284-leaderless-copy-loop.md): after `accept-risk`, a copy of the state began again and again while there was no leader.
 - [B285](b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
-- [B286](b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired (open).
+- [Tokens in use](tokens-in-use.md): replicas share when each simple token was last used, and why receipts stay.
+- [B286](b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired.
 - [B287](b287-receipt-flood.md): a client that kept changing its token could fill a relay's memory and stall it.
 - [B288](b288-spared-crowd.md): a fix had thousands of clients wait at a starved replica, for one large request each.
 - [B289](b289-namesake-removed.md): a fix let `member replace` remove the newcomer, and was undone.

@@ -24,3 +24,5 @@ Nor are renewals steered to a connection that is judged worse than one that refu
 `relay.TestALeaseWithAnExpiredFixedTokenOutlivesItsConnectionToARelay` is expected to fail.
 
 A later independent test found that watches, unlike renewals, do not try the other connections. One of two relays restarted, the other then paused for 3 s, and all 48 watches moved to the first and were refused. No fix was tried.
+
+**Closed** later: a simple token [that is in use](tokens-in-use.md) no longer expires, and the tests that were expected to fail now pass. A JWT ends at its `exp`, as on etcd.

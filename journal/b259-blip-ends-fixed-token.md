@@ -29,3 +29,5 @@ So do, for the three gaps, `relay.TestTheReceiptForRenewalsIsKeptForAStreamThatC
 
 A later independent test, with three relays as endpoints, saw a blip of 6 s end 39 of 154 watches, and one of 2 s end 4 of 146. No session ended, nor any watch with two relays or three replicas. Before these fixes all ended. The cause is not known.
 Beside a follower that stayed cut off for 22 s or more, about a third of such clients lost their leases, as before.
+
+**Closed** later: a simple token [that is in use](tokens-in-use.md) no longer expires, and the tests that were expected to fail now pass. A JWT ends at its `exp`, as on etcd.

@@ -1,4 +1,4 @@
-# B286: with a password, Node's client can lose its leases or hang once its token has expired (open)
+# B286: with a password, Node's client can lose its leases or hang once its token has expired
 
 **Found by** an independent test of the clients, with etcd as the control.
 
@@ -13,3 +13,5 @@ The hang is its own: a refusal in its circuit breaker's trial call makes that ca
 **What to do.** Give such clients certificates, or raise `--auth-token-ttl`, which may be a year.
 
 **Test.** `steadyhand.TestRenewalsGoOnAfterAResetWithTheTokenThatTheyHaveUsed` is expected to fail.
+
+**Closed** later: a simple token [that is in use](tokens-in-use.md) no longer expires, and the tests that were expected to fail now pass. A JWT ends at its `exp`, as on etcd.

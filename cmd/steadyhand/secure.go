@@ -43,7 +43,7 @@ func securityFlags(f *pflag.FlagSet, cfg *node.Config) {
 
 	f.IntVar(&cfg.Login.BcryptCost, "bcrypt-cost", 10, "the cost of hashing a new password, from 4 to 31")
 	f.StringVar(&cfg.Security.AuthToken, "auth-token", "simple", "the kind of token: simple, or jwt,sign-method=METHOD,priv-key=FILE,pub-key=FILE,ttl=DURATION")
-	f.IntVar(&cfg.Login.TokenSeconds, "auth-token-ttl", 300, "how many seconds a simple token lasts, at least")
+	f.IntVar(&cfg.Login.TokenSeconds, "auth-token-ttl", 300, "how many seconds a simple token lasts unused, at least")
 
 	limits := &cfg.ClientLimits
 	f.IntVar(&limits.Connections, "max-connections", 0, "hang up on clients beyond this many (default: as many as there are file descriptors for)")

@@ -305,6 +305,8 @@ func TestClientsOutliveTheirTokens(t *testing.T) {
 	s.do(cli.UserGet(ctx, "alice")) // by gRPC
 
 	for _, token := range []string{first, s.addUser("expiring")} {
+		parsed, _ := api.ParseToken([]byte(token))
+		time.Sleep(time.Until(parsed.Expiry())) // To try it sooner would keep it alive.
 		eventually(t, func() error {
 			if err := byGRPC(ctx, s.Endpoints()[0], s.guest, token, attempts("expiring/key", 0)[1]); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 				return fmt.Errorf("an old token got %w", err)

@@ -7,10 +7,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -40,9 +40,47 @@ func TestRenewalsGoOnAfterAResetWithTheTokenThatTheyHaveUsed(t *testing.T) {
 		return err
 	}
 	must(t, dialAndRenew(token.Expiry()))
-	err = dialAndRenew(time.Time{})
-	if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-		must(t, err)
+	must(t, dialAndRenew(time.Time{}))
+}
+
+func TestATokenInUseAtOneServerIsGoodAtAllAndAnUnusedOneAtNone(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, 3, "--bcrypt-cost", "4", "--auth-token-ttl", "5"), patient(t)
+	root, relay := connect(t, c.Endpoints()...), relayFor(t, c.Endpoints())
+	must(t, failure(root.RoleAdd(ctx, "k")))
+	must(t, failure(root.RoleGrantPermission(ctx, "k", "k", "", clientv3.PermissionType(clientv3.PermReadWrite))))
+	for user, role := range map[string]string{"root": "root", "direct": "k", "relayed": "k"} {
+		must(t, failure(root.UserAdd(ctx, user, user)))
+		must(t, failure(root.UserGrantRole(ctx, user, role)))
 	}
-	knownbug.Expect(t, "B286", "invalid auth token", err)
+	must(t, failure(root.AuthEnable(ctx)))
+	logIn := func(user string) string {
+		login, err := root.Authenticate(ctx, user, user)
+		must(t, err)
+		return login.Token
+	}
+	want := map[string]error{}
+	for user, server := range map[string]string{"direct": c.Endpoints()[0], "relayed": relay} {
+		token := logIn(user)
+		stream, err := pb.NewWatchClient(connectGRPC(t, server)).Watch(metadata.AppendToOutgoingContext(ctx, "token", token))
+		must(t, err)
+		must(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}))
+		must(t, failure(stream.Recv()))
+		want[token] = nil
+	}
+	unused := logIn("root")
+	want[unused] = rpctypes.ErrGRPCInvalidAuthToken
+	last, _ := api.ParseToken([]byte(unused))
+	time.Sleep(time.Until(last.Expiry()) + 2*time.Second)
+	must(t, c.Restart(1))
+	must(t, c.WaitServing(ctx))
+
+	for _, server := range []string{c.Endpoints()[1], c.Endpoints()[2], relay} {
+		kv := pb.NewKVClient(connectGRPC(t, server))
+		for token, refusal := range want {
+			if _, err := kv.Put(metadata.AppendToOutgoingContext(ctx, "token", token), &pb.PutRequest{Key: []byte("k")}); !errors.Is(err, refusal) {
+				t.Errorf("%s answered %v, and not %v", server, err, refusal)
+			}
+		}
+	}
 }

@@ -36,6 +36,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 		}
 	}
 	n.monitor.annotate(s, n.now())
+	s.TokenLife = n.cfg.Login.TokenLife()
 	s.AuthEnabled = n.auth.Load().Enabled()
 	s.Received = n.received.Load()
 	s.DataDir = n.cfg.DataDir

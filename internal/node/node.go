@@ -30,6 +30,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
 	"github.com/quarrystone/steadyhand/internal/server/login"
+	"github.com/quarrystone/steadyhand/internal/server/login/uses"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
@@ -60,6 +61,7 @@ type node struct {
 	backlog    *backlog
 	status     atomic.Pointer[publishedStatus]
 	auth       atomic.Pointer[auth.State]
+	tokenUses  *uses.Table
 	logins     *login.Desk
 	received   atomic.Uint64
 	transport  *peer.Transport
@@ -137,6 +139,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 	n.backlog = newBacklog(cfg.Budget.InboxBytes, cfg.Budget.Limits.RenewalBytes/2)
 	n.monitor, n.logins = newMonitor(), login.NewDesk(n, cfg.Login)
 	n.logins.LimitBytes(cfg.Budget.LoginBytes)
+	n.tokenUses = n.newTokenUses()
 	n.readiness = newReadiness(n.log)
 	n.endorsements.bySigner, n.endorsements.changed = map[uint64]endorsed{}, make(chan struct{}, 1)
 	closeAll = func() {
@@ -187,6 +190,10 @@ func (n *node) connect() {
 			n.hedges.Heard(from, n.now())
 			if m.Vitals != nil {
 				n.monitor.heard(from, m.Vitals, n.now())
+				return
+			}
+			if m.TokenUses != nil {
+				n.sendTokenUses(from, n.tokenUses.Receive(from, m.TokenUses))
 				return
 			}
 			if m.Report != nil {
@@ -246,6 +253,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 
 	others.Go(func() { n.writer.run(running) })
 	others.Go(func() { n.shareFigures(running) })
+	others.Go(func() { n.followTokenUses(running) })
 	others.Go(func() { n.transport.Run(running) })
 	others.Go(func() { n.witnesses.watch(running, n.cluster.id) })
 	others.Go(func() { n.keepEndorsements(running) })

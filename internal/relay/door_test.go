@@ -99,7 +99,7 @@ func TestAWriteThatRanIsAskedForAgain(t *testing.T) {
 }
 
 func TestAnExpiredTokenIsRefusedThoughOneVoterIsSilent(t *testing.T) {
-	expired := new(service.Caller).Credential([]byte(api.Token{}.String()))
+	expired := new(service.Caller).Credential(nil, []byte(api.Token{}.String()))
 	p := passWriteAs(t, expired)
 	if p.wait(200 * time.Millisecond); p.call.route.Copies() != 2 {
 		t.Fatalf("there are %d copies", p.call.route.Copies())

@@ -22,14 +22,13 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/client"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
-func TestAnExpiredTokenFinishesARangeStreamAndBeginsNoRead(t *testing.T) {
-	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4", "--auth-token-ttl", "5"), patient(t)
+func TestAnExpiredJWTFinishesARangeStreamAndBeginsNoRead(t *testing.T) {
+	c, ctx := localtest.Start(t, 1, "--bcrypt-cost", "4", briefJWTs(t)), patient(t)
 	url, _ := startRelay(t, c)
 	check := func(_ any, err error) { t.Helper(); must(t, err) }
 	admin := connect(t, clientv3.New, url, "")
@@ -103,17 +102,22 @@ func withRoot(t *testing.T, size int, flags ...string) (*local.Cluster, *clientv
 	return c, admin
 }
 
-func TestAStreamOfRenewalsOutlivesItsToken(t *testing.T) {
-	checkRenewalsOutliveToken(t, "--auth-token-ttl=5")
+// briefJWTs returns the flag for JWTs that last 5 s.
+func briefJWTs(t *testing.T) string {
+	secret := filepath.Join(t.TempDir(), "secret")
+	must(t, os.WriteFile(secret, []byte("a secret"), 0o600))
+	return "--auth-token=jwt,sign-method=HS256,ttl=5s,priv-key=" + secret
+}
+
+func TestAStreamOfRenewalsKeepsItsTokenAlive(t *testing.T) {
+	checkRenewalsOutliveToken(t, "--auth-token-ttl=5", nil)
 }
 
 func TestAStreamOfRenewalsOutlivesItsJWT(t *testing.T) {
-	secret := filepath.Join(t.TempDir(), "secret")
-	must(t, os.WriteFile(secret, []byte("a secret"), 0o600))
-	checkRenewalsOutliveToken(t, "--auth-token=jwt,sign-method=HS256,ttl=5s,priv-key="+secret)
+	checkRenewalsOutliveToken(t, briefJWTs(t), rpctypes.ErrGRPCInvalidAuthToken)
 }
 
-func checkRenewalsOutliveToken(t *testing.T, flag string) {
+func checkRenewalsOutliveToken(t *testing.T, flag string, newStreamGets error) {
 	c, admin := withRoot(t, 1, flag)
 	url, _ := startRelay(t, c)
 	ctx := patient(t)
@@ -142,7 +146,7 @@ func checkRenewalsOutliveToken(t *testing.T, flag string) {
 	if err := renew(); err != nil {
 		t.Errorf("the open stream got %v", err)
 	}
-	if err := open()(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+	if err := open()(); !errors.Is(err, newStreamGets) {
 		t.Errorf("a new stream got %v", err)
 	}
 	_, err = admin.UserChangePassword(ctx, "root", "root")
@@ -152,11 +156,20 @@ func checkRenewalsOutliveToken(t *testing.T, flag string) {
 	}
 }
 
-func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken(t *testing.T) {
+func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedJWT(t *testing.T) {
+	checkFixedToken(t, briefJWTs(t), rpctypes.ErrInvalidAuthToken)
+}
+
+func TestTheLeaseOfThisModulesClientKeepsAFixedTokenAlive(t *testing.T) {
+	checkFixedToken(t, "--auth-token-ttl=5", nil)
+}
+
+func checkFixedToken(t *testing.T, flag string, readGets error) {
+	t.Parallel()
 	for _, through := range []string{"replica", "relay"} {
 		t.Run(through, func(t *testing.T) {
 			t.Parallel()
-			c, admin := withRoot(t, 1, "--auth-token-ttl", "5")
+			c, admin := withRoot(t, 1, flag)
 			url, ctx := c.Endpoints()[0], patient(t)
 			if through == "relay" {
 				url, _ = startRelay(t, c)
@@ -180,7 +193,7 @@ func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken(t *testing.T) {
 			if resp := <-cli.Watch(ctx, "k", clientv3.WithCreatedNotify()); resp.Err() != nil {
 				t.Errorf("a watch got %v", resp.Err())
 			}
-			if _, err := cli.Get(ctx, "k"); !errors.Is(err, rpctypes.ErrInvalidAuthToken) {
+			if _, err := cli.Get(ctx, "k"); !errors.Is(err, readGets) {
 				t.Errorf("a read got %v", err)
 			}
 			_, err = admin.UserChangePassword(ctx, "root", "root")
@@ -194,12 +207,12 @@ func TestTheLeaseAndWatchesOfThisModulesClientOutliveAFixedToken(t *testing.T) {
 
 func TestALeaseWithAnExpiredFixedTokenOutlivesItsConnectionToARelay(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "B257", "invalid auth token", renewOnAnotherConnection(t, client.New))
+	must(t, renewOnAnotherConnection(t, client.New))
 }
 
 func TestALeaseOfEtcdsClientWithAnExpiredFixedTokenOutlivesItsServer(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "B259", "invalid auth token", renewOnAnotherConnection(t, clientv3.New))
+	must(t, renewOnAnotherConnection(t, clientv3.New))
 }
 
 // renewOnAnotherConnection keeps a lease alive through a relay until its fixed token has expired, and then renews it through another.

@@ -119,12 +119,11 @@ func (r *Relay) Submit(request *service.Call) {
 }
 
 func (r *Relay) submitAlone(c *call) {
-	command := c.Command
 	if !r.roomFor(c.Call).Take(c.Holder(), callBytes(c.Call)) {
 		c.Done(tooBusy)
 		return
 	}
-	if service.IsBadToken(command.Credential) && (c.isWrite || command.Session != 0) && r.published.Load().AuthEnabled {
+	if r.needsTokenCheck(c) {
 		r.checkToken(c)
 	} else {
 		r.enter(c)
@@ -143,8 +142,9 @@ func (r *Relay) turnAway(c *call, a service.Answer) {
 	c.Done(a)
 }
 
-// checkToken sends a read ahead of a write whose token has expired. The write's own refusal could not be passed on while
+// checkToken sends a read ahead of a write whose token may have expired. The write's own refusal could not be passed on while
 // a slow voter had a copy, which would run if authentication were off by then. And it may be off already.
+// The read prolongs a token that has not expired, so this is needed only once in its life.
 func (r *Relay) checkToken(c *call) {
 	body, _ := proto.Marshal(&pb.RangeRequest{Key: []byte{0}, CountOnly: true})
 	began := time.Now()
@@ -152,9 +152,14 @@ func (r *Relay) checkToken(c *call) {
 		Command: &api.Command{Op: api.Op_OP_RANGE, Body: body, Credential: c.Command.Credential},
 		Party:   c.Party, Client: c.Client, Timeout: c.Timeout, Repeat: c.Repeat,
 		Done: func(a service.Answer) {
-			if a.Err != nil {
+			accepted := a.Err == nil || errors.Is(a.Err, rpctypes.ErrGRPCPermissionDenied)
+			mayHaveReceipt := c.Scope != api.Scope{} && !service.IsBadToken(c.Command.Credential)
+			if !accepted && !mayHaveReceipt {
 				r.turnAway(c, a)
 				return
+			}
+			if accepted {
+				r.proven.addUntil(c.Command.Credential, began.Add(r.published.Load().TokenLife))
 			}
 			if c.Timeout > 0 {
 				c.Timeout = max(c.Timeout-time.Since(began), time.Millisecond)

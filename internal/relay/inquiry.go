@@ -23,8 +23,7 @@ func (r *Relay) furtherCopy(c *call) *api.Command {
 		return c.Command
 	}
 	var join pb.TxnRequest
-	token, ok := api.ParseToken(c.Command.Credential)
-	if !ok || token.Expiry().Sub(r.now) > inquiryMargin || service.MayOutlastToken(c.Command, c.Scope) ||
+	if !r.mayExpireBy(c.Command.Credential, r.now.Add(inquiryMargin)) || service.MayOutlastToken(c.Command, c.Scope) ||
 		proto.Unmarshal(c.Command.Body, &join) != nil || len(join.Compare) == 0 {
 		return c.Command
 	}

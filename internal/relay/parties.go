@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,7 +22,12 @@ const maxProven = 1 << 17
 // token's claim to be some user's must not draw on that user's share.
 type proven struct {
 	mu      sync.RWMutex
-	parties map[string]share.Party
+	parties map[string]proof
+}
+
+type proof struct {
+	party     share.Party
+	goodUntil time.Time // a voter has prolonged the token so far, if not zero
 }
 
 // Party implements service.Backend. A caller is a stranger until a voter has issued or accepted its credential.
@@ -31,8 +37,8 @@ func (r *Relay) Party(credential []byte, address share.Party) share.Party {
 	}
 	r.proven.mu.RLock()
 	defer r.proven.mu.RUnlock()
-	if party, ok := r.proven.parties[string(credential)]; ok {
-		return party
+	if known, ok := r.proven.parties[string(credential)]; ok {
+		return known.party
 	}
 	return share.Strangers
 }
@@ -53,7 +59,15 @@ func (r *Relay) learn(c *service.Call, a service.Answer) {
 	}
 }
 
-func (p *proven) add(credential []byte) {
+func (p *proven) goodUntil(credential []byte) time.Time {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.parties[string(credential)].goodUntil
+}
+
+func (p *proven) add(credential []byte) { p.addUntil(credential, p.goodUntil(credential)) }
+
+func (p *proven) addUntil(credential []byte, goodUntil time.Time) {
 	const knownByName = 1 << 31 // above every user's ID
 	token, isToken := api.ParseToken(credential)
 	name, _ := api.Vouched(credential)
@@ -70,7 +84,7 @@ func (p *proven) add(credential []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.parties == nil {
-		p.parties = map[string]share.Party{}
+		p.parties = map[string]proof{}
 	}
 	for old := range p.parties {
 		if len(p.parties) < maxProven {
@@ -78,7 +92,7 @@ func (p *proven) add(credential []byte) {
 		}
 		delete(p.parties, old)
 	}
-	p.parties[string(credential)] = party
+	p.parties[string(credential)] = proof{party, goodUntil}
 }
 
 func (p *proven) forget(credential []byte) {

@@ -223,6 +223,7 @@ func (r *Relay) publish() {
 	if l := r.bestInformed(); l != nil {
 		n := l.notice
 		s.AuthEnabled, s.Stalled = n.AuthEnabled, n.Stalled
+		s.TokenLife = time.Duration(n.TokenSeconds) * time.Second
 		for _, kind := range n.Alarms {
 			s.Alarms = append(s.Alarms, service.Alarm{Type: pb.AlarmType(kind)})
 		}

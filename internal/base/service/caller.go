@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -61,7 +60,7 @@ func CallerOf(conn net.Conn) *Caller { return CallerAt(conn.RemoteAddr()) }
 
 // Credential turns what a client presents, perhaps nothing, into what a Backend may believe. This
 // is where tokens expire, so a stream outlives the token that opened it, unless that is revoked.
-func (c *Caller) Credential(presented []byte) []byte {
+func (c *Caller) Credential(b Backend, presented []byte) []byte {
 	if len(presented) == 0 {
 		if c == nil {
 			return nil
@@ -72,7 +71,7 @@ func (c *Caller) Credential(presented []byte) []byte {
 		return presented
 	}
 	presented = bytes.TrimSuffix(presented, []byte(Unconfirmed))
-	if token, ok := api.ParseToken(presented); ok && time.Now().Before(token.Expiry()) {
+	if token, ok := api.ParseToken(presented); ok && UseToken(b, token) {
 		return presented
 	}
 	return badToken

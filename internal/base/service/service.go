@@ -245,6 +245,8 @@ type Status struct {
 	WatchesPaused bool
 	// Lesser says that it has a smaller quota than a quorum has, or a link that proved narrow.
 	Lesser bool
+	// TokenLife is how long a simple token lasts after a use, at least.
+	TokenLife time.Duration
 	// AuthEnabled says that callers without a valid credential are strangers.
 	AuthEnabled bool
 

@@ -320,7 +320,8 @@ type Message struct {
 	Echo          *Echo                  `protobuf:"bytes,8,opt,name=echo,proto3" json:"echo,omitempty"`
 	Fetch         *Fetch                 `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	Piece         *Piece                 `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
-	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"` // never reaches the loop
+	Vitals        *api.Vitals            `protobuf:"bytes,46,opt,name=vitals,proto3" json:"vitals,omitempty"`                         // never reaches the loop
+	TokenUses     *TokenUses             `protobuf:"bytes,410,opt,name=token_uses,json=tokenUses,proto3" json:"token_uses,omitempty"` // nor does this
 	Invitation    *Invitation            `protobuf:"bytes,30,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	Copy          *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
 	Want          *Want                  `protobuf:"bytes,12,opt,name=want,proto3" json:"want,omitempty"`
@@ -454,6 +455,13 @@ func (x *Message) GetPiece() *Piece {
 func (x *Message) GetVitals() *api.Vitals {
 	if x != nil {
 		return x.Vitals
+	}
+	return nil
+}
+
+func (x *Message) GetTokenUses() *TokenUses {
+	if x != nil {
+		return x.TokenUses
 	}
 	return nil
 }
@@ -2118,6 +2126,127 @@ func (x *Piece) GetStateBytes() int64 {
 	return 0
 }
 
+// TokenUses without any asks what has changed in the recipient's table of the tokens in use. With some, it is the answer.
+type TokenUses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"` // names the table whose changes are counted here
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Uses          []*TokenUse            `protobuf:"bytes,4,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenUses) Reset() {
+	*x = TokenUses{}
+	mi := &file_internal_base_wire_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenUses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenUses) ProtoMessage() {}
+
+func (x *TokenUses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenUses.ProtoReflect.Descriptor instead.
+func (*TokenUses) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TokenUses) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *TokenUses) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *TokenUses) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *TokenUses) GetUses() []*TokenUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+type TokenUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Deadline      int64                  `protobuf:"varint,2,opt,name=deadline,proto3" json:"deadline,omitempty"` // in Unix seconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenUse) Reset() {
+	*x = TokenUse{}
+	mi := &file_internal_base_wire_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenUse) ProtoMessage() {}
+
+func (x *TokenUse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenUse.ProtoReflect.Descriptor instead.
+func (*TokenUse) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TokenUse) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *TokenUse) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
 var File_internal_base_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_peer_proto_rawDesc = "" +
@@ -2139,7 +2268,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc8\b\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x84\t\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x02 \x01(\x06R\x06toBoot\x12)\n" +
@@ -2155,7 +2284,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x05fetch\x18\t \x01(\v2\x16.steadyhand.wire.FetchR\x05fetch\x12,\n" +
 	"\x05piece\x18\n" +
 	" \x01(\v2\x16.steadyhand.wire.PieceR\x05piece\x12.\n" +
-	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12;\n" +
+	"\x06vitals\x18. \x01(\v2\x16.steadyhand.api.VitalsR\x06vitals\x12:\n" +
+	"\n" +
+	"token_uses\x18\x9a\x03 \x01(\v2\x1a.steadyhand.wire.TokenUsesR\ttokenUses\x12;\n" +
 	"\n" +
 	"invitation\x18\x1e \x01(\v2\x1b.steadyhand.wire.InvitationR\n" +
 	"invitation\x12)\n" +
@@ -2343,7 +2474,15 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\bEND_HEAD\x10\x02\x12\x0f\n" +
 	"\vEND_TOO_OLD\x10\x03\x12\x0e\n" +
 	"\n" +
-	"END_UNABLE\x10\x04\"\x04\b\x01\x10\x01*S\n" +
+	"END_UNABLE\x10\x04\"\x04\b\x01\x10\x01\"|\n" +
+	"\tTokenUses\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12-\n" +
+	"\x04uses\x18\x04 \x03(\v2\x19.steadyhand.wire.TokenUseR\x04uses\"<\n" +
+	"\bTokenUse\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1a\n" +
+	"\bdeadline\x18\x02 \x01(\x03R\bdeadline*S\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNCONFIRMED\x10\x00\x12\x15\n" +
 	"\x11STANDING_ADMITTED\x10\x01\x12\x16\n" +
@@ -2362,7 +2501,7 @@ func file_internal_base_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_base_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_base_wire_peer_proto_goTypes = []any{
 	(Standing)(0),       // 0: steadyhand.wire.Standing
 	(Piece_End)(0),      // 1: steadyhand.wire.Piece.End
@@ -2384,15 +2523,17 @@ var file_internal_base_wire_peer_proto_goTypes = []any{
 	(*Echo)(nil),        // 17: steadyhand.wire.Echo
 	(*Fetch)(nil),       // 18: steadyhand.wire.Fetch
 	(*Piece)(nil),       // 19: steadyhand.wire.Piece
-	(*Roster)(nil),      // 20: steadyhand.wire.Roster
-	(*api.Vitals)(nil),  // 21: steadyhand.api.Vitals
-	(*Lineage)(nil),     // 22: steadyhand.wire.Lineage
-	(*Floors)(nil),      // 23: steadyhand.wire.Floors
-	(*Mark)(nil),        // 24: steadyhand.wire.Mark
-	(*Member)(nil),      // 25: steadyhand.wire.Member
+	(*TokenUses)(nil),   // 20: steadyhand.wire.TokenUses
+	(*TokenUse)(nil),    // 21: steadyhand.wire.TokenUse
+	(*Roster)(nil),      // 22: steadyhand.wire.Roster
+	(*api.Vitals)(nil),  // 23: steadyhand.api.Vitals
+	(*Lineage)(nil),     // 24: steadyhand.wire.Lineage
+	(*Floors)(nil),      // 25: steadyhand.wire.Floors
+	(*Mark)(nil),        // 26: steadyhand.wire.Mark
+	(*Member)(nil),      // 27: steadyhand.wire.Member
 }
 var file_internal_base_wire_peer_proto_depIdxs = []int32{
-	20, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
+	22, // 0: steadyhand.wire.Hello.roster:type_name -> steadyhand.wire.Roster
 	3,  // 1: steadyhand.wire.Hello.endorsements:type_name -> steadyhand.wire.Endorsement
 	7,  // 2: steadyhand.wire.Message.raft:type_name -> steadyhand.wire.Raft
 	12, // 3: steadyhand.wire.Message.read_request:type_name -> steadyhand.wire.ReadRound
@@ -2403,32 +2544,34 @@ var file_internal_base_wire_peer_proto_depIdxs = []int32{
 	17, // 8: steadyhand.wire.Message.echo:type_name -> steadyhand.wire.Echo
 	18, // 9: steadyhand.wire.Message.fetch:type_name -> steadyhand.wire.Fetch
 	19, // 10: steadyhand.wire.Message.piece:type_name -> steadyhand.wire.Piece
-	21, // 11: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
-	16, // 12: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
-	10, // 13: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
-	11, // 14: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
-	6,  // 15: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
-	5,  // 16: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
-	20, // 17: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
-	22, // 18: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
-	23, // 19: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
-	4,  // 20: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
-	8,  // 21: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
-	9,  // 22: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
-	9,  // 23: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
-	0,  // 24: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
-	24, // 25: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
-	23, // 26: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
-	15, // 27: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
-	24, // 28: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
-	25, // 29: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
-	1,  // 30: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
-	8,  // 31: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 11: steadyhand.wire.Message.vitals:type_name -> steadyhand.api.Vitals
+	20, // 12: steadyhand.wire.Message.token_uses:type_name -> steadyhand.wire.TokenUses
+	16, // 13: steadyhand.wire.Message.invitation:type_name -> steadyhand.wire.Invitation
+	10, // 14: steadyhand.wire.Message.copy:type_name -> steadyhand.wire.Copy
+	11, // 15: steadyhand.wire.Message.want:type_name -> steadyhand.wire.Want
+	6,  // 16: steadyhand.wire.Message.detour:type_name -> steadyhand.wire.Detour
+	5,  // 17: steadyhand.wire.Message.padding:type_name -> steadyhand.wire.Padding
+	22, // 18: steadyhand.wire.Message.roster:type_name -> steadyhand.wire.Roster
+	24, // 19: steadyhand.wire.Message.lineage:type_name -> steadyhand.wire.Lineage
+	25, // 20: steadyhand.wire.Message.floors:type_name -> steadyhand.wire.Floors
+	4,  // 21: steadyhand.wire.Detour.message:type_name -> steadyhand.wire.Message
+	8,  // 22: steadyhand.wire.Raft.entries:type_name -> steadyhand.wire.LogEntry
+	9,  // 23: steadyhand.wire.LogEntry.gaps:type_name -> steadyhand.wire.Gap
+	9,  // 24: steadyhand.wire.Want.gaps:type_name -> steadyhand.wire.Gap
+	0,  // 25: steadyhand.wire.Report.standing:type_name -> steadyhand.wire.Standing
+	26, // 26: steadyhand.wire.Report.claim:type_name -> steadyhand.wire.Mark
+	25, // 27: steadyhand.wire.Report.testimony:type_name -> steadyhand.wire.Floors
+	15, // 28: steadyhand.wire.Report.accusations:type_name -> steadyhand.wire.Accusation
+	26, // 29: steadyhand.wire.Report.tick:type_name -> steadyhand.wire.Mark
+	27, // 30: steadyhand.wire.Report.introduction:type_name -> steadyhand.wire.Member
+	1,  // 31: steadyhand.wire.Piece.end:type_name -> steadyhand.wire.Piece.End
+	8,  // 32: steadyhand.wire.Piece.entries:type_name -> steadyhand.wire.LogEntry
+	21, // 33: steadyhand.wire.TokenUses.uses:type_name -> steadyhand.wire.TokenUse
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_peer_proto_init() }
@@ -2443,7 +2586,7 @@ func file_internal_base_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_peer_proto_rawDesc), len(file_internal_base_wire_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,7 +109,7 @@ func TestAReplicaThatIsCutOffSaysThatATokenHasExpired(t *testing.T) {
 	s.play(t, "run 2s")
 	users := s.node("r3").replica.Auth()
 	expired := []byte(users.Token(users.User("root"), 1).String())
-	v := s.visitWith(new(service.Caller).Credential(expired))
+	v := s.visitWith(new(service.Caller).Credential(nil, expired))
 	s.play(t, "run 1s")
 	v.require(t, rpctypes.ErrGRPCInvalidAuthToken, service.Final, api.ErrNotServing.Error())
 }

@@ -67,7 +67,7 @@ var differences = map[string]string{
 	"cors":                              "allows no web page by default, where etcd allows all",
 	"data-dir":                          "defaults to NAME.steadyhand; a folder of etcd's is refused",
 	"auth-token":                        "a [JWT](security.md#jwts) from a login outlives changes to other users and to roles",
-	"auth-token-ttl":                    "counts from the login, not from the last use; a stream outlives the token that opened it, [through a relay too](security.md#relays)",
+	"auth-token-ttl":                    "counts from the last use at any replica or relay, and [an open stream is a use](security.md#when-a-token-expires)",
 	"auto-compaction-retention":         "five minutes by default, and always [within the memory budget](history.md)",
 	"bcrypt-cost":                       "a cost out of range is an error",
 	"max-concurrent-streams":            "16,384 by default, and if given also limits a native connection's watches",

@@ -141,7 +141,7 @@ func (v *visit) absence(s *h2.Stream, sinceLast time.Duration) time.Duration {
 func (g *generation) stepsAside(s *h2.Stream, renews bool) bool {
 	v := visitOf(s)
 	sinceLast := v.sawStream(renews)
-	if !g.cannotServe.Load() || !s.EtcdClient() || s.Proxied() || holdsPlace(s) {
+	if !g.cannotServe.Load() || !s.EtcdClient() || s.Proxied() || g.holdsPlace(s) {
 		return false
 	}
 	absence, now := v.absence(s, sinceLast), time.Now()

@@ -20,7 +20,7 @@ import (
 )
 
 // credentialOf returns the credential of a call: its token, or else its connection's certificate.
-func credentialOf(ctx context.Context) []byte {
+func (s *Server) credentialOf(ctx context.Context) []byte {
 	if pinned, ok := ctx.Value(credentialKey{}).([]byte); ok {
 		return pinned
 	}
@@ -32,7 +32,7 @@ func credentialOf(ctx context.Context) []byte {
 	if given && token == "" {
 		token = "none" // It is refused, as in etcd, and does not leave the call to the certificate.
 	}
-	return caller.Credential([]byte(token))
+	return caller.Credential(s.backend, []byte(token))
 }
 
 func tokenOf(ctx context.Context) string {
@@ -54,25 +54,25 @@ func findToken(ctx context.Context) (token string, given bool) {
 type credentialKey struct{}
 
 // pinCredential keeps a call's token from expiring while the call lasts.
-func pinCredential(ctx context.Context) context.Context {
-	return context.WithValue(ctx, credentialKey{}, credentialOf(ctx))
+func (s *Server) pinCredential(ctx context.Context) context.Context {
+	return context.WithValue(ctx, credentialKey{}, s.credentialOf(ctx))
 }
 
 type scopeKey struct{}
 
 // outlast lets the later steps of a call, made with the context that it returns, outlive their token until release
-// is called. At a replica a pinned credential is enough. At a relay the context ends while the last receipt still
+// is called. At a replica a pinned credential is enough. At a relay the context ends while a JWT's last receipt still
 // serves, so that a waiter can give up its place.
 func (s *Server) outlast(ctx context.Context, scope api.Scope) (_ context.Context, release func()) {
+	credential := s.credentialOf(ctx)
 	keeper, ok := s.backend.(service.ReceiptKeeper)
 	if !ok {
-		return ctx, func() {}
+		return ctx, service.HoldToken(s.backend, credential)
 	}
-	credential := credentialOf(ctx)
 	ctx = context.WithValue(ctx, scopeKey{}, scope)
 	drop := keeper.KeepReceipt(credential, scope)
-	token, isToken := api.ParseToken(credential)
-	if !isToken {
+	token, _ := api.ParseToken(credential)
+	if !token.IsJWT() {
 		return ctx, drop
 	}
 	ctx, cancel := context.WithDeadline(ctx, token.LastLapse().Add(-api.ReceiptLife))
@@ -83,8 +83,8 @@ func (s *Server) outlast(ctx context.Context, scope api.Scope) (_ context.Contex
 }
 
 // outlivedReceipts reports whether a stream began with a token for which no receipt can be had any more.
-func outlivedReceipts(ctx context.Context) bool {
-	token, ok := api.ParseToken(credentialOf(ctx))
+func (s *Server) outlivedReceipts(ctx context.Context) bool {
+	token, ok := api.ParseToken(s.credentialOf(ctx))
 	return ok && time.Until(token.LastLapse()) < api.ReceiptLife
 }
 
@@ -178,9 +178,9 @@ func (s *Server) guarded(desc *grpc.ServiceDesc) *grpc.ServiceDesc {
 	out := *desc
 	out.Methods, out.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	enter := func(ctx context.Context, method string) (context.Context, error) {
-		ctx = pinCredential(ctx)
+		ctx = s.pinCredential(ctx)
 		if check := guard(desc.ServiceName, method); check != nil {
-			a := check(ctx, s.backend, credentialOf(ctx))
+			a := check(ctx, s.backend, s.credentialOf(ctx))
 			if a.Err != nil && (s.usersMayBeOld() || s.isStrangerTo(ctx)) {
 				return ctx, errTryElsewhere
 			}

@@ -176,7 +176,7 @@ func TestAWatchEndsForItsTokenOnlyIfAQuorumConfirmedTheLogin(t *testing.T) {
 
 func TestAnEmptyTokenIsNotTakenForNone(t *testing.T) {
 	for _, md := range []metadata.MD{{"token": {""}}, {"authorization": {"Bearer "}}} {
-		if got := credentialOf(metadata.NewIncomingContext(t.Context(), md)); len(got) == 0 {
+		if got := new(Server).credentialOf(metadata.NewIncomingContext(t.Context(), md)); len(got) == 0 {
 			t.Errorf("%v leaves the call to its certificate", md)
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Server) submit(ctx context.Context, command *api.Command) <-chan servic
 
 // start is submit for one who cannot wait. Done must not block.
 func (s *Server) start(ctx context.Context, command *api.Command, done func(service.Answer)) {
-	command.Credential = credentialOf(ctx)
+	command.Credential = s.credentialOf(ctx)
 	call := &service.Call{
 		Command: command,
 		Party:   service.PartyOf(s.backend, command, AddressOf(ctx)),

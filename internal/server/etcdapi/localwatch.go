@@ -23,7 +23,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	woken := make(localSender, 1)
 	sink := &watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: woken, stays: stays(ctx)}
 	defer sink.close()
-	source := g.backend.OpenWatch(sink, credentialOf(ctx), sink.holder)
+	source := g.backend.OpenWatch(sink, g.credentialOf(ctx), sink.holder)
 	defer source.Close()
 	requests := make(chan *pb.WatchRequest)
 	go func() {
@@ -70,7 +70,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 func (g *generation) sendQueued(stream grpc.ServerStream, sink *watchSink) (bytes int, _ error) {
 	batch, end := sink.take()
 	for _, r := range batch {
-		if r.refusesToken() && outlivedReceipts(stream.Context()) {
+		if r.refusesToken() && g.outlivedReceipts(stream.Context()) {
 			return 0, errTryElsewhere
 		}
 		if err := stream.SendMsg(g.withHeader(r.head, r.events)); err != nil {

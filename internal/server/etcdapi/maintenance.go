@@ -39,7 +39,7 @@ func (g *generation) moveLeader(ctx context.Context, req *pb.MoveLeaderRequest) 
 	if !ok {
 		return nil, errNotAReplica
 	}
-	err := m.MoveLeader(ctx, credentialOf(ctx), req.TargetID)
+	err := m.MoveLeader(ctx, g.credentialOf(ctx), req.TargetID)
 	st := m.FreshStatus(ctx)
 	return &pb.MoveLeaderResponse{Header: header(st, st.Revision)}, err
 }
@@ -54,7 +54,7 @@ func (g *generation) snapshot(stream grpc.ServerStream) error {
 	}
 	st, _ := g.backend.Status()
 	out := &blobWriter{stream: stream, remaining: st.StateBytes}
-	err := m.Snapshot(stream.Context(), credentialOf(stream.Context()), out)
+	err := m.Snapshot(stream.Context(), g.credentialOf(stream.Context()), out)
 	if err == nil {
 		return stream.SendMsg(&pb.SnapshotResponse{Version: StorageVersion})
 	} else if !out.begun && errors.Is(err, api.ErrNotServing) {

@@ -36,7 +36,7 @@ type Meter struct {
 // the call, whose responses it then charges. The meter must be released.
 func (s *Server) NewMeter(ctx context.Context) (*Meter, context.Context) {
 	m := &Meter{server: s, holder: s.holderOf(ctx), refusal: rpctypes.ErrGRPCRequestTooManyRequests}
-	if m.IsStranger() && len(credentialOf(ctx)) > 0 {
+	if m.IsStranger() && len(s.credentialOf(ctx)) > 0 {
 		// Its token has most likely expired. Told only to wait, it might never log in again.
 		m.refusal = rpctypes.ErrGRPCInvalidAuthToken
 	}

@@ -20,7 +20,7 @@ import (
 const readmitFor = time.Minute
 
 // expiredToken returns a call's token, if that is well formed and has expired.
-func expiredToken(ctx context.Context) string {
+func (s *Server) expiredToken(ctx context.Context) string {
 	token := strings.TrimSuffix(tokenOf(ctx), service.Unconfirmed)
 	if parsed, ok := api.ParseToken([]byte(token)); ok && !time.Now().Before(parsed.Expiry()) {
 		return token
@@ -115,20 +115,20 @@ func (p *places) has(token string, now time.Time) bool {
 
 // holdsPlace reports whether a new stream's connection is the only one on which its client's watches or renewals can go on.
 // To send that client away would close it.
-func holdsPlace(s *h2.Stream) bool {
-	return visitOf(s).places.has(expiredToken(s.Values()), time.Now())
+func (g *generation) holdsPlace(s *h2.Stream) bool {
+	return visitOf(s).places.has(g.expiredToken(s.Values()), time.Now())
 }
 
 // pinStream is pinCredential for a stream of watches or renewals.
-func (*generation) pinStream(ctx context.Context, s *h2.Stream, renews bool) context.Context {
-	ctx = pinCredential(ctx)
+func (g *generation) pinStream(ctx context.Context, s *h2.Stream, renews bool) context.Context {
+	ctx = g.pinCredential(ctx)
 	if !s.EtcdClient() {
 		return ctx
 	}
-	credential := credentialOf(ctx)
+	credential := g.credentialOf(ctx)
 	_, valid := api.ParseToken(credential)
 	if !valid {
-		credential = []byte(expiredToken(ctx))
+		credential = []byte(g.expiredToken(ctx))
 	}
 	held, kind := &visitOf(s).places, streamKind{string(credential), renews}
 	if len(credential) == 0 || !held.take(kind, valid, time.Now()) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -202,10 +203,17 @@ type receiptKeeper struct{ service.Backend }
 func (receiptKeeper) KeepReceipt([]byte, api.Scope) func() { return func() {} }
 
 func TestAWaitAtARelayEndsWhileItsLastReceiptServes(t *testing.T) {
-	token, relay := api.Token{User: 7, Expires: time.Now().Unix()}, &Server{backend: receiptKeeper{}}
-	ctx, release := relay.outlast(context.WithValue(t.Context(), credentialKey{}, []byte(token.String())), api.ScopeOf([]byte("lock/1")))
+	text, relay := unsignedJWT(time.Now().Unix()), &Server{backend: receiptKeeper{}}
+	token, _ := api.ParseToken(text)
+	ctx, release := relay.outlast(context.WithValue(t.Context(), credentialKey{}, text), api.ScopeOf([]byte("lock/1")))
 	defer release()
 	if deadline, ends := ctx.Deadline(); !ends || token.LastLapse().Sub(deadline) != api.ReceiptLife {
 		t.Errorf("it ends at %v, and receipts at %v", deadline, token.LastLapse())
 	}
+}
+
+// unsignedJWT is enough for a server, which leaves signatures to its backend.
+func unsignedJWT(expires int64) []byte {
+	text, _ := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"username": "u", "exp": expires}).SigningString()
+	return []byte(text + ".")
 }

@@ -174,7 +174,7 @@ func (g *generation) submitRequest(request remoteRequest, s *h2.Stream) {
 	defer g.contain(s.Finish)
 	ctx, op, body := s.Values(), request.op, request.body
 	c := &remoteCommand{request: request, generation: g, stream: s, shape: shapeOfCall(ctx, op, body)}
-	c.command = api.Command{Op: op, Body: body, Credential: credentialOf(ctx)}
+	c.command = api.Command{Op: op, Body: body, Credential: g.credentialOf(ctx)}
 	c.write = !isRead(op) && op != api.Op_OP_AUTHENTICATE // whose slowness says nothing of the replica
 	c.Call = service.Call{Command: &c.command, Party: s.Caller().Party, Client: s.Caller().Client, Done: c.done}
 	c.Repeat = request.resubmitted                                  // so that it does not count as new demand

@@ -48,13 +48,13 @@ func AddressOf(ctx context.Context) share.Party {
 
 // holderOf returns whom a call counts against.
 func (s *Server) holderOf(ctx context.Context) share.Holder {
-	return share.Holder{Party: s.backend.Party(credentialOf(ctx), AddressOf(ctx)), Client: clientOf(ctx)}
+	return share.Holder{Party: s.backend.Party(s.credentialOf(ctx), AddressOf(ctx)), Client: clientOf(ctx)}
 }
 
 // recognize is holderOf, once a voter has been asked about the credential. A relay knows only those that it has seen accepted.
 func (s *Server) recognize(ctx context.Context) share.Holder {
 	_, isReplica := s.backend.(service.Maintainer)
-	if credential := credentialOf(ctx); !isReplica && len(credential) > 0 && !service.IsBadToken(credential) {
+	if credential := s.credentialOf(ctx); !isReplica && len(credential) > 0 && !service.IsBadToken(credential) {
 		ctx, cancel := context.WithTimeout(ctx, recognitionTime)
 		defer cancel()
 		service.RequireUser(ctx, s.backend, credential)

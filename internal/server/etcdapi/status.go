@@ -34,7 +34,7 @@ func (g *generation) servingStatus(ctx context.Context) (*service.Status, error)
 		return nil, notServing(st)
 	}
 	if isReplica && st.AuthEnabled { // The call's guard may have run before the replica knew the users.
-		return st, clientError(service.RequireUser(ctx, g.backend, credentialOf(ctx)))
+		return st, clientError(service.RequireUser(ctx, g.backend, g.credentialOf(ctx)))
 	}
 	return st, nil
 }

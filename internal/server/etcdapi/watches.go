@@ -24,6 +24,7 @@ type watches struct {
 	*generation
 	stream     *h2.Stream
 	ctx        context.Context     // has the credential, and never ends
+	release    func()              // of its token
 	source     service.WatchStream // nil until the first step
 	leaderLost <-chan struct{}
 	sink       watchSink
@@ -44,7 +45,7 @@ type watches struct {
 func (g *generation) startWatches(s *h2.Stream) {
 	defer g.contain(s.Finish)
 	ctx := g.pinStream(s.Values(), s, false)
-	expired, refused := expiredToken(ctx) != "", service.IsBadToken(credentialOf(ctx))
+	expired, refused := g.expiredToken(ctx) != "", service.IsBadToken(g.credentialOf(ctx))
 	w := &watches{
 		generation: g, stream: s, ctx: ctx, leaderLost: g.streamLeader.lostFor(ctx), began: g.usher.now(), cameExpired: expired && refused,
 		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: s, resumes: s.EtcdClient(), stays: !s.EtcdClient()},
@@ -53,6 +54,7 @@ func (g *generation) startWatches(s *h2.Stream) {
 	if w.sink.stays {
 		g.staying.Add(1)
 	}
+	w.release = service.HoldToken(g.backend, g.credentialOf(ctx))
 	s.Handle(w)
 }
 
@@ -65,6 +67,7 @@ func (w *watches) Close() {
 	if w.timer != nil {
 		w.timer.Stop()
 	}
+	w.release()
 	w.sink.close()
 	if w.source != nil {
 		w.source.Close()
@@ -87,7 +90,7 @@ func (w *watches) advance() error {
 		if err := w.admitBy(w.ctx, w.streamLeader); err != nil {
 			return err
 		}
-		w.source = w.backend.OpenWatch(&w.sink, credentialOf(w.ctx), w.sink.holder)
+		w.source = w.backend.OpenWatch(&w.sink, w.credentialOf(w.ctx), w.sink.holder)
 	}
 	if err := w.considerLeaving(); err != nil {
 		return err
@@ -145,7 +148,7 @@ func (w *watches) mayLogInAgain() bool {
 			return true
 		}
 	}
-	return outlivedReceipts(w.ctx)
+	return w.outlivedReceipts(w.ctx)
 }
 
 func (w *watches) read() error {

@@ -55,6 +55,11 @@ type Config struct {
 	JWT          *JWTOptions // nil for ordinary tokens
 }
 
+// TokenLife is how long a simple token lasts unused.
+func (c Config) TokenLife() time.Duration {
+	return time.Duration(cmp.Or(c.TokenSeconds, 300)) * time.Second
+}
+
 // A Desk takes the calls that need it. Its methods are safe for concurrent use.
 type Desk struct {
 	replica   Replica
@@ -77,7 +82,7 @@ func (d *Desk) LimitBytes(bytes int) {
 
 // NewDesk returns a desk, which must be closed.
 func NewDesk(r Replica, cfg Config) *Desk {
-	d := &Desk{replica: r, tokenLife: time.Duration(cmp.Or(cfg.TokenSeconds, 300)) * time.Second, passwords: newPasswords(cfg.BcryptCost)}
+	d := &Desk{replica: r, tokenLife: cfg.TokenLife(), passwords: newPasswords(cfg.BcryptCost)}
 	d.room = share.NewLimit(deskBytes)
 	if cfg.JWT != nil {
 		d.jwts = &jwts{JWTOptions: cfg.JWT}

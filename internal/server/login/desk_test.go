@@ -82,7 +82,7 @@ func TestWithoutAQuorumOnlyAnExpiryIsFinal(t *testing.T) {
 	desk := NewDesk(&oldDisk{service.Status{Serving: true}, users}, Config{})
 	defer desk.Close()
 	for expires, want := range map[int64]service.Outcome{1: service.Final, math.MaxInt32: service.Refused} {
-		credential := new(service.Caller).Credential([]byte(api.Token{User: 7, Expires: expires}.String()))
+		credential := new(service.Caller).Credential(nil, []byte(api.Token{User: 7, Expires: expires}.String()))
 		answer := make(chan service.Answer, 1)
 		desk.Submit(&service.Call{
 			Command: &api.Command{Op: api.Op_OP_AUTHORIZE, Credential: credential}, Done: func(a service.Answer) { answer <- a },

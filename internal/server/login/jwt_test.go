@@ -65,7 +65,7 @@ func deskWith(t testing.TB, options string) *Desk {
 
 // judge takes a token the way that a command's goes.
 func judge(d *Desk, users *auth.State, token string) error {
-	credential, err := d.Resolve(new(service.Caller).Credential([]byte(token)))
+	credential, err := d.Resolve(new(service.Caller).Credential(nil, []byte(token)))
 	if err == nil {
 		_, err = users.Identify(credential)
 	}

@@ -500,7 +500,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	if err := request.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}
-	credential := c.caller.Credential(request.Command.GetCredential())
+	credential := c.caller.Credential(c.server.backend, request.Command.GetCredential())
 	party := c.identify(credential)
 	// An operator's tools ask once on each connection, to learn whether they must log in. That costs less than the connection did.
 	if kind == api.Kind_KIND_INSPECT && !c.inspected && len(message) <= freeInspectBytes {

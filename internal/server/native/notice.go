@@ -115,7 +115,7 @@ func noticeFrame(s *service.Status, withMembers bool) []byte {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
 		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
-		Slow: slowMembers(s), Ancestry: s.Ancestry, Stalled: s.Stalled,
+		Slow: slowMembers(s), Ancestry: s.Ancestry, Stalled: s.Stalled, TokenSeconds: uint32(s.TokenLife / time.Second),
 	}
 	for _, a := range s.Alarms {
 		if !slices.Contains(n.Alarms, int32(a.Type)) {

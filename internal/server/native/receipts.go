@@ -12,7 +12,7 @@ import (
 // credential is Caller.Credential, but a receipt makes up for a token's expiry, if the command is a later
 // step of the call that the receipt was given for. The command is nil for a watch.
 func (c *conn) credential(presented, receipt []byte, command *api.Command) []byte {
-	credential := c.caller.Credential(presented)
+	credential := c.caller.Credential(c.server.backend, presented)
 	presented = bytes.TrimSuffix(presented, []byte(service.Unconfirmed))
 	if !service.IsBadToken(credential) {
 		return credential
@@ -52,6 +52,9 @@ func (c *conn) sendReceipt(credential, shown, wantedScope []byte) {
 	lapses := max(token.Expires, time.Now().Unix()) + int64(api.ReceiptLife/time.Second)
 	lapses = min(lapses, token.LastLapse().Unix())
 	if receipt := c.server.receiptFor(credential, lapses, scope); receipt != nil {
+		if keeper, ok := c.server.backend.(service.TokenKeeper); ok && !token.IsJWT() {
+			keeper.ProlongToken(token, time.Unix(lapses, 0))
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.enqueue(outgoing{kind: api.Kind_KIND_RECEIPT, body: receipt})

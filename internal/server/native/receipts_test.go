@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
@@ -179,21 +180,27 @@ func TestAConnectionThatKeepsChangingItsTokenDoesNotFloodARelay(t *testing.T) {
 	})
 }
 
-func TestReceiptsCannotBeRenewedForEver(t *testing.T) {
+func TestTheReceiptsOfAJWTCannotBeRenewedForEver(t *testing.T) {
 	simulate(t, func(r rig) {
 		now := time.Now().Unix()
-		token, p := []byte(api.Token{User: 7, Expires: now + 5 - 24*60*60}.String()), r.connect()
+		token, p := unsignedJWT(now+5-24*60*60), r.connect()
 		p.control(&api.WatchControl{Credential: token, Receipt: r.Receipt(token, now+1, api.Scope{}), WantReceipt: true})
 		var given api.Receipt
 		p.read(api.Kind_KIND_RECEIPT, &given)
 		if left := api.LapseOfReceipt(given.Receipt) - now; left != 5 {
 			r.Errorf("5 s before the limit, a receipt was given for %d s", left)
 		}
-		token = []byte(api.Token{User: 7, Expires: now - 24*60*60}.String())
+		token = unsignedJWT(now - 24*60*60)
 		renewal := &api.Command{Op: api.Op_OP_LEASE_RENEW, Credential: token}
 		p.write(api.AppendFrame(nil, api.Kind_KIND_REQUEST, &api.Request{Command: renewal, Receipt: r.Receipt(token, now+30, api.ScopeOfRenewals())}))
 		if !service.IsBadToken(r.calls[len(r.calls)-1].Command.Credential) {
 			r.Error("a token was believed at the limit")
 		}
 	})
+}
+
+// unsignedJWT is enough for a server, which leaves signatures to its backend.
+func unsignedJWT(expires int64) []byte {
+	text, _ := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"username": "u", "exp": expires}).SigningString()
+	return []byte(text + ".")
 }

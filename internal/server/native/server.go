@@ -151,7 +151,7 @@ func (s *Server) add(c *conn) bool {
 	s.accepted++
 	c.number, c.turn = uint64(s.accepted), s.accepted%noticeTurns
 	c.verdictChanges = s.verdictChanges.Load()
-	c.identify(c.caller.Credential(nil))
+	c.identify(c.caller.Credential(s.backend, nil))
 	s.turns[c.turn][c] = struct{}{}
 	status, _ := s.statusForClients()
 	c.notify(noticeFrame(status, true), true)

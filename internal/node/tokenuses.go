@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/server/login/uses"
+)
+
+// This file makes a node a service.TokenJudge and TokenKeeper.
+
+const (
+	// askUsesEvery is how often each peer is asked which tokens have been used. A replica that starts has asked before it serves.
+	askUsesEvery = listenTime / 2
+	// fewUses may share a lane with votes and probes.
+	fewUses = 64
+)
+
+func (n *node) UseToken(token api.Token) bool                 { return n.tokenUses.Use(token, time.Now()) }
+func (n *node) HoldToken(token api.Token) (release func())    { return n.tokenUses.Hold(token) }
+func (n *node) ProlongToken(token api.Token, until time.Time) { n.tokenUses.Prolong(token, until) }
+
+func (n *node) newTokenUses() *uses.Table {
+	return uses.New(n.cfg.Login.TokenLife(), rand.Uint64()|1, func(token api.Token) bool {
+		user, _ := n.auth.Load().Identify([]byte(token.String()))
+		return user != nil
+	})
+}
+
+// followTokenUses runs until ctx ends.
+func (n *node) followTokenUses(ctx context.Context) {
+	ticker := time.NewTicker(askUsesEvery)
+	defer ticker.Stop()
+	for {
+		n.tokenUses.Tick(time.Now())
+		status, changed := n.Status()
+		for _, m := range status.Members {
+			// One that is not serving may have yet to learn that authentication is on.
+			if m.ID != status.MemberID && (status.AuthEnabled || !status.Serving) {
+				n.sendTokenUses(m.ID, n.tokenUses.Question(m.ID))
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *node) sendTokenUses(to uint64, m *wire.TokenUses) {
+	if m == nil {
+		return
+	}
+	lane := wire.Control
+	if len(m.Uses) > fewUses {
+		lane = wire.Bulk
+	}
+	n.transport.Send(to, lane, &wire.Message{TokenUses: m})
+}

@@ -1,0 +1,68 @@
+package uses
+
+import (
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
+)
+
+// usesAtOnce keeps an answer to about 160 KB. A restarted replica learns 40,000 tokens in ten round trips.
+const usesAtOnce = 4096
+
+// A cursor is how much of another member's table this one has. The asker keeps it, so any message may be lost.
+type cursor struct{ run, change uint64 }
+
+// Question returns what asks a member for its news.
+func (t *Table) Question(member uint64) *wire.TokenUses {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	at := t.cursors[member]
+	return &wire.TokenUses{Run: at.run, After: at.change}
+}
+
+// Receive takes a member's question or answer, and returns the reply, if any.
+func (t *Table) Receive(member uint64, m *wire.TokenUses) *wire.TokenUses {
+	if len(m.Uses) == 0 {
+		return t.answer(m)
+	}
+	if advanced := t.merge(member, m); advanced && len(m.Uses) == usesAtOnce {
+		return t.Question(member)
+	}
+	return nil
+}
+
+func (t *Table) answer(question *wire.TokenUses) *wire.TokenUses {
+	news := &wire.TokenUses{Run: t.run}
+	if question.Run == t.run {
+		news.After = question.After
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	t.byChange.Ascend(news.After+1, func(change uint64, k key) bool {
+		news.Through = change
+		news.Uses = append(news.Uses, &wire.TokenUse{Token: []byte(k.token().String()), Deadline: t.entries[k].deadline})
+		return len(news.Uses) < usesAtOnce
+	})
+	if len(news.Uses) == 0 {
+		return nil
+	}
+	return news
+}
+
+func (t *Table) merge(member uint64, news *wire.TokenUses) (advanced bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, use := range news.Uses {
+		if token, ok := api.ParseToken(use.Token); ok {
+			t.raise(keyOf(token), use.Deadline)
+		}
+	}
+	at := t.cursors[member]
+	if at.run != news.Run {
+		at = cursor{run: news.Run}
+	}
+	if news.After != at.change {
+		return false
+	}
+	t.cursors[member] = cursor{news.Run, news.Through}
+	return true
+}
