@@ -38,7 +38,9 @@ func scenarioFlags(cmd *cobra.Command, fallback string) func(args []string) (*sc
 			return nil, err
 		}
 		override(flags.Changed("seed"), &s.Seed, *seed)
-		override(flags.Changed("duration"), &s.Seconds, scenario.Seconds(duration.Seconds()))
+		if flags.Changed("duration") {
+			s.SetSeconds(scenario.Seconds(duration.Seconds()))
+		}
 		override(flags.Changed("rate"), &s.Rate, *rate)
 		override(flags.Changed("clients"), &s.Clients, *clients)
 		override(flags.Changed("keys"), &s.Keys, *keys)

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,6 +38,7 @@ type conductor struct {
 	start    time.Time // of the load
 	readings []reading
 	receipts []receipt
+	backups  []*cluster.Backup
 }
 
 // Conduct is the child process of Run. It reads its plan from standard input, shows progress
@@ -54,6 +56,7 @@ func Conduct(ctx context.Context) error {
 	if err := errors.Join(c.experiment(ctx, writer), writer.Close(), ctx.Err()); err != nil {
 		return err
 	}
+	c.restore(ctx)
 	c.line("checking the record")
 	verdict, err := record.Check([]string{path}, record.Clocks{}, true)
 	if err != nil {
@@ -151,6 +154,10 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 	}
 	for i, f := range faults {
 		d := Disturbance{What: f.String(), At: float64(f.At), Replicas: injections[i].Replicas, Skipped: injections[i].Skipped}
+		if backup := injections[i].Backup; backup != nil {
+			c.backups = append(c.backups, backup)
+			f.For = scenario.Seconds(backup.Took.Seconds())
+		}
 		if d.Skipped == "" {
 			ruler.measure(&d, f.Span, injections[i].Onset, f.Kind.Restarts())
 			d.Received, d.LeaderChanges = c.during(&g.Meter, f.Start(), f.End())
@@ -164,6 +171,19 @@ func (c *conductor) disturb(ctx context.Context, g *load.Generator) error {
 	c.result.judge(c.Scenario.Expect)
 	c.recordCourse(&g.Meter, changesBefore)
 	return nil
+}
+
+// restore times the restoring of each backup. If one fails, the record is still worth checking.
+func (c *conductor) restore(ctx context.Context) {
+	for _, b := range c.backups {
+		c.line("restoring a backup")
+		took, err := c.cluster.Restore(ctx, b)
+		if err != nil {
+			c.result.Unfinished = cmp.Or(c.result.Unfinished, err.Error())
+			return
+		}
+		c.result.Backups = append(c.result.Backups, Backup{Bytes: b.Bytes, Save: meter.Millis(b.Took), Restore: meter.Millis(took)})
+	}
 }
 
 // collections counts this process's garbage collections so far.
@@ -201,6 +221,8 @@ func (c *conductor) sample() string {
 func (c *conductor) summarizeUsage(elapsed time.Duration) {
 	step := (len(c.usage) + usageSamples - 1) / usageSamples
 	c.result.SampleSeconds = step
+	size := &Size{StateBytes: int64(c.Scenario.Keys) * int64(c.Scenario.ValueBytes)}
+	c.result.Size = size
 	for i := range c.Scenario.Machines() {
 		cpu := c.usage[len(c.usage)-1][i].CPU - c.usage[0][i].CPU
 		r := ReplicaUsage{Cores: math.Round(100*cpu.Seconds()/elapsed.Seconds()) / 100}
@@ -211,6 +233,8 @@ func (c *conductor) summarizeUsage(elapsed time.Duration) {
 			}
 			r.MemoryMiB, r.DiskMiB = append(r.MemoryMiB, memory), append(r.DiskMiB, disk)
 		}
+		size.StoredMiB = max(size.StoredMiB, c.usage[0][i].MemoryMiB)
+		size.MemoryMiB, size.DiskMiB = max(size.MemoryMiB, slices.Max(r.MemoryMiB)), max(size.DiskMiB, slices.Max(r.DiskMiB))
 		var checkpoints []int
 		for _, second := range c.usage {
 			checkpoints = append(checkpoints, second[i].Checkpoints)

@@ -94,7 +94,8 @@ func Run(ctx context.Context, o Options, out io.Writer) (result *Result, err err
 func (p *plan) makeFolders() (err error) {
 	parent := p.Dir
 	var memory unix.Statfs_t
-	if parent == "" && unix.Statfs(memoryDir, &memory) == nil && memory.Bavail*uint64(memory.Bsize) >= memoryDirBytes {
+	mayUseMemory := parent == "" && p.Scenario.MemoryMiB == 0 // files there would count against the limit
+	if mayUseMemory && unix.Statfs(memoryDir, &memory) == nil && memory.Bavail*uint64(memory.Bsize) >= memoryDirBytes {
 		parent, p.BaseSync = memoryDir, memorySync
 	}
 	if p.Logs == "" {

@@ -47,6 +47,9 @@ type Result struct {
 
 	Reach *Reach `json:"watch_reach,omitempty"`
 	Creep *Creep `json:"creep,omitempty"`
+	Size  *Size  `json:"size,omitempty"`
+
+	Backups []Backup `json:"backups,omitempty"`
 
 	Expected []Expectation `json:"expected,omitempty"`
 	// Collections counts the generator's own during the load. Under overload, each can stop it for seconds.
@@ -256,6 +259,12 @@ func (r *Result) printFigures(w io.Writer) {
 	printWindows(w, r.Windows)
 	if r.ServeWithin > 0 {
 		printCheckpoints(w, r.Replicas)
+	}
+	if r.Size != nil {
+		r.Size.print(w)
+	}
+	for _, b := range r.Backups {
+		b.print(w)
 	}
 	if r.Received > 0 {
 		fmt.Fprintf(w, "the replicas received %.3f commands for each one offered\n", r.Received)

@@ -29,3 +29,17 @@ func TestLimitsAreWrittenAsEachVersionWants(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoryLimitIsWrittenAsEachVersionWants(t *testing.T) {
+	for file, controllers := range map[string]string{"memory/g/memory.limit_in_bytes": "", "g/memory.max": "cpu memory"} {
+		root := t.TempDir()
+		os.Mkdir(filepath.Join(root, "cpu"), 0o700)
+		os.Mkdir(filepath.Join(root, "memory"), 0o700)
+		os.WriteFile(filepath.Join(root, "cgroup.controllers"), []byte(controllers), 0o600)
+		Create(root, "g")
+		_, err := CreateForMemory(root, "g", 4096)
+		if limit, _ := os.ReadFile(filepath.Join(root, file)); err != nil || string(limit) != "4096" {
+			t.Errorf("%s holds %q: %v", file, limit, err)
+		}
+	}
+}

@@ -149,7 +149,7 @@ func (c *Cluster) build() (err error) {
 		if i < len(c.Cores) {
 			r.cores = c.Cores[i]
 		}
-		if c.Unavailable[scenario.Full] == nil && c.mayNeed(scenario.Power, scenario.Full) {
+		if c.Unavailable[scenario.Full] == nil && (c.Scenario.OwnDisks || c.mayNeed(scenario.Power, scenario.Full)) {
 			r.volume, err = volume.NewFileSystem(filepath.Join(c.Data, r.name+"-ext4"), c.Scenario.DiskMiB<<20)
 			c.lacks(err, scenario.Power, scenario.Full)
 		}
@@ -161,6 +161,21 @@ func (c *Cluster) build() (err error) {
 	}
 	if why := c.Unavailable[scenario.CPU]; why != nil && c.Scenario.CPULimit > 0 {
 		return fmt.Errorf("cpu_limit: %w", why)
+	}
+	if why := c.Unavailable[scenario.Full]; why != nil && c.Scenario.OwnDisks {
+		return fmt.Errorf("own_disks: %w", why)
+	}
+	return c.limitMemory()
+}
+
+func (c *Cluster) limitMemory() (err error) {
+	if c.Scenario.MemoryMiB == 0 {
+		return nil
+	}
+	for _, r := range c.replicas {
+		if r.memory, err = cgroup.CreateForMemory(cgroup.Root, c.Name+"-"+r.name, c.Scenario.MemoryMiB<<20); err != nil {
+			return fmt.Errorf("memory_mib: %w", err)
+		}
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ type Injection struct {
 	// ServingAgain is how long each replica of a rolling restart took, from its start to a read.
 	// In a scenario with ServeWithin, it is also how long each took from the end of any other fault.
 	ServingAgain []time.Duration
+	Backup       *Backup // if it was one
 }
 
 // Inject runs one fault from its start to its end, or until ctx ends. An error means that the
@@ -59,6 +60,10 @@ func (c *Cluster) Inject(ctx context.Context, f scenario.Fault, start time.Time)
 
 	if f.Kind == scenario.Restart {
 		in.ServingAgain, err = c.restartInTurn(ctx, targets, end)
+		return in, err
+	}
+	if f.Kind == scenario.Backup {
+		in.Backup, err = c.backUp(ctx, targets[0])
 		return in, err
 	}
 	if f.Kind == scenario.Replace {

@@ -34,6 +34,7 @@ type replica struct {
 	volume  *volume.Volume
 	host    *network.Host // nil on loopback
 	group   *cgroup.Group // nil if there are none to be had
+	memory  *cgroup.Group // nil unless the scenario limits it
 	direct  *clientv3.Client
 	joining []string // the flags that it was given when it was added
 	crashes atomic.Int32
@@ -103,6 +104,9 @@ func (r *replica) startLocked() error {
 	helper := c.Helper
 	if r.host != nil {
 		helper = slices.Concat(r.host.Enter(), helper)
+	}
+	if r.memory != nil {
+		helper = slices.Concat(r.memory.Enter(), helper)
 	}
 	if r.cores != "" {
 		helper = slices.Concat([]string{"taskset", "-c", r.cores}, helper)

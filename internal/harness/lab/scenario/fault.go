@@ -42,6 +42,11 @@ const Replace Kind = "replace-member"
 // MoveLeader has whoever leads hand over to the next member, once in each Period. It is planned work too.
 const MoveLeader Kind = "move-leader"
 
+// Backup has `steadyhand snapshot save` take one from the target, however long that lasts. It is planned work too.
+const Backup Kind = "backup"
+
+var plannedKinds = []Kind{Restart, Replace, MoveLeader, Backup}
+
 // Kinds lists them all.
 var Kinds = []Kind{CPU, Loss, Delay, Bandwidth, Partition, Mute, Deaf, Partial, Fsync, Write, FailSync, Full,
 	Pause, Kill, Power, Wipe, Rollback, Corrupt}
@@ -105,8 +110,10 @@ func (f Fault) Size(n int) int {
 func (f Fault) validate(s *Scenario) error {
 	size := f.Size(s.Replicas)
 	switch {
-	case !slices.Contains(Kinds, f.Kind) && f.Kind != Restart && f.Kind != Replace && f.Kind != MoveLeader:
-		return fmt.Errorf("kind must be %s, %s, %s or one of %v", Restart, Replace, MoveLeader, Kinds)
+	case !slices.Contains(Kinds, f.Kind) && !slices.Contains(plannedKinds, f.Kind):
+		return fmt.Errorf("kind must be one of %v", slices.Concat(plannedKinds, Kinds))
+	case f.Kind == Backup && (size > 1 || f.On > 0):
+		return errors.New("a backup is taken from one replica, once")
 	case f.Kind == MoveLeader && (f.Target != Leader || size > 1 || f.On > 0 || s.Replicas < 2):
 		return errors.New("its target is the leader alone, of two or more replicas, and period_ms says how often")
 	case f.Kind == Replace && (size > 1 || f.On > 0):

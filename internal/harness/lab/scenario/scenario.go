@@ -29,13 +29,15 @@ func (m Millis) Duration() time.Duration { return Seconds(m / 1000).Duration() }
 
 // A Scenario is one experiment. docs/lab.md describes each field.
 type Scenario struct {
-	Name     string  `json:"name"`
-	Why      string  `json:"why"`
-	Seconds  Seconds `json:"seconds"`
-	Seed     uint64  `json:"seed"`
-	Replicas int     `json:"replicas"`
-	DiskMiB  int64   `json:"disk_mib"`
-	CPULimit float64 `json:"cpu_limit"` // percent of one core, for every replica, all the time
+	Name      string  `json:"name"`
+	Why       string  `json:"why"`
+	Seconds   Seconds `json:"seconds"`
+	Seed      uint64  `json:"seed"`
+	Replicas  int     `json:"replicas"`
+	DiskMiB   int64   `json:"disk_mib"`
+	OwnDisks  bool    `json:"own_disks"`  // each replica has a file system of DiskMiB, though no fault needs one
+	MemoryMiB int64   `json:"memory_mib"` // if not 0, the limit of each replica's control group
+	CPULimit  float64 `json:"cpu_limit"`  // percent of one core, for every replica, all the time
 	// ServeFlags are for this program's replicas. Another server's command has its own.
 	ServeFlags []string `json:"serve_flags"`
 
@@ -65,8 +67,19 @@ type Scenario struct {
 
 	Expect Expectations `json:"expect"`
 
-	Faults []Fault `json:"faults"`
-	Random bool    `json:"random"` // Plan adds faults drawn from Seed
+	Faults  []Fault `json:"faults"`
+	Random  bool    `json:"random"`  // Plan adds faults drawn from Seed
+	Stretch bool    `json:"stretch"` // see SetSeconds
+}
+
+// SetSeconds changes the length of the run. With Stretch, the faults keep their places in proportion.
+func (s *Scenario) SetSeconds(length Seconds) {
+	if s.Stretch {
+		for i, f := range s.Faults {
+			s.Faults[i].Span = Span{f.At * length / s.Seconds, f.For * length / s.Seconds}
+		}
+	}
+	s.Seconds = length
 }
 
 // A Span is a stretch of the run.
@@ -164,8 +177,8 @@ func (s *Scenario) Validate() error {
 		return errors.New("seconds, rate, timeout_ms, clients, lease_ttl_s and disk_mib must be positive")
 	case s.Leases < 0 || s.Watchers < 0 || s.Updates < 0 || s.Retries < 0 || s.CPULimit < 0:
 		return errors.New("leases, watchers, watched_updates_per_s, retries and cpu_limit must not be negative")
-	case s.Jobs < 0 || s.ServeWithin < 0:
-		return errors.New("jobs and serve_within_s must not be negative")
+	case s.Jobs < 0 || s.ServeWithin < 0 || s.MemoryMiB < 0:
+		return errors.New("memory_mib, jobs and serve_within_s must not be negative")
 	case s.Replicas < 1 || s.Replicas > 9:
 		return errors.New("replicas must be from 1 to 9")
 	case s.Keys < 1 || s.Keys > MaxKeys:
