@@ -15,10 +15,12 @@ import (
 
 const (
 	// Least is the smallest budget that holds under any load.
-	Least = 512 << 20
+	Least = 416 << 20
 	// full is the budget that gives every queue its default size, which suits 60 MB of writes a
 	// second. A smaller one shrinks them all alike, and a larger one goes to the keys.
 	full = 5 << 30
+	// leastScale is where queues stop shrinking faster than the budget, since each then holds only a few batches.
+	leastScale = 256 << 20
 
 	// fixedBytes is for what does not shrink: the program, kept results and connections.
 	fixedBytes = 160 << 20
@@ -34,11 +36,11 @@ const (
 	fullHeldBytes    = 64 << 20
 	fullSlackBytes   = 128 << 20
 	leastSlackBytes  = 16 << 20
+	leastDoorBytes   = 2 << 20
 	// leastFetchBytes is about what TCP carries in a round trip. With less, a far replica could not outrun the writes.
-	// What it adds to a small budget's share is borrowed from the garbage's room.
 	leastFetchBytes = 4 << 20
 
-	// These are fractions of the budget, since a larger state has larger responses and more watchers.
+	// These are fractions of the budget, the first three of its scale, since a larger state has larger responses and more watchers.
 	responseShare = 16 // the responses of long reads, while they are built
 	etcdShare     = 13 // all that calls over gRPC and JSON hold
 	eventShare    = 32 // watch events
@@ -104,24 +106,27 @@ func (m machine) share(w Wishes) (Plan, error) {
 	if warning != "" {
 		p.Warnings = []string{warning}
 	}
+	if err := p.fitRequests(w); err != nil {
+		return Plan{}, err
+	}
 	shrink := p.shrink
 	l := &p.Limits
-	for _, limit := range []*int{&l.DoorBytes, &l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes} {
+	for _, limit := range []*int{&l.RenewalBytes, &l.WindowBytes, &l.BacklogBytes, &l.TailBytes} {
 		*limit = shrink(*limit)
 	}
+	l.DoorBytes = max(shrink(l.DoorBytes), leastDoorBytes)
 	l.FetchBytes = max(shrink(l.FetchBytes), leastFetchBytes)
 	p.GarbageBytes, p.InboxBytes, p.UnsentBytes = shrink(fullGarbageBytes), shrink(fullInboxBytes), shrink(fullUnsentBytes)
 	l.CatchUpTailBytes = int(p.Total / catchUpShare)
 	p.FrameBytes = shrink(fullFrameBytes)
-	l.ResponseBytes, l.MaxWriteKeys = int(min(p.Total/responseShare, maxResponseBytes)), int64(w.MaxWriteKeys)
-	p.EtcdBytes, p.LoginBytes = int(p.Total/etcdShare), shrink(fullLoginBytes)
+	l.ResponseBytes, l.MaxWriteKeys = int(min(p.scale()/responseShare, maxResponseBytes)), int64(w.MaxWriteKeys)
+	p.EtcdBytes, p.LoginBytes = int(p.scale()/etcdShare), shrink(fullLoginBytes)
 	p.WatchStreams = int(p.Total / streamShare / streamBytes)
-	l.Watches.EventBytes, l.Watches.WatcherBytes = int(p.Total/eventShare), int(p.Total/watcherShare)
+	// An event may hold a value and the previous one, and a lane has only part of the limit.
+	l.Watches.EventBytes = max(int(p.scale()/eventShare), 3*p.Requests.Bytes)
+	l.Watches.WatcherBytes = int(p.Total / watcherShare)
 	l.Memory.HeldBytes = int64(shrink(fullHeldBytes))
 	l.Memory.SlackBytes = int64(max(shrink(fullSlackBytes), leastSlackBytes))
-	if err := p.fitRequests(w); err != nil {
-		return Plan{}, err
-	}
 	l.LinkBytesASecond = int64(w.LinkMbit) * 1e6 / 8
 	p.planHistory(w)
 
@@ -151,14 +156,21 @@ func (p *Plan) planHistory(w Wishes) {
 	}
 }
 
-func (p Plan) shrink(bytes int) int { return int(float64(bytes) * min(1, float64(p.Total)/full)) }
+// scale is the budget for which the queues are sized. Below a full one it follows what fixedBytes leave, so
+// that the keys do not pay for all of those, and have about half of the rest at every size.
+func (p Plan) scale() int64 {
+	flexible := int64(float64(p.Total-fixedBytes) / (full - fixedBytes) * full)
+	return min(max(flexible, leastScale, requestShare*int64(p.Requests.Bytes)), p.Total)
+}
+
+func (p Plan) shrink(bytes int) int { return int(float64(bytes) * min(1, float64(p.scale())/full)) }
 
 // reserved is the memory for everything but the keys and leases, with every queue full.
 func (p Plan) reserved() int64 {
 	l := p.Limits
 	// The log is in the tail, unapplied, or waiting for the disk; peers' queues refer to those same
 	// bytes. One inbox fills while the loop empties another.
-	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*p.shrink(replica.DefaultLimits().FetchBytes)
+	log := l.TailBytes + 2*l.WindowBytes + l.BacklogBytes + 2*l.FetchBytes
 	calls := l.DoorBytes + l.RenewalBytes*3/2 + 2*p.InboxBytes + 2*p.UnsentBytes + p.FrameBytes
 	bursts := p.EtcdBytes + p.LoginBytes + l.Watches.EventBytes
 	garbage := max(p.GarbageBytes, bursts+p.GarbageBytes/leastGarbageShare)

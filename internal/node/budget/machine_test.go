@@ -46,3 +46,13 @@ func TestLimitsOnRequestsAreLoweredToWhatFits(t *testing.T) {
 		}
 	}
 }
+
+func TestAContainerHoldsAStateInProportion(t *testing.T) {
+	const valueBytes, footprintOfAKey = 1000, 1250
+	for limit, state := range map[int64]int64{512e6: 100e6, 1e9: 280e6, 32e9: 15e9} {
+		p, err := machine{physical: 1 << 40, container: limit}.share(Wishes{})
+		if err != nil || len(p.Warnings) > 0 || p.Limits.StateBytes < state/valueBytes*footprintOfAKey {
+			t.Errorf("a limit of %d gives %v, with %q and %v", limit, p, p.Warnings, err)
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 // requestShare is the largest request, as a fraction of the budget. Every queue may pass its limit by one.
 const requestShare = 48
 
-// fitRequests allows requests as large as the operator wishes, or as the budget can take, and makes room for them.
+// fitRequests allows requests as large as the operator wishes, or as the budget can take.
 func (p *Plan) fitRequests(w Wishes) error {
 	usual, most := store.DefaultRequestLimits, store.HighestRequestLimits
 	most.Bytes = min(most.Bytes, max(int(p.Total/requestShare), usual.Bytes))
@@ -19,8 +19,6 @@ func (p *Plan) fitRequests(w Wishes) error {
 		TxnOps: p.atMost("--max-txn-ops", cmp.Or(w.TxnOps, uint64(usual.TxnOps)), most.TxnOps),
 	}
 	l := &p.Limits
-	// An event may hold a value and the previous one, and a lane has only part of the limit.
-	l.Watches.EventBytes = max(l.Watches.EventBytes, 3*p.Requests.Bytes)
 	l.MaxCost = cmp.Or(w.MaxCommandCost, p.Requests.Cost())
 	if l.MaxCost < p.Requests.Cost() {
 		return fmt.Errorf("--max-command-cost must be at least %d MiB, or some valid requests could never run", (p.Requests.Cost()-1)>>20+1)
