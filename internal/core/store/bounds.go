@@ -11,7 +11,10 @@ import (
 const (
 	// keyOverhead is the memory of a key beside its name and value: its record, its entry, and
 	// its places in three indexes.
-	keyOverhead = index.RecordBytes + index.EntryBytes + 64
+	keyOverhead = index.RecordBytes + index.EntryBytes + 48
+	// Commands are charged these for a record in the history, and for a new key in a full store. They decide
+	// results, which old logs must repeat, so they do not follow the layout.
+	recordCharge, keyCharge = 96, 200
 	// leaseOverhead is the same for a lease, which lives on the Go heap.
 	leaseOverhead = 160
 	// It may take a little more, and one that has keys, or an owner, is in more indexes. The first uncountedLeaseBytes of those, which

@@ -16,7 +16,7 @@ const (
 	// wideRevision is how many records of one revision trim visits before it searches for the last.
 	wideRevision = 256
 	// markerOverhead is the memory of a deleted key, beside the key itself.
-	markerOverhead = index.RecordBytes + index.EntryBytes + 96
+	markerOverhead = index.RecordBytes + index.EntryBytes + 80
 	// maxMarkerBytes is the most that markers may take after their history has gone.
 	maxMarkerBytes = 64 << 20
 	// minHeldBytes is the least that unfinished readings may hold back from Tidy.

@@ -233,11 +233,6 @@ type usage struct {
 func measure(s *Store, work func()) usage {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	threadTime := func() time.Duration {
-		var ts unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts)
-		return time.Duration(ts.Nano())
-	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	u := usage{arena: -int64(s.arena.Used()), scanned: -s.scanned, time: -threadTime()}
@@ -362,4 +357,10 @@ func FuzzCost(f *testing.F) {
 			t.Fatal(found.text)
 		}
 	})
+}
+
+func threadTime() time.Duration {
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts)
+	return time.Duration(ts.Nano())
 }

@@ -138,7 +138,7 @@ func (s *Store) drainPage(budget int) (cost int) {
 		if free[d.offset/p.SlotBytes] {
 			continue
 		}
-		at := arena.RefAt(d.page, d.offset)
+		at := a.RefAt(d.page, d.offset)
 		moved, visited := s.move(p.Kind, at)
 		cost += moveCost + visited
 		if moved {

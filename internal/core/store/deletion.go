@@ -60,7 +60,7 @@ func (d *deletion) unwritten() int64 { return int64(d.max - d.next) }
 // spentThrough is the history cost up to and including one of its markers. The bytes of the keys
 // and values are added when it is settled.
 func (d *deletion) spentThrough(seq uint64) int64 {
-	return d.spent + int64(seq+1-d.first)*index.RecordBytes
+	return d.spent + int64(seq+1-d.first)*recordCharge
 }
 
 // hiddenBy returns the deletion that had ended a version by a revision, if its marker may be missing.

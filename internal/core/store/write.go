@@ -137,7 +137,7 @@ func (s *Store) change(e ref, r record, value []byte) {
 	s.nextSeq++
 	s.written += usualRecordPrefix + s.entry(e).Size() + int64(len(value))
 	s.added += index.RecordBytes + s.entry(e).Size() + int64(len(value))
-	s.spent += index.RecordBytes + s.entry(e).Size() + cost
+	s.spent += recordCharge + s.entry(e).Size() + cost
 	r.Spent = s.spent
 	s.addRecord(&r, value)
 }
@@ -165,7 +165,7 @@ func (s *Store) checkPut(o *request.Operation, e ref) (growth int64, err error) 
 	case old == nil && (o.IgnoreValue || o.IgnoreLease):
 		return 0, rpctypes.ErrGRPCKeyNotFound
 	case old == nil && s.noSpace && s.rules >= 1:
-		return keyOverhead + int64(len(o.Key)+len(o.Value)), nil
+		return keyCharge + int64(len(o.Key)+len(o.Value)), nil
 	case old == nil:
 		return int64(len(o.Key) + len(o.Value)), nil
 	case o.IgnoreValue:

@@ -20,9 +20,21 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 )
 
-// A Ref locates a slot in the arena: its page number, then its offset. Zero is nil.
+// A Ref locates a slot in the arena: the number of its page, then its own number there. Zero is nil.
 // Because it is not a pointer, the collector never scans the indexes that hold refs.
-type Ref uint64
+// A key is in about eight refs, so they are kept short by counting slots and not bytes.
+type Ref uint32
+
+const (
+	slotBits  = 13
+	pageSlots = 1 << slotBits // the most that a page has
+	maxPages  = 1 << (32 - slotBits)
+	// Beyond maxSmallPages, which make 64 GiB, every new page is large, so that the other numbers last for two billion slots.
+	maxSmallPages = maxPages / 2
+)
+
+func (r Ref) page() uint32 { return uint32(r >> slotBits) }
+func (r Ref) slot() uint32 { return uint32(r % pageSlots) }
 
 const (
 	largestSmallSlot = 16 << 10
@@ -40,7 +52,7 @@ const (
 // it is wholly empty, and is then free for any class with the same page size. Memory goes
 // back to the system only when the defragmenter asks, since touching it again is costly.
 type Arena struct {
-	memory  [][]byte // by page number; apart from pages so that it stays in the cache
+	spans   []span // by page number; apart from pages so that it stays in the cache
 	pages   []page
 	open    []uint32 // by class: the first page with a free slot
 	pools   [len(pageSizes)]pool
@@ -53,6 +65,12 @@ type Arena struct {
 
 	ahead   func(region []byte) // see MapAhead
 	reserve []byte              // the region last given to ahead
+}
+
+// A span is what it takes to find a page's slots.
+type span struct {
+	memory    []byte
+	slotBytes uint32
 }
 
 type page struct {
@@ -104,10 +122,21 @@ func sizeClass(n int) (class, slotBytes uint32) {
 }
 
 // At returns the memory from a slot to the end of its page.
-func (a *Arena) At(r Ref) []byte { return a.memory[r>>32][uint32(r):] }
+func (a *Arena) At(r Ref) []byte {
+	s := &a.spans[r.page()]
+	return s.memory[r.slot()*s.slotBytes:]
+}
+
+// RefAt locates the slot at an offset in a page.
+func (a *Arena) RefAt(page, offset uint32) Ref {
+	return Ref(page<<slotBits | offset/a.spans[page].slotBytes)
+}
 
 // View returns the T in a slot. T must hold no pointers.
-func View[T any](a *Arena, r Ref) *T { return (*T)(unsafe.Pointer(&a.memory[r>>32][uint32(r)])) }
+func View[T any](a *Arena, r Ref) *T {
+	s := &a.spans[r.page()]
+	return (*T)(unsafe.Pointer(&s.memory[r.slot()*s.slotBytes]))
+}
 
 // Allocate returns a slot for a T followed by extra bytes.
 func Allocate[T any](a *Arena, kind Kind, extra int) Ref {
@@ -123,7 +152,8 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 		a.open = append(a.open, 0)
 	}
 	if a.open[class] == 0 {
-		number := a.emptyPage(pageFor(slotBytes))
+		number := a.emptyPage(a.pageFor(slotBytes))
+		a.spans[number].slotBytes = slotBytes
 		a.pages[number] = page{class: class, slotBytes: slotBytes, kind: kind, resident: a.pages[number].resident}
 		a.openPage(number)
 	}
@@ -132,7 +162,7 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 	offset := p.fresh
 	if p.freed != 0 {
 		offset = p.freed - 1
-		p.freed = binary.LittleEndian.Uint32(a.memory[number][offset:])
+		p.freed = binary.LittleEndian.Uint32(a.spans[number].memory[offset:])
 	} else {
 		p.fresh += slotBytes
 		a.setResident(p, max(p.resident, p.fresh))
@@ -142,12 +172,12 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 	if a.full(number) {
 		a.closePage(number)
 	}
-	return Ref(number)<<32 | Ref(offset)
+	return a.RefAt(number, offset)
 }
 
 // Free gives a slot back.
 func (a *Arena) Free(r Ref) {
-	number := uint32(r >> 32)
+	number := r.page()
 	p := &a.pages[number]
 	if a.full(number) && !p.draining {
 		a.openPage(number)
@@ -155,7 +185,7 @@ func (a *Arena) Free(r Ref) {
 	a.used -= int(p.slotBytes)
 	a.freed += int64(p.slotBytes)
 	binary.LittleEndian.PutUint32(a.At(r), p.freed)
-	p.freed = uint32(r) + 1
+	p.freed = r.slot()*p.slotBytes + 1
 	p.used--
 	if p.used == 0 && !p.draining {
 		a.closePage(number)
@@ -165,7 +195,7 @@ func (a *Arena) Free(r Ref) {
 
 func (a *Arena) full(number uint32) bool {
 	p := &a.pages[number]
-	return p.freed == 0 && int(p.fresh+p.slotBytes) > len(a.memory[number])
+	return p.freed == 0 && int(p.fresh+p.slotBytes) > min(len(a.spans[number].memory), pageSlots*int(p.slotBytes))
 }
 
 func (a *Arena) openPage(number uint32) {
@@ -185,9 +215,11 @@ func (a *Arena) closePage(number uint32) {
 	}
 }
 
-func pageFor(slotBytes uint32) (pageBytes int) {
+func (a *Arena) pageFor(slotBytes uint32) (pageBytes int) {
+	small := a.pool(smallPageBytes)
+	hasSmallPage := len(a.pages) < maxSmallPages || len(small.empty)+len(small.released) > 0
 	switch {
-	case slotBytes <= largestSmallSlot:
+	case slotBytes <= largestSmallSlot && hasSmallPage:
 		return smallPageBytes
 	case slotBytes <= largePageBytes:
 		return largePageBytes
@@ -198,7 +230,7 @@ func pageFor(slotBytes uint32) (pageBytes int) {
 func (a *Arena) pool(pageBytes int) *pool { return &a.pools[slices.Index(pageSizes[:], pageBytes)] }
 
 func (a *Arena) retire(number uint32) {
-	pool := a.pool(len(a.memory[number]))
+	pool := a.pool(len(a.spans[number].memory))
 	pool.empty = append(pool.empty, number)
 	a.pages[number] = page{resident: a.pages[number].resident}
 }
@@ -212,13 +244,16 @@ func (a *Arena) emptyPage(pageBytes int) uint32 {
 			return number
 		}
 	}
+	if len(a.pages) == maxPages {
+		panic(fmt.Sprintf("store: out of memory: all %d pages are in use", maxPages))
+	}
 	if len(pool.spare) < pageBytes {
 		pool.spare = a.nextRegion(pageBytes)
 	}
 	if len(a.pages) == 0 { // page 0 stands for none
-		a.pages, a.memory = append(a.pages, page{}), append(a.memory, nil)
+		a.pages, a.spans = append(a.pages, page{}), append(a.spans, span{})
 	}
-	a.pages, a.memory = append(a.pages, page{}), append(a.memory, pool.spare[:pageBytes:pageBytes])
+	a.pages, a.spans = append(a.pages, page{}), append(a.spans, span{memory: pool.spare[:pageBytes:pageBytes]})
 	pool.spare = pool.spare[pageBytes:]
 	if pageBytes == smallPageBytes { // its region may have been populated ahead, or have huge pages
 		a.setResident(&a.pages[len(a.pages)-1], smallPageBytes)
@@ -283,7 +318,7 @@ func (a *Arena) setResident(p *page, bytes uint32) {
 
 // Clone returns a copy of a slot whose page is draining.
 func (a *Arena) Clone(r Ref) Ref {
-	p := a.pages[r>>32]
+	p := a.pages[r.page()]
 	to := a.alloc(p.kind, int(p.slotBytes))
 	copy(a.At(to), a.At(r)[:p.slotBytes])
 	return to
@@ -309,7 +344,7 @@ func (a *Arena) EndDrain(number uint32) {
 func (a *Arena) FreeSlots(number uint32) []bool {
 	p := &a.pages[number]
 	free := make([]bool, p.fresh/p.slotBytes)
-	for next := p.freed; next != 0; next = binary.LittleEndian.Uint32(a.memory[number][next-1:]) {
+	for next := p.freed; next != 0; next = binary.LittleEndian.Uint32(a.spans[number].memory[next-1:]) {
 		free[(next-1)/p.slotBytes] = true
 	}
 	return free
@@ -331,7 +366,7 @@ func (a *Arena) ReleaseEmpty() bool {
 
 // ReleaseTail returns the part of a page beyond its slots, and reports whether any was resident.
 func (a *Arena) ReleaseTail(number uint32) bool {
-	p, memory := &a.pages[number], a.memory[number]
+	p, memory := &a.pages[number], a.spans[number].memory
 	unit := uint32(unix.Getpagesize())
 	keep := (p.fresh + unit - 1) / unit * unit
 	if keep >= p.resident {
@@ -351,13 +386,13 @@ func (a *Arena) ReleaseTail(number uint32) bool {
 
 // PrefetchNext asks for up to limit bytes of the slot that is likely to be allocated next in the same size class.
 func (a *Arena) PrefetchNext(after Ref, limit int) {
-	p := &a.pages[after>>32]
+	p := &a.pages[after.page()]
 	offset := p.fresh
 	if p.freed != 0 {
 		offset = p.freed - 1
 	}
-	prefetch.Slice(a.memory[after>>32][offset:], min(int(p.slotBytes), limit))
+	prefetch.Slice(a.spans[after.page()].memory[offset:], min(int(p.slotBytes), limit))
 }
 
 // PrefetchFree asks for what Free changes, apart from the slot itself.
-func (a *Arena) PrefetchFree(r Ref) { prefetch.Value(&a.pages[r>>32]) }
+func (a *Arena) PrefetchFree(r Ref) { prefetch.Value(&a.pages[r.page()]) }

@@ -20,6 +20,27 @@ func TestSizeClassesFitAndStayApart(t *testing.T) {
 	}
 }
 
+func TestSlotsStayApartInSmallPagesAndBeyondThem(t *testing.T) {
+	for _, pagesBefore := range []int{1, maxSmallPages - 1} {
+		a := Arena{pages: make([]page, pagesBefore), spans: make([]span, pagesBefore)}
+		var refs []Ref
+		for i := range 6 * pageSlots {
+			refs = append(refs, Allocate[int](&a, RecordSlot, i%2*1000))
+			*View[int](&a, refs[i]) = i
+		}
+		for i, r := range refs {
+			if got := *View[int](&a, r); got != i {
+				t.Fatalf("after %d pages, slot %d holds %d", pagesBefore, i, got)
+			}
+			a.Free(r)
+		}
+		if a.Used() != 0 || a.Pages() > maxSmallPages+6 {
+			t.Errorf("after %d pages, it came to %d, with %d bytes left in use", pagesBefore, a.Pages(), a.Used())
+		}
+		a.Close()
+	}
+}
+
 // BenchmarkFirstTouch times the page faults of a growing store, by the 2 MiB.
 func BenchmarkFirstTouch(b *testing.B) {
 	var a Arena

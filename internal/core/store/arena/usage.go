@@ -38,6 +38,3 @@ func (a *Arena) Page(number uint32) PageUsage {
 	p := &a.pages[number]
 	return PageUsage{Kind: p.kind, SlotBytes: p.slotBytes, Slots: p.used, Extent: p.fresh, Draining: p.draining}
 }
-
-// RefAt locates the slot at an offset in a page.
-func RefAt(page, offset uint32) Ref { return Ref(page)<<32 | Ref(offset) }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	LeafEntries = 126 // so that a leaf fits 2 KiB
+	LeafEntries = 126 // fewer than a slotSet has bits
 	// A leaf with no more entries than this is merged with a neighbour that has room.
 	sparseLeaf = 32
 	// shortBound is the length up to which a bound may outlive the keys that it was cut from.

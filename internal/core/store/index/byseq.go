@@ -39,9 +39,13 @@ type blockStart struct {
 }
 
 type cell struct {
-	seq    uint64
-	record arena.Ref // 0 once removed
+	seqLow, seqHigh uint32    // in halves, or it would be padded
+	record          arena.Ref // 0 once removed
 }
+
+func newCell(seq uint64, record arena.Ref) cell { return cell{uint32(seq), uint32(seq >> 32), record} }
+
+func (c cell) seq() uint64 { return uint64(c.seqHigh)<<32 | uint64(c.seqLow) }
 
 func (x *BySeq) cells(b *block) *[blockCells]cell {
 	return arena.View[[blockCells]cell](x.arena, b.cells)
@@ -53,7 +57,7 @@ func (x *BySeq) Add(at arena.Ref) {
 	if len(x.order) == 0 || x.blocks[x.order[len(x.order)-1].number].used == blockCells {
 		x.addBlock(len(x.order), seq)
 	}
-	x.place(x.order[len(x.order)-1].number, cell{seq, at})
+	x.place(x.order[len(x.order)-1].number, newCell(seq, at))
 }
 
 // Insert lists a record whose number was reserved. An earlier record must be listed.
@@ -63,9 +67,9 @@ func (x *BySeq) Insert(at arena.Ref) {
 	number := x.order[i].number
 	b := &x.blocks[number]
 	cells := x.cells(b)[:b.used]
-	if cells[len(cells)-1].seq > seq { // the later records move to a block of their own
-		split := sort.Search(len(cells), func(j int) bool { return cells[j].seq > seq })
-		later := x.addBlock(i+1, cells[split].seq)
+	if cells[len(cells)-1].seq() > seq { // the later records move to a block of their own
+		split := sort.Search(len(cells), func(j int) bool { return cells[j].seq() > seq })
+		later := x.addBlock(i+1, cells[split].seq())
 		x.blocks[number].used = int32(split)
 		for _, c := range cells[split:] {
 			if c.record != 0 {
@@ -76,7 +80,7 @@ func (x *BySeq) Insert(at arena.Ref) {
 	} else if len(cells) == blockCells {
 		number = x.addBlock(i+1, seq)
 	}
-	x.place(number, cell{seq, at})
+	x.place(number, newCell(seq, at))
 }
 
 // addBlock puts an empty block at a place in the order.
@@ -152,14 +156,14 @@ func (x *BySeq) Ascend(seq uint64, visit func(seq uint64, at arena.Ref) bool) {
 		b := &x.blocks[start.number]
 		cells := x.cells(b)[:b.used]
 		if seq > b.first {
-			if guess := seq - b.first; guess < uint64(len(cells)) && cells[guess].seq == seq {
+			if guess := seq - b.first; guess < uint64(len(cells)) && cells[guess].seq() == seq {
 				cells = cells[guess:] // recent blocks have no holes
 			} else {
-				cells = cells[sort.Search(len(cells), func(i int) bool { return cells[i].seq >= seq }):]
+				cells = cells[sort.Search(len(cells), func(i int) bool { return cells[i].seq() >= seq }):]
 			}
 		}
 		for _, c := range cells {
-			if c.record != 0 && !visit(c.seq, c.record) {
+			if c.record != 0 && !visit(c.seq(), c.record) {
 				return
 			}
 		}
@@ -177,7 +181,7 @@ func (x *BySeq) Get(seq uint64) (at arena.Ref, ok bool) {
 
 // MoveBlock copies a slot of kind CellsSlot, and uses the copy from now on.
 func (x *BySeq) MoveBlock(at arena.Ref) (moved bool) {
-	first := arena.View[[blockCells]cell](x.arena, at)[0].seq
+	first := arena.View[[blockCells]cell](x.arena, at)[0].seq()
 	b := &x.blocks[x.order[x.search(first)].number]
 	b.cells = x.arena.Clone(at)
 	return true
