@@ -36,7 +36,7 @@ var layers = []string{
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue pace admission background",
 	"routing idmap",
-	"api latency chart version invariant knownbug share splitmix uplink netpath cgroup prefetch",
+	"api latency chart version invariant knownbug share splitmix pipeline uplink netpath cgroup prefetch",
 }
 
 // onlyImports narrows that for those who must see a replica from the outside.

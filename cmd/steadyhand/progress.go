@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -9,16 +10,22 @@ import (
 	"golang.org/x/term"
 )
 
-// A bar shows progress on a terminal, and nothing elsewhere. Its total may be a guess.
+const progressLineEvery = 5 * time.Second
+
+// A bar shows progress on a terminal. Elsewhere it writes a line now and then. Its total may be a guess.
 type bar struct {
 	shown       *progressbar.ProgressBar
 	done, total int64
+
+	out    io.Writer
+	doing  string
+	lineAt time.Time
 }
 
 func newBar(out io.Writer, doing string, total int64, options ...progressbar.Option) *bar {
 	file, _ := out.(*os.File)
 	if file == nil || !term.IsTerminal(int(file.Fd())) {
-		return new(bar)
+		return &bar{total: total, out: out, doing: doing, lineAt: time.Now()}
 	}
 	total = max(total, 1)
 	return &bar{total: total, shown: progressbar.NewOptions64(total, append(options,
@@ -32,18 +39,22 @@ func newByteBar(out io.Writer, doing string, total int64) *bar {
 
 func (b *bar) expect(total int64) {
 	if b.shown != nil && total > b.total {
-		b.total = total
 		b.shown.ChangeMax64(total)
 	}
+	b.total = max(b.total, total)
 }
 
 // set stays short of the end until Close, since a bar that has reached it is not drawn again.
 func (b *bar) set(done int64) {
-	if b.done = done; b.shown != nil {
-		if done > b.total {
-			b.expect(done + done/20)
-		}
+	b.done = done
+	if done > b.total {
+		b.expect(done + done/20)
+	}
+	if b.shown != nil {
 		_ = b.shown.Set64(min(done, b.total-1))
+	} else if time.Since(b.lineAt) >= progressLineEvery {
+		b.lineAt = time.Now()
+		fmt.Fprintf(b.out, "%s: %d%%\n", b.doing, 100*done/max(b.total, 1))
 	}
 }
 

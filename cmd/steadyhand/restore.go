@@ -61,8 +61,8 @@ func (f *foundingFlags) found(cmd *cobra.Command, load func(st *store.Store, clu
 		return err
 	}
 	defer founding.Close()
-	st := store.New()
-	defer st.Close()
+	st, closeStore := node.NewOfflineStore()
+	defer closeStore()
 	origin, err := load(st, founding.ClusterID())
 	if err == nil {
 		err = f.planRevisions(st)

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/core/store"
+	"github.com/quarrystone/steadyhand/internal/node"
 	"github.com/quarrystone/steadyhand/internal/observe/survey"
 )
 
@@ -208,8 +209,8 @@ func verifyCommand() *cobra.Command {
 		Long:    "Check every checksum, rebuild the state in memory as a restore would, and compare its hash\nwith the one that the replica had. This takes as much memory as a replica's data.",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			st := store.New()
-			defer st.Close()
+			st, closeStore := node.NewOfflineStore()
+			defer closeStore()
 			loaded, err := loadBackup(cmd, args[0], st, func(snapshot.Origin) error { return nil })
 			if err != nil {
 				return err

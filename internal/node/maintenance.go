@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
+	"github.com/quarrystone/steadyhand/internal/base/pipeline"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
@@ -22,8 +23,9 @@ import (
 // This file makes a node a service.Maintainer.
 
 const (
-	// maxBackups is how many backups clients may be reading at once, each with one chunk in memory.
-	maxBackups = 2
+	// maxBackups is how many backups clients may be reading at once, each with backupChunks in memory:
+	// one is made while the last is summed and sent.
+	maxBackups, backupChunks = 2, 2
 	// confirmTimeout is how long a backup waits for a quorum to say that this replica is current.
 	confirmTimeout = 3 * time.Second
 
@@ -83,31 +85,53 @@ func (n *node) backUp(ctx context.Context, w io.Writer, stale bool, permit func(
 		ClusterID: st.ClusterID, Member: n.cfg.Name, Version: version.String(), Began: time.Now().UTC(),
 		Stale: stale, EstimatedBytes: st.StateBytes,
 	})
-	var chunk store.Chunk
+	var cursor store.Cursor
 	var summary snapshot.Summary
-	var stateBytes int64
-	buffer, done := make([]byte, 0, n.cfg.Budget.Limits.BatchBytes), make(chan error, 1)
-	for !chunk.Final {
-		export := replica.Export{Cursor: chunk.Next, Buffer: buffer}
-		export.Inspect = func(c store.Chunk, st *store.Store) {
-			if c.Current {
-				summary = snapshot.Summarize(st)
-			}
-			stateBytes = st.Footprint() + st.HistoryBytes()
+	fill := func(c *backupChunk) (last bool, err error) {
+		if err := n.exportChunk(ctx, c, cursor, permit); err != nil {
+			return false, err
 		}
-		export.Done = func(c store.Chunk, err error) {
-			chunk = c
-			done <- cmp.Or(err, permit())
+		cursor = c.Next
+		return c.Final, nil
+	}
+	send := func(c *backupChunk) error {
+		if c.Current {
+			summary = c.summary
 		}
-		if err := n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done); err != nil {
-			return err
-		}
-		spool.firstBytes, spool.mostBytes = cmp.Or(spool.firstBytes, stateBytes+spoolPieceBytes), stateBytes+store.MaxSessionBytes
-		if err := out.Append(chunk.Data); err != nil {
-			return err
-		}
+		spool.firstBytes, spool.mostBytes = cmp.Or(spool.firstBytes, c.stateBytes+spoolPieceBytes), c.stateBytes+store.MaxSessionBytes
+		return out.Append(c.Data)
+	}
+	if err := pipeline.Run(backupChunks, fill, send); err != nil {
+		return err
 	}
 	return out.Finish(summary)
+}
+
+// A backupChunk is a chunk, and what the store was like when it was made.
+type backupChunk struct {
+	store.Chunk
+	buffer     []byte
+	summary    snapshot.Summary // only if it is Current
+	stateBytes int64
+}
+
+// exportChunk fills c. After an error the loops may still be using it.
+func (n *node) exportChunk(ctx context.Context, c *backupChunk, at store.Cursor, permit func() error) error {
+	if c.buffer == nil {
+		c.buffer = make([]byte, 0, n.cfg.Budget.Limits.BatchBytes)
+	}
+	export, done := replica.Export{Cursor: at, Buffer: c.buffer}, make(chan error, 1)
+	export.Inspect = func(chunk store.Chunk, st *store.Store) {
+		if chunk.Current {
+			c.summary = snapshot.Summarize(st)
+		}
+		c.stateBytes = st.Footprint() + st.HistoryBytes()
+	}
+	export.Done = func(chunk store.Chunk, err error) {
+		c.Chunk = chunk
+		done <- cmp.Or(err, permit())
+	}
+	return n.await(ctx, func(time.Duration) { n.replica.Export(export) }, done)
 }
 
 // await has the loop do something, and waits for the result. It enters a full inbox, since the

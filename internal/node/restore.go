@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
+	"github.com/quarrystone/steadyhand/internal/backup/snapshot"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/storage/checkpoint"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
@@ -43,15 +45,12 @@ func (f *Founding) ClusterID() uint64 { return f.cluster.id }
 func (f *Founding) Write(ctx context.Context, st *store.Store, progress io.Writer) error {
 	index, term := st.Refound()
 	identity := f.cluster.identity(f.cfg.Name)
-	err := datadir.Found(f.folder, identity, func(add func([]byte) error) (_ checkpoint.Meta, err error) {
-		var chunk store.Chunk
-		for buffer := make([]byte, 0, 1<<20); !chunk.Final && err == nil; {
-			if chunk, err = st.Export(chunk.Next, buffer); err == nil {
-				_, _ = progress.Write(chunk.Data)
-				err = errors.Join(add(chunk.Data), ctx.Err())
-			}
-		}
-		return checkpoint.Meta{Index: index, Term: term, Cursor: chunk.Next}, err
+	err := datadir.Found(f.folder, identity, func(add func([]byte) error) (checkpoint.Meta, error) {
+		end, err := snapshot.Export(ctx, st, func(chunk []byte) error {
+			_, _ = progress.Write(chunk)
+			return add(chunk)
+		})
+		return checkpoint.Meta{Index: index, Term: term, Cursor: end}, err
 	})
 	if err != nil {
 		return fmt.Errorf("data folder %s: %w", f.cfg.DataDir, err)
@@ -64,3 +63,15 @@ func (f *Founding) Withdraw() error { return datadir.Unreserve(f.folder) }
 
 // Close lets go of the folder.
 func (f *Founding) Close() error { return f.folder.Close() }
+
+// NewOfflineStore returns a store for a command to fill at full speed, with other cores taking its page faults.
+func NewOfflineStore() (st *store.Store, closeStore func()) {
+	st = store.New()
+	var loading atomic.Bool
+	loading.Store(true)
+	stop := populateAhead(st, &loading)
+	return st, func() {
+		stop()
+		st.Close()
+	}
+}

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,13 +10,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/pipeline"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
 const (
-	// syncBytes bounds the dirty pages that a log's sync on the same disk may find in its way.
+	// Twice syncBytes bounds the dirty pages that a log's sync on the same disk may find in its way.
 	syncBytes = 8 << 20
 
 	partSuffix = ".part"
@@ -31,7 +34,8 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if err := write(&syncingWriter{file: file}); err != nil {
+	out := &syncingWriter{file: file}
+	if err := cmp.Or(write(out), out.wait()); err != nil {
 		return err
 	}
 	if err := file.Sync(); err != nil {
@@ -53,29 +57,48 @@ func Save(ctx context.Context, path string, origin Origin, st *store.Store) (Sum
 	summary := Summarize(st)
 	return summary, WriteFile(path, func(file io.Writer) (err error) {
 		out := NewWriter(file, origin)
-		for chunk := (store.Chunk{}); !chunk.Final; {
-			if chunk, err = st.Export(chunk.Next, chunk.Data); err != nil {
-				return err
-			}
-			if err := errors.Join(out.Append(chunk.Data), ctx.Err()); err != nil {
-				return err
-			}
+		if _, err := Export(ctx, st, out.Append); err != nil {
+			return err
 		}
 		return out.Finish(summary)
 	})
 }
 
+// Export gives write every chunk of a store that nothing else is using, while another core makes the next.
+func Export(ctx context.Context, st *store.Store, write func(chunk []byte) error) (end store.Cursor, err error) {
+	const chunkBytes = 1 << 20
+	export := func(data *[]byte) (last bool, err error) {
+		chunk, err := st.Export(end, slices.Grow((*data)[:0], chunkBytes)[:0:chunkBytes])
+		*data, end = chunk.Data, chunk.Next
+		return chunk.Final, errors.Join(err, ctx.Err())
+	}
+	err = pipeline.Run(chunksInHand, export, func(data *[]byte) error { return write(*data) })
+	return end, err
+}
+
+// A syncingWriter syncs what it has written while it writes the next syncBytes.
 type syncingWriter struct {
 	file     *os.File
 	unsynced int
+	syncing  sync.WaitGroup
+	syncErr  error // of any sync that has ended, since the system reports a failure only once
 }
 
 func (w *syncingWriter) Write(b []byte) (int, error) {
-	n, err := w.file.Write(b)
-	if w.unsynced += n; err == nil && w.unsynced >= syncBytes {
-		w.unsynced, err = 0, w.file.Sync()
+	if w.unsynced >= syncBytes {
+		if err := w.wait(); err != nil {
+			return 0, err
+		}
+		w.unsynced = 0
+		w.syncing.Go(func() { w.syncErr = w.file.Sync() })
 	}
-	return n, err
+	w.unsynced += len(b)
+	return w.file.Write(b)
+}
+
+func (w *syncingWriter) wait() error {
+	w.syncing.Wait()
+	return w.syncErr
 }
 
 // A Shelf is one replica's scheduled backups. It touches only files whose names are its prefix,

@@ -16,6 +16,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/pipeline"
 	"github.com/quarrystone/steadyhand/internal/base/version"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
@@ -32,6 +33,9 @@ const (
 
 	originFrame, chunkFrame, summaryFrame = 'O', 'C', 'S'
 	frameHeaderBytes                      = 5
+
+	// chunksInHand lets each stage of reading or writing work on one while another waits for it.
+	chunksInHand = 8
 )
 
 var (
@@ -129,8 +133,17 @@ type Reader struct {
 	in   *bufio.Reader
 	sum  hash.Hash
 	read int64
-	data bytes.Buffer
 }
+
+// A frame is one that has been read.
+type frame struct {
+	whole  bytes.Buffer
+	end    int64 // in the file
+	parsed store.Parsed
+}
+
+func (f *frame) kind() byte   { return f.whole.Bytes()[0] }
+func (f *frame) data() []byte { return f.whole.Bytes()[frameHeaderBytes:] }
 
 // NewReader reads a backup's beginning.
 func NewReader(in io.Reader) (*Reader, error) {
@@ -148,45 +161,64 @@ func NewReader(in io.Reader) (*Reader, error) {
 	if found := binary.LittleEndian.Uint32(format); found != version.Backup {
 		return nil, &version.FormatError{What: "the backup", Found: int(found), Readable: version.Backup}
 	}
-	kind, data, err := r.frame()
-	if err == nil && (kind != originFrame || json.Unmarshal(data, &r.Origin) != nil) {
+	var f frame
+	err = r.readFrame(&f)
+	if err == nil && (f.kind() != originFrame || json.Unmarshal(f.data(), &r.Origin) != nil) {
 		err = r.damage("has a malformed beginning")
 	}
+	r.sum.Write(f.whole.Bytes())
 	return r, err
 }
 
 // Check reads the rest, and checks that it is just as it was written.
-func (r *Reader) Check() (Summary, error) {
-	return r.each(func([]byte) error { return nil })
-}
+func (r *Reader) Check() (Summary, error) { return r.each() }
 
 // Load is Check, and also rebuilds the state in an empty store and checks that against the summary.
 func (r *Reader) Load(st *store.Store) (Summary, error) {
 	final := false
-	summary, err := r.each(func(chunk []byte) (err error) {
-		if _, final, err = st.Import(chunk); err != nil && !errors.As(err, new(*version.FormatError)) {
-			err = r.damage(fmt.Sprintf("has a bad chunk (%v)", err))
-		}
+	parse := func(f *frame) error { return f.parsed.Parse(f.data()) }
+	build := func(f *frame) (err error) {
+		_, final, err = st.ImportParsed(&f.parsed)
 		return err
-	})
+	}
+	summary, err := r.each(forChunks(parse), forChunks(build))
 	if err == nil && (!final || Summarize(st) != summary) {
 		err = fmt.Errorf("%w: its state is not the one that it describes", ErrDamaged)
 	}
 	return summary, err
 }
 
-func (r *Reader) each(visit func(chunk []byte) error) (s Summary, err error) {
-	kind, data, err := r.frame()
-	for ; err == nil && kind == chunkFrame; kind, data, err = r.frame() {
-		if err := visit(data); err != nil {
-			return s, err
+// forChunks makes a stage that passes over other frames, and whose failures are damage.
+func forChunks(stage func(*frame) error) func(*frame) error {
+	return func(f *frame) error {
+		if f.kind() != chunkFrame {
+			return nil
 		}
+		err := stage(f)
+		if err != nil && !errors.As(err, new(*version.FormatError)) {
+			return damage(fmt.Sprintf("has a bad chunk (%v)", err), f.end)
+		}
+		return err
 	}
-	if err != nil {
+}
+
+// each reads the remaining frames on one core, sums them on another, and gives each stage one more.
+func (r *Reader) each(stages ...func(*frame) error) (s Summary, err error) {
+	read := func(f *frame) (last bool, err error) {
+		if err := r.readFrame(f); err != nil || f.kind() == chunkFrame {
+			return false, err
+		}
+		if f.kind() != summaryFrame || json.Unmarshal(f.data(), &s) != nil {
+			return true, r.damage("has a malformed part")
+		}
+		return true, nil
+	}
+	sum := func(f *frame) error {
+		_, err := r.sum.Write(f.whole.Bytes())
+		return err
+	}
+	if err := pipeline.Run(chunksInHand, read, append(stages, sum)...); err != nil {
 		return s, err
-	}
-	if kind != summaryFrame || json.Unmarshal(data, &s) != nil {
-		return s, r.damage("has a malformed part")
 	}
 	if _, err := r.next(-r.read & (blockBytes - 1)); err != nil {
 		return s, err
@@ -205,27 +237,37 @@ func (r *Reader) each(visit func(chunk []byte) error) (s Summary, err error) {
 	return s, nil
 }
 
-func (r *Reader) frame() (kind byte, data []byte, err error) {
-	header, err := r.next(frameHeaderBytes)
-	if err != nil {
-		return 0, nil, err
+// readFrame leaves the sum to its caller.
+func (r *Reader) readFrame(f *frame) error {
+	f.whole.Reset()
+	if err := r.readInto(&f.whole, frameHeaderBytes); err != nil {
+		return err
 	}
-	kind = header[0]
-	data, err = r.next(int64(binary.LittleEndian.Uint32(header[1:])))
-	return kind, data, err
+	length := int64(binary.LittleEndian.Uint32(f.whole.Bytes()[1:]))
+	f.end = r.read + length
+	return r.readInto(&f.whole, length)
 }
 
-// next returns n bytes, which last until it is next called. It allocates only as they arrive.
+// next reads n bytes, and adds them to the sum.
 func (r *Reader) next(n int64) ([]byte, error) {
-	r.data.Reset()
-	got, err := io.CopyN(&r.data, r.in, n)
-	if r.read += got; errors.Is(err, io.EOF) {
-		return nil, r.damage("ends too soon")
-	}
-	r.sum.Write(r.data.Bytes())
-	return r.data.Bytes(), err
+	var data bytes.Buffer
+	err := r.readInto(&data, n)
+	r.sum.Write(data.Bytes())
+	return data.Bytes(), err
 }
 
-func (r *Reader) damage(what string) error {
-	return fmt.Errorf("%w: it %s, at byte %d", ErrDamaged, what, r.read)
+// readInto appends n bytes. It allocates only as they arrive.
+func (r *Reader) readInto(data *bytes.Buffer, n int64) error {
+	got, err := io.CopyN(data, r.in, n)
+	r.read += got
+	if errors.Is(err, io.EOF) {
+		return r.damage("ends too soon")
+	}
+	return err
+}
+
+func (r *Reader) damage(what string) error { return damage(what, r.read) }
+
+func damage(what string, at int64) error {
+	return fmt.Errorf("%w: it %s, at byte %d", ErrDamaged, what, at)
 }

@@ -25,7 +25,7 @@ const (
 	// they have at most half of the loop.
 	turn = time.Millisecond
 
-	// A long catch-up takes what is spare. After calmReviews with no delay to speak of, each further one adds
+	// A long catch-up or backup takes what is spare. After calmReviews with no delay to speak of, each further one adds
 	// spareStep to its level, up to mostSpare. One with a delay undoes spareSetback of them.
 	calmReviews  = 30
 	spareStep    = 0.02
@@ -95,7 +95,7 @@ func (b *Budget) review(now time.Duration) {
 		b.delay = b.delays[n-1-n/8]
 	}
 	switch {
-	case now-b.accounts[CatchUp].activeUntil > reviewEvery:
+	case now-max(b.accounts[CatchUp].activeUntil, b.accounts[Backup].activeUntil) > reviewEvery:
 		b.calm = 0
 	case b.delay > tolerableDelay:
 		b.calm = max(b.calm-spareSetback, 0)
@@ -111,7 +111,8 @@ func (b *Budget) SetLeeway(leeway time.Duration) { b.leeway = leeway }
 
 // level is the part of the full rate that a job is given.
 func (b *Budget) level(job Job) float64 {
-	if job == CatchUp && b.delay <= tolerableDelay {
+	takesSpare := job == CatchUp || job == Backup
+	if takesSpare && b.delay <= tolerableDelay {
 		return 1 + spareStep*float64(max(b.calm-calmReviews, 0))
 	}
 	tolerable := tolerableDelay

@@ -97,26 +97,29 @@ func TestOnlyACatchUpIsAllowedTheLeeway(t *testing.T) {
 	}
 }
 
-func TestALongCatchUpTakesOnlyWhatIsSpare(t *testing.T) {
+func TestALongCatchUpTakesOnlyWhatIsSpare(t *testing.T) { takesOnlyWhatIsSpare(t, CatchUp) }
+func TestALongBackupTakesOnlyWhatIsSpare(t *testing.T)  { takesOnlyWhatIsSpare(t, Backup) }
+
+func takesOnlyWhatIsSpare(t *testing.T, job Job) {
 	for _, spare := range []float64{1, 2.5, 100} {
 		b := New(rate, piece, piece)
 		level, delayed := 1.0, 0
 		const reviews = 1000
 		for i := range time.Duration(reviews) {
 			now := i * reviewEvery
-			b.ReadyAt(CatchUp, now)
-			if b.level(CatchUp) > spare {
+			b.ReadyAt(job, now)
+			if b.level(job) > spare {
 				b.Observe(2*tolerableDelay, now)
 				delayed++
 			}
-			level = max(level, b.level(CatchUp))
+			level = max(level, b.level(job))
 		}
 		if want := min(spare, 1+mostSpare); math.Abs(level-want) > 0.1 || delayed > reviews/10 || b.level(Checkpoint) > 1 {
 			t.Errorf("with room for %v it reached %v, and delayed clients in %d reviews", spare, level, delayed)
 		}
-		b.ReadyAt(CatchUp, 2*reviews*reviewEvery)
-		if b.level(CatchUp) != 1 {
-			t.Errorf("the next catch-up began at %v", b.level(CatchUp))
+		b.ReadyAt(job, 2*reviews*reviewEvery)
+		if b.level(job) != 1 {
+			t.Errorf("the next one began at %v", b.level(job))
 		}
 	}
 }
