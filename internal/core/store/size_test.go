@@ -26,6 +26,14 @@ func TestAKeyTakesLittleMoreThanItsBytes(t *testing.T) {
 	}
 }
 
+func TestTheHistoryIsChargedAsOldLogsWere(t *testing.T) {
+	s := newStore(t)
+	apply(s, entryOf(command(putOf([]byte("k"), 10))))
+	if got := s.HistoryBytes(); got != 96+1+10 {
+		t.Errorf("a put was charged %d bytes", got)
+	}
+}
+
 // BenchmarkStepsBySize fills a store, overwrites it and empties it. No step should be longer in a larger one.
 func BenchmarkStepsBySize(b *testing.B) {
 	const putsAStep, tidyBudget = 100, 512

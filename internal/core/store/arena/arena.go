@@ -52,8 +52,8 @@ const (
 // it is wholly empty, and is then free for any class with the same page size. Memory goes
 // back to the system only when the defragmenter asks, since touching it again is costly.
 type Arena struct {
-	spans   []span // by page number; apart from pages so that it stays in the cache
-	pages   []page
+	spans   List[span] // by page number; apart from pages so that it stays in the cache
+	pages   List[page]
 	open    []uint32 // by class: the first page with a free slot
 	pools   [len(pageSizes)]pool
 	regions [][]byte
@@ -123,18 +123,18 @@ func sizeClass(n int) (class, slotBytes uint32) {
 
 // At returns the memory from a slot to the end of its page.
 func (a *Arena) At(r Ref) []byte {
-	s := &a.spans[r.page()]
+	s := a.spans.At(r.page())
 	return s.memory[r.slot()*s.slotBytes:]
 }
 
 // RefAt locates the slot at an offset in a page.
 func (a *Arena) RefAt(page, offset uint32) Ref {
-	return Ref(page<<slotBits | offset/a.spans[page].slotBytes)
+	return Ref(page<<slotBits | offset/a.spans.At(page).slotBytes)
 }
 
 // View returns the T in a slot. T must hold no pointers.
 func View[T any](a *Arena, r Ref) *T {
-	s := &a.spans[r.page()]
+	s := a.spans.At(r.page())
 	return (*T)(unsafe.Pointer(&s.memory[r.slot()*s.slotBytes]))
 }
 
@@ -153,16 +153,16 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 	}
 	if a.open[class] == 0 {
 		number := a.emptyPage(a.pageFor(slotBytes))
-		a.spans[number].slotBytes = slotBytes
-		a.pages[number] = page{class: class, slotBytes: slotBytes, kind: kind, resident: a.pages[number].resident}
+		a.spans.At(number).slotBytes = slotBytes
+		*a.pages.At(number) = page{class: class, slotBytes: slotBytes, kind: kind, resident: a.pages.At(number).resident}
 		a.openPage(number)
 	}
 	number := a.open[class]
-	p := &a.pages[number]
+	p := a.pages.At(number)
 	offset := p.fresh
 	if p.freed != 0 {
 		offset = p.freed - 1
-		p.freed = binary.LittleEndian.Uint32(a.spans[number].memory[offset:])
+		p.freed = binary.LittleEndian.Uint32(a.spans.At(number).memory[offset:])
 	} else {
 		p.fresh += slotBytes
 		a.setResident(p, max(p.resident, p.fresh))
@@ -178,7 +178,7 @@ func (a *Arena) alloc(kind Kind, n int) Ref {
 // Free gives a slot back.
 func (a *Arena) Free(r Ref) {
 	number := r.page()
-	p := &a.pages[number]
+	p := a.pages.At(number)
 	if a.full(number) && !p.draining {
 		a.openPage(number)
 	}
@@ -194,30 +194,30 @@ func (a *Arena) Free(r Ref) {
 }
 
 func (a *Arena) full(number uint32) bool {
-	p := &a.pages[number]
-	return p.freed == 0 && int(p.fresh+p.slotBytes) > min(len(a.spans[number].memory), pageSlots*int(p.slotBytes))
+	p := a.pages.At(number)
+	return p.freed == 0 && int(p.fresh+p.slotBytes) > min(len(a.spans.At(number).memory), pageSlots*int(p.slotBytes))
 }
 
 func (a *Arena) openPage(number uint32) {
-	p := &a.pages[number]
+	p := a.pages.At(number)
 	p.prev, p.next = 0, a.open[p.class]
-	a.pages[p.next].prev = number
+	a.pages.At(p.next).prev = number
 	a.open[p.class] = number
 }
 
 func (a *Arena) closePage(number uint32) {
-	p := &a.pages[number]
-	a.pages[p.next].prev = p.prev
+	p := a.pages.At(number)
+	a.pages.At(p.next).prev = p.prev
 	if p.prev == 0 {
 		a.open[p.class] = p.next
 	} else {
-		a.pages[p.prev].next = p.next
+		a.pages.At(p.prev).next = p.next
 	}
 }
 
 func (a *Arena) pageFor(slotBytes uint32) (pageBytes int) {
 	small := a.pool(smallPageBytes)
-	hasSmallPage := len(a.pages) < maxSmallPages || len(small.empty)+len(small.released) > 0
+	hasSmallPage := a.pages.Len() < maxSmallPages || len(small.empty)+len(small.released) > 0
 	switch {
 	case slotBytes <= largestSmallSlot && hasSmallPage:
 		return smallPageBytes
@@ -230,9 +230,9 @@ func (a *Arena) pageFor(slotBytes uint32) (pageBytes int) {
 func (a *Arena) pool(pageBytes int) *pool { return &a.pools[slices.Index(pageSizes[:], pageBytes)] }
 
 func (a *Arena) retire(number uint32) {
-	pool := a.pool(len(a.spans[number].memory))
+	pool := a.pool(len(a.spans.At(number).memory))
 	pool.empty = append(pool.empty, number)
-	a.pages[number] = page{resident: a.pages[number].resident}
+	*a.pages.At(number) = page{resident: a.pages.At(number).resident}
 }
 
 func (a *Arena) emptyPage(pageBytes int) uint32 {
@@ -244,21 +244,23 @@ func (a *Arena) emptyPage(pageBytes int) uint32 {
 			return number
 		}
 	}
-	if len(a.pages) == maxPages {
+	if a.pages.Len() == maxPages {
 		panic(fmt.Sprintf("store: out of memory: all %d pages are in use", maxPages))
 	}
 	if len(pool.spare) < pageBytes {
 		pool.spare = a.nextRegion(pageBytes)
 	}
-	if len(a.pages) == 0 { // page 0 stands for none
-		a.pages, a.spans = append(a.pages, page{}), append(a.spans, span{})
+	if a.pages.Len() == 0 { // page 0 stands for none
+		a.pages.Append(page{})
+		a.spans.Append(span{})
 	}
-	a.pages, a.spans = append(a.pages, page{}), append(a.spans, span{memory: pool.spare[:pageBytes:pageBytes]})
+	number := a.pages.Append(page{})
+	a.spans.Append(span{memory: pool.spare[:pageBytes:pageBytes]})
 	pool.spare = pool.spare[pageBytes:]
 	if pageBytes == smallPageBytes { // its region may have been populated ahead, or have huge pages
-		a.setResident(&a.pages[len(a.pages)-1], smallPageBytes)
+		a.setResident(a.pages.At(number), smallPageBytes)
 	}
-	return uint32(len(a.pages) - 1)
+	return number
 }
 
 func (a *Arena) nextRegion(pageBytes int) []byte {
@@ -298,7 +300,7 @@ func (a *Arena) Reset() {
 	for i := range a.pools {
 		a.pools[i].empty, a.pools[i].released = nil, nil
 	}
-	for number := len(a.pages) - 1; number > 0; number-- {
+	for number := a.pages.Len() - 1; number > 0; number-- {
 		a.retire(uint32(number))
 	}
 }
@@ -318,7 +320,7 @@ func (a *Arena) setResident(p *page, bytes uint32) {
 
 // Clone returns a copy of a slot whose page is draining.
 func (a *Arena) Clone(r Ref) Ref {
-	p := a.pages[r.page()]
+	p := a.pages.At(r.page())
 	to := a.alloc(p.kind, int(p.slotBytes))
 	copy(a.At(to), a.At(r)[:p.slotBytes])
 	return to
@@ -327,13 +329,13 @@ func (a *Arena) Clone(r Ref) Ref {
 // BeginDrain stops allocation from a page that has a free slot.
 func (a *Arena) BeginDrain(number uint32) {
 	a.closePage(number)
-	a.pages[number].draining = true
+	a.pages.At(number).draining = true
 }
 
 // EndDrain makes a page available again.
 func (a *Arena) EndDrain(number uint32) {
-	a.pages[number].draining = false
-	if a.pages[number].used == 0 {
+	a.pages.At(number).draining = false
+	if a.pages.At(number).used == 0 {
 		a.retire(number)
 	} else {
 		a.openPage(number)
@@ -342,9 +344,9 @@ func (a *Arena) EndDrain(number uint32) {
 
 // FreeSlots says, of each slot of a page that has ever been used, whether it is free.
 func (a *Arena) FreeSlots(number uint32) []bool {
-	p := &a.pages[number]
+	p := a.pages.At(number)
 	free := make([]bool, p.fresh/p.slotBytes)
-	for next := p.freed; next != 0; next = binary.LittleEndian.Uint32(a.spans[number].memory[next-1:]) {
+	for next := p.freed; next != 0; next = binary.LittleEndian.Uint32(a.spans.At(number).memory[next-1:]) {
 		free[(next-1)/p.slotBytes] = true
 	}
 	return free
@@ -366,7 +368,7 @@ func (a *Arena) ReleaseEmpty() bool {
 
 // ReleaseTail returns the part of a page beyond its slots, and reports whether any was resident.
 func (a *Arena) ReleaseTail(number uint32) bool {
-	p, memory := &a.pages[number], a.spans[number].memory
+	p, memory := a.pages.At(number), a.spans.At(number).memory
 	unit := uint32(unix.Getpagesize())
 	keep := (p.fresh + unit - 1) / unit * unit
 	if keep >= p.resident {
@@ -386,13 +388,13 @@ func (a *Arena) ReleaseTail(number uint32) bool {
 
 // PrefetchNext asks for up to limit bytes of the slot that is likely to be allocated next in the same size class.
 func (a *Arena) PrefetchNext(after Ref, limit int) {
-	p := &a.pages[after.page()]
+	p := a.pages.At(after.page())
 	offset := p.fresh
 	if p.freed != 0 {
 		offset = p.freed - 1
 	}
-	prefetch.Slice(a.spans[after.page()].memory[offset:], min(int(p.slotBytes), limit))
+	prefetch.Slice(a.spans.At(after.page()).memory[offset:], min(int(p.slotBytes), limit))
 }
 
 // PrefetchFree asks for what Free changes, apart from the slot itself.
-func (a *Arena) PrefetchFree(r Ref) { prefetch.Value(&a.pages[r.page()]) }
+func (a *Arena) PrefetchFree(r Ref) { prefetch.Value(a.pages.At(r.page())) }

@@ -22,9 +22,14 @@ func TestSizeClassesFitAndStayApart(t *testing.T) {
 
 func TestSlotsStayApartInSmallPagesAndBeyondThem(t *testing.T) {
 	for _, pagesBefore := range []int{1, maxSmallPages - 1} {
-		a := Arena{pages: make([]page, pagesBefore), spans: make([]span, pagesBefore)}
+		var a Arena
+		for range pagesBefore {
+			a.pages.Append(page{})
+			a.spans.Append(span{})
+		}
 		var refs []Ref
 		for i := range 6 * pageSlots {
+			a.Free(Allocate[int](&a, RecordSlot, i%2*1000))
 			refs = append(refs, Allocate[int](&a, RecordSlot, i%2*1000))
 			*View[int](&a, refs[i]) = i
 		}

@@ -22,7 +22,7 @@ func (a *Arena) Ahead() int { return len(a.pools[0].spare) + len(a.reserve) }
 func (a *Arena) Mapped() (regions, bytes int) { return len(a.regions), a.mapped }
 
 // Pages exceeds the number of every page. Page 0 stands for none.
-func (a *Arena) Pages() int { return len(a.pages) }
+func (a *Arena) Pages() int { return a.pages.Len() }
 
 // A PageUsage describes a page at one moment.
 type PageUsage struct {
@@ -35,6 +35,6 @@ type PageUsage struct {
 
 // Page describes a page.
 func (a *Arena) Page(number uint32) PageUsage {
-	p := &a.pages[number]
+	p := a.pages.At(number)
 	return PageUsage{Kind: p.kind, SlotBytes: p.slotBytes, Slots: p.used, Extent: p.fresh, Draining: p.draining}
 }

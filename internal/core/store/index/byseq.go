@@ -1,8 +1,9 @@
 package index
 
 import (
-	"slices"
 	"sort"
+
+	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/steadyhand/internal/core/prefetch"
 	"github.com/quarrystone/steadyhand/internal/core/store/arena"
@@ -19,23 +20,23 @@ const (
 // and clearing that is one store that nothing waits for.
 type BySeq struct {
 	arena  *arena.Arena
-	blocks []block // by number
-	order  []blockStart
-	spare  []uint32 // numbers of unused blocks
+	blocks arena.List[block]         // by number; block 0 has no cells, and closes the ring of those in use
+	starts btree.Map[uint64, uint32] // their numbers, by first
+	spare  uint32                    // an unused block, whose next is another, or 0
 }
 
 // NewBySeq returns an empty index.
-func NewBySeq(a *arena.Arena) BySeq { return BySeq{arena: a} }
-
-type block struct {
-	cells      arena.Ref
-	first      uint64 // no cell in it is earlier, and none in the block before is as late
-	used, live int32
+func NewBySeq(a *arena.Arena) BySeq {
+	x := BySeq{arena: a}
+	x.blocks.Append(block{})
+	return x
 }
 
-type blockStart struct {
-	first  uint64
-	number uint32
+type block struct {
+	first      uint64 // no cell in it is earlier, and none in the block before is as late
+	cells      arena.Ref
+	prev, next uint32
+	used, live int16
 }
 
 type cell struct {
@@ -54,49 +55,51 @@ func (x *BySeq) cells(b *block) *[blockCells]cell {
 // Add lists a record that is newer than all the others.
 func (x *BySeq) Add(at arena.Ref) {
 	seq := arena.View[Record](x.arena, at).Seq
-	if len(x.order) == 0 || x.blocks[x.order[len(x.order)-1].number].used == blockCells {
-		x.addBlock(len(x.order), seq)
+	last := x.blocks.At(0).prev
+	if last == 0 || x.blocks.At(last).used == blockCells {
+		last = x.addBlock(last, seq)
 	}
-	x.place(x.order[len(x.order)-1].number, newCell(seq, at))
+	x.place(last, newCell(seq, at))
 }
 
 // Insert lists a record whose number was reserved. An earlier record must be listed.
 func (x *BySeq) Insert(at arena.Ref) {
 	seq := arena.View[Record](x.arena, at).Seq
-	i := x.search(seq)
-	number := x.order[i].number
-	b := &x.blocks[number]
+	number := x.search(seq)
+	b := x.blocks.At(number)
 	cells := x.cells(b)[:b.used]
 	if cells[len(cells)-1].seq() > seq { // the later records move to a block of their own
 		split := sort.Search(len(cells), func(j int) bool { return cells[j].seq() > seq })
-		later := x.addBlock(i+1, cells[split].seq())
-		x.blocks[number].used = int32(split)
+		later := x.addBlock(number, cells[split].seq())
+		x.blocks.At(number).used = int16(split)
 		for _, c := range cells[split:] {
 			if c.record != 0 {
 				x.place(later, c)
-				x.blocks[number].live--
+				x.blocks.At(number).live--
 			}
 		}
 	} else if len(cells) == blockCells {
-		number = x.addBlock(i+1, seq)
+		number = x.addBlock(number, seq)
 	}
 	x.place(number, newCell(seq, at))
 }
 
-// addBlock puts an empty block at a place in the order.
-func (x *BySeq) addBlock(i int, first uint64) (number uint32) {
-	if len(x.spare) == 0 {
-		x.spare, x.blocks = append(x.spare, uint32(len(x.blocks))), append(x.blocks, block{})
+// addBlock puts an empty block after another.
+func (x *BySeq) addBlock(prev uint32, first uint64) (number uint32) {
+	if x.spare == 0 {
+		x.spare = x.blocks.Append(block{})
 	}
-	number = x.spare[len(x.spare)-1]
-	x.spare = x.spare[:len(x.spare)-1]
-	x.blocks[number] = block{cells: arena.Allocate[[blockCells]cell](x.arena, arena.CellsSlot, 0), first: first}
-	x.order = slices.Insert(x.order, i, blockStart{first, number})
+	number, x.spare = x.spare, x.blocks.At(x.spare).next
+	next := x.blocks.At(prev).next
+	cells := arena.Allocate[[blockCells]cell](x.arena, arena.CellsSlot, 0)
+	*x.blocks.At(number) = block{cells: cells, first: first, prev: prev, next: next}
+	x.blocks.At(prev).next, x.blocks.At(next).prev = number, number
+	x.starts.Set(first, number)
 	return number
 }
 
 func (x *BySeq) place(number uint32, c cell) {
-	b := &x.blocks[number]
+	b := x.blocks.At(number)
 	x.cells(b)[b.used] = c
 	arena.View[Record](x.arena, c.record).cell = number*blockCells + uint32(b.used)
 	b.used++
@@ -105,30 +108,34 @@ func (x *BySeq) place(number uint32, c cell) {
 
 // Remove forgets a record that is listed.
 func (x *BySeq) Remove(r *Record) {
-	b := &x.blocks[r.cell/blockCells]
+	number := r.cell / blockCells
+	b := x.blocks.At(number)
 	x.cells(b)[r.cell%blockCells].record = 0
 	if b.live--; b.live > sparseBlock || b.live%16 != 0 {
 		return
 	}
-	i := x.search(b.first)
-	fits := func(j int) bool { // the last block is left alone, since it is still filling
-		return j >= 0 && max(i, j) < len(x.order)-1 && b.live+x.blocks[x.order[j].number].live <= blockCells
-	}
 	switch {
 	case b.live == 0:
-		x.drop(i)
-	case fits(i - 1):
-		x.merge(i - 1)
-	case fits(i + 1):
-		x.merge(i)
+		x.drop(number)
+	case x.hasRoomForNext(b.prev):
+		x.mergeNext(b.prev)
+	case x.hasRoomForNext(number):
+		x.mergeNext(number)
 	}
 }
 
-// merge packs the blocks at i and i+1 in the order into the first.
-func (x *BySeq) merge(i int) {
-	into := x.order[i].number
-	sources := [2]block{x.blocks[into], x.blocks[x.order[i+1].number]}
-	x.blocks[into].used, x.blocks[into].live = 0, 0
+// hasRoomForNext leaves the last block alone, since it is still filling.
+func (x *BySeq) hasRoomForNext(number uint32) bool {
+	b := x.blocks.At(number)
+	next := x.blocks.At(b.next)
+	return number != 0 && b.next != 0 && next.next != 0 && b.live+next.live <= blockCells
+}
+
+// mergeNext packs a block and the next into the first.
+func (x *BySeq) mergeNext(into uint32) {
+	next := x.blocks.At(into).next
+	sources := [2]block{*x.blocks.At(into), *x.blocks.At(next)}
+	x.blocks.At(into).used, x.blocks.At(into).live = 0, 0
 	for _, b := range sources {
 		for _, c := range x.cells(&b)[:b.used] {
 			if c.record != 0 {
@@ -136,24 +143,35 @@ func (x *BySeq) merge(i int) {
 			}
 		}
 	}
-	x.drop(i + 1)
+	x.drop(next)
 }
 
-func (x *BySeq) drop(i int) {
-	number := x.order[i].number
-	x.arena.Free(x.blocks[number].cells)
-	x.spare, x.order = append(x.spare, number), slices.Delete(x.order, i, i+1)
+func (x *BySeq) drop(number uint32) {
+	b := x.blocks.At(number)
+	x.arena.Free(b.cells)
+	x.starts.Delete(b.first)
+	x.blocks.At(b.prev).next, x.blocks.At(b.next).prev = b.next, b.prev
+	b.next, x.spare = x.spare, number
 }
 
-// search returns the place in the order of the block that would hold seq.
-func (x *BySeq) search(seq uint64) int {
-	return max(sort.Search(len(x.order), func(i int) bool { return x.order[i].first > seq })-1, 0)
+// search returns the block that would hold seq, or 0 if there are none.
+func (x *BySeq) search(seq uint64) (number uint32) {
+	ends := x.blocks.At(0)
+	if seq >= x.blocks.At(ends.prev).first {
+		return ends.prev
+	}
+	number = ends.next
+	x.starts.Descend(seq, func(_ uint64, found uint32) bool {
+		number = found
+		return false
+	})
+	return number
 }
 
 // Ascend visits the records from seq on. Visit must not add or remove any.
 func (x *BySeq) Ascend(seq uint64, visit func(seq uint64, at arena.Ref) bool) {
-	for _, start := range x.order[x.search(seq):] {
-		b := &x.blocks[start.number]
+	for number := x.search(seq); number != 0; number = x.blocks.At(number).next {
+		b := x.blocks.At(number)
 		cells := x.cells(b)[:b.used]
 		if seq > b.first {
 			if guess := seq - b.first; guess < uint64(len(cells)) && cells[guess].seq() == seq {
@@ -182,7 +200,7 @@ func (x *BySeq) Get(seq uint64) (at arena.Ref, ok bool) {
 // MoveBlock copies a slot of kind CellsSlot, and uses the copy from now on.
 func (x *BySeq) MoveBlock(at arena.Ref) (moved bool) {
 	first := arena.View[[blockCells]cell](x.arena, at)[0].seq()
-	b := &x.blocks[x.order[x.search(first)].number]
+	b := x.blocks.At(x.search(first))
 	b.cells = x.arena.Clone(at)
 	return true
 }
@@ -193,14 +211,14 @@ func (x *BySeq) Replace(r *Record, with arena.Ref) {
 }
 
 // PrefetchBlock asks for what Remove reads.
-func (x *BySeq) PrefetchBlock(r *Record) { prefetch.Value(&x.blocks[r.cell/blockCells]) }
+func (x *BySeq) PrefetchBlock(r *Record) { prefetch.Value(x.blocks.At(r.cell / blockCells)) }
 
 // PrefetchCell asks for what Remove writes. It reads what PrefetchBlock asked for.
 func (x *BySeq) PrefetchCell(r *Record) { prefetch.Value(x.cellOf(r)) }
 
 func (x *BySeq) cellOf(r *Record) *cell {
-	return &x.cells(&x.blocks[r.cell/blockCells])[r.cell%blockCells]
+	return &x.cells(x.blocks.At(r.cell / blockCells))[r.cell%blockCells]
 }
 
 // Slots is how many of the arena's slots the index itself has.
-func (x *BySeq) Slots() int { return len(x.order) }
+func (x *BySeq) Slots() int { return x.starts.Len() }
