@@ -52,3 +52,13 @@ func TestRandomFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLargeStateScenarioTimesEachStep(t *testing.T) {
+	r, out := runLab(t, "large-state", "--duration=13s", "--rate=300", "--clients=20", "--keys=2000")
+	if len(r.Backups) != 1 || r.Backups[0].Bytes < r.Size.StateBytes || r.Backups[0].Restore == 0 || r.Size.StoredMiB == 0 {
+		t.Errorf("it did not measure the memory, and a backup of the whole state\n%s", out)
+	}
+	if restart, rebuild := r.Faults[1], r.Faults[2]; len(restart.ServingAgain) != 1 || len(rebuild.ServingAgain) != 1 {
+		t.Errorf("it did not time a restart and a rebuild\n%s", out)
+	}
+}
