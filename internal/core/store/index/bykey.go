@@ -38,7 +38,6 @@ func NewByKey(a *arena.Arena) ByKey { return ByKey{arena: a} }
 type leaf struct {
 	len     int
 	shared  int                 // length of the prefix common to the leaf's bounds, and so to its keys
-	live    slotSet             // the entries whose newest record is not a deletion
 	abbrevs [LeafEntries]uint64 // the next eight bytes of each key
 	entries [LeafEntries]arena.Ref
 }
@@ -96,6 +95,8 @@ func (x *ByKey) key(e arena.Ref) []byte { return arena.View[Entry](x.arena, e).K
 
 func (x *ByKey) leaf(p leafPlace) *leaf { return arena.View[leaf](x.arena, x.leaves.link(p).at) }
 
+func (x *ByKey) live(p leafPlace) slotSet { return x.leaves.link(p).live }
+
 func (x *ByKey) empty() bool { return len(x.leaves.branches) == 0 }
 
 // locate returns the first place in a key's leaf that is not before the key. The index must have a leaf.
@@ -149,12 +150,12 @@ func (x *ByKey) AscendLive(from, end []byte, visit func(e arena.Ref) bool) {
 	start, stop := x.locate(from), x.locateEnd(end)
 	skip := start.slot
 	for p, ok := start.leafPlace, true; ok && !stop.before(p); p, ok = x.leaves.nextLive(p) {
-		l := x.leaf(p)
+		l, live := x.leaf(p), x.live(p)
 		slots := l.len
 		if p == stop.leafPlace {
 			slots = stop.slot
 		}
-		for i := l.live.next(skip); i < slots; i = l.live.next(i + 1) {
+		for i := live.next(skip); i < slots; i = live.next(i + 1) {
 			if !visit(l.entries[i]) {
 				return
 			}
@@ -173,8 +174,8 @@ func (x *ByKey) CountLive(from, end []byte) int {
 	}
 	start, stop := x.locate(from), x.locateEnd(end)
 	return x.leaves.liveBetween(start.leafPlace, stop.leafPlace) -
-		x.leaf(start.leafPlace).live.before(start.slot).count() +
-		x.leaf(stop.leafPlace).live.before(stop.slot).count()
+		x.live(start.leafPlace).before(start.slot).count() +
+		x.live(stop.leafPlace).before(stop.slot).count()
 }
 
 // ClearLive notes that every key of a range, which has a live one, has been deleted, and lacks its marker.
@@ -183,14 +184,14 @@ func (x *ByKey) ClearLive(from, end []byte) {
 	for p, ok := start.leafPlace, true; ok && !stop.before(p); p, ok = x.leaves.nextLive(p) {
 		var kept slotSet
 		if p == start.leafPlace {
-			kept = x.leaf(p).live.before(start.slot)
+			kept = x.live(p).before(start.slot)
 		}
 		if p == stop.leafPlace {
-			kept = kept.with(x.leaf(p).live.down(stop.slot).up(stop.slot))
+			kept = kept.with(x.live(p).down(stop.slot).up(stop.slot))
 		}
 		link := x.leaves.link(p)
-		link.hidden = link.hidden.with(x.leaf(p).live.without(kept))
-		x.setSlots(p, kept)
+		link.hidden = link.hidden.with(x.live(p).without(kept))
+		x.leaves.setLive(p, kept)
 	}
 }
 
@@ -234,12 +235,11 @@ func (x *ByKey) SetLive(e arena.Ref, live bool) {
 		}
 	}
 	x.recent = p
-	l := x.leaf(p.leafPlace)
 	bit := slotSet{low: 1}.up(p.slot)
 	if live {
-		x.setSlots(p.leafPlace, l.live.with(bit))
+		x.leaves.setLive(p.leafPlace, x.live(p.leafPlace).with(bit))
 	} else {
-		x.setSlots(p.leafPlace, l.live.without(bit))
+		x.leaves.setLive(p.leafPlace, x.live(p.leafPlace).without(bit))
 	}
 }
 
@@ -249,13 +249,6 @@ func (x *ByKey) holds(p KeyPlace, e arena.Ref) bool {
 	}
 	l := x.leaf(p.leafPlace)
 	return p.slot < l.len && l.entries[p.slot] == e
-}
-
-// setSlots says which of a leaf's entries are live, and keeps the directory's counts in step.
-func (x *ByKey) setSlots(p leafPlace, live slotSet) {
-	l := x.leaf(p)
-	x.leaves.addLive(p, live.count()-l.live.count())
-	l.live = live
 }
 
 // Add lists an entry. One that has no record yet counts as live.
@@ -293,11 +286,11 @@ func (x *ByKey) insert(p leafPlace, e arena.Ref) (split bool) {
 	copy(l.abbrevs[i+1:], l.abbrevs[i:l.len])
 	copy(l.entries[i+1:], l.entries[i:l.len])
 	l.abbrevs[i], l.entries[i] = l.abbreviate(key), e
-	rest := l.live.down(i).up(1)
+	rest := x.live(p).down(i).up(1)
 	if head := arena.View[Entry](x.arena, e).Head; head == 0 || !arena.View[Record](x.arena, head).Deleted() {
 		rest.low |= 1
 	}
-	x.setSlots(p, l.live.before(i).with(rest.up(i)))
+	x.leaves.setLive(p, x.live(p).before(i).with(rest.up(i)))
 	if hidden := &x.leaves.link(p).hidden; *hidden != (slotSet{}) {
 		*hidden = hidden.before(i).with(hidden.down(i).up(i + 1))
 	}
@@ -320,12 +313,12 @@ func (x *ByKey) split(p leafPlace) {
 	at := x.newLeaf()
 	right := arena.View[leaf](x.arena, at)
 	l.len, right.len = half, copy(right.entries[:], l.entries[half:])
-	l.live, right.live = l.live.before(half), l.live.down(half)
 	x.refit(l, x.leaves.link(p).bound, middle)
 	x.refit(right, middle, x.upperBound(p))
-	hidden := x.leaves.link(p).hidden
-	x.leaves.link(p).hidden = hidden.before(half)
-	x.leaves.insertAfter(p, leafLink{bound: middle, at: at, live: right.live.count(), hidden: hidden.down(half)})
+	link := x.leaves.link(p)
+	added := leafLink{bound: middle, at: at, live: link.live.down(half), hidden: link.hidden.down(half)}
+	link.live, link.hidden = link.live.before(half), link.hidden.before(half)
+	x.leaves.insertAfter(p, added)
 }
 
 // boundBetween returns the shortest bound that parts two neighbours.
@@ -357,7 +350,7 @@ func (x *ByKey) ensureLeaf() {
 func (x *ByKey) newLeaf() arena.Ref {
 	at := arena.Allocate[leaf](x.arena, arena.LeafSlot, 0)
 	l := arena.View[leaf](x.arena, at)
-	l.len, l.shared, l.live = 0, 0, slotSet{}
+	l.len, l.shared = 0, 0
 	return at
 }
 
@@ -368,7 +361,7 @@ func (x *ByKey) Remove(e arena.Ref) {
 	l := x.leaf(p)
 	copy(l.abbrevs[i:], l.abbrevs[i+1:l.len])
 	copy(l.entries[i:], l.entries[i+1:l.len])
-	x.setSlots(p, l.live.before(i).with(l.live.down(i+1).up(i)))
+	x.leaves.setLive(p, x.live(p).before(i).with(x.live(p).down(i+1).up(i)))
 	if hidden := &x.leaves.link(p).hidden; *hidden != (slotSet{}) {
 		*hidden = hidden.before(i).with(hidden.down(i + 1).up(i))
 	}
@@ -387,7 +380,7 @@ func (x *ByKey) Remove(e arena.Ref) {
 
 func (x *ByKey) merge(into, from leafPlace) {
 	left, right := x.leaf(into), x.leaf(from)
-	x.setSlots(into, left.live.with(right.live.up(left.len)))
+	x.leaves.setLive(into, x.live(into).with(x.live(from).up(left.len)))
 	x.leaves.link(into).hidden = x.leaves.link(into).hidden.with(x.leaves.link(from).hidden.up(left.len))
 	left.len += copy(left.entries[left.len:], right.entries[:right.len])
 	x.refit(left, x.leaves.link(into).bound, x.upperBound(from))

@@ -11,7 +11,7 @@ import (
 // branchLeaves is the most leaves in a branch. Ten million keys then make about a thousand branches.
 const branchLeaves = 256
 
-// A directory lists the leaves of a ByKey in order, and knows how many live keys each has. It
+// A directory lists the leaves of a ByKey in order, and knows which live keys each has. It
 // has just two levels, so counting or skipping any number of keys takes a pass over the branches
 // and over two branches' leaves: a few microseconds for ten million keys.
 type directory struct {
@@ -28,7 +28,7 @@ type indexBranch struct {
 type leafLink struct {
 	bound  string // no key of the leaf is before it; the first leaf has ""
 	at     arena.Ref
-	live   int
+	live   slotSet // the entries that are not deleted; it is here so that a range deletion need touch no leaf
 	hidden slotSet // at least the entries that a range deletion has yet to write a marker for
 }
 
@@ -87,7 +87,7 @@ func (d *directory) nextLive(p leafPlace) (_ leafPlace, ok bool) {
 	for p.leaf++; p.branch < len(d.branches); p = (leafPlace{p.branch + 1, 0}) {
 		b := &d.branches[p.branch]
 		for ; b.live > 0 && p.leaf < len(b.leaves); p.leaf++ {
-			if b.leaves[p.leaf].live > 0 {
+			if b.leaves[p.leaf].live != (slotSet{}) {
 				return p, true
 			}
 		}
@@ -106,14 +106,15 @@ func (d *directory) liveBetween(from, to leafPlace) (n int) {
 	}
 	leaves := d.branches[from.branch].leaves
 	for i := from.leaf; i < to.leaf; i++ {
-		n += leaves[i].live
+		n += leaves[i].live.count()
 	}
 	return n
 }
 
-func (d *directory) addLive(p leafPlace, n int) {
-	d.branches[p.branch].live += n
-	d.link(p).live += n
+func (d *directory) setLive(p leafPlace, live slotSet) {
+	link := d.link(p)
+	d.branches[p.branch].live += live.count() - link.live.count()
+	link.live = live
 }
 
 func excessOf(bound string) int64 { return int64(max(0, len(bound)-shortBound)) }
@@ -124,9 +125,8 @@ func (d *directory) setBound(p leafPlace, bound string) {
 	d.branches[p.branch].bound = d.branches[p.branch].leaves[0].bound
 }
 
-// insertAfter adds a leaf that takes its live keys from the one at p.
+// insertAfter adds a leaf that has taken its live keys from the one at p.
 func (d *directory) insertAfter(p leafPlace, added leafLink) {
-	d.link(p).live -= added.live
 	d.longBounds += excessOf(added.bound)
 	b := &d.branches[p.branch]
 	b.leaves = slices.Insert(b.leaves, p.leaf+1, added)
@@ -136,7 +136,7 @@ func (d *directory) insertAfter(p leafPlace, added leafLink) {
 	const half = branchLeaves / 2
 	right := indexBranch{bound: b.leaves[half].bound, leaves: slices.Clone(b.leaves[half:])}
 	for _, l := range right.leaves {
-		right.live += l.live
+		right.live += l.live.count()
 	}
 	b.live -= right.live
 	b.leaves = slices.Clone(b.leaves[:half])
@@ -146,7 +146,7 @@ func (d *directory) insertAfter(p leafPlace, added leafLink) {
 // remove drops a leaf that is not the first. The places of earlier leaves stay valid.
 func (d *directory) remove(p leafPlace) {
 	b := &d.branches[p.branch]
-	b.live -= b.leaves[p.leaf].live
+	b.live -= b.leaves[p.leaf].live.count()
 	d.longBounds -= excessOf(b.leaves[p.leaf].bound)
 	b.leaves = slices.Delete(b.leaves, p.leaf, p.leaf+1)
 	if p.branch > 0 {
