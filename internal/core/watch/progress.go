@@ -53,7 +53,7 @@ func (st *Stream) answerProgress() {
 		st.lane.awaiting.Set(st)
 	default:
 		st.askedAt = 0
-		if sink, ok := st.sink.(service.ResumingSink); ok && (st.ending || sink.Leaving()) && st.anyKnows() {
+		if sink, ok := st.sink.(service.ResumingSink); ok && (st.ending || sink.Leaving()) && st.anyNeedsNoNotice() {
 			st.notifyOthers()
 			if !st.ending {
 				sink.End(api.ErrNotServing) // Its server closes the stream, which a pump may not do here.
@@ -64,22 +64,30 @@ func (st *Stream) answerProgress() {
 	}
 }
 
-// knows reports whether a watcher would resume right after its lane's revision anyway. It must then get no notice
-// that it did not ask for: etcd's older clients resume at a notice's revision, and would get that event, perhaps again.
-func (w *watcher) knows() bool { return max(w.sent, w.start-1) >= w.stream.lane.revision }
+// needsNoNotice reports whether a watcher can resume from what its client has heard. It must then get no notice that it did
+// not ask for. Kubernetes would pass that on as a bookmark. And etcd's older clients resume at a notice's revision, and would
+// get that event, perhaps again. The newer half of the history is taken to outlast a move, unless this replica is out
+// of service, and so cannot know what the others keep.
+func (w *watcher) needsNoNotice() bool {
+	st := w.stream
+	heard := max(w.sent, w.start-1)
+	unheard := st.lane.revision - heard
+	isRecent := !st.ending && heard-st.hub.store.Compacted() >= unheard
+	return unheard <= 0 || isRecent
+}
 
-func (st *Stream) anyKnows() (found bool) {
+func (st *Stream) anyNeedsNoNotice() (found bool) {
 	st.watchers.Scan(func(_ int64, w *watcher) bool {
-		found = w.knows()
+		found = w.needsNoNotice()
 		return !found
 	})
 	return found
 }
 
-// notifyOthers gives a notice of its own to each watcher that would learn something from it.
+// notifyOthers gives a notice of its own to each watcher that needs one.
 func (st *Stream) notifyOthers() {
 	st.watchers.Scan(func(_ int64, w *watcher) bool {
-		if w.group != nil && w.next-1 <= st.lane.revision && !w.knows() {
+		if w.group != nil && w.next-1 <= st.lane.revision && !w.needsNoNotice() {
 			st.reply(head{rev: st.lane.revision, id: w.id})
 		}
 		return true

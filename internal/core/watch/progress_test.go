@@ -133,3 +133,24 @@ func TestAWatchWhoseFilterDroppedTheNewestWriteIsToldHowFarWhenItLeaves(t *testi
 		t.Error("the watch will resume from its last event, which may have been compacted")
 	}
 }
+
+func TestAWatchThatIsSteeredAwayGetsANoticeOnlyIfItsPlaceIsOld(t *testing.T) {
+	for otherWrites, wantNotices := range map[int]int{1: 0, 30: 1} {
+		r := newRig(t, 1<<20)
+		for range 10 {
+			r.put("other", 1)
+		}
+		c := r.client()
+		c.sink = leaving{c}
+		c.watch(on("k", r.put("other", 1)+1))
+		for range otherWrites {
+			r.put("other", 1)
+		}
+		r.settle()
+		c.take()
+		c.askProgress()
+		if got := c.take(); len(got) != wantNotices || wantNotices == 0 && c.ended == nil {
+			t.Errorf("after %d other writes it got %v, and ended with %v", otherWrites, got, c.ended)
+		}
+	}
+}
