@@ -24,7 +24,7 @@ var layers = []string{
 	"etcdflags demo attack",
 	"lab sim local",
 	"node",
-	"console metrics ports heap logqueue cpuquota runrecord",
+	"console metrics ports heap logqueue cpuquota runrecord forward",
 	"survey salvage",
 	"relay client checker budget",
 	"feeds renewals",

@@ -78,10 +78,8 @@ func TestAWatchAndAWaitThatNobodyResumesOutlastACopyOfTheState(t *testing.T) {
 	must(t, c.Resume(follower))
 	expect("first", "second")
 	must(t, <-locked)
-	if !strings.Contains(c.Log(follower), "state copied") {
-		t.Error("the follower needed no copy")
-	}
-	time.Sleep(6 * time.Second) // by when the connections that were sent away are closed
+	awaitLogLine(t, c, follower, "state copied")
+	time.Sleep(6 * time.Second) // by when the watch is back at the follower, and any connection that was sent away is closed
 	put("after")
 	expect("after")
 }

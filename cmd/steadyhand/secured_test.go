@@ -49,15 +49,21 @@ func issue(t *testing.T, ca *pki.Authority, name string, hosts ...string) pki.Ce
 }
 
 func startSecured(t *testing.T, replicas int, flags ...string) *secured {
+	return startSecuredWith(t, local.Config{Replicas: replicas, Flags: flags})
+}
+
+func startSecuredWith(t *testing.T, cfg local.Config) *secured {
 	s := &secured{t: t, ca: newAuthority(t)}
 	s.replica, s.guest = issue(t, s.ca, "replica", "127.0.0.1"), s.as("guest")
 	revoked, err := s.ca.Revoke()
 	must(t, err)
-	s.Cluster = localtest.StartWith(t, local.Config{Replicas: replicas, TLS: s.as("root"), Flags: append([]string{
+	cfg.TLS = s.as("root")
+	cfg.Flags = append([]string{
 		"--cert-file", s.replica.CertFile, "--key-file", s.replica.KeyFile, "--trusted-ca-file", s.ca.File, "--client-cert-auth",
 		"--peer-cert-file", s.replica.CertFile, "--peer-key-file", s.replica.KeyFile, "--peer-trusted-ca-file", s.ca.File,
 		"--client-crl-file", revoked, "--bcrypt-cost", "4", "--keep-stock-clients",
-	}, flags...)})
+	}, cfg.Flags...)
+	s.Cluster = localtest.StartWith(t, cfg)
 	s.root = s.connect(client.New, clientv3.Config{TLS: s.as("root")})
 	s.do(s.root.UserAdd(patient(t), "root", "root's password"))
 	s.do(s.root.UserGrantRole(patient(t), "root", "root"))

@@ -39,6 +39,7 @@ func (n *node) publish(s *service.Status, changed bool) {
 	s.TokenLife = n.cfg.Login.TokenLife()
 	s.AuthEnabled = n.auth.Load().Enabled()
 	s.Received = n.received.Load()
+	s.Forwarding = s.Behind && !n.forwarder.Stranded()
 	s.DataDir = n.cfg.DataDir
 	previous := n.status.Load()
 	if previous != nil && !changed {

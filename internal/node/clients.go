@@ -14,7 +14,7 @@ import (
 
 // serveClients speaks the native protocol, gRPC and plain HTTP on the same ports.
 func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
-	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(n, n.log)
+	nativeServer, etcdServer := native.NewServer(n, n.log), etcdapi.NewServer(forwarding{n}, n.log)
 	nativeServer.GateHedges(&n.hedges, n.now)
 	nativeServer.LimitUnsent(n.cfg.Budget.UnsentBytes)
 	nativeServer.LimitFrames(n.cfg.Budget.FrameBytes)
@@ -31,7 +31,11 @@ func (n *node) serveClients(ctx context.Context, listeners []net.Listener) {
 	n.monitor.servers.Store(&clientServers{nativeServer, etcdServer})
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	// The forwarder outlives the servers, so that the calls which they hold are answered.
+	forwarderCtx, stopForwarder := context.WithCancel(context.WithoutCancel(ctx))
+	wg.Go(func() { n.forwarder.Run(forwarderCtx) })
 	wg.Go(func() {
+		defer stopForwarder()
 		n.steerStockClients(ctx, etcdServer)
 		nativeServer.Close()
 		etcdServer.Close()

@@ -27,6 +27,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node/cpuquota"
+	"github.com/quarrystone/steadyhand/internal/node/forward"
 	"github.com/quarrystone/steadyhand/internal/peer"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
 	"github.com/quarrystone/steadyhand/internal/server/login"
@@ -65,6 +66,7 @@ type node struct {
 	logins     *login.Desk
 	received   atomic.Uint64
 	transport  *peer.Transport
+	forwarder  *forward.Switch
 	goodbyes   atomic.Pointer[<-chan struct{}] // see makeWay
 	starvation *starvation
 	hedges     hedge.Gate
@@ -157,6 +159,7 @@ func (s *setup) open(c cluster) (n *node, closeAll func(), err error) {
 		n.log.Warn("other machines cannot call this replica, since --listen-peer-urls has only loopback addresses", "they_call", url)
 	}
 	n.connect()
+	n.forwarder = n.newForwarder()
 	return n, closeAll, nil
 }
 
@@ -184,7 +187,7 @@ func (s *setup) runAs(ctx context.Context, c cluster, folder vfs.FS) error {
 func (n *node) connect() {
 	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
-		Secure: n.keys.dialPeer, Greet: n.greet, Greeted: n.endorsements.note, Foreign: n.witnesses.doubt,
+		Secure: n.keys.dialPeer, Greet: n.greet, Greeted: n.endorsements.note, Foreign: n.witnesses.doubt, Forwarded: n.serveForwarded,
 		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
 			n.hedges.Heard(from, n.now())

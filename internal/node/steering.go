@@ -74,7 +74,7 @@ func stanceFor(s *service.Status, hunger hunger, latelyLed bool) etcdapi.Stance 
 	// is a leader just replaced, which is sent no entries until it has synced its successor's first.
 	harmless := self.Slow == health.Disk.String() && s.Serving && !s.CutOff
 	switch {
-	case latelyLed && !s.Serving:
+	case latelyLed && !s.Serving && !s.Forwarding:
 		return etcdapi.Shedding
 	case s.Swamped && !s.CutOff: // The others are no better off, and clients that move only add to the load.
 		return etcdapi.Welcoming

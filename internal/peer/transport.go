@@ -53,6 +53,8 @@ type Config struct {
 	Greet, Greeted func(*wire.Hello)
 	// Foreign, if not nil, is called at each incoming greeting from another cluster.
 	Foreign func()
+	// Forwarded, if not nil, takes over each connection that a member has made with GreetForwarding.
+	Forwarded func(from uint64, conn net.Conn)
 
 	// Deliver takes a message of the given size. It may block, which slows that one connection.
 	Deliver func(from uint64, m *wire.Message, bytes int)
@@ -126,14 +128,19 @@ var errRefused = errors.New("refused")
 
 // ServeConn delivers what arrives on an incoming connection, until it or ctx ends.
 func (t *Transport) ServeConn(ctx context.Context, conn net.Conn) {
-	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	l := newLink(conn)
 	defer close(l.ended)
 	if l.raw != nil {
 		_ = TuneSocket("", "", l.raw)
 	}
-	t.complain(conn.RemoteAddr().String(), t.answer(l))
+	err := t.answer(l)
+	if handOver, ok := errors.AsType[forwardingError](err); ok && t.cfg.Forwarded != nil {
+		t.cfg.Forwarded(handOver.from, conn)
+		return
+	}
+	t.complain(conn.RemoteAddr().String(), err)
+	_ = conn.Close()
 }
 
 func (t *Transport) answer(l *link) error {
@@ -162,6 +169,9 @@ func (t *Transport) answer(l *link) error {
 		return fmt.Errorf("%w: %s", errRefused, answer.Refusal)
 	}
 	_ = l.SetDeadline(time.Time{})
+	if hello.Forwarding {
+		return forwardingError{from.id}
+	}
 	t.noteClientURLs(from.id, hello)
 	if t.cfg.Greeted != nil {
 		t.cfg.Greeted(hello)

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -17,4 +18,13 @@ func classify(c *api.Command) (isWrite, isRead bool) {
 		return errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) || errors.Is(err, rpctypes.ErrGRPCTooManyOps), false
 	}
 	return kind == store.Write, kind != store.Write && c.Op == api.Op_OP_TXN
+}
+
+// OnlyReads reports whether a command may be run any number of times.
+func OnlyReads(command *api.Command) bool {
+	c := call{Call: &service.Call{Command: command}, isRead: command.Op == api.Op_OP_RANGE}
+	if command.Op == api.Op_OP_TXN {
+		_, c.isRead = classify(command)
+	}
+	return c.changesNothing()
 }

@@ -174,9 +174,12 @@ func (r *Relay) converse(ctx context.Context, l *link, address string) error {
 	}
 	conn := socket
 	if keys := l.voter.keys; keys != nil {
-		if conn, err = keys.Dial(ctx, socket, l.voter.address); err != nil {
-			return err
-		}
+		conn, err = keys.Dial(ctx, socket, l.voter.address)
+	} else if r.cfg.Greet != nil {
+		conn, err = r.cfg.Greet(ctx, socket, l.voter.address)
+	}
+	if err != nil {
+		return err
 	}
 	if _, err := io.WriteString(conn, api.Preface); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,9 @@ type Config struct {
 	Log       *slog.Logger
 	// RequestBytes is the largest request. Zero leaves the default.
 	RequestBytes int
+	// Greet, unless nil, prepares each new connection in place of TLS. The endpoints are then not client URLs, so the
+	// relay does not follow the members; see SetEndpoints.
+	Greet func(ctx context.Context, socket net.Conn, address string) (net.Conn, error)
 }
 
 // A Relay is a service.Backend, once Run has been called.

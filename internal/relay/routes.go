@@ -142,7 +142,7 @@ func (r *Relay) noticed(l *link, n *api.Notice) error {
 	}
 	l.notice, l.applied, l.voter.failing = n, n.Applied, false
 	r.reportNotice(l)
-	if r.directory.Hear(r.cfg.Endpoints, r.cfg.TLS != nil, n) {
+	if r.cfg.Greet == nil && r.directory.Hear(r.cfg.Endpoints, r.cfg.TLS != nil, n) {
 		r.followDirectory()
 	}
 	r.reroute()
@@ -196,6 +196,17 @@ func mayKnowLeader(v *voter) bool {
 	return v.route.State() < routing.Silent && v.link.notice.Leader != 0
 }
 
+// SetEndpoints replaces those of a relay that has a Config.Greet. It does not block.
+func (r *Relay) SetEndpoints(endpoints []string) {
+	r.inbox.Force(event{do: func() {
+		if !slices.Equal(endpoints, r.cfg.Endpoints) {
+			r.cfg.Endpoints = endpoints
+			r.followDirectory()
+			r.reroute()
+		}
+	}})
+}
+
 func (r *Relay) followDirectory() {
 	r.voters = slices.DeleteFunc(r.voters, func(v *voter) bool {
 		gone := !slices.Contains(r.cfg.Endpoints, v.url) && !slices.Contains(r.directory.Found, v.url)
@@ -204,7 +215,7 @@ func (r *Relay) followDirectory() {
 		}
 		return gone
 	})
-	for _, url := range r.directory.Found {
+	for _, url := range slices.Concat(r.cfg.Endpoints, r.directory.Found) {
 		if !slices.ContainsFunc(r.voters, func(v *voter) bool { return v.url == url }) {
 			_ = r.addVoter(url) // A member with a malformed URL cannot be used.
 		}

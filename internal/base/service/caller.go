@@ -38,6 +38,8 @@ type Caller struct {
 	Certified []byte
 	// Proxy says that the client may vouch for others.
 	Proxy bool
+	// Member says that it is another replica, which forwards credentials that have already been through Credential.
+	Member bool
 }
 
 // A CertifiedAddr is the remote address of a connection with a client certificate. The address is
@@ -61,6 +63,9 @@ func CallerOf(conn net.Conn) *Caller { return CallerAt(conn.RemoteAddr()) }
 // Credential turns what a client presents, perhaps nothing, into what a Backend may believe. This
 // is where tokens expire, so a stream outlives the token that opened it, unless that is revoked.
 func (c *Caller) Credential(b Backend, presented []byte) []byte {
+	if c != nil && c.Member {
+		return presented
+	}
 	if len(presented) == 0 {
 		if c == nil {
 			return nil

@@ -172,13 +172,6 @@ type ResumingSink interface {
 	Leaving() bool
 }
 
-// A PausingSink may have a client that would not resume its watches. Its stream is then kept, silent, while the replica catches up.
-type PausingSink interface {
-	WatchSink
-	// Pause reports whether the stream is to be kept. It never is if the sink Resumes.
-	Pause() bool
-}
-
 // WatchRequestBytes is about the memory that a decoded request holds, unknown fields included.
 func WatchRequestBytes(r *pb.WatchRequest) int {
 	const filterBytes = 8 // one byte when encoded, and an int32 in a slice that has grown by doubling
@@ -241,8 +234,11 @@ type Status struct {
 	Stuck bool
 	// Swamped says that it refuses nearly all but renewals for want of processor time, and that its peers are no better off.
 	Swamped bool
-	// WatchesPaused says that it is catching up, and keeps the streams of PausingSinks meanwhile.
-	WatchesPaused bool
+	// Behind says that its state is too old to answer from, while a quorum has gone on: it is catching up, or its disk or
+	// its state loop stands still.
+	Behind bool
+	// Forwarding says that it is Behind, and has its peers answer the clients of etcd's API.
+	Forwarding bool
 	// Lesser says that it has a smaller quota than a quorum has, or a link that proved narrow.
 	Lesser bool
 	// TokenLife is how long a simple token lasts after a use, at least.

@@ -139,6 +139,7 @@ type Hello struct {
 	Endorsements  []*Endorsement         `protobuf:"bytes,70,rep,name=endorsements,proto3" json:"endorsements,omitempty"` // from a caller with TLS: its own, and the latest that it has of others'
 	Restored      bool                   `protobuf:"varint,150,opt,name=restored,proto3" json:"restored,omitempty"`       // the caller started on a restored state, with nothing logged after it
 	Inquiry       bool                   `protobuf:"varint,210,opt,name=inquiry,proto3" json:"inquiry,omitempty"`         // the caller only asks which cluster this is, and the answer has the roster
+	Forwarding    bool                   `protobuf:"varint,400,opt,name=forwarding,proto3" json:"forwarding,omitempty"`   // after the answer, the connection carries the native protocol for the caller's clients
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *Hello) GetRestored() bool {
 func (x *Hello) GetInquiry() bool {
 	if x != nil {
 		return x.Inquiry
+	}
+	return false
+}
+
+func (x *Hello) GetForwarding() bool {
+	if x != nil {
+		return x.Forwarding
 	}
 	return false
 }
@@ -2251,7 +2259,7 @@ var File_internal_base_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xc4\x02\n" +
+	"\x1dinternal/base/wire/peer.proto\x12\x0fsteadyhand.wire\x1a\x10api/vitals.proto\x1a\x1cinternal/base/wire/log.proto\"\xe5\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2264,7 +2272,10 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x06roster\x18\x14 \x01(\v2\x17.steadyhand.wire.RosterR\x06roster\x12@\n" +
 	"\fendorsements\x18F \x03(\v2\x1c.steadyhand.wire.EndorsementR\fendorsements\x12\x1b\n" +
 	"\brestored\x18\x96\x01 \x01(\bR\brestored\x12\x19\n" +
-	"\ainquiry\x18\xd2\x01 \x01(\bR\ainquiry\"m\n" +
+	"\ainquiry\x18\xd2\x01 \x01(\bR\ainquiry\x12\x1f\n" +
+	"\n" +
+	"forwarding\x18\x90\x03 \x01(\bR\n" +
+	"forwarding\"m\n" +
 	"\vEndorsement\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12\"\n" +
 	"\fcertificates\x18\x02 \x03(\fR\fcertificates\x12\x1c\n" +

@@ -48,7 +48,7 @@ func (r *Replica) lifecycle() lifecycle {
 	return lifeServing
 }
 
-// catchingUp reports whether the stage passes by itself, so that watches may wait for its end.
+// catchingUp reports whether the stage passes by itself, while the others serve.
 func (l lifecycle) catchingUp() bool {
 	return l == lifeCopying || l == lifeBehindLeader || l == lifeBehindDisk
 }

@@ -89,13 +89,11 @@ type Replica struct {
 	hugeReadsResting bool
 
 	leftBehindAt time.Duration // or zero; see noteLeftBehind
+	staleness    staleness
 
 	foundDamage   bool // in the folder, when this run began
 	stopping      bool
 	serving       bool
-	watchesPaused bool
-	pausedIn      uint64        // the history in which the watches were last paused,
-	pausedAt      time.Duration // and when
 	cutOff        bool
 	statusChanged bool
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/state"
 )
 
@@ -17,9 +18,6 @@ const stalledAfter = 5 * time.Second
 // Its clients need the rest of their leases' time to renew them elsewhere.
 const leftBehindAfter = 1500 * time.Millisecond
 
-// longestPause is how long watches wait for their replica to catch up.
-const longestPause = time.Minute
-
 // noteLeftBehind times how long this replica has taken no entries because of its disk, while a quorum goes on without it.
 // That it could take some does not end this, since that is so for a moment whenever a checkpoint fills the disk.
 func (r *Replica) noteLeftBehind() {
@@ -28,7 +26,7 @@ func (r *Replica) noteLeftBehind() {
 		if r.diskOverwhelmed() && r.othersHaveItAll() {
 			r.leftBehindAt = r.now
 		}
-	case r.applier.tickAt > r.leftBehindAt || !r.othersHaveItAll():
+	case r.applier.tickAt > r.leftBehindAt || r.quorumApplied() <= r.memLog.last().Index:
 		r.leftBehindAt = 0
 	}
 }
@@ -56,33 +54,30 @@ func (r *Replica) updateServing() {
 	serving := stage == lifeServing
 	changed := serving != r.serving
 	r.serving, r.statusChanged = serving, r.statusChanged || changed
-	if r.watchesPaused {
-		// No watch may go on in another history, where what it has seen may have been undone.
-		switch {
-		case serving && r.summary.Lineage.ID() == r.pausedIn:
-			r.controlWatches(state.UnpauseWatches{})
-			r.again()
-		case !stage.catchingUp() || r.now-r.pausedAt > longestPause:
-			r.controlWatches(state.EndWatches{})
-			r.statusChanged = true
-		}
+	if r.staleness.update(stage, r.applied(), r.quorumApplied, r.now) {
+		r.statusChanged = true
 	}
 	if serving || !changed {
 		return
 	}
 	// Writes stay: only their results can tell a client what became of them.
 	r.refuseReads()
-	if stage.catchingUp() {
-		r.pausedIn, r.pausedAt = r.summary.Lineage.ID(), r.now
-		r.controlWatches(state.PauseWatches{})
-	} else {
-		r.controlWatches(state.EndWatches{})
-	}
+	r.handoff.control(state.EndWatches{})
 }
 
-func (r *Replica) controlWatches(c state.Control) {
-	r.watchesPaused = c == state.PauseWatches{}
-	r.handoff.control(c)
+// quorumApplied returns the last entry that a quorum has applied without this replica, or zero.
+func (r *Replica) quorumApplied() uint64 {
+	var applied []uint64
+	for _, p := range r.peers {
+		if p.attends(r.now) && p.report.Standing == wire.Standing_STANDING_CONFIRMED {
+			applied = append(applied, p.report.Applied)
+		}
+	}
+	if r.quorum == 0 || len(applied) < r.quorum {
+		return 0
+	}
+	slices.Sort(applied)
+	return applied[len(applied)-r.quorum]
 }
 
 // stalled reports whether the log stands still under a leader. Even an idle one logs a tick twice a second.
@@ -124,7 +119,7 @@ func (r *Replica) Status() *service.Status {
 		ClusterID: r.cfg.ClusterID, MemberID: r.cfg.ID, Leader: r.leader, Term: r.term,
 		Commit: r.commit, Applied: r.applied(), Revision: r.summary.Revision,
 		StateBytes: r.summary.Bytes, QuotaBytes: r.summary.Quota, Space: r.space(), Alarms: r.summary.Alarms,
-		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, WatchesPaused: r.watchesPaused,
+		Serving: r.serving, Waiting: r.whyNotServing(), CutOff: r.cutOff, Behind: r.staleness.behind,
 	}
 	s.Troubles, s.Stalled, s.Swamped = r.troubles(), r.stalled(), r.swampedLikeItsPeers()
 	s.Stuck = r.handoff.delay(r.now) >= hopelessStateDelay

@@ -48,21 +48,15 @@ type Control interface{ obey(*Loop) }
 type (
 	// RefuseReads hands back every read that is here, as refused.
 	RefuseReads struct{}
-	// PauseWatches is watch.Hub's Pause.
-	PauseWatches struct{}
-	// UnpauseWatches is its Unpause.
-	UnpauseWatches struct{}
-	// EndWatches is its EndAll.
+	// EndWatches is watch.Hub's EndAll.
 	EndWatches struct{}
 	// A Task opens or uses a watch stream, or delivers a store.Order.
 	Task func(*Loop)
 )
 
-func (RefuseReads) obey(l *Loop)    { l.reader.drop(api.ErrNotServing, func(Read) bool { return true }) }
-func (PauseWatches) obey(l *Loop)   { l.watches.Pause(api.ErrNotServing) }
-func (UnpauseWatches) obey(l *Loop) { l.watches.Unpause() }
-func (EndWatches) obey(l *Loop)     { l.watches.EndAll(api.ErrNotServing) }
-func (t Task) obey(l *Loop)         { t(l) }
+func (RefuseReads) obey(l *Loop) { l.reader.drop(api.ErrNotServing, func(Read) bool { return true }) }
+func (EndWatches) obey(l *Loop)  { l.watches.EndAll(api.ErrNotServing) }
+func (t Task) obey(l *Loop)      { t(l) }
 
 // A Barrier is the one request that goes the other way. A watch stream waits until the store has all that
 // was committed before. The consensus loop makes a linearizable read, and sends the Barrier back as a Control.

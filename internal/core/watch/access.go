@@ -45,9 +45,19 @@ func (st *Stream) allowed() bool {
 	state := st.hub.store.Auth()
 	if state != st.checked && !st.revoked {
 		st.checked = state
-		st.revoked = !st.permittedBy(state)
+		if !st.permittedBy(state) {
+			st.revoke()
+		}
 	}
 	return !st.revoked
+}
+
+func (st *Stream) revoke() {
+	st.revoked = true
+	st.watchers.Scan(func(_ int64, w *watcher) bool {
+		w.place.Stop()
+		return true
+	})
 }
 
 func (st *Stream) permittedBy(state *auth.State) bool {
@@ -96,7 +106,7 @@ func (st *Stream) postpone(r request) {
 // awaitUsers begins a round for the postponed requests, unless one is under way.
 func (st *Stream) awaitUsers() {
 	covered := len(st.doubted) // later requests may rest on later users
-	if covered == 0 || st.catchingUp || st.hub.paused {
+	if covered == 0 || st.catchingUp {
 		return
 	}
 	st.catchingUp = true

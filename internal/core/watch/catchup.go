@@ -30,8 +30,17 @@ type lag struct {
 	resumeAt uint64    // the position of the next fragment, or 0
 }
 
+// promote makes a watcher up to date.
+func (l *lane) promote(w *watcher) {
+	l.current.add(w)
+	if !w.stream.revoked {
+		w.place.Follow(&l.delivered)
+	}
+}
+
 // demote makes an up-to-date watcher lag, needing the changes that its lane has yet to deliver.
 func (l *lane) demote(w *watcher) {
+	w.place.Stop()
 	l.current.remove(w)
 	w.next = max(w.next, l.revision+1)
 	l.startLag(w)
@@ -136,7 +145,7 @@ func (l *lane) catchUp(w *watcher, budget int) (cost int) {
 	}
 	if w.lag != nil && w.next > l.revision && w.lag.encoding == nil && w.lag.resumeAt == 0 {
 		l.endLag(w)
-		l.current.add(w)
+		l.promote(w)
 	}
 	return turnCost + cost
 }

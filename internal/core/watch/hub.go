@@ -52,7 +52,6 @@ type Hub struct {
 	asking   list.List // of *Stream whose progress requests may have become answerable
 	now      time.Duration
 	opened   uint64 // streams, ever
-	paused   bool   // see Pause
 
 	reviewed   *auth.State
 	unreviewed int // streams, from the front, that have yet to be checked against it
@@ -97,7 +96,6 @@ func (h *Hub) EndAll(err error) {
 	for h.streams.Len() > 0 {
 		h.streams.Front().Value.(*Stream).dismiss(err)
 	}
-	h.paused = false
 }
 
 func (st *Stream) dismiss(err error) {
@@ -115,10 +113,7 @@ func (st *Stream) dismiss(err error) {
 // progress notices that are due. It reports whether there is more to do at once. Call it between
 // applying entries and Store.Tidy, after requests and resumptions, and at least every 100 ms.
 func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
-	if h.now = now; h.paused {
-		h.hold()
-		return false
-	}
+	h.now = now
 	more = h.reviewAccess(budget)
 	h.endUnread()
 	busy := 0
@@ -129,6 +124,7 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	}
 	for _, l := range h.lanes {
 		l.pump(max(budget/max(busy, 1), 1))
+		l.delivered.Store(l.revision)
 	}
 	h.hold()
 	more = h.answerProgress(budget) || more

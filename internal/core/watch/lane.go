@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 )
@@ -38,6 +39,8 @@ type lane struct {
 	revision int64
 	round    round
 	demoting bool // the last pump left watchers that must lag before the lane can move
+
+	delivered atomic.Int64 // revision, as of the last pump, for the watchers' places
 
 	lagging   list.List // of *Stream with lagging watchers, in turn; a full one drops out until Resume
 	unread    list.List // of *Stream that is charged for a response, the oldest first

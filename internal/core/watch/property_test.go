@@ -131,6 +131,7 @@ func (w *world) check(c *client, watchers []*expectation) {
 			w.checkNothingOwed(x, r.Header.Revision) // so no revision is split, and no notice is early
 		}
 	}
+	w.checkPlaces(c, watchers)
 }
 
 func (w *world) watch(c *client) *expectation {
@@ -150,21 +151,12 @@ func (w *world) watch(c *client) *expectation {
 	return x
 }
 
-func (*client) Pause() bool { return true }
-
-// pause has the store go on without the hub, as it does when it is copied into.
-func (w *world) pause(clients []*client, watchers [][]*expectation) {
-	for _, c := range clients {
-		c.resume(1000)
-	}
-	w.Pause(api.ErrNotServing)
-	for range w.random.IntN(20) {
-		w.write()
-		w.Pump(w.now+1, 100)
-		w.store.Tidy(10)
-	}
-	watchers[0] = append(watchers[0], w.watch(clients[0]))
-	w.Unpause()
+// checkPlaces takes a client that has read all that it was sent.
+func (w *world) checkPlaces(c *client, watchers []*expectation) {
+	c.watchers.Scan(func(id int64, live *watcher) bool {
+		w.checkNothingOwed(watchers[id], live.place.Next()-1)
+		return true
+	})
 }
 
 func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
@@ -183,11 +175,7 @@ func TestWatchersGetEveryEventOrACancellation(t *testing.T) {
 		w.sliceKeys = rapid.Int64Range(0, 2).Draw(t, "slice")
 		clients, watchers := []*client{w.client(), w.client(), w.client()}, make([][]*expectation, 3)
 		clients[0].For(share.Holder{Party: share.User(1)})
-		pauses := rapid.Bool().Draw(t, "pauses")
 		for range 1000 {
-			if pauses && w.random.IntN(40) == 0 {
-				w.pause(clients, watchers)
-			}
 			i := w.random.IntN(len(clients))
 			switch c, n := clients[i], w.random.IntN(100); {
 			case n < 3:

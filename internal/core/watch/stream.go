@@ -84,7 +84,7 @@ type Stream struct {
 	nextTurn                        int64 // the ID from which to look for a lagging watcher
 }
 
-// A watcher is up to date (group is set), lagging (lag is set), paused or canceled by compaction.
+// A watcher is up to date (group is set), lagging (lag is set) or canceled by compaction.
 type watcher struct {
 	span
 	stream *Stream
@@ -99,12 +99,12 @@ type watcher struct {
 
 	fragment, progress bool
 	resumed            bool // see api.MarkResumed
-	paused             bool
 	active             bool // has had events since the last periodic notice was due
 
 	group *group
 	slot  int
 	lag   *lag
+	place service.Place
 }
 
 // Request handles a client's request. Unknown ones are ignored, as in etcd.
@@ -116,9 +116,6 @@ func (st *Stream) request(r request, usersAreCurrent bool) {
 	h := st.hub
 	switch {
 	case st.inStreams == nil:
-		return
-	case h.paused:
-		st.postpone(r)
 		return
 	case !h.store.Whole():
 		st.end(api.ErrNotServing)
@@ -275,6 +272,9 @@ func (st *Stream) create(r request, usersAreCurrent bool) (answered bool) {
 	if w.progress && st.inPeriodic == nil {
 		st.progressDue, st.inPeriodic = h.now+h.ProgressEvery, h.periodic.PushBack(st)
 	}
+	if sink, ok := st.sink.(service.TrackingSink); ok {
+		sink.Track(&w.place)
+	}
 	st.reply(head{rev: revision, id: w.id, created: true})
 	if w.isGuard() {
 		return true
@@ -285,7 +285,7 @@ func (st *Stream) create(r request, usersAreCurrent bool) (answered bool) {
 		st.reached = revision
 	}
 	if w.next > revision {
-		st.lane.current.add(w)
+		st.lane.promote(w)
 	} else {
 		st.lane.startLag(w)
 		w.lag.first = true
@@ -356,6 +356,7 @@ func (st *Stream) cancel(id int64) {
 
 func (st *Stream) remove(w *watcher) {
 	if w.group != nil {
+		w.place.Stop()
 		st.lane.current.remove(w)
 	}
 	if w.lag != nil {

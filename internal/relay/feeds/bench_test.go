@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store"
@@ -130,7 +131,7 @@ func (b *bench) putBytes(key string, size int) {
 // carryUp gives a replica some of what was sent to it.
 func (b *bench) carryUp(r *replica, frames int) {
 	for ; frames > 0 && len(r.up) > 0; frames-- {
-		control, request := takeFirst(&r.up), new(pb.WatchRequest)
+		control, request := queue.TakeFirst(&r.up), new(pb.WatchRequest)
 		if err := proto.Unmarshal(control.Request, request); err != nil {
 			b.t.Fatal(err)
 		}
@@ -158,14 +159,14 @@ func (b *bench) carryUp(r *replica, frames int) {
 
 func (b *bench) carryDown(r *replica, frames int) {
 	for ; frames > 0 && len(r.down) > 0; frames-- {
-		b.Receive(r, takeFirst(&r.down))
+		b.Receive(r, queue.TakeFirst(&r.down))
 	}
 }
 
 // drain is one pass of the loop.
 func (b *bench) drain() (due time.Duration) {
 	for len(b.inbox) > 0 {
-		takeFirst(&b.inbox)()
+		queue.TakeFirst(&b.inbox)()
 	}
 	return b.Step()
 }

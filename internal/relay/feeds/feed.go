@@ -220,12 +220,12 @@ func (f *feed) proceed() {
 		return
 	}
 	for len(f.moving) > 0 && len(f.creating) < maxCreating {
-		if t := takeFirst(&f.moving); f.has(t) {
+		if t := queue.TakeFirst(&f.moving); f.has(t) {
 			f.create(t)
 		}
 	}
 	for len(f.moving) == 0 && len(f.queue) > 0 && f.mayStart(f.queue[0]) {
-		f.start(takeFirst(&f.queue))
+		f.start(queue.TakeFirst(&f.queue))
 	}
 	if f.needsLink() {
 		f.set.mover.await(f)

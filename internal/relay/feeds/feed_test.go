@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing"
@@ -91,7 +92,7 @@ func (c *reader) Send(head, events []byte) bool {
 }
 
 func (c *reader) takeCreation(resp *pb.WatchResponse) {
-	w := takeFirst(&c.asked)
+	w := queue.TakeFirst(&c.asked)
 	if resp.Canceled && (w.StartRevision < 0 || c.revokedAt != 0 && string(w.Key) == "0") {
 		return
 	}

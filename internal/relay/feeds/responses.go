@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
@@ -29,7 +30,7 @@ func (f *feed) receive(encoded []byte) {
 func heldBytes(encoded []byte) int64 { return int64(len(encoded) + overheadBytes) }
 
 func (f *feed) takeHeld() []byte {
-	encoded := takeFirst(&f.held)
+	encoded := queue.TakeFirst(&f.held)
 	f.set.heldRoom.Release(f.holder, heldBytes(encoded))
 	return encoded
 }
@@ -53,7 +54,7 @@ func (f *feed) take(encoded []byte) {
 	f.header.update(r.header)
 	switch t := f.topics[r.id]; {
 	case r.Created && len(f.creating) > 0:
-		f.takeCreation(takeFirst(&f.creating), &r)
+		f.takeCreation(queue.TakeFirst(&f.creating), &r)
 	case r.id == watching.WholeStream:
 		f.takeProgress(&r)
 	case t != nil:

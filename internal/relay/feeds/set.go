@@ -167,7 +167,7 @@ func (set *Set) Receive(from Link, data *api.WatchData) {
 }
 
 func (set *Set) passPending() {
-	next := takeFirst(&set.pending)
+	next := queue.TakeFirst(&set.pending)
 	set.pendingBytes -= len(next.response) + overheadBytes
 	set.pass(next)
 }
@@ -210,12 +210,4 @@ func (set *Set) EndAll() {
 		set.visits.First().eachStream(func(s *stream) { s.end(api.ErrNotServing) })
 	}
 	set.parted.places = nil
-}
-
-func takeFirst[T any](list *[]T) (first T) {
-	first, (*list)[0] = (*list)[0], first
-	if *list = (*list)[1:]; len(*list) == 0 {
-		*list = nil
-	}
-	return first
 }

@@ -38,6 +38,9 @@ func (s spec) request(id int64) *pb.WatchCreateRequest {
 	return r
 }
 
+// Trim returns a request for the same events under an ID, without a start, and with nothing superfluous.
+func Trim(r *pb.WatchCreateRequest, id int64) *pb.WatchCreateRequest { return specOf(r).request(id) }
+
 // guard returns the spec of a watch that needs the same permission as s, and is never sent anything.
 func (s spec) guard() spec { return spec{key: s.key, end: s.end, noPut: true, noDelete: true} }
 

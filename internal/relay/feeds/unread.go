@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/routing/watching"
 )
@@ -80,7 +81,7 @@ func (u *unreadEvents) release(s *stream) {
 	}
 	u.room.Release(d.payer, d.bytes)
 	for len(d.streams) > 0 && d.streams[0].debt != d {
-		takeFirst(&d.streams)
+		queue.TakeFirst(&d.streams)
 	}
 	u.charge(d)
 }

@@ -78,6 +78,17 @@ func (r *response) parse(encoded []byte) error {
 	return nil
 }
 
+// ParseHead reads a response as a service.WatchSink is given it, without looking at the events. Their last is taken
+// to be at the header's revision, since a replica's response covers all up to that.
+func ParseHead(head, events []byte) (id int64, _ watching.Response) {
+	var r response
+	_ = r.parse(head) // It was encoded in this process, or has been parsed before.
+	if len(events) > 0 {
+		r.LastEvent = r.Revision
+	}
+	return r.id, r.Response
+}
+
 // headFor returns the head with another watch ID. Most of a topic's watches have the same, and so share one.
 func (r *response) headFor(id int64) []byte {
 	if id == r.id {

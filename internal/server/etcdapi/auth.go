@@ -100,7 +100,7 @@ func (s pinnedStream) Context() context.Context { return s.ctx }
 func (s *Server) usersMayBeOld() bool {
 	st, _ := s.backend.Status()
 	_, isReplica := s.backend.(service.Maintainer)
-	return isReplica && !st.Serving
+	return isReplica && !st.Serving && !st.Forwarding
 }
 
 // response is what a caller gets for a command's answer. A replica that is out of service refuses no login for good. It gives a

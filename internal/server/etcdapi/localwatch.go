@@ -21,7 +21,7 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	leaderLost := g.streamLeader.lostFor(ctx)
 	woken := make(localSender, 1)
-	sink := &watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: woken, stays: stays(ctx)}
+	sink := &watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: woken}
 	defer sink.close()
 	source := g.backend.OpenWatch(sink, g.credentialOf(ctx), sink.holder)
 	defer source.Close()
@@ -31,7 +31,6 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		readWatchRequests(stream, requests, sink)
 	}()
 
-	var retired <-chan struct{} = g.retired
 	var held *pb.WatchRequest // until the sink has room
 	for {
 		next := requests
@@ -41,11 +40,8 @@ func (g *generation) watch(stream grpc.ServerStream) error {
 		select {
 		case held = <-next:
 		case <-woken:
-		case <-retired:
-			if !sink.paused.Swap(false) {
-				return errTryElsewhere
-			}
-			retired = g.ctx.Done() // It stays until the backend ends it, or the server closes.
+		case <-g.retired:
+			return errTryElsewhere
 		case <-leaderLost:
 			return rpctypes.ErrGRPCNoLeader
 		case <-ctx.Done():

@@ -26,7 +26,7 @@ func (g *generation) listMembers(local grpc.MethodDesc) grpc.MethodDesc {
 			return nil, err
 		}
 		_, isReplica := g.backend.(service.Maintainer)
-		if request.Linearizable || !isReplica {
+		if st, _ := g.backend.Status(); request.Linearizable || !isReplica || st.Forwarding {
 			return read.Handler(server, ctx, func(any) error { return nil }, nil)
 		}
 		return local.Handler(server, ctx, func(into any) error { proto.Merge(into.(proto.Message), request); return nil }, nil)

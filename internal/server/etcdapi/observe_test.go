@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -57,9 +56,7 @@ func TestAnObserverThatMayHaveMissedAValueEnds(t *testing.T) {
 func TestAnObserverOfAnUnchangedLeaderOutlastsACompaction(t *testing.T) {
 	f := start(t)
 	_, sink := f.observeFirstLeader(t)
-	f.update(func(st *service.Status) { st.WatchesPaused = true })
 	endAsCompacted(sink)
-	(<-f.calls).Done(service.Answer{Outcome: service.Refused, Err: api.ErrNotServing})
 	(<-f.calls).Done(lineAt(9, firstLeader))
 	if create := (<-(<-f.watches).requests).GetCreateRequest(); create.StartRevision != 10 {
 		t.Errorf("it watches %v", create)

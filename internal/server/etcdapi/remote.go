@@ -85,12 +85,6 @@ func (g *generation) offer(name string, m method) h2.Method {
 			if contends {
 				ctx = locks.WithEcho(ctx, s.Echo)
 			}
-			if contends && s.EtcdClient() {
-				ctx = context.WithValue(ctx, repeatsKey{}, true)
-			} else if contends {
-				g.staying.Add(1)
-				defer g.staying.Add(-1)
-			}
 			s.Finish(serve(remoteStream{s, ctx}))
 		}()
 	}}

@@ -65,8 +65,6 @@ type Server struct {
 
 	cannotServe atomic.Bool // it was cut off or out of service at the latest Adopt
 
-	reopensBy atomic.Int64 // likewise; see noteCatchingUp
-
 	mu        sync.Mutex
 	limits    h2.Limits
 	current   *generation // nil until a client needs one
@@ -94,7 +92,7 @@ func NewServer(b service.Backend, log *slog.Logger) *Server {
 	s.crowd, s.goodbyes = crowd, make(chan struct{})
 	close(s.goodbyes)
 	s.lines = locks.New(s.local())
-	s.lines.Lifetime, s.lines.Outlast, s.lines.Outwait = s.ctx, s.outlast, s.outwait
+	s.lines.Lifetime, s.lines.Outlast = s.ctx, s.outlast
 	s.inquiries = s.newGeneration()
 	s.running.Go(func() { s.leader.run(s.ctx, b) })
 	s.running.Go(func() { s.streamLeader.run(s.ctx, b) })

@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/server/h2"
@@ -26,7 +25,7 @@ const (
 	// Starved is Slow, but reads nothing more from those that it sends away.
 	Starved
 	// Shedding is for a replica that can answer nothing, and sends them all away. Writes already submitted get
-	// a grace period in which to finish; all other calls and streams end, with an error on which clients retry. But see stays.
+	// a grace period in which to finish; all other calls and streams end, with an error on which clients retry.
 	Shedding
 )
 
@@ -61,9 +60,6 @@ const (
 // lets in some of the clients that have been waiting.
 func (s *Server) Adopt(stance Stance) {
 	cannotServe := stance == CutOff || stance != Shedding && s.usersMayBeOld()
-	if stance == Shedding {
-		s.noteCatchingUp()
-	}
 	s.mu.Lock()
 	couldNotServe := s.cannotServe.Swap(cannotServe)
 	previous := s.usher.adopt(stance)
@@ -141,7 +137,6 @@ type generation struct {
 	remote    map[string]h2.Method // likewise, for the transport
 
 	retired chan struct{} // closed once its clients have been told to go
-	staying atomic.Int64  // calls that may outlast that: see stays
 }
 
 func (s *Server) newGeneration() *generation {
@@ -179,7 +174,6 @@ func (g *generation) sendAway() {
 	close(g.retired)
 	g.transport.Recall(errTryElsewhere, true)
 	g.transport.WakeAll()
-	stayed := false
 	for deadline, stopping := time.After(shedGrace), g.ctx.Done(); ; {
 		select {
 		case <-stopping:
@@ -188,11 +182,6 @@ func (g *generation) sendAway() {
 		case <-g.transport.Drained():
 			return
 		case <-deadline:
-			// One more grace follows the last call that stays, whose response has yet to be written.
-			if staying := g.staying.Load() > 0; stopping != nil && (staying || stayed) {
-				deadline, stayed = time.After(shedGrace), staying
-				continue
-			}
 			g.log.Debug("closing the connections of etcd clients that have not left")
 			return
 		}

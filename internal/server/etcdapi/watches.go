@@ -38,7 +38,6 @@ type watches struct {
 	requested    bool // the client has sent something
 	fromRevision bool // a watch has named its first, as one does that resumes
 	cameExpired  bool // its token had expired, and it was not readmitted
-	outstays     bool // its generation, until the backend ends it or the server closes
 }
 
 // startWatches does not block.
@@ -48,12 +47,9 @@ func (g *generation) startWatches(s *h2.Stream) {
 	expired, refused := g.expiredToken(ctx) != "", service.IsBadToken(g.credentialOf(ctx))
 	w := &watches{
 		generation: g, stream: s, ctx: ctx, leaderLost: g.streamLeader.lostFor(ctx), began: g.usher.now(), cameExpired: expired && refused,
-		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: s, resumes: s.EtcdClient(), stays: !s.EtcdClient()},
+		sink: watchSink{backlogs: g.backlogs, holder: g.holderOf(ctx), sender: s, resumes: s.EtcdClient()},
 	}
 	w.departure = newDeparture(w.began, expired && !refused)
-	if w.sink.stays {
-		g.staying.Add(1)
-	}
 	w.release = service.HoldToken(g.backend, g.credentialOf(ctx))
 	s.Handle(w)
 }
@@ -61,9 +57,6 @@ func (g *generation) startWatches(s *h2.Stream) {
 func (w *watches) Close() {
 	defer w.contain(w.stream.Finish)
 	visitOf(w.stream).sawStream(false)
-	if w.sink.stays {
-		w.staying.Add(-1)
-	}
 	if w.timer != nil {
 		w.timer.Stop()
 	}
@@ -175,13 +168,12 @@ func (w *watches) read() error {
 // considerLeaving returns an error if the stream must end now, for the server's sake.
 func (w *watches) considerLeaving() error {
 	retired := w.isRetired()
-	w.outstays = w.outstays || (retired && w.sink.paused.Load())
 	switch {
 	case isClosed(w.leaderLost):
 		return rpctypes.ErrGRPCNoLeader
 	case w.sink.resumes:
 		return w.depart(reasons{retired: retired, dismissed: w.stream.Dismissed(), cutOff: w.usher.stance() == CutOff})
-	case retired && (!w.outstays || w.generation.ctx.Err() != nil):
+	case retired:
 		return errTryElsewhere
 	}
 	return nil

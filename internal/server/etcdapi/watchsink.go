@@ -70,9 +70,7 @@ type watchSink struct {
 	holder   share.Holder
 	sender   interface{ Wake(poll.Urgency) }
 	resumes  bool
-	stays    bool
 	leaving  atomic.Bool
-	paused   atomic.Bool
 
 	mu      sync.Mutex
 	queue   []watchResponse
@@ -84,11 +82,6 @@ type watchSink struct {
 
 func (s *watchSink) Resumes() bool { return s.resumes }
 func (s *watchSink) Leaving() bool { return s.leaving.Load() }
-
-func (s *watchSink) Pause() bool {
-	s.paused.Store(s.stays)
-	return s.stays
-}
 
 func (s *watchSink) Send(head, events []byte) (room bool) {
 	r := watchResponse{head, events}

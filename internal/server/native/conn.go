@@ -49,6 +49,7 @@ type conn struct {
 
 	address share.Party
 	relay   bool
+	member  uint64 // see ServeMember, or else zero
 
 	// The reader's.
 	request   api.Request // scratch space

@@ -63,9 +63,16 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 	for _, conns := range audience {
 		for c := range conns {
 			c.notify(frame, withMembers)
+			if c.isOfRemovedMember(status) {
+				c.close()
+			}
 		}
 	}
 	return changed
+}
+
+func (c *conn) isOfRemovedMember(status *service.Status) bool {
+	return c.member != 0 && !slices.ContainsFunc(status.Members, func(m service.Member) bool { return m.ID == c.member })
 }
 
 // statusForClients is the backend's status, but with the last leader for the first electionTime

@@ -130,10 +130,21 @@ func (s *Server) LimitStreams(n int) { s.limits.streams = cmp.Or(n, s.limits.str
 
 // ServeConn takes over a connection whose preface has been read. It may return before the
 // connection has ended.
-func (s *Server) ServeConn(socket net.Conn) {
-	switch c := newConn(s, socket); {
+func (s *Server) ServeConn(socket net.Conn) { s.serve(newConn(s, socket)) }
+
+// ServeMember is ServeConn for another replica, which forwards its clients' calls and is believed about who they are.
+// The connection is closed if that member is removed.
+func (s *Server) ServeMember(member uint64, socket net.Conn) {
+	c := newConn(s, socket)
+	c.caller, c.relay = &service.Caller{Member: true}, true
+	c.member = member
+	s.serve(c)
+}
+
+func (s *Server) serve(c *conn) {
+	switch {
 	case !s.add(c):
-		_ = socket.Close()
+		_ = c.socket.Close()
 	case !c.park():
 		c.read(nil, nil)
 	}

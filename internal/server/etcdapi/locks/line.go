@@ -60,8 +60,6 @@ type Service struct {
 	// Outlast lets the later steps of a call outlive its token, until release is called. They must be made with the
 	// context that it returns, and be as service.MayOutlastToken says.
 	Outlast func(context.Context, api.Scope) (_ context.Context, release func())
-	// Outwait reports whether a step of a wait, which has failed and changed nothing, is to be made again. If so it first rests.
-	Outwait func(context.Context, error) bool
 
 	kv      pb.KVClient
 	leases  pb.LeaseClient
@@ -77,7 +75,6 @@ type Service struct {
 func New(conn grpc.ClientConnInterface) *Service {
 	s := &Service{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), watches: pb.NewWatchClient(conn)}
 	s.Outlast = func(ctx context.Context, _ api.Scope) (context.Context, func()) { return ctx, func() {} }
-	s.Outwait = func(context.Context, error) bool { return false }
 	s.stopping, s.stop = context.WithCancelCause(context.Background())
 	return s
 }
@@ -161,9 +158,7 @@ func (s *Service) takeTurn(ctx context.Context, p *place) (*pb.ResponseHeader, e
 
 	header, first, err := s.join(ctx, p)
 	for err == nil && !first {
-		if header, first, err = s.advance(ctx, p); err != nil && s.Outwait(ctx, err) {
-			err = nil
-		}
+		header, first, err = s.advance(ctx, p)
 	}
 	if err == nil && ctx.Err() != nil {
 		err = status.FromContextError(ctx.Err()).Err()

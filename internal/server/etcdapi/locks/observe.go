@@ -23,12 +23,10 @@ func (s *Service) Observe(req *v3electionpb.LeaderRequest, stream v3electionpb.E
 	o := &observer{service: s, name: req.Name, stream: stream}
 	for step := observerStep(o.findLeader); ; {
 		next, err := step(ctx)
-		switch {
-		case err == nil:
-			step = next
-		case o.revision == 0 || !s.Outwait(ctx, err):
+		if err != nil {
 			return err
 		}
+		step = next
 	}
 }
 
@@ -42,7 +40,7 @@ type observer struct {
 	leader   *mvccpb.KeyValue // as last sent, or nil if there is none
 }
 
-// An observerStep returns the next. One that fails can be made again.
+// An observerStep returns the next.
 type observerStep func(context.Context) (observerStep, error)
 
 // findLeader reads who led at the observer's revision.

@@ -1,9 +1,7 @@
 package etcdapi
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -12,33 +10,11 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
-	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
-// A pausingBackend has stopped serving in a step whose status is yet to be published.
-type pausingBackend struct {
-	*fakeBackend
-	pauses bool
-}
-
-func (b pausingBackend) FreshStatus(ctx context.Context) *service.Status {
-	b.update(func(st *service.Status) { st.Serving, st.WatchesPaused = false, b.pauses })
-	return b.fakeBackend.FreshStatus(ctx)
-}
-
-func TestAWaitStaysThoughItsStepIsRefusedBeforeThePauseIsPublished(t *testing.T) {
-	for _, pauses := range []bool{true, false} {
-		s := NewServer(pausingBackend{newFakeBackend(), pauses}, slog.New(slog.DiscardHandler))
-		if again := s.outwait(t.Context(), errTryElsewhere); again != pauses {
-			t.Errorf("watches paused %t, but step made again %t", pauses, again)
-		}
-		s.Close()
-	}
-}
-
 // observeNobody returns an observer of an election that has no leader, and the sink of its watch.
-func (f *fixture) observeNobody(t *testing.T) (v3electionpb.Election_ObserveClient, service.PausingSink) {
+func (f *fixture) observeNobody(t *testing.T) (v3electionpb.Election_ObserveClient, service.WatchSink) {
 	observer, err := v3electionpb.NewElectionClient(f.dial(t)).Observe(t.Context(), &v3electionpb.LeaderRequest{Name: []byte("e")})
 	if err != nil {
 		t.Fatal(err)
@@ -46,14 +22,12 @@ func (f *fixture) observeNobody(t *testing.T) (v3electionpb.Election_ObserveClie
 	(<-f.calls).Done(service.Answer{Body: encode(&pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 5}})})
 	w := <-f.watches
 	<-w.requests
-	return observer, w.sink.(service.PausingSink)
+	return observer, w.sink
 }
 
-func TestAnObserverHearsOfALeaderThatCameDuringAPause(t *testing.T) {
+func TestAnObserverHearsOfALeaderThatCameWhileItsWatchLagged(t *testing.T) {
 	f := start(t)
 	observer, sink := f.observeNobody(t)
-	sink.Pause()
-	f.server.Adopt(Shedding)
 	event := func(kind mvccpb.Event_EventType, key, value string, revision int64) *mvccpb.Event {
 		return &mvccpb.Event{Type: kind, Kv: &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value), ModRevision: revision}}
 	}
@@ -90,26 +64,11 @@ func TestAnObserverWatchesOnlyItsLeaderOnceThereIsOne(t *testing.T) {
 func TestAnObserverOfNobodyEndsAtACompactionSinceALeaderMayHaveComeAndGone(t *testing.T) {
 	f := start(t)
 	observer, sink := f.observeNobody(t)
-	f.update(func(st *service.Status) { st.WatchesPaused = true })
 	sink.Send(encode(&pb.WatchResponse{Header: new(pb.ResponseHeader), Canceled: true, CompactRevision: 8}), nil)
-	(<-f.calls).Done(service.Answer{Outcome: service.Refused, Err: api.ErrNotServing})
 	f.answerAll(t, service.Answer{Body: encode(&pb.RangeResponse{
 		Header: &pb.ResponseHeader{Revision: 9}, Kvs: []*mvccpb.KeyValue{{Key: []byte("e/1"), ModRevision: 6}},
 	})})
 	if _, err := observer.Recv(); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		t.Error(err)
-	}
-}
-
-func TestAnObserverOutwaitsAPauseThatBeginsBeforeItsWatchOpens(t *testing.T) {
-	f := start(t)
-	observer, sink := f.observeNobody(t)
-	f.update(func(st *service.Status) { st.WatchesPaused = true })
-	sink.End(api.ErrNotServing)
-	select {
-	case err := <-async(observer.Recv):
-		t.Error(err)
-	case <-f.calls:
-	case <-f.watches:
 	}
 }

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/quarrystone/steadyhand/client"
+	"github.com/quarrystone/steadyhand/internal/harness/local"
+)
+
+// A strait stands before a replica's peer port. While it is narrow the replica hears its peers, but cannot keep up with large writes.
+type strait struct {
+	io.Reader
+	narrow *atomic.Bool
+}
+
+func (s strait) Read(p []byte) (int, error) {
+	if s.narrow.Load() {
+		time.Sleep(2 * time.Millisecond)
+		p = p[:min(len(p), 512)]
+	}
+	return s.Reader.Read(p)
+}
+
+func openStrait(t *testing.T, address string, narrow *atomic.Bool) string {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	carry := func(in net.Conn) {
+		defer in.Close()
+		out, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		if err != nil {
+			return
+		}
+		go func() {
+			defer out.Close()
+			_, _ = io.Copy(out, strait{in, narrow})
+		}()
+		_, _ = io.Copy(in, out)
+	}
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			go carry(in)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAReplicaThatIsBehindForwardsAsItsClients(t *testing.T) {
+	var narrow [3]atomic.Bool
+	straits := 0
+	s := startSecuredWith(t, local.Config{Replicas: 3, Flags: []string{"--memory-budget=1GiB", "--keep-stock-clients=false"},
+		PeerRelay: func(address string) (string, error) {
+			straits++
+			return openStrait(t, address, &narrow[straits-1]), nil
+		}})
+	s.addUser("ann")
+	leader, err := s.Leader(patient(t))
+	must(t, err)
+	behind := (leader + 1) % 3
+	only := s.Endpoints()[behind : behind+1]
+	byCertificate := s.connect(clientv3.New, clientv3.Config{Endpoints: only, TLS: s.as("ann")})
+	events := byCertificate.Watch(t.Context(), "ann/k", clientv3.WithCreatedNotify())
+	<-events
+	lease, err := byCertificate.Grant(patient(t), 60)
+	must(t, err)
+	version := int64(0)
+	use := func(cli *clientv3.Client) {
+		t.Helper()
+		s.do(cli.Put(patient(t), "ann/k", "v"))
+		s.do(cli.KeepAliveOnce(patient(t), lease.ID))
+		version++
+		if got, err := cli.Get(patient(t), "ann/k"); err != nil || got.Kvs[0].Version != version {
+			t.Fatalf("after put %d: %v, %v", version, got, err)
+		}
+		resp := <-events
+		for resp.IsProgressNotify() {
+			resp = <-events
+		}
+		if len(resp.Events) != 1 || resp.Events[0].Kv.Version != version {
+			t.Fatalf("after put %d the watch got %+v", version, resp)
+		}
+		if _, err := cli.Put(patient(t), "bob/k", "v"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Fatalf("a put beyond its rights: %v", err)
+		}
+	}
+	use(byCertificate)
+
+	narrow[behind].Store(true)
+	outrunTail(t, s.connect(client.New, clientv3.Config{Endpoints: s.Endpoints()[leader : leader+1], TLS: s.as("root")}))
+	s.do(byCertificate.Get(patient(t), "ann/k")) // which the replica may take, and could not answer for minutes
+	use(byCertificate)
+	byPassword := s.connect(clientv3.New, clientv3.Config{Endpoints: only, TLS: s.guest, Username: "ann", Password: "ann"})
+	use(byPassword)
+	guest := s.connect(clientv3.New, clientv3.Config{Endpoints: only, TLS: s.guest})
+	if _, err := guest.Get(patient(t), "ann/k"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("a guest's read: %v", err)
+	}
+	refused := <-byPassword.Watch(patient(t), "bob/k")
+	says(t, "a watch beyond its rights", refused.Err(), "permission denied")
+	awaitLogLine(t, s.Cluster, behind, "is forwarding")
+
+	narrow[behind].Store(false)
+	for !strings.Contains(s.Log(behind), "no longer forwarding") && version < 10_000 {
+		use(byPassword)
+	}
+	awaitLogLine(t, s.Cluster, behind, "no longer forwarding")
+	for range 20 {
+		use(byCertificate)
+	}
+}
+
+func awaitLogLine(t *testing.T, c *local.Cluster, i int, line string) {
+	t.Helper()
+	eventually(t, func() error {
+		if !strings.Contains(c.Log(i), line) {
+			return fmt.Errorf("no %q in the log", line)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,146 @@
+package forward
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/relay"
+)
+
+// Submit is service.Backend's.
+func (s *Switch) Submit(call *service.Call) {
+	status, _ := s.cfg.Replica.Status()
+	switch to := s.ready.Load(); {
+	case to != nil:
+		to.Submit(call)
+	case status.Serving && !status.Forwarding:
+		c := s.newLocalCall(call)
+		s.calls.add(c)
+		call.Done = c.done
+		s.cfg.Replica.Submit(call)
+	case status.Forwarding:
+		s.newLocalCall(call).forwardOr(func() { s.cfg.Replica.Submit(call) })
+	default:
+		s.cfg.Replica.Submit(call)
+	}
+}
+
+// A localCall is a call as it was before the replica, which may change it, was given it.
+type localCall struct {
+	owner   *Switch
+	call    service.Call
+	command api.Command
+	began   time.Time // if it has a timeout
+
+	// Its shard's mutex guards these.
+	slot      int // or unlisted
+	takenBack bool
+}
+
+const unlisted = -1
+
+func (s *Switch) newLocalCall(call *service.Call) *localCall {
+	from := call.Command
+	c := &localCall{owner: s, call: *call, command: api.Command{
+		Op: from.Op, Body: from.Body, Credential: from.Credential,
+		Session: from.Session, Sequence: from.Sequence, Born: from.Born, LowestUnanswered: from.LowestUnanswered,
+	}}
+	c.call.Command = &c.command
+	if call.Timeout > 0 {
+		c.began = time.Now()
+	}
+	return c
+}
+
+// done takes the replica's answer.
+func (c *localCall) done(a service.Answer) {
+	switch takenBack := c.owner.calls.remove(c); {
+	case takenBack:
+	case a.Outcome == service.Refused && errors.Is(a.Err, api.ErrNotServing):
+		c.forwardOr(func() { c.call.Done(a) })
+	default:
+		c.call.Done(a)
+	}
+}
+
+// forwardOr is for a call that has not run.
+func (c *localCall) forwardOr(otherwise func()) {
+	c.owner.await(func(to *runningRelay) {
+		if to == nil {
+			otherwise()
+		} else {
+			c.forward(to)
+		}
+	})
+}
+
+func (c *localCall) forward(to Source) {
+	if c.call.Timeout > 0 {
+		c.call.Timeout = max(c.call.Timeout-time.Since(c.began), time.Millisecond)
+	}
+	to.Submit(&c.call)
+}
+
+// mayRunTwice is false for a call with a Room, which the replica could use after the other copy had been answered.
+func (c *localCall) mayRunTwice() bool {
+	return c.call.Room == nil && (service.IsRenewal(&c.command) || relay.OnlyReads(&c.command))
+}
+
+// localCalls are those that the replica has not answered. They are divided by connection, to keep the mutexes quiet.
+type localCalls [64]callShard
+
+type callShard struct {
+	mu    sync.Mutex
+	calls []*localCall
+	_     [32]byte // the rest of a cache line
+}
+
+func (l *localCalls) shardOf(c *localCall) *callShard { return &l[c.call.Client%uint64(len(l))] }
+
+func (l *localCalls) add(c *localCall) {
+	shard := l.shardOf(c)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	c.slot = len(shard.calls)
+	shard.calls = append(shard.calls, c)
+}
+
+func (l *localCalls) remove(c *localCall) (takenBack bool) {
+	shard := l.shardOf(c)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if c.slot != unlisted {
+		last := len(shard.calls) - 1
+		shard.calls[c.slot] = shard.calls[last]
+		shard.calls[c.slot].slot = c.slot
+		shard.calls[last] = nil
+		shard.calls = shard.calls[:last]
+	}
+	return c.takenBack
+}
+
+// takeBack forwards the calls that may run twice. The others are left to the replica, which alone can tell their outcome.
+func (l *localCalls) takeBack(to Source) {
+	for i := range l {
+		for _, c := range l[i].takeRepeatable() {
+			c.forward(to)
+		}
+	}
+}
+
+func (shard *callShard) takeRepeatable() (taken []*localCall) {
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	for _, c := range shard.calls {
+		c.slot = unlisted
+		c.takenBack = c.mayRunTwice()
+		if c.takenBack {
+			taken = append(taken, c)
+		}
+	}
+	shard.calls = nil
+	return taken
+}
