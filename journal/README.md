@@ -398,7 +398,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B267](b267-risk-beside-starting-member.md): `accept-risk` went on without a member that was still reading its folder.
 - [B268](b268-skip-spares-watch.md): a relay spared a watch across a skip that used its revision again.
 - [B269](b269-hung-follower-freezes.md): a follower whose disk was hung or full stopped applying, and its clients lost their leases.
-- [B270](b270-copy-ends-watches.md): a replica that had to catch up ended the watches and waits of clients that do not resume them (partly open).
+- [B270](b270-copy-ends-watches.md): a replica that had to catch up ended the watches and waits of clients that do not resume them.
 - [B271](b271-side-link-stuck.md): behind a load balancer, a relay kept sending range reads to a removed member.
 - [B272](b272-allowed-names-one-way.md): a certificate with none of the allowed names became a peer, by being called.
 - [B273](b273-skip-in-old-log.md): a skip in a log that `db2dd87` wrote lost every later lease.
@@ -426,7 +426,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [Offline salvage](offline-salvage.md): why `--skip-command` was deleted, and what replaced it.
 - [Discarded checkpoints](discard-excused-damage.md): the simulator excused too much damage.
 - [B294](b294-narrow-fetch-twice.md): a follower on a narrow link fetched each large entry twice, and did not catch up.
-- [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait (open).
+- [B295](b295-brief-stall-fails-calls.md): since B269, a brief stall of a follower's disk fails calls that used to wait.
 - [B296](b296-one-leader-stops-all.md): one replica that was not told of a skip stopped the whole cluster.
 - [B297](b297-observer-misses-values.md): a fix had an observer miss a leader's values in silence, and was undone.
 - [B298](b298-side-link-redial.md): a side link that cannot be dialled stalls a relay's range reads again and again.
@@ -447,3 +447,5 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B314](b314-real-configurations.md): ordinary spellings of a configuration stopped the program.
 - [B319](b319-lock-on-nfs.md): the data folder's lock did not cross hosts.
 - [B500](b500-deletion-scans-watchers.md): a large deletion visited every watcher, and each that it concerned read all of it.
+- [Forwarding](forwarding.md): a replica that is behind answers from its peers, and pauses no watch.
+- [B530](b530-unrequested-notice.md): steering gave Kubernetes a bookmark that it had not asked for.

@@ -1,5 +1,7 @@
 # B270: a replica that had to catch up ended the watches and waits of clients that do not resume them
 
+The pause that this entry describes, and its tests, have been replaced by [forwarding](forwarding.md). Of what remained, only the case of a fragmented revision still does.
+
 **Found by** an independent test of the clients.
 
 **How it showed.** A follower was paused while more than the log's tail was written. On waking it copied the state. A Python watch, a JSON watch and a waiting JSON Lock failed with "this replica is not serving". etcd kept all three.

@@ -1,4 +1,4 @@
-# B295: since B269, a brief stall of a follower's disk fails calls that used to wait (open)
+# B295: since B269, a brief stall of a follower's disk fails calls that used to wait
 
 **Found by** an independent test of the fix for [B269](b269-hung-follower-freezes.md).
 
@@ -9,7 +9,7 @@ Also, a change of leader puts such a replica back in service for 1.5 s, with its
 
 **Cause.** A replica that its disk has kept behind for `leftBehindAfter` stops serving, and that turns away clients with no other endpoint too. `noteLeftBehind` begins its count again whenever no leader is reported.
 
-**Not fixed,** and no fix was tried. One would move only the clients that have another endpoint, as a slow replica does. B269's fix stays, since the old bug was worse:
-in a longer hang, 4 of 12 sessions with every endpoint ended without it, and none with it.
+**Fix.** Such a replica [forwards](forwarding.md). `noteLeftBehind` now ends its count only when no quorum is ahead, whoever leads. A backup still ends, since it is of that replica's own state.
+B269's fix stays, since the old bug was worse: in a longer hang, 4 of 12 sessions with every endpoint ended without it, and none with it.
 
-**Test.** `sim.TestAFollowerServesThroughABriefStallOfItsDisk` and `sim.TestAChangeOfLeaderDoesNotPutAShortDiskBackInService` are expected to fail. Both use a disk that is short of room.
+**Test.** `sim.TestAFollowerServesThroughABriefStallOfItsDisk`, `sim.TestAChangeOfLeaderDoesNotPutAShortDiskBackInService` and `steadyhand.TestAReplicaThatIsBehindForwardsAsItsClients`.
