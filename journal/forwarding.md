@@ -18,5 +18,7 @@ The hub's pause, the waits that outlasted shedding, and the locks' repetition of
 **What it cannot do.** Forwarded bytes still pass through the replica's processor and link. With 5% of a core, or 10% loss, a client of etcd's that watches every write and makes no call still lags.
 It is never steered, because only a call can put a client on trial. Ending its stream while the replica is slow, as is done while it is cut off, would move it, but a client with one endpoint would then reopen its stream every second. That was not tried.
 
+A write that the replica had already taken stays with it. Sending it again under the frontend's lent identity was considered, but the frontend relies on being the only sender in that session.
+
 **Tests.** `forward.TestAStreamThatMovesLooksUnbroken` moves a stream between two real hubs that stall at random. `steadyhand.TestAReplicaThatIsBehindForwardsAsItsClients` uses real processes, TLS, a password and certificates.
 `watch.TestWatchersGetEveryEventOrACancellation` now checks that no place passes an event that was not sent.
