@@ -66,3 +66,22 @@ func TestABusyStateLoopIsNotSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaWithAStuckStateLoopForwardsUnlessAllHaveOne(t *testing.T) {
+	for name, seat := range map[string]int{"leader": 0, "follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := warm(t, staged())
+			all := seats(c)
+			behind := func() bool { return all[seat].Status().Behind }
+			all[seat].StallState(2 * time.Second)
+			within(t, c, 1500*ms, "forwarding", behind)
+			within(t, c, 3*time.Second, "serving itself", func() bool { return !behind() })
+			for _, m := range all {
+				m.StallState(2 * time.Second)
+			}
+			if c.RunUntil(1900*ms, behind) {
+				t.Error("it forwards to replicas that are no better off")
+			}
+		})
+	}
+}
