@@ -9,15 +9,21 @@ type TrackingSink interface {
 	Track(*Place)
 }
 
+// A Frontier is the revision through which a source has served all its watches that are up to date.
+type Frontier struct{ revision atomic.Int64 }
+
+// Advance moves it.
+func (f *Frontier) Advance(revision int64) { f.revision.Store(revision) }
+
 // A Place is how far a watch has got, which for a quiet one is much further than its responses show.
 // Only the watch's source changes it. Any goroutine may call Next.
 type Place struct {
 	stoppedAt atomic.Int64
-	delivered atomic.Pointer[atomic.Int64] // nil unless the watch is up to date
+	delivered atomic.Pointer[Frontier] // nil unless the watch is up to date
 }
 
 // Follow says that until Stop, the watch has been sent every event up to the revision in delivered.
-func (p *Place) Follow(delivered *atomic.Int64) { p.delivered.Store(delivered) }
+func (p *Place) Follow(delivered *Frontier) { p.delivered.Store(delivered) }
 
 // Stop leaves the place where it is.
 func (p *Place) Stop() {
@@ -28,7 +34,7 @@ func (p *Place) Stop() {
 // Next returns a revision before which the watch has been sent all its events. It may be zero.
 func (p *Place) Next() int64 {
 	if delivered := p.delivered.Load(); delivered != nil {
-		revision := delivered.Load()
+		revision := delivered.revision.Load()
 		if stillFollows := p.delivered.Load() != nil; stillFollows {
 			return revision + 1
 		}

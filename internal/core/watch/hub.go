@@ -124,7 +124,7 @@ func (h *Hub) Pump(now time.Duration, budget int) (more bool) {
 	}
 	for _, l := range h.lanes {
 		l.pump(max(budget/max(busy, 1), 1))
-		l.delivered.Store(l.revision)
+		l.delivered.Advance(l.revision)
 	}
 	h.hold()
 	more = h.answerProgress(budget) || more

@@ -5,9 +5,10 @@ import (
 	"hash/maphash"
 	"slices"
 	"sort"
-	"sync/atomic"
 
 	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
 const (
@@ -40,7 +41,7 @@ type lane struct {
 	round    round
 	demoting bool // the last pump left watchers that must lag before the lane can move
 
-	delivered atomic.Int64 // revision, as of the last pump, for the watchers' places
+	delivered service.Frontier // revision, as of the last pump, for the watchers' places
 
 	lagging   list.List // of *Stream with lagging watchers, in turn; a full one drops out until Resume
 	unread    list.List // of *Stream that is charged for a response, the oldest first
