@@ -58,6 +58,19 @@ These are single runs of the scenarios, on seed 1.
 | `peak-bandwidth`, recovery | 100 ms | 200 ms |
 | `peak-bandwidth-pauses`, recovery | 100 ms | 300 ms |
 
+**With real processes,** on a quiet 32-core machine, `861b0a1` and `9f9feeb` ran in turn: 60,000 writes a second for 12 s, 100,000 keys, 2 ms, 1 Gbit/s. The second has much other work too.
+
+| Run | Failed before | Failed after | p99 after |
+|---|--:|--:|--:|
+| 1 | 336,835 | **1,412** | 2,475 ms |
+| 2 | 325,626 | 0 | 24 ms |
+| 3 | 345,531 | 0 | 23 ms |
+
+**The first is a miss, and its cause is not known.** Two replicas sent next to nothing, so they had no clients, and the other three sent 90 MB/s each. The bulk load before it may have left those two behind.
+
+**Wrong guess.** The leader let a copied batch keep its duplicates, since they cost its link nothing. But in an overload replicas then applied about 200,000 writes a second of 180,000 offered.
+A gap now names the commands that were left out, and the follower cuts its copy likewise. That came after the runs above, and was not measured.
+
 **The cost: a narrowed link is less plain.** In the last row the leader's link is cut to 400 Mbit/s. That was far below what it sent, and is now nearly enough, so its queue grows slowly. The test wants it
 replaced within 75 ms, and that took 278 to 314. Raising `narrowedShare` to 0.8 gave 89 ms, but made the leader's pause on noisy VMs miss on a second seed of eight. [A stricter rule](data/fan-out-narrowed-sooner.patch) gained nothing.
 Neither was kept. **The limit of 75 ms now applies only with spreading turned off,** and the default is held to recovery within a second. A new case, spread and cut to 170 Mbit/s, took 80 ms, and was not kept.

@@ -20,6 +20,9 @@ A follower commits only what the leader has *released*. That gives the leader's 
 | 2.4 ms | 7.4, 8.2, 9.4, 10.9 | 5.2, 6.6, 7.8, 9.0 |
 | 10.4 ms | 29.2, 32.6, 34.3, 35.9 | 21.3, 22.9, 27.1, 31.8 |
 
+With real processes on a quiet 32-core machine, `861b0a1` and `9f9feeb` ran in turn, for 12 s on 100,000 keys, with round trips of 10 ms. The second has much other work too.
+The medians were 37.5, 38.1 and 38.2 ms, and then 28.9, 31.7 and 29.3. That is 3.3 to 3.4 times a ping, and then 2.5 to 2.6.
+
 **Cost.** At any distance a follower goes from 1.3 cores to 1.75, and the leader from 2.15 to 1.9. That buys next to nothing within one zone, so it begins at a round trip of 1 ms.
 That is the least ever seen, which load cannot raise.
 

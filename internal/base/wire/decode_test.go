@@ -74,19 +74,20 @@ func BenchmarkDecode(b *testing.B) {
 func TestAFilteredBatchLosesOnlyWhatIsRefused(t *testing.T) {
 	b := sampleBatch(200, 10)
 	whole, seen := b.Encode(), 0
-	got, err := whole.Filter(func(*api.Command) bool {
+	refused, err := whole.Refused(func(*api.Command) bool {
 		seen++
 		return seen != 1 && seen != 200
 	})
+	got := whole.Without(refused)
 	b.Commands = b.Commands[1:199]
 	if err != nil || !bytes.Equal(got, b.Encode()) {
 		t.Errorf("got %v and %v", got.Decode(), err)
 	}
 	all := func(*api.Command) bool { return true }
-	if n := testing.AllocsPerRun(10, func() { _, _ = whole.Filter(all) }); n > 8 {
+	if n := testing.AllocsPerRun(10, func() { _, _ = whole.Refused(all) }); n > 8 {
 		t.Errorf("it allocates %v times", n)
 	}
-	if _, err := whole[:len(whole)-1].Filter(all); err == nil {
+	if _, err := whole[:len(whole)-1].Refused(all); err == nil {
 		t.Error("a batch that is cut short passes")
 	}
 }
@@ -98,7 +99,7 @@ func BenchmarkBatch(b *testing.B) {
 	for name, do := range map[string]func(){
 		"encode": func() { batch.Encode() },
 		"decode": func() { encoded.Decode() },
-		"filter": func() { _, _ = encoded.Filter(func(*api.Command) bool { return true }) },
+		"filter": func() { _, _ = encoded.Refused(func(*api.Command) bool { return true }) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

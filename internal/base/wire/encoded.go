@@ -39,13 +39,13 @@ func (b EncodedBatch) Decode() *Batch {
 	return batch
 }
 
-// Filter returns the batch without the commands that keep refuses, or b itself if there are none. It allocates
+// Refused returns the positions, from 1, of the commands that keep refuses. It allocates
 // nothing for a command, so what keep is shown lasts only for that call. It fails if the batch is malformed.
-func (b EncodedBatch) Filter(keep func(*api.Command) bool) (EncodedBatch, error) {
+func (b EncodedBatch) Refused(keep func(*api.Command) bool) ([]uint32, error) {
 	var command api.Command
 	var others Batch
-	var refused []int
-	position := 0
+	var refused []uint32
+	position := uint32(0)
 	err := splitFields(b, batchCommandsField, others.UnmarshalVTUnsafe, func(encoded []byte) error {
 		command = api.Command{}
 		position++
@@ -55,21 +55,21 @@ func (b EncodedBatch) Filter(keep func(*api.Command) bool) (EncodedBatch, error)
 		}
 		return err
 	})
-	if err != nil || len(refused) == 0 {
-		return b, err
-	}
-	return b.without(refused)
+	return refused, err
 }
 
-// without copies a batch, but for the commands at some positions, which rise and count from 1.
-func (b EncodedBatch) without(positions []int) (EncodedBatch, error) {
+// Without returns a well-formed batch but for the commands at some positions, which rise and count from 1.
+func (b EncodedBatch) Without(positions []uint32) EncodedBatch {
+	if len(positions) == 0 {
+		return b
+	}
 	rest := make([]byte, 0, len(b))
 	copyField := func(field []byte) error {
 		rest = append(rest, field...)
 		return nil
 	}
-	position := 0
-	err := splitFields(b, batchCommandsField, copyField, func(encoded []byte) error {
+	position := uint32(0)
+	_ = splitFields(b, batchCommandsField, copyField, func(encoded []byte) error {
 		position++
 		if _, unwanted := slices.BinarySearch(positions, position); !unwanted {
 			rest = protowire.AppendTag(rest, batchCommandsField, protowire.BytesType)
@@ -77,7 +77,7 @@ func (b EncodedBatch) without(positions []int) (EncodedBatch, error) {
 		}
 		return nil
 	})
-	return rest, err
+	return rest
 }
 
 // ID returns the batch's, or zero if it has none.

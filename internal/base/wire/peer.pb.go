@@ -873,6 +873,8 @@ type Gap struct {
 	At            uint32                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"` // where in data it belongs
 	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Omitted       []uint32               `protobuf:"varint,350,rep,packed,name=omitted,proto3" json:"omitted,omitempty"` // the commands that the leader left out of it, counting from 1
+	Size          uint32                 `protobuf:"varint,351,opt,name=size,proto3" json:"size,omitempty"`              // of what is left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +926,20 @@ func (x *Gap) GetBoot() uint64 {
 func (x *Gap) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Gap) GetOmitted() []uint32 {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
+}
+
+func (x *Gap) GetSize() uint32 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -2337,11 +2353,13 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x14.steadyhand.wire.GapR\x04gaps\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"A\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"q\n" +
 	"\x03Gap\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\rR\x02at\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"F\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x19\n" +
+	"\aomitted\x18\xde\x02 \x03(\rR\aomitted\x12\x13\n" +
+	"\x04size\x18\xdf\x02 \x01(\rR\x04size\"F\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

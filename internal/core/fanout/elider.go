@@ -28,7 +28,8 @@ type Elider struct {
 
 type copied struct {
 	holders []uint64 // for whom it has yet to be left out
-	size    int      // If commands have been left out of what is logged, the copies are of no use.
+	size    int      // as it is logged. One that came twice may also be in the log with other commands.
+	omitted []uint32
 }
 
 // A route leads from one run of a frontend to one follower.
@@ -45,10 +46,11 @@ func NewElider() *Elider {
 	return &Elider{batches: recent[*copied]{limit: notedBytes}, supplies: map[route]supply{}}
 }
 
-// Note is told who has copies of a batch that is about to be logged. It takes over holders.
-func (l *Elider) Note(id wire.BatchID, size int, holders []uint64) {
+// Note is told who has copies of a batch that is about to be logged, in so many bytes, less some commands.
+// It takes over holders.
+func (l *Elider) Note(id wire.BatchID, size int, omitted []uint32, holders []uint64) {
 	if _, known := l.batches.get(id); !known && len(holders) > 0 {
-		l.batches.put(id, &copied{holders, size}, 8*len(holders))
+		l.batches.put(id, &copied{holders, size, omitted}, 8*len(holders)+4*len(omitted))
 	}
 }
 
@@ -63,7 +65,10 @@ func (l *Elider) Elide(e *wire.LogEntry, follower uint64, now time.Duration) {
 		}
 		rest = append(rest, e.Data[from:at]...)
 		from = at + len(batch)
-		e.Gaps = append(e.Gaps, &wire.Gap{At: uint32(len(rest)), Boot: id.Boot, Number: id.Number})
+		c, _ := l.batches.get(id)
+		e.Gaps = append(e.Gaps, &wire.Gap{
+			At: uint32(len(rest)), Boot: id.Boot, Number: id.Number, Omitted: c.omitted, Size: uint32(c.size),
+		})
 	}
 	if HasGaps(e) {
 		e.Checksum = crc32.Checksum(e.Data, castagnoli)
@@ -101,18 +106,12 @@ func (l *Elider) useRoute(r route, now time.Duration) bool {
 
 // Supply returns the batches of an encoded entry that a follower has found missing.
 func (l *Elider) Supply(entry []byte, missing []*wire.Gap, follower uint64, now time.Duration) []*wire.Copy {
-	whole := map[wire.BatchID]wire.EncodedBatch{}
-	for _, batch := range wire.BatchesIn(entry) {
-		if id := batch.ID(); len(batch) > len(whole[id]) {
-			whole[id] = batch
-		}
-	}
 	var copies []*wire.Copy
-	for _, g := range missing {
-		if batch, found := whole[gapID(g)]; found {
-			delete(whole, gapID(g))
-			copies = append(copies, &wire.Copy{Boot: g.Boot, Number: g.Number, Data: batch})
-			l.noteMiss(route{g.Boot, follower}, now)
+	for _, batch := range wire.BatchesIn(entry) {
+		id := batch.ID()
+		if slices.ContainsFunc(missing, func(g *wire.Gap) bool { return gapID(g) == id && int(g.Size) == len(batch) }) {
+			copies = append(copies, &wire.Copy{Boot: id.Boot, Number: id.Number, Data: batch})
+			l.noteMiss(route{id.Boot, follower}, now)
 		}
 	}
 	return copies

@@ -30,7 +30,7 @@ func entryOf(batches ...*wire.Batch) []byte {
 }
 
 func note(l *Elider, b *wire.Batch) {
-	l.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, b.SizeVT(), []uint64{follower})
+	l.Note(wire.BatchID{Boot: b.Boot, Number: b.Number}, b.SizeVT(), nil, []uint64{follower})
 }
 
 func appendOf(l *Elider, entry []byte, now time.Duration) (Append, *wire.LogEntry) {
@@ -42,7 +42,7 @@ func appendOf(l *Elider, entry []byte, now time.Duration) (Append, *wire.LogEntr
 func TestABatchThatIsLoggedWholeAndCutIsSentOnlyWhole(t *testing.T) {
 	whole, cut := batchOf(1, 2), batchOf(1, 1)
 	for _, entry := range [][]byte{entryOf(whole, cut), entryOf(cut, whole)} {
-		sent := NewElider().Supply(entry, []*wire.Gap{{Boot: 7, Number: 1}}, follower, 0)
+		sent := NewElider().Supply(entry, []*wire.Gap{{Boot: 7, Number: 1, Size: uint32(whole.SizeVT())}}, follower, 0)
 		if len(sent) != 1 || !bytes.Equal(sent[0].Data, copyOf(whole).Data) {
 			t.Errorf("the leader sent %v", sent)
 		}
@@ -95,5 +95,23 @@ func TestALeaderSendsWholeWhatKeepsGoingMissing(t *testing.T) {
 	}
 	if missed(missBackoff-1) || !missed(missBackoff) {
 		t.Error("it does not try again when its backoff ends")
+	}
+}
+
+func TestABatchThatLosesACommandIsStillLeftOut(t *testing.T) {
+	whole, cut := batchOf(1, 3), batchOf(1, 2)
+	whole.Commands[1].Session = 9
+	for source, kept := range map[string]*wire.Batch{"frontend": whole, "leader": cut} {
+		l, f := NewElider(), NewFiller(1<<20)
+		l.Note(wire.BatchID{Boot: 7, Number: 1}, cut.SizeVT(), []uint32{2}, []uint64{follower})
+		a, e := appendOf(l, entryOf(cut), 0)
+		f.Keep(copyOf(kept))
+		f.Hold(a, 0)
+		if !HasGaps(e) || !f.Ready() {
+			t.Fatalf("the %s's copy is not used", source)
+		}
+		if _, err := f.Pop(); err != nil || !bytes.Equal(e.Data, entryOf(cut)) {
+			t.Errorf("with the %s's copy, the entry is not the leader's: %v", source, err)
+		}
 	}
 }

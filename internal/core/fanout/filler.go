@@ -70,8 +70,8 @@ func (f *Filler) Ready() bool {
 }
 
 func (f *Filler) lacks(g *wire.Gap) bool {
-	_, ok := f.copies.get(gapID(g))
-	return !ok
+	batch, ok := f.copies.get(gapID(g))
+	return !ok || len(batch) < int(g.Size)
 }
 
 // Pop removes the oldest append, which must be Ready, and returns it whole or else ErrDiffers.
@@ -96,6 +96,9 @@ func (f *Filler) fill(e *wire.LogEntry) {
 	for _, g := range e.Gaps {
 		batch, _ := f.copies.get(gapID(g))
 		f.copies.remove(gapID(g))
+		if len(batch) > int(g.Size) { // the leader's own copy is as it was logged
+			batch = wire.EncodedBatch(batch).Without(g.Omitted)
+		}
 		parts = append(parts, e.Data[from:g.At], batch)
 		from = g.At
 	}

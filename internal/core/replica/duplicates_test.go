@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 )
 
@@ -26,7 +27,7 @@ func TestAHedgeIsNotLoggedWhileItsWriteIsCrossing(t *testing.T) {
 	copies := 0
 	for _, p := range s.held {
 		if p.to == "r3" {
-			copies += bytes.Count(p.data, body)
+			copies += bytes.Count(p.data, body) + gapsLongerThan(len(body), p.data)
 		}
 	}
 	if copies != 1 {
@@ -34,4 +35,17 @@ func TestAHedgeIsNotLoggedWhileItsWriteIsCrossing(t *testing.T) {
 	}
 	s.play(t, "heal\ndeliver any from=r1")
 	s.waitFor("both answers", func() bool { return answers == 2 })
+}
+
+func gapsLongerThan(size int, message []byte) (n int) {
+	m := new(wire.Message)
+	must(m.UnmarshalVTUnsafe(message))
+	for _, e := range m.Raft.GetEntries() {
+		for _, g := range e.Gaps {
+			if int(g.Size) > size {
+				n++
+			}
+		}
+	}
+	return n
 }

@@ -74,14 +74,14 @@ func (r *Replica) takeBatch(whole wire.EncodedBatch, appliedThere uint64, holder
 	duplicates := r.duplicateFilter()
 	var changes []*api.Command
 	hasLongWrite := false
-	rest, err := whole.Filter(func(c *api.Command) bool {
+	omitted, err := whole.Refused(func(c *api.Command) bool {
 		switch {
 		case full && !service.IsRenewal(c): // Ticks go on, so renewals must.
 			return false
 		case r.isChange(c):
 			changes = append(changes, proto.CloneOf(c))
 			return false
-		case len(holders) == 0 && !duplicates.take(c, id.Boot, appliedThere, next): // A copied batch costs the link nothing.
+		case !duplicates.take(c, id.Boot, appliedThere, next):
 			return false
 		}
 		hasLongWrite = hasLongWrite || len(c.Body) >= longWriteBytes
@@ -91,12 +91,13 @@ func (r *Replica) takeBatch(whole wire.EncodedBatch, appliedThere uint64, holder
 		return
 	}
 	r.takeChanges(id.Boot, changes)
+	rest := whole.Without(omitted)
 	if full {
 		o.beyondBytes += len(rest) + entryOverhead
 	} else {
 		o.beyondBytes = 0
 	}
-	o.elider.Note(id, len(whole), holders)
+	o.elider.Note(id, len(rest), omitted, holders)
 	o.proposals.push(rest, hasLongWrite) // Even an empty batch shows its frontend what was lost.
 }
 
