@@ -63,13 +63,15 @@ func TestABacklogDoesNotFloodTheLeadersLink(t *testing.T) {
 	s := Scenario{Name: "narrow-links", Lasts: 5 * second, Machines: Quiet(), Load: Mixed(25_000)}
 	s.Machines.Card = nic.Card{BytesASecond: 60e6, QueueSegments: 100_000}
 	s.Load.Bursts = []load.Burst{{At: second, For: second, From: 3, To: 3}}
-	play(t, s, func(t *testing.T, r *Result) {
+	check := func(t *testing.T, r *Result) {
 		clean(t, r)
 		atMostUnprovoked(t, r, 1)
 		if median := r.Sheet.Quantile(0.5, 3*second/2, 5*second/2); median > 150*ms {
 			t.Errorf("the median is %v", median)
 		}
-	})
+	}
+	play(t, s, check)
+	play(t, unspread(s), check)
 }
 
 // unspread tells the replicas that their links are very wide. The leader then sends every write itself, and fills a narrow one.

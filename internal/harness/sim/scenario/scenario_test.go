@@ -151,6 +151,25 @@ func TestAFaultUnderSteadyLoad(t *testing.T) {
 	}
 }
 
+// A real host pauses now and then, which must not delay the answer to a link that has narrowed.
+func narrowedAmidPauses() Scenario {
+	s := Peak("peak-bandwidth-pauses", Fault{Kind: Bandwidth, Amount: 400}, Fault{Target: Follower, Kind: Fsync, Amount: 100})
+	s.Machines.Pauses = Noise{4 * ms, 0.005}
+	return s
+}
+
+func replacedAtOnce(r *Result) error {
+	if len(r.Changes) != 1 || r.Changes[0].At > r.Faults[0].At+75*ms {
+		return fmt.Errorf("the changes of leader were %v", r.Changes)
+	}
+	return nil
+}
+
+func TestALeaderWhoseLinkIsALittleTooNarrowIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	expectMiss(t, "B435", "the changes of leader were", narrowedAmidPauses(), replacedAtOnce)
+}
+
 func TestAFaultAtPeak(t *testing.T) {
 	t.Parallel()
 	for name, faults := range map[string][]Fault{
@@ -163,14 +182,11 @@ func TestAFaultAtPeak(t *testing.T) {
 	} {
 		play(t, Peak(name, faults...), recovers(second))
 	}
-	// A real host pauses now and then, which must not delay the answer to a link that has plainly narrowed.
-	pausing := Peak("peak-bandwidth-pauses", Fault{Kind: Bandwidth, Amount: 400}, Fault{Target: Follower, Kind: Fsync, Amount: 100})
-	pausing.Machines.Pauses = Noise{4 * ms, 0.005}
-	play(t, pausing, recovers(second))
-	play(t, unspread(pausing), func(t *testing.T, r *Result) { // or else the link nearly carries the load
+	play(t, narrowedAmidPauses(), recovers(second))
+	play(t, unspread(narrowedAmidPauses()), func(t *testing.T, r *Result) {
 		recovers(second)(t, r)
-		if len(r.Changes) != 1 || r.Changes[0].At > r.Faults[0].At+75*ms {
-			t.Errorf("the changes of leader were %v", r.Changes)
+		if err := replacedAtOnce(r); err != nil {
+			t.Error(err)
 		}
 	})
 	play(t, Peak("peak-alone"), func(t *testing.T, r *Result) {
