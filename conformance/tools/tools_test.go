@@ -88,9 +88,13 @@ func (c tool) fails(want string, args ...string) {
 	c.ends(false, want, args)
 }
 
+// movedOn is the line that etcd's client logs when a replica that is slow for a moment has it try another.
+var movedOn = regexp.MustCompile(`(?m)^\{.*"retrying of unary invoker failed".*there is no connection available"\}\n?`)
+
 func (c tool) ends(well bool, want string, args []string) string {
 	c.t.Helper()
 	out, err := c.prepare(args).CombinedOutput()
+	out = movedOn.ReplaceAll(out, nil)
 	groups := regexp.MustCompile("(?s)" + want).FindStringSubmatch(string(out))
 	if (err == nil) != well || groups == nil {
 		c.t.Fatalf("%q: error %v, want success %t and %q in:\n%s", args, err, well, want, out)
@@ -124,10 +128,19 @@ func (c tool) start(args ...string) *running {
 func (r *running) prints(lines ...string) {
 	r.t.Helper()
 	for _, want := range lines {
-		if !r.lines.Scan() || !regexp.MustCompile("^"+want+"$").MatchString(r.lines.Text()) {
+		if !r.nextLine() || !regexp.MustCompile("^"+want+"$").MatchString(r.lines.Text()) {
 			r.t.Fatalf("%q printed %q, want %q", r.cmd.Args[1:], r.lines.Text(), want)
 		}
 	}
+}
+
+func (r *running) nextLine() bool {
+	for r.lines.Scan() {
+		if !movedOn.Match(r.lines.Bytes()) {
+			return true
+		}
+	}
+	return false
 }
 
 // interrupt presses Ctrl-C, and requires a clean end.
