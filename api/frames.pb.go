@@ -192,6 +192,8 @@ type Request struct {
 	RelayWaitMs uint32 `protobuf:"varint,247,opt,name=relay_wait_ms,json=relayWaitMs,proto3" json:"relay_wait_ms,omitempty"`
 	// In a relay's regular ping: the session of its renewals. If the pings stop, the leases that it renewed are spared for a while.
 	Renewer uint64 `protobuf:"fixed64,310,opt,name=renewer,proto3" json:"renewer,omitempty"`
+	// Also in that ping. It is ignored from a stranger.
+	Relay *RelayReport `protobuf:"bytes,411,opt,name=relay,proto3" json:"relay,omitempty"`
 	// How many calls the client has begun, and not sent, since its last request. A swamped replica tells a crowd from its bystanders by what they want.
 	HeldBack uint32 `protobuf:"varint,311,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// See Receipt. These concern the command's credential.
@@ -305,6 +307,13 @@ func (x *Request) GetRenewer() uint64 {
 		return x.Renewer
 	}
 	return 0
+}
+
+func (x *Request) GetRelay() *RelayReport {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
 }
 
 func (x *Request) GetHeldBack() uint32 {
@@ -560,6 +569,8 @@ type Notice struct {
 	AuthEnabled bool `protobuf:"varint,16,opt,name=auth_enabled,json=authEnabled,proto3" json:"auth_enabled,omitempty"`
 	// How long a simple token lasts after a use, at least.
 	TokenSeconds uint32 `protobuf:"varint,410,opt,name=token_seconds,json=tokenSeconds,proto3" json:"token_seconds,omitempty"`
+	// Several relays report to this replica, and half at least are well. One that is starved may then shed its clients.
+	RelaysToSpare bool `protobuf:"varint,411,opt,name=relays_to_spare,json=relaysToSpare,proto3" json:"relays_to_spare,omitempty"`
 	// For a relay's probes: there is a leader and yet no write has completed for seconds, and the
 	// types of the alarms that are raised, as etcd numbers them.
 	Stalled       bool    `protobuf:"varint,135,opt,name=stalled,proto3" json:"stalled,omitempty"`
@@ -687,6 +698,13 @@ func (x *Notice) GetTokenSeconds() uint32 {
 		return x.TokenSeconds
 	}
 	return 0
+}
+
+func (x *Notice) GetRelaysToSpare() bool {
+	if x != nil {
+		return x.RelaysToSpare
+	}
+	return false
 }
 
 func (x *Notice) GetStalled() bool {
@@ -829,7 +847,9 @@ type Status struct {
 	// It has heard from a member whose history conflicts with its own.
 	OtherHistory bool `protobuf:"varint,201,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	// The absolute path of its data folder. It is withheld with the members.
-	DataDir       string `protobuf:"bytes,202,opt,name=data_dir,json=dataDir,proto3" json:"data_dir,omitempty"`
+	DataDir string `protobuf:"bytes,202,opt,name=data_dir,json=dataDir,proto3" json:"data_dir,omitempty"`
+	// The relays that report to it. They too are withheld with the members.
+	Relays        []*RelayReport `protobuf:"bytes,411,rep,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +1008,13 @@ func (x *Status) GetDataDir() string {
 		return x.DataDir
 	}
 	return ""
+}
+
+func (x *Status) GetRelays() []*RelayReport {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
 }
 
 // WatchControl drives the equivalent of one etcd Watch stream. A connection carries many. The
@@ -1238,7 +1265,7 @@ var File_api_frames_proto protoreflect.FileDescriptor
 
 const file_api_frames_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xf2\x03\n" +
+	"\x10api/frames.proto\x12\x0esteadyhand.api\x1a\x11api/command.proto\x1a\x10api/vitals.proto\"\xa6\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\acommand\x18\x02 \x01(\v2\x17.steadyhand.api.CommandR\acommand\x12\x1d\n" +
@@ -1251,7 +1278,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x06repeat\x18+ \x01(\bR\x06repeat\x12\x16\n" +
 	"\x06origin\x18& \x01(\rR\x06origin\x12#\n" +
 	"\rrelay_wait_ms\x18\xf7\x01 \x01(\rR\vrelayWaitMs\x12\x19\n" +
-	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x12\x1c\n" +
+	"\arenewer\x18\xb6\x02 \x01(\x06R\arenewer\x122\n" +
+	"\x05relay\x18\x9b\x03 \x01(\v2\x1b.steadyhand.api.RelayReportR\x05relay\x12\x1c\n" +
 	"\theld_back\x18\xb7\x02 \x01(\rR\bheldBack\x12!\n" +
 	"\fwant_receipt\x18_ \x01(\bR\vwantReceipt\x12\x18\n" +
 	"\areceipt\x18` \x01(\fR\areceipt\x12\"\n" +
@@ -1273,7 +1301,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\fresult_bytes\x18\xd7\x01 \x01(\rR\vresultBytes\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xbc\x03\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xe5\x03\n" +
 	"\x06Notice\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -1289,7 +1317,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"history_id\x18\x0f \x01(\x06R\thistoryId\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12!\n" +
 	"\fauth_enabled\x18\x10 \x01(\bR\vauthEnabled\x12$\n" +
-	"\rtoken_seconds\x18\x9a\x03 \x01(\rR\ftokenSeconds\x12\x19\n" +
+	"\rtoken_seconds\x18\x9a\x03 \x01(\rR\ftokenSeconds\x12'\n" +
+	"\x0frelays_to_spare\x18\x9b\x03 \x01(\bR\rrelaysToSpare\x12\x19\n" +
 	"\astalled\x18\x87\x01 \x01(\bR\astalled\x12\x17\n" +
 	"\x06alarms\x18\x88\x01 \x03(\x05R\x06alarms\"\xed\x01\n" +
 	"\x06Member\x12\x0e\n" +
@@ -1301,7 +1330,7 @@ const file_api_frames_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\tR\x04slow\x12\x1a\n" +
 	"\bevidence\x18\x06 \x01(\tR\bevidence\x127\n" +
 	"\bobserved\x18. \x01(\v2\x1b.steadyhand.api.ObservationR\bobserved\x12\x18\n" +
-	"\alearner\x18\x14 \x01(\bR\alearner\"\xa6\x04\n" +
+	"\alearner\x18\x14 \x01(\bR\alearner\"\xdc\x04\n" +
 	"\x06Status\x12)\n" +
 	"\x10members_withheld\x18< \x01(\bR\x0fmembersWithheld\x12\x1a\n" +
 	"\bancestry\x18F \x03(\x06R\bancestry\x12\x1d\n" +
@@ -1324,7 +1353,8 @@ const file_api_frames_proto_rawDesc = "" +
 	"\breceived\x18+ \x01(\x04R\breceived\x12\x19\n" +
 	"\alineage\x18\xc8\x01 \x01(\fR\alineage\x12$\n" +
 	"\rother_history\x18\xc9\x01 \x01(\bR\fotherHistory\x12\x1a\n" +
-	"\bdata_dir\x18\xca\x01 \x01(\tR\adataDir\"\xc4\x02\n" +
+	"\bdata_dir\x18\xca\x01 \x01(\tR\adataDir\x124\n" +
+	"\x06relays\x18\x9b\x03 \x03(\v2\x1b.steadyhand.api.RelayReportR\x06relays\"\xc4\x02\n" +
 	"\fWatchControl\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x12\n" +
 	"\x04open\x18\x02 \x01(\bR\x04open\x12\x18\n" +
@@ -1394,21 +1424,24 @@ var file_api_frames_proto_goTypes = []any{
 	(*Receipt)(nil),      // 9: steadyhand.api.Receipt
 	(*WatchData)(nil),    // 10: steadyhand.api.WatchData
 	(*Command)(nil),      // 11: steadyhand.api.Command
-	(*Observation)(nil),  // 12: steadyhand.api.Observation
+	(*RelayReport)(nil),  // 12: steadyhand.api.RelayReport
+	(*Observation)(nil),  // 13: steadyhand.api.Observation
 }
 var file_api_frames_proto_depIdxs = []int32{
 	11, // 0: steadyhand.api.Request.command:type_name -> steadyhand.api.Command
-	4,  // 1: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
-	1,  // 2: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
-	6,  // 3: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
-	12, // 4: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
-	6,  // 5: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
-	4,  // 6: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 1: steadyhand.api.Request.relay:type_name -> steadyhand.api.RelayReport
+	4,  // 2: steadyhand.api.Answer.failure:type_name -> steadyhand.api.Failure
+	1,  // 3: steadyhand.api.Answer.outcome:type_name -> steadyhand.api.Outcome
+	6,  // 4: steadyhand.api.Notice.members:type_name -> steadyhand.api.Member
+	13, // 5: steadyhand.api.Member.observed:type_name -> steadyhand.api.Observation
+	6,  // 6: steadyhand.api.Status.members:type_name -> steadyhand.api.Member
+	12, // 7: steadyhand.api.Status.relays:type_name -> steadyhand.api.RelayReport
+	4,  // 8: steadyhand.api.WatchData.end:type_name -> steadyhand.api.Failure
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_frames_proto_init() }

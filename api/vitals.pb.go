@@ -295,6 +295,132 @@ func (x *Observation) GetDeposed() bool {
 	return false
 }
 
+// A RelayReport is what a relay tells each replica of itself, twice a second. Times are nanoseconds.
+type RelayReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // of this run
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Clients  uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
+	P99      int64                  `protobuf:"varint,4,opt,name=p99,proto3" json:"p99,omitempty"`     // of the calls since its last report
+	Delay    int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"` // its longest recent wait for a processor
+	Starved  bool                   `protobuf:"varint,6,opt,name=starved,proto3" json:"starved,omitempty"`
+	Shedding bool                   `protobuf:"varint,7,opt,name=shedding,proto3" json:"shedding,omitempty"`
+	Stopping bool                   `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	CutOff   bool                   `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // it reaches no replica that has a leader
+	// A replica adds these in a Status.
+	Age           int64  `protobuf:"varint,10,opt,name=age,proto3" json:"age,omitempty"`
+	Verdict       string `protobuf:"bytes,11,opt,name=verdict,proto3" json:"verdict,omitempty"` // "silent", "cpu" or "cut off", and empty for a healthy relay
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayReport) Reset() {
+	*x = RelayReport{}
+	mi := &file_api_vitals_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayReport) ProtoMessage() {}
+
+func (x *RelayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_api_vitals_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
+func (*RelayReport) Descriptor() ([]byte, []int) {
+	return file_api_vitals_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RelayReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RelayReport) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RelayReport) GetClients() uint32 {
+	if x != nil {
+		return x.Clients
+	}
+	return 0
+}
+
+func (x *RelayReport) GetP99() int64 {
+	if x != nil {
+		return x.P99
+	}
+	return 0
+}
+
+func (x *RelayReport) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *RelayReport) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
+func (x *RelayReport) GetShedding() bool {
+	if x != nil {
+		return x.Shedding
+	}
+	return false
+}
+
+func (x *RelayReport) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
+func (x *RelayReport) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *RelayReport) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *RelayReport) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
 var File_api_vitals_proto protoreflect.FileDescriptor
 
 const file_api_vitals_proto_rawDesc = "" +
@@ -326,7 +452,20 @@ const file_api_vitals_proto_rawDesc = "" +
 	"vitals_age\x18\x03 \x01(\x03R\tvitalsAge\x12\x19\n" +
 	"\bslow_for\x18\x04 \x01(\x03R\aslowFor\x12\x1b\n" +
 	"\tquiet_for\x18\x05 \x01(\x03R\bquietFor\x12\x18\n" +
-	"\adeposed\x18\x06 \x01(\bR\adeposedB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
+	"\adeposed\x18\x06 \x01(\bR\adeposed\"\x8a\x02\n" +
+	"\vRelayReport\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\x12\x10\n" +
+	"\x03p99\x18\x04 \x01(\x03R\x03p99\x12\x14\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\x12\x18\n" +
+	"\astarved\x18\x06 \x01(\bR\astarved\x12\x1a\n" +
+	"\bshedding\x18\a \x01(\bR\bshedding\x12\x1a\n" +
+	"\bstopping\x18\b \x01(\bR\bstopping\x12\x17\n" +
+	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x10\n" +
+	"\x03age\x18\n" +
+	" \x01(\x03R\x03age\x12\x18\n" +
+	"\averdict\x18\v \x01(\tR\averdictB'Z%github.com/quarrystone/steadyhand/apib\x06proto3"
 
 var (
 	file_api_vitals_proto_rawDescOnce sync.Once
@@ -340,11 +479,12 @@ func file_api_vitals_proto_rawDescGZIP() []byte {
 	return file_api_vitals_proto_rawDescData
 }
 
-var file_api_vitals_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_vitals_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_vitals_proto_goTypes = []any{
 	(*Vitals)(nil),      // 0: steadyhand.api.Vitals
 	(*RoundTrip)(nil),   // 1: steadyhand.api.RoundTrip
 	(*Observation)(nil), // 2: steadyhand.api.Observation
+	(*RelayReport)(nil), // 3: steadyhand.api.RelayReport
 }
 var file_api_vitals_proto_depIdxs = []int32{
 	1, // 0: steadyhand.api.Vitals.round_trips:type_name -> steadyhand.api.RoundTrip
@@ -367,7 +507,7 @@ func file_api_vitals_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_vitals_proto_rawDesc), len(file_api_vitals_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

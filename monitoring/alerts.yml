@@ -114,3 +114,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down, or has not caught up"
+
+      - alert: SteadyhandRelayUnwell
+        # A frozen relay cannot be scraped, so go by most of the replicas.
+        expr: avg by (job, relay, verdict) (steadyhand_relay_verdict) > 0.5
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The relay {{ $labels.relay }} is unwell: {{ $labels.verdict }}"
+          description: Stop a silent relay, so that its clients go elsewhere before their leases expire.
+
+      - alert: SteadyhandRelayFailsCalls
+        expr: rate(steadyhand_relay_requests_failed_total[1m]) > 0.01 * rate(steadyhand_relay_request_duration_seconds_count[1m])
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} fails over 1% of its calls"
+
+      - alert: SteadyhandRelayCutOff
+        # One that reaches no replica at all is known only by its own word.
+        expr: steadyhand_relay_has_leader == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} reaches no replica that has a leader"

@@ -86,3 +86,22 @@ tests:
           - {labels: '{alertname="SteadyhandWritesRefused"}', value: 1}
           - {labels: '{alertname="SteadyhandHistoryShort"}', value: 1}
           - {labels: '{alertname="SteadyhandReplicaNotServing"}', value: 2}
+
+  - name: one relay freezes, another is cut off and fails its calls, and a third is silent to one replica only
+    interval: 15s
+    input_series:
+      - {series: 'steadyhand_relay_verdict{job="steadyhand", instance="r1", relay="a", verdict="silent"}', values: 0x3 1x16}
+      - {series: 'steadyhand_relay_verdict{job="steadyhand", instance="r2", relay="a", verdict="silent"}', values: 0x3 1x16}
+      - {series: 'steadyhand_relay_verdict{job="steadyhand", instance="r1", relay="c", verdict="silent"}', values: 1x20}
+      - {series: 'steadyhand_relay_verdict{job="steadyhand", instance="r2", relay="c", verdict="silent"}', values: 0x20}
+      - {series: 'steadyhand_relay_has_leader{job="steadyhand", instance="b"}', values: 1x3 0x16}
+      - {series: 'steadyhand_relay_requests_failed_total{job="steadyhand", instance="b"}', values: 0x3 100+100x16}
+      - {series: 'steadyhand_relay_request_duration_seconds_count{job="steadyhand", instance="b"}', values: 0+100x3 300x16}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 45s, exp_samples: []}
+      - expr: count by (alertname, relay, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SteadyhandRelayUnwell", relay="a"}', value: 1}
+          - {labels: '{alertname="SteadyhandRelayCutOff", instance="b"}', value: 1}
+          - {labels: '{alertname="SteadyhandRelayFailsCalls", instance="b"}', value: 1}

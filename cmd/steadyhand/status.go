@@ -36,7 +36,7 @@ on, it takes a user: give --user, or a --cert that names one.
 LAG is in log entries. CALLS/S, P99 and FSYNC (also a p99) cover the last second.
 
 The exit code is 0 if every endpoint answered, every member is serving, there is a leader, all
-have one history, and no member is judged slow. Otherwise it is 1. With --watch it is 0 once
+have one history, and no member or relay is judged slow. Otherwise it is 1. With --watch it is 0 once
 interrupted. Give every member's endpoint: one that is cut off may be serving a history of its own.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 const monitoring = "../../monitoring"
@@ -47,13 +49,22 @@ scrape_configs: [{job_name: steadyhand, static_configs: [{targets: ["%s"]}]}]
 	}
 }
 
+func startRelay(t *testing.T, d *demo) (address string) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	free.Close()
+	address = free.Addr().String()
+	background(t, exec.Command(localtest.Binary(t), "relay", "--endpoints", strings.Join(d.endpoints, ","), "--listen-client-urls", "http://"+address))
+	return address
+}
+
 func TestPrometheusSeesASlowDisk(t *testing.T) {
 	program := need(t, "prometheus")
 	d := startDemo(t)
-	has := startPrometheus(t, program, d.metrics)
+	has := startPrometheus(t, program, append([]string{startRelay(t, d)}, d.metrics...))
 	d.press(t, "r3", "disk")
 	for _, query := range []string{
-		`sum(up) == 5`,
+		`sum(up) == 6`,
 		`sum(etcd_server_is_leader) == 1`,
 		`sum(steadyhand_clients{protocol="native"}) >= 20`,
 		`sum(rate(steadyhand_request_duration_seconds_bucket{le="0.025"}[10s])) > 0`,

@@ -73,6 +73,9 @@ func (n *node) serveConsole() (stop func(), err error) {
 func (n *node) report() *survey.Report {
 	status, _ := n.Status()
 	answer := survey.Answer{Endpoint: n.cfg.AdvertiseClientURLs[0], Status: native.Describe(status)}
+	if servers := n.monitor.servers.Load(); servers != nil {
+		answer.Status.Relays = servers.native.Relays()
+	}
 	if age, taken := n.figuresAge(); taken && age > stuckAfter {
 		answer.Status, answer.Err = nil, fmt.Errorf("%s has been stuck for %s; try another replica's console", n.cfg.Name, latency.Text(age))
 	}

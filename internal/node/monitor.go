@@ -207,6 +207,7 @@ func (n *node) Figures() *service.Figures {
 		f.Queues = append(f.Queues, service.Bytes("log_lines", o.Bytes(), logqueue.MaxBytes))
 	}
 	if s := n.monitor.servers.Load(); s != nil {
+		f.Relays = s.native.Relays()
 		f.Queues = slices.Concat(f.Queues, s.native.Queues(), s.native.FullestQueues(), s.etcd.FullestQueues())
 	}
 	return &f

@@ -2,11 +2,16 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"net/http"
+	"os"
+	"strings"
 	"sync"
-	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
+	"github.com/quarrystone/steadyhand/internal/observe/metrics"
 	"github.com/quarrystone/steadyhand/internal/relay"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi/gateway"
@@ -15,7 +20,7 @@ import (
 )
 
 // RunRelay serves clients as a replica does, but from a relay, until ctx ends. Of cfg it uses what
-// concerns clients' connections, and the log.
+// concerns clients' connections, the name and the log.
 func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	upstream.Log = cfg.Log
 	r, err := relay.New(upstream)
@@ -33,6 +38,10 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	if err != nil {
 		return err
 	}
+	name, err := relayName(cfg.Name, listeners[0])
+	if err != nil {
+		return fmt.Errorf("--name: %w", err)
+	}
 	for _, l := range listeners {
 		if !ports.IsSecure(l) && !ports.IsLoopback(l) {
 			cfg.Log.Warn("listening for clients beyond loopback without TLS: only the replicas' authentication, if it is on, keeps strangers out", "address", l.Addr())
@@ -44,6 +53,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	gateway.AddProbes(mux, r)
 	gateway.AddProbes(etcdServer.Probes(), r)
 	gateway.AddAPI(mux, etcdServer, cfg.Gateway)
+	mux.Handle("GET /metrics", metrics.RelayHandler(r))
 	if cfg.EnablePprof {
 		addProfiles(mux)
 	}
@@ -56,7 +66,8 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	wg.Go(func() { r.Run(relaying) })
 	wg.Go(func() {
 		defer stop()
-		steerRelayClients(ctx, r, etcdServer)
+		steward := relaySteward{name: name, relay: r, servers: clientServers{nativeServer, etcdServer}, log: cfg.Log}
+		steward.run(ctx)
 		nativeServer.Close()
 		etcdServer.Close()
 		ports.CloseHTTP(httpServer)
@@ -66,21 +77,12 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	return nil
 }
 
-// steerRelayClients has etcd's own clients take their calls and watches to another relay while this one
-// reaches no replica that has a leader. It returns when ctx ends.
-func steerRelayClients(ctx context.Context, r *relay.Relay, server *etcdapi.Server) {
-	ticker := time.NewTicker(20 * time.Millisecond)
-	defer ticker.Stop()
-	for {
-		stance := etcdapi.Welcoming
-		if status, _ := r.Status(); status.CutOff {
-			stance = etcdapi.CutOff
-		}
-		server.Adopt(stance)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+// relayName is the one given, or else the host's with the first port.
+func relayName(given string, first net.Listener) (string, error) {
+	if given != "" {
+		return given, api.CheckRelayName(given)
 	}
+	host, err := os.Hostname()
+	address := first.Addr().String()
+	return host + ":" + address[strings.LastIndexByte(address, ':')+1:], err
 }

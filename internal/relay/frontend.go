@@ -114,13 +114,13 @@ func (r *Relay) Submit(request *service.Call) {
 	if !c.mayJoinSet() || hasBadToken {
 		r.submitAlone(c)
 	} else if !r.renewals.Add(request) {
-		request.Done(tooBusy)
+		r.refuse(request)
 	}
 }
 
 func (r *Relay) submitAlone(c *call) {
 	if !r.roomFor(c.Call).Take(c.Holder(), callBytes(c.Call)) {
-		c.Done(tooBusy)
+		r.refuse(c.Call)
 		return
 	}
 	if r.needsTokenCheck(c) {
@@ -471,6 +471,7 @@ func (r *Relay) answer(c *call, a service.Answer) {
 		a.Outcome, a.Err = service.Unknown, rpctypes.ErrGRPCTimeoutDueToConnectionLost
 	}
 	a.NotRun = a.NotRun && !c.MayRun
+	r.tally.count(a, r.now.Sub(c.takenAt))
 	request := c.Call
 	c.Call = nil
 	delete(r.calls, c.id)

@@ -68,6 +68,7 @@ type Relay struct {
 	published         atomic.Pointer[publishedStatus]
 	running           sync.WaitGroup
 	proven            proven
+	tally             tally
 	room, renewalRoom *share.Limit
 	renewals          *renewals.Gatherer
 
@@ -121,6 +122,7 @@ func New(cfg Config) (*Relay, error) {
 		}
 	}
 	r.publish()
+	r.takeFigures()
 	return r, nil
 }
 
@@ -140,6 +142,7 @@ func (r *Relay) Run(ctx context.Context) {
 			r.tendSideLinks()
 			r.tendReceipts()
 			r.tendLanes()
+			r.takeFigures()
 		case <-timer.C:
 			// Answers that are waiting make hedges needless.
 			events, timerAt = r.handle(events), routing.Never
@@ -221,8 +224,9 @@ func (r *Relay) Status() (*service.Status, <-chan struct{}) {
 func (r *Relay) publish() {
 	s := &service.Status{
 		ClusterID: r.history.Cluster, HistoryID: r.history.ID, Ancestry: r.ancestry, MemberID: r.id,
-		Waiting: "this relay reaches no replica that is serving",
-		CutOff:  r.policy.Best() >= routing.Leaderless,
+		Waiting:  "this relay reaches no replica that is serving",
+		CutOff:   r.policy.Best() >= routing.Leaderless,
+		Shedding: r.tally.currentCondition().Shedding,
 	}
 	if l := r.bestInformed(); l != nil {
 		n := l.notice

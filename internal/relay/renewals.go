@@ -51,15 +51,21 @@ func (r *Relay) beginSet(c *call) {
 	r.begin(c)
 }
 
-// pingVoters shows them that this relay is running, once it has renewed any lease. See lease.Relays.
+// pingVoters tells them how this relay is, and once it has renewed any lease, that it is running. See lease.Relays.
 func (r *Relay) pingVoters() {
-	if r.setsSent == 0 || r.clock() < r.pingAt {
+	if r.clock() < r.pingAt {
+		return
+	}
+	ping := &api.Request{Relay: r.tally.report(r.published.Load().Status)}
+	if r.setsSent > 0 {
+		ping.Renewer = r.renewer
+	} else if ping.Relay == nil {
 		return
 	}
 	r.pingAt = r.clock() + lease.RelayPingInterval
 	for _, v := range r.voters {
-		if v.link != nil {
-			v.link.enqueue(api.Kind_KIND_PING, &api.Request{Renewer: r.renewer})
+		if v.link != nil && v.link.notice != nil {
+			v.link.enqueue(api.Kind_KIND_PING, ping)
 		}
 	}
 }

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/latency"
 )
 
 // Figures is a snapshot of what a replica has counted since it started, and of what it holds.
 // Nobody modifies it once it is published.
 type Figures struct {
+	Relays []*api.RelayReport // that report to it
+
 	// Age is the time since the loop took the snapshot. It grows if the loop is stuck.
 	Age time.Duration
 

@@ -241,6 +241,8 @@ type Status struct {
 	Forwarding bool
 	// Lesser says that it has a smaller quota than a quorum has, or a link that proved narrow.
 	Lesser bool
+	// Shedding says that it is a relay which is starved, while others are well.
+	Shedding bool
 	// TokenLife is how long a simple token lasts after a use, at least.
 	TokenLife time.Duration
 	// AuthEnabled says that callers without a valid credential are strangers.

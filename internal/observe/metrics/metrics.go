@@ -1,4 +1,4 @@
-// Package metrics shows a replica to Prometheus. Nothing is counted here: each scrape reads the
+// Package metrics shows a replica or a relay to Prometheus. Nothing is counted here: each scrape reads the
 // snapshots that the replica publishes anyway, so one that is never scraped pays nothing, and
 // one that is stuck still answers. docs/monitoring.md lists the metrics.
 package metrics
@@ -29,28 +29,35 @@ type Source interface {
 
 // Handler serves the metrics of source, and those of the process.
 func Handler(source Source) http.Handler {
+	return handlerFor(func(out chan<- prometheus.Metric) { collect(source, out) })
+}
+
+func handlerFor(own collector) http.Handler {
 	handler := sync.OnceValue(func() http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(collector{source}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		registry.MustRegister(own, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, DisableCompression: true})
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler().ServeHTTP(w, r) })
 }
 
-type collector struct{ source Source }
+type collector func(chan<- prometheus.Metric)
 
 // Describe declares nothing beforehand, since members and queues come and go.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(out chan<- prometheus.Metric) {
-	status, _ := c.source.Status()
-	figures := c.source.Figures()
+func (c collector) Collect(out chan<- prometheus.Metric) { c(out) }
+
+func collect(source Source, out chan<- prometheus.Metric) {
+	status, _ := source.Status()
+	figures := source.Figures()
 	s := scrape{out, status, figures}
 	s.asEtcd()
 	s.traffic()
 	s.alarms()
 	s.members()
 	s.queues()
+	s.relays()
 }
 
 type scrape struct {

@@ -119,6 +119,7 @@ type Report struct {
 	Healthy  bool     `json:"healthy"`
 	Leader   string   `json:"leader"` // empty if there is none
 	Members  []Member `json:"members"`
+	Relays   []Relay  `json:"relays,omitempty"`
 	Findings []string `json:"findings"`
 	// TwoHistories says that members have acknowledged different writes, or may have. It is the first finding.
 	TwoHistories bool `json:"two_histories,omitempty"`
@@ -204,6 +205,7 @@ func Summarize(answers []Answer) *Report {
 	r.explainMembers()
 	r.Findings = append(r.Findings, explainStrays(witness, answers)...)
 	r.Findings = append(r.Findings, brokenLinks(witness.GetMembers())...)
+	r.addRelays(answers)
 	for _, a := range unexplained {
 		r.Findings = append(r.Findings, unanswered(a))
 	}
@@ -388,6 +390,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 		fmt.Fprintln(table)
 	}
+	r.writeRelays(table)
 	for _, finding := range r.Findings {
 		fmt.Fprintln(table, finding)
 	}

@@ -155,6 +155,17 @@ func (s *Server) Clients() int {
 	return s.current.transport.Conns()
 }
 
+// Dismissals returns a function for each client, which sends it away. They are for pacing what Close would do at once.
+func (s *Server) Dismissals() []func() {
+	s.mu.Lock()
+	g := s.current
+	s.mu.Unlock()
+	if g == nil {
+		return nil
+	}
+	return g.transport.Dismissals(errTryElsewhere)
+}
+
 // EndWaits sends away the calls that wait for a lock or an election, and any that come later. It gives them
 // withdrawGrace to withdraw their keys, for which the backend must still be serving.
 func (s *Server) EndWaits() {

@@ -114,10 +114,12 @@ func (s *Stream) CameBack(name uint64) {
 }
 
 // Stranded reports whether the client seems to have no other endpoint.
-func (s *Stream) Stranded() bool {
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	return s.conn.trial.doubts > 0
+func (s *Stream) Stranded() bool { return s.conn.isStranded() }
+
+func (c *conn) isStranded() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.trial.doubts > 0
 }
 
 // cameBack needs c.mu.

@@ -166,6 +166,7 @@ func (c *conn) close() {
 func (c *conn) release() {
 	c.dropReceipt()
 	c.renewer.closed()
+	c.server.listed.closed(c.number, time.Now())
 	c.mu.Lock()
 	streams := c.streams
 	c.dropOffers()
@@ -511,6 +512,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 	}
 	if kind == api.Kind_KIND_PING {
 		c.renewer.pinged(c.server.backend, request.Renewer, c.server.clock())
+		c.noteRelay(request.Relay)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if request.Id == 0 {
@@ -529,6 +531,7 @@ func (c *conn) administer(kind api.Kind, message []byte, w waiting) error {
 		}
 		if !described.MembersWithheld {
 			described.DataDir = current.DataDir
+			described.Relays = c.server.Relays()
 		}
 		answer.body, answer.err = described.MarshalVT()
 	} else {

@@ -54,7 +54,8 @@ func (s *Server) broadcast(turn int) <-chan struct{} {
 		before.HistoryID != status.HistoryID {
 		audience, s.announced = s.turns[:], status
 	}
-	frame := noticeFrame(status, withMembers)
+	s.relaysToSpare = s.listed.review(time.Now())
+	frame := s.noticeFrame(status, withMembers)
 	s.latest.Store(&frame)
 	if slow := slowMembers(status); !slices.Equal(slow, s.slow) {
 		s.slow = slow
@@ -94,6 +95,9 @@ func sameAddress(a, b service.Member) bool {
 
 func slowMembers(s *service.Status) []uint64 {
 	var slow []uint64
+	if s.Shedding {
+		slow = append(slow, s.MemberID)
+	}
 	for _, m := range s.Members {
 		if m.Slow != "" && !m.Harmless {
 			slow = append(slow, m.ID)
@@ -118,7 +122,14 @@ func (c *conn) acknowledge() {
 	}
 }
 
-func noticeFrame(s *service.Status, withMembers bool) []byte {
+// noticeFrame needs s.mu.
+func (s *Server) noticeFrame(status *service.Status, withMembers bool) []byte {
+	n := noticeOf(status, withMembers)
+	n.RelaysToSpare = s.relaysToSpare
+	return api.AppendFrame(nil, api.Kind_KIND_NOTICE, n)
+}
+
+func noticeOf(s *service.Status, withMembers bool) *api.Notice {
 	n := &api.Notice{
 		ClusterId: s.ClusterID, MemberId: s.MemberID, Term: s.Term, Leader: s.Leader,
 		Applied: s.Applied, Serving: s.Serving, Waiting: s.Waiting, HistoryId: s.HistoryID, AuthEnabled: s.AuthEnabled,
@@ -134,7 +145,7 @@ func noticeFrame(s *service.Status, withMembers bool) []byte {
 			n.Members = append(n.Members, wireMember(m))
 		}
 	}
-	return api.AppendFrame(nil, api.Kind_KIND_NOTICE, n)
+	return n
 }
 
 func wireMember(m service.Member) *api.Member {

@@ -76,17 +76,19 @@ type Server struct {
 	spareRoom                      *share.Limit // see conn.spare
 	offerRoom                      *share.Limit
 	results                        waitingResults
+	listed                         relayList
 
 	unsentBytes    atomic.Int64           // over all connections
 	latest         atomic.Pointer[[]byte] // the newest notice
 	verdictChanges atomic.Uint64          // raised after latest has the change
 
-	mu        sync.Mutex
-	turns     [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
-	accepted  int
-	ledAt     time.Time       // when a leader was last known
-	announced *service.Status // the last that went to every connection
-	slow      []uint64        // the verdicts in latest
+	mu            sync.Mutex
+	turns         [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
+	accepted      int
+	ledAt         time.Time       // when a leader was last known
+	announced     *service.Status // the last that went to every connection
+	relaysToSpare bool            // as in latest
+	slow          []uint64        // the verdicts in latest
 }
 
 // NewServer returns a server for b. It must be closed.
@@ -165,7 +167,7 @@ func (s *Server) add(c *conn) bool {
 	c.identify(c.caller.Credential(s.backend, nil))
 	s.turns[c.turn][c] = struct{}{}
 	status, _ := s.statusForClients()
-	c.notify(noticeFrame(status, true), true)
+	c.notify(s.noticeFrame(status, true), true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.wakeWriter(poll.Prompt)
@@ -192,6 +194,18 @@ func (s *Server) Close() {
 	s.shards.StopWriting()
 	s.running.Wait() // The pollers must first hear that their connections have ended.
 	s.shards.StopReading()
+}
+
+// Dismissals returns a function for each client, which ends its connection as Close does.
+func (s *Server) Dismissals() (dismissals []func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, conns := range s.turns {
+		for c := range conns {
+			dismissals = append(dismissals, c.close)
+		}
+	}
+	return dismissals
 }
 
 // Clients returns the number of open connections.

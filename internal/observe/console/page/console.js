@@ -2,7 +2,7 @@ const pollMs = 250, patienceMs = 2000, shownSeconds = 90;
 const byId = id => document.getElementById(id);
 const clock = ms => new Date(ms).toLocaleTimeString("en-GB");
 
-const verdictNames = { disk: "slow disk", cpu: "slow CPU", network: "slow network", behind: "behind", silent: "silent" };
+const verdictNames = { disk: "slow disk", cpu: "slow CPU", network: "slow network", behind: "behind", silent: "silent", "cut off": "cut off" };
 const verdictName = resource => verdictNames[resource] ?? "slow";
 const eventTones = { slow: "bad", leaderless: "bad", waiting: "warn", healthy: "good", leader: "info" };
 
@@ -21,12 +21,14 @@ function showSummary(tone, headline, findings) {
 function summarize(r) {
   const names = members => members.map(m => m.name).join(" and ");
   const slow = r.members.filter(m => m.slow && !m.probation), probation = r.members.filter(m => m.probation);
-  const waiting = r.members.filter(m => m.waiting);
+  const waiting = r.members.filter(m => m.waiting), relays = (r.relays ?? []).filter(relay => relay.slow);
   if (r.healthy) showSummary("good", "All is well", [`${r.leader} leads, and no replica is slow.`]);
   else if (r.two_histories) showSummary("bad", "Two histories", r.findings);
   else if (r.members.length === 0) showSummary("bad", "No news of the cluster", r.findings);
   else if (!r.leader) showSummary("bad", "No leader", r.findings);
   else if (slow.length) showSummary("bad", slow.map(m => `${m.name}: ${verdictName(m.slow)}`).join(", "), r.findings);
+  else if (relays.length > 1) showSummary("bad", `${relays.length} relays are unwell`, r.findings);
+  else if (relays.length) showSummary("bad", `Relay ${relays[0].name}: ${verdictName(relays[0].slow)}`, r.findings);
   else if (probation.length) showSummary("warn", names(probation) + " on probation", r.findings);
   else if (waiting.length) showSummary("warn", names(waiting) + " not serving", r.findings);
   else showSummary("warn", "Not in full health", r.findings);
@@ -138,6 +140,15 @@ function showMatrix(r) {
     ...r.members.map(from => el("tr", "", heading(from), ...r.members.map(to => cell(from, to)))));
 }
 
+function showRelays(relays) {
+  const time = ms => ms ? millis(ms) : "–";
+  const verdict = relay => relay.slow ? verdictName(relay.slow) : relay.stopping ? "stopping" : "healthy";
+  const row = (tag, tone, cells) => el("tr", tone, ...cells.map(text => el(tag, "", text)));
+  byId("relay-panel").hidden = relays.length === 0;
+  byId("relays").replaceChildren(row("th", "", ["Name", "Clients", "p99", "CPU wait", "Verdict"]),
+    ...relays.map(relay => row("td", relay.slow ? "bad" : "", [relay.name, count(relay.clients), time(relay.p99_ms), time(relay.pause_ms), verdict(relay)])));
+}
+
 function showTimeline(events) {
   const text = JSON.stringify(events);
   if (text === shownEvents) return; // which keeps a reader's selection
@@ -161,6 +172,7 @@ async function poll() {
   showTotals(state);
   showChart(state);
   showCards(state.report);
+  showRelays(state.report.relays ?? []);
   showMatrix(state.report);
   showTimeline(state.events ?? []);
 }

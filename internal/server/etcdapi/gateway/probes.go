@@ -175,6 +175,8 @@ func (p prober) read(ctx context.Context, serializable bool) error {
 		return errors.New(cmp.Or(st.Waiting, "there is no leader"))
 	} else if !serializable && st.Stalled { // Reads need no disk, so one would pass.
 		return errors.New("no write has completed for several seconds")
+	} else if !serializable && st.Shedding {
+		return errors.New("this relay is short of CPU, and others are well")
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

@@ -1,0 +1,91 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/quarrystone/steadyhand/client"
+)
+
+// A Relay is a `steadyhand relay` process in front of a Cluster.
+type Relay struct {
+	program *replica
+	port    reservation
+}
+
+// StartRelay does not wait for the relay to serve. It must be closed.
+func (c *Cluster) StartRelay(name string, flags ...string) (*Relay, error) {
+	port, err := reserve(0)
+	if err != nil {
+		return nil, err
+	}
+	first, scheme := c.replicas[0], "http://"
+	if first.tls != nil {
+		scheme = "https://"
+	}
+	endpoint := fmt.Sprint("127.0.0.1:", port.port)
+	args := []string{"relay", "--name", name, "--listen-client-urls", scheme + endpoint, "--endpoints", strings.Join(c.Endpoints(), ",")}
+	r := &Relay{port: port, program: &replica{
+		name: name, endpoint: endpoint, logPath: filepath.Join(filepath.Dir(first.logPath), name+".log"),
+		binary: first.binary, tls: first.tls, args: append(args, flags...),
+	}}
+	if err := r.program.start(); err != nil {
+		port.release()
+		return nil, err
+	}
+	return r, nil
+}
+
+// Endpoint returns its client address, as host:port.
+func (r *Relay) Endpoint() string { return r.program.endpoint }
+
+// Pause freezes it. Its connections stay open.
+func (r *Relay) Pause() error { return r.program.signal(pauseSignal) }
+
+// Resume undoes Pause.
+func (r *Relay) Resume() error { return r.program.signal(resumeSignal) }
+
+// Restart stops it as an operator would, starts it again, and waits until it serves.
+func (r *Relay) Restart(ctx context.Context) error {
+	if err := r.program.signal(syscall.SIGTERM); err != nil {
+		return errors.Join(err, r.program.crashed())
+	}
+	stopping := r.program.process.Load()
+	select {
+	case <-stopping.exited:
+	case <-ctx.Done():
+		return fmt.Errorf("stopping %s: %w", r.program.name, ctx.Err())
+	}
+	if !stopping.cmd.ProcessState.Success() {
+		return r.program.crashed()
+	}
+	if err := r.program.start(); err != nil {
+		return err
+	}
+	return r.WaitServing(ctx)
+}
+
+// WaitServing waits until it reaches a replica that has a leader.
+func (r *Relay) WaitServing(ctx context.Context) error {
+	for {
+		status, err := client.Inspect(ctx, r.Endpoint(), r.program.tls)
+		if status.GetLeader() != 0 {
+			return nil
+		}
+		if failure := errors.Join(ctx.Err(), r.program.crashed()); failure != nil {
+			return fmt.Errorf("waiting for %s: %w", r.program.name, errors.Join(failure, err))
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// Close kills it.
+func (r *Relay) Close() {
+	r.program.kill()
+	r.port.release()
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/steadyhand/internal/relay"
+	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
+)
+
+const (
+	relayLookEvery = 20 * time.Millisecond
+	// A relay that is stopping sends away so many clients at each look, 2,000 a second. Each may log in and resume its watches elsewhere.
+	leaversAtOnce = 40
+	// It goes faster if it would otherwise take over longestDrain, for which a client with no other endpoint may wait.
+	longestDrain = 5 * time.Second
+)
+
+// A relaySteward decides how a relay treats its clients, and keeps its condition up to date. One goroutine uses it.
+type relaySteward struct {
+	name       string
+	relay      *relay.Relay
+	servers    clientServers
+	log        *slog.Logger
+	starvation relayStarvation
+	stance     etcdapi.Stance
+	stopping   bool
+}
+
+// run steers until ctx ends, and then sends the clients away at a pace that the other relays can take.
+func (s *relaySteward) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.look()
+	}
+	s.stopping = true
+	leavers := slices.Concat(s.servers.native.Dismissals(), s.servers.etcd.Dismissals())
+	s.log.Info("stopping, and sending the clients away", "clients", len(leavers))
+	atOnce := max(leaversAtOnce, len(leavers)/int(longestDrain/relayLookEvery)+1)
+	due := time.Now()
+	for group := range slices.Chunk(leavers, atOnce) {
+		for _, dismiss := range group {
+			dismiss()
+		}
+		due = due.Add(relayLookEvery)
+		if time.Now().Before(due) {
+			s.look()
+		}
+	}
+}
+
+// look rests, and then has clients go to another relay if this one is starved, or reaches no replica that has a leader.
+func (s *relaySteward) look() {
+	slept := time.Now()
+	time.Sleep(relayLookEvery)
+	now := time.Now()
+	s.starvation.woke(now.Sub(slept)-relayLookEvery, now)
+	condition := relay.Condition{
+		Name: s.name, NativeClients: s.servers.native.Clients(), EtcdClients: s.servers.etcd.Clients(),
+		Delay: s.starvation.longestPause(), Starved: s.starvation.starved(now),
+		Shedding: s.starvation.sheds(s.relay.Figures().OthersAreWell, now), Stopping: s.stopping,
+	}
+	s.relay.SetCondition(condition)
+	stance := etcdapi.Welcoming
+	if status, _ := s.relay.Status(); status.CutOff {
+		stance = etcdapi.CutOff
+	} else if condition.Shedding {
+		stance = etcdapi.Starved
+	}
+	if stance != s.stance && max(stance, s.stance) == etcdapi.Starved {
+		s.log.Warn("changed how etcd's own clients are treated", "stance", stance, "longest_pause", condition.Delay)
+	}
+	s.stance = stance
+	s.servers.etcd.Adopt(stance)
+}

@@ -1,0 +1,126 @@
+package native
+
+import (
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/share"
+)
+
+const (
+	// relaySilentAfter is four of a relay's reports.
+	relaySilentAfter = 2 * time.Second
+	// lostRelayKept is how long a relay stays listed if its connection ended in silence, as a frozen one's may.
+	lostRelayKept = 5 * time.Minute
+	// maxRelays are listed. Further ones are served all the same.
+	maxRelays = 1024
+)
+
+// A relayList has the latest report of each relay. Its methods are safe for concurrent use.
+//
+// Invariants:
+//   - A connection speaks for one relay at most.
+//   - A relay that hangs up is forgotten at once, so that stopping one is no fault.
+type relayList struct {
+	mu     sync.Mutex
+	relays map[uint64]listedRelay // by the number of the connection
+}
+
+type listedRelay struct {
+	report  *api.RelayReport
+	heardAt time.Time
+	lost    bool // its connection has ended
+}
+
+func (r listedRelay) verdict(now time.Time) string {
+	switch {
+	case now.Sub(r.heardAt) >= relaySilentAfter:
+		return api.RelaySilent
+	case r.report.Stopping:
+		return ""
+	case r.report.Starved:
+		return api.RelayStarved
+	case r.report.CutOff:
+		return api.RelayCutOff
+	}
+	return ""
+}
+
+func (l *relayList) heard(connection uint64, report *api.RelayReport, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.relays == nil {
+		l.relays = map[uint64]listedRelay{}
+	}
+	_, known := l.relays[connection]
+	if !known {
+		maps.DeleteFunc(l.relays, func(_ uint64, old listedRelay) bool {
+			return old.report.Name == report.Name && old.verdict(now) == api.RelaySilent
+		})
+	}
+	if known || len(l.relays) < maxRelays {
+		l.relays[connection] = listedRelay{report: report, heardAt: now}
+	}
+}
+
+func (l *relayList) closed(connection uint64, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r, known := l.relays[connection]; known && r.verdict(now) == api.RelaySilent && !r.report.Stopping {
+		r.lost = true
+		l.relays[connection] = r
+	} else {
+		delete(l.relays, connection)
+	}
+}
+
+// review forgets the relays that were lost long ago. It reports whether there are several, of which half at least are well.
+func (l *relayList) review(now time.Time) (toSpare bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all, well := 0, 0
+	for connection, r := range l.relays {
+		switch {
+		case r.lost && now.Sub(r.heardAt) >= lostRelayKept:
+			delete(l.relays, connection)
+		case r.lost || r.report.Stopping:
+		case r.verdict(now) == "":
+			all++
+			well++
+		default:
+			all++
+		}
+	}
+	return all > 1 && 2*well >= all
+}
+
+// judged returns the reports by name, with their ages and verdicts.
+func (l *relayList) judged(now time.Time) (reports []*api.RelayReport) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range l.relays {
+		report := proto.CloneOf(r.report)
+		report.Age, report.Verdict = int64(now.Sub(r.heardAt)), r.verdict(now)
+		reports = append(reports, report)
+	}
+	return api.FreshestReports(reports)
+}
+
+// Relays describes the relays that report to this server.
+func (s *Server) Relays() []*api.RelayReport { return s.listed.judged(time.Now()) }
+
+// noteRelay runs on the reader. A stranger's report is ignored.
+func (c *conn) noteRelay(report *api.RelayReport) {
+	isKnown := c.relay || c.owner != share.Strangers
+	if report == nil || !isKnown || api.CheckRelayName(report.Name) != nil {
+		return
+	}
+	report.Name, report.Verdict = strings.Clone(report.Name), "" // Nothing may keep the frame.
+	report.ProtoReflect().SetUnknown(nil)
+	c.server.listed.heard(c.number, report, time.Now())
+}

@@ -1,0 +1,49 @@
+package native
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+func TestRelaysAreJudgedAndForgotten(t *testing.T) {
+	var l relayList
+	var now time.Time
+	expect := func(want string, wantSpare bool) {
+		t.Helper()
+		got, spare := "", l.review(now)
+		for _, r := range l.judged(now) {
+			got += r.Name + "=" + r.Verdict + ";"
+		}
+		if got != want || spare != wantSpare {
+			t.Errorf("got %q and %v, want %q and %v", got, spare, want, wantSpare)
+		}
+	}
+	l.heard(1, &api.RelayReport{Id: 1, Name: "a"}, now)
+	expect("a=;", false)
+	l.heard(2, &api.RelayReport{Id: 2, Name: "b", Starved: true}, now)
+	expect("a=;b=cpu;", true)
+	l.heard(3, &api.RelayReport{Id: 3, Name: "c", CutOff: true}, now)
+	expect("a=;b=cpu;c=cut off;", false)
+	l.closed(3, now)
+	now = now.Add(relaySilentAfter)
+	expect("a=silent;b=silent;", false)
+	l.closed(1, now)
+	l.closed(2, now)
+	l.heard(4, &api.RelayReport{Id: 4, Name: "a"}, now)
+	expect("a=;b=silent;", false)
+	now = now.Add(lostRelayKept)
+	expect("a=silent;", false)
+}
+
+func TestANameCannotDrawOnATerminal(t *testing.T) {
+	simulate(t, func(r rig) {
+		for _, name := range []string{"a\x1b[2J", "b\nThe cluster is healthy", "", "<b>c"} {
+			r.connect().write(api.AppendFrame(nil, api.Kind_KIND_PING, &api.Request{Relay: &api.RelayReport{Name: name}}))
+		}
+		if listed := r.server.Relays(); len(listed) != 1 || listed[0].Name != "<b>c" {
+			r.Errorf("listed %v", listed)
+		}
+	})
+}
