@@ -21,7 +21,7 @@ const module = "github.com/quarrystone/steadyhand/"
 // those of lower lines.
 var layers = []string{
 	"cmd model",
-	"etcdflags demo attack",
+	"etcdflags demo attack rollout",
 	"lab sim local",
 	"node",
 	"console metrics ports heap logqueue cpuquota runrecord forward",
