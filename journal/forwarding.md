@@ -20,5 +20,8 @@ It is never steered, because only a call can put a client on trial. Ending its s
 
 A write that the replica had already taken stays with it. Sending it again under the frontend's lent identity was considered, but the frontend relies on being the only sender in that session.
 
+**Cost.** At a healthy replica, each call of etcd's API takes two more allocations, of 304 bytes in all, and each watch response none. `go test ./internal/node/forward -bench .` gave 1.4 to 2.0 µs a call and 0.3 to 0.9 µs a response,
+on a machine loaded to four times its cores, so those are upper bounds. The effect on a whole cluster, and on memory for each watch, was not measured.
+
 **Tests.** `forward.TestAStreamThatMovesLooksUnbroken` moves a stream between two real hubs that stall at random. `steadyhand.TestAReplicaThatIsBehindForwardsAsItsClients` uses real processes, TLS, a password and certificates.
 `watch.TestWatchersGetEveryEventOrACancellation` now checks that no place passes an event that was not sent.

@@ -30,7 +30,7 @@ type side struct {
 	calls  []*service.Call
 }
 
-func newSide(t *testing.T) *side {
+func newSide(t testing.TB) *side {
 	s := &side{store: store.New(), index: 1, status: service.Status{Serving: true, HistoryID: 1}}
 	t.Cleanup(s.store.Close)
 	s.hub = hub.NewHub(s.store, func() (uint64, uint64, uint64) { return 1, 2, 3 })
@@ -78,7 +78,7 @@ type rig struct {
 	ended     error
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{replica: newSide(t), peers: newSide(t), revision: 1}
 	r.Switch = New(Config{
 		Replica: r.replica, Peers: func() []string { return nil }, Log: slog.New(slog.DiscardHandler), WatchRequestBytes: 1 << 20,
@@ -276,5 +276,33 @@ func TestOnlyAWriteThatWasRefusedIsForwardedAfterTheReplicaHadIt(t *testing.T) {
 		if n := answers[c.Command.Op]; n != 1 {
 			t.Errorf("%v was answered %d times", c.Command.Op, n)
 		}
+	}
+}
+
+// These two are what the Switch adds at a replica that keeps up.
+
+func BenchmarkALocalCall(b *testing.B) {
+	r := newRig(b)
+	call, done := &service.Call{Command: &api.Command{Op: api.Op_OP_RANGE}, Timeout: connectWait}, func(service.Answer) {}
+	for b.Loop() {
+		call.Done, r.replica.calls = done, r.replica.calls[:0]
+		r.Submit(call)
+		call.Done(service.Answer{})
+	}
+}
+
+type discard struct{}
+
+func (discard) Send(_, _ []byte) bool { return true }
+func (discard) End(error)             {}
+
+func BenchmarkALocalResponse(b *testing.B) {
+	r := newRig(b)
+	r.stream = r.OpenWatch(discard{}, nil, share.Holder{})
+	r.watch("k")
+	r.replica.step(allTasks)
+	head := encode(new(pb.WatchResponse), 2)
+	for b.Loop() {
+		r.stream.(*stream).leg.Send(head, head)
 	}
 }
