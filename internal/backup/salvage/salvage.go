@@ -62,6 +62,7 @@ func Run(ctx context.Context, request Request, st *store.Store) (Report, error) 
 	if err != nil {
 		return Report{}, fmt.Errorf("%s: %w", best.path, err)
 	}
+	st.DropHollowHistory()
 	short := all.checkMajority(done.rosters)
 	if short != nil && !request.AllowStale {
 		return Report{}, fmt.Errorf("%w, so acknowledged writes may be missing: give more folders, or accept that with --allow-stale", short)

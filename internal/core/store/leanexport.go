@@ -16,6 +16,15 @@ func (s *Store) ExportLean(from Cursor, buf []byte) (Chunk, error) { return s.ex
 // LacksHistory reports whether a read or a watch could meet a hollow record.
 func (s *Store) LacksHistory() bool { return s.hollowUntil != 0 && s.hollowUntil >= s.compacted }
 
+// DropHollowHistory trims the history past its hollow records, which may use up a revision.
+// Like Omit, it is only for a salvage, whose replay may lack the entries that would have done so.
+func (s *Store) DropHollowHistory() {
+	if s.LacksHistory() {
+		s.UseUpRevisions(s.hollowUntil + 1)
+		s.raiseCompacted(s.hollowUntil + 1)
+	}
+}
+
 // PastReads counts the reads at a named revision in the entries that this store has applied.
 // Nothing else in the log looks at a replaced version.
 func (s *Store) PastReads() uint64 { return s.pastReads }
