@@ -378,6 +378,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B435](b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for 300 ms. Open.
 - [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.
 - [B551](b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
+- [B552](b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
 - [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
 - [Leases for a fleet](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.

@@ -112,6 +112,20 @@ func (c *Checkpointer) futureChainBytes() (bytes int64, rebased bool) {
 	return bytes, rebased
 }
 
+// nextBaseBytes estimates a base, to judge the chain's length by. The history in a lean one takes no more than
+// the deferred files, which span it. A history that is smaller than the keys counts in full, so that their bases stay rare.
+func (c *Checkpointer) nextBaseBytes() int64 {
+	if len(c.deferred) == 0 {
+		return c.wholeFileBytes()
+	}
+	var deferredBytes int64
+	for i := range c.deferred {
+		deferredBytes += c.deferred[i].bytes
+	}
+	keyBytes := c.cfg.Store.ExportBytes
+	return min(c.wholeFileBytes(), keyBytes+max(keyBytes, deferredBytes))
+}
+
 func (c *Checkpointer) published() {
 	f := *c.publishing
 	c.publishing = nil

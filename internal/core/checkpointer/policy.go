@@ -63,7 +63,7 @@ func (c *Checkpointer) baseDue() bool {
 		return false
 	}
 	// A new base, with all its history, must not already count as a long chain.
-	baseBytes := max(c.wholeFileBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
+	baseBytes := max(c.nextBaseBytes(), c.cfg.Store.Bytes+min(c.cfg.HistoryBytes, c.cfg.MaxLogBytes))
 	chainIsLong := chainBytes > 2*baseBytes
 	baseMayFit := c.cfg.Disk.DiskRoom() > c.cfg.Store.Bytes
 	roomAfterIncrement := c.RoomBesideBase() - (c.logBytes - c.newest().covers)

@@ -169,3 +169,22 @@ func TestAReplicaDoesNotServeAHollowHistory(t *testing.T) {
 		t.Errorf("it does not serve the leader's history%s", c.describe())
 	}
 }
+
+// A start imports every hollow record of the chain, however small each is.
+func TestALongHistoryDoesNotLetAChainOfLeanFilesGrow(t *testing.T) {
+	t.Parallel()
+	cfg := tight()
+	cfg.Replicas, cfg.Load = 1, Load{}
+	cfg.Limits.MinLogBytes, cfg.Limits.MaxLogBytes = 32<<10, 32<<10
+	cfg.Limits.HistoryBytes, cfg.Limits.HeavyLogBytesASecond = 1<<20, 64<<10
+	c := founded(t, cfg)
+	for range 8000 {
+		offer(c, c.Leader(), service.Call{Command: putOf(0, 2<<10)})
+		c.Run(8 * ms)
+	}
+	const filesAHistory = 32
+	bases := c.Reached["lean checkpoint written, base=true"]
+	if files := leanFiles(c); files > bases*5*filesAHistory || files < bases*filesAHistory || bases == 0 {
+		t.Errorf("%d of %d lean files were bases", bases, files)
+	}
+}
