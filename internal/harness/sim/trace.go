@@ -34,6 +34,9 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	if c.forked && strings.Contains(line, "aside") {
 		return nil // it rightly tells of two histories
 	}
+	if t.m.rightlyUntraced(line) {
+		return nil
+	}
 	// A copy that fails the store's own checks is made again, which would hide the bug.
 	if (r.Level >= slog.LevelError || strings.Contains(line, store.ErrCorrupt.Error()) || strings.Contains(line, "differs from the leader's")) && !t.m.tainted {
 		c.fail("no divergence", "%s logged: %s", t.m.name, line)
