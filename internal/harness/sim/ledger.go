@@ -50,6 +50,7 @@ type witness struct {
 	invitedIn []uint64     // the terms of the unanimous elections that it was asked into
 	roster    *wire.Roster // the latest of its own that has been checked
 	donor     uint64       // of the state that it is copying
+	fetch     fetchSeen
 }
 
 func (w *witness) put(e *entry) {
@@ -143,6 +144,7 @@ func (l *ledger) synced(p *process, records []wal.Record) {
 	if l.closed {
 		return
 	}
+	p.mended = p.flips
 	for _, r := range records {
 		for _, e := range r.Entries {
 			l.entries[wal.PositionOf(e)].durableOn |= 1 << p.index
@@ -260,6 +262,7 @@ func (l *ledger) received(p *process, m *wire.Message) {
 }
 
 func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
+	l.followCredit(p, to, m)
 	switch w := &p.witness; {
 	case l.closed:
 	case m.Detour != nil && m.Detour.From == p.id:
@@ -271,8 +274,6 @@ func (l *ledger) sent(p *process, to uint64, m *wire.Message) {
 		l.sentReport(p, to, m.Report)
 	case m.Piece != nil && m.Piece.End != wire.Piece_END_NONE:
 		l.c.Reached["piece "+m.Piece.End.String()]++
-	case m.Fetch.GetMore():
-		l.c.Reached["a fetch is given more credit"]++
 	case m.Fetch != nil && m.Fetch.State:
 		if w.donor != 0 && w.donor != to && !p.store.Whole() {
 			l.c.Reached["state copy goes on from another donor"]++

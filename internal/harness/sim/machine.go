@@ -62,6 +62,7 @@ type Machine struct {
 
 	lost    bool // its disk has lost something, and it has not been confirmed since
 	flips   int  // how many flipped bits its disk may hold
+	mended  int  // how many of those came before it last wrote its log, which mends the identity file
 	tainted bool // its state may rightly differ from the others'
 
 	chainless []*vfs.Mem // those of its disks, old copies too, whose checkpoints were discarded and not replaced
@@ -160,9 +161,9 @@ func (m *Machine) exit(err error) {
 			m.process.close()
 		}
 		m.Kill()
-	case errors.Is(err, datadir.ErrUnowned) && m.flips > 1 && m.Member() == nil:
+	case errors.Is(err, datadir.ErrUnowned) && m.flips-m.mended > 1 && m.Member() == nil:
 		return // Nobody repairs a removed member's folder, so flipped bits add up there, and nobody needs it.
-	case errors.Is(err, datadir.ErrUnowned) && m.flips > 1:
+	case errors.Is(err, datadir.ErrUnowned) && m.flips-m.mended > 1:
 		// Every file that names the folder's owner is ruined, which no one bit can do. The operator does as the error says.
 		m.Replace(vfs.NewMem())
 	default:
@@ -205,6 +206,7 @@ func (m *Machine) Replace(with *vfs.Mem) {
 	m.PowerOff()
 	with.Crash(m.c.rand)
 	m.Disk, m.lost = with, true
+	m.mended = 0 // an old copy may hold any of the flips
 }
 
 // FlipBit cuts the power and damages the disk.

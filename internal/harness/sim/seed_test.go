@@ -48,7 +48,7 @@ var rarePaths = []string{
 	"checkpoint written, base=true", "checkpoint written, base=false", "a checkpoint failed, and will be tried again",
 	"lean checkpoint written, base=true", "lean checkpoint written, base=false", "lean checkpoint given up",
 	"follower beyond the leader's tail", "follower within the leader's tail told to fetch",
-	"a fetch is given more credit", "piece END_TOO_OLD", "piece END_UNABLE",
+	"a fetch outlasts its first credit", "piece END_TOO_OLD", "piece END_UNABLE",
 	"copying state from a peer, everything=true", "copying state from a peer, everything=false",
 	"state copy goes on from another donor", "log reset to copied state",
 	"removed keys whose deletions the donor had forgotten",

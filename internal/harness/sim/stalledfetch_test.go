@@ -60,24 +60,31 @@ func TestAnOutageDoesNotLengthenTheWaitForAPiece(t *testing.T) {
 	catchesUpWithin(t, c, m, time.Second)
 }
 
+// Each piece sets the wait anew. The first comes alone, so no other can hide what the pause did to the wait.
 func TestAPauseDoesNotLengthenTheWaitForAPiece(t *testing.T) {
-	t.Parallel()
-	c := founded(t, smallPieces(3, 0))
-	m := followers(c)[0]
-	fallBehind(c, m)
-	paused := false
-	c.overhear = func(_, _ *Machine, message *wire.Message) {
-		if piece := message.Piece; paused {
-			message.Piece = nil
-		} else if piece.GetNumber() == 7 {
-			m.Pause(3 * time.Second)
-			paused = true
-		}
+	for name, number := range map[string]uint64{"the first piece": 0, "the eighth piece": 7} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := founded(t, smallPieces(3, 0))
+			m := followers(c)[0]
+			fallBehind(c, m)
+			paused := false
+			var latest uint64
+			c.overhear = func(_, _ *Machine, message *wire.Message) {
+				latest = max(latest, message.Fetch.GetNumber())
+				if piece := message.Piece; paused {
+					message.Piece = nil
+				} else if piece != nil && piece.Fetch == latest && piece.Number == number {
+					m.Pause(3 * time.Second)
+					paused = true
+				}
+			}
+			within(t, c, time.Second, name, func() bool { return paused })
+			c.Run(time.Second)
+			loseFetches(t, c, 1)
+			catchesUpWithin(t, c, m, time.Second)
+		})
 	}
-	within(t, c, time.Second, "the eighth piece", func() bool { return paused })
-	c.Run(time.Second)
-	loseFetches(t, c, 1)
-	catchesUpWithin(t, c, m, time.Second)
 }
 
 func TestACatchUpDoesNotInheritTheWaitOfTheLast(t *testing.T) {
