@@ -57,6 +57,11 @@ var (
 		"steadyhand: the command would visit more keys or copy more bytes than --max-command-cost allows, and changed nothing; "+
 			"split the transaction, leave out prev_kv, or read large ranges in requests of their own")
 
+	// ErrWatchRevoked ends a stream that has a watch which it could no longer create. It has the
+	// code on which clients log in again and resume: the others then go on, and that one is refused
+	// with the reason. To cancel it alone would have etcd's client close its channel without one.
+	ErrWatchRevoked = status.Error(codes.Unavailable, "steadyhand: the watch stream's credentials or permissions have been revoked")
+
 	// ErrNotServing is a refusal by a replica that is starting, catching up, stopping or
 	// damaged. It has not passed the command on, and another replica should be tried.
 	ErrNotServing = status.Error(codes.Unavailable, "steadyhand: this replica is not serving")

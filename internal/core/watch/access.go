@@ -3,18 +3,11 @@ package watch
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/auth"
 )
-
-// errAccessChanged ends a stream that has a watcher which it could no longer create. It has the
-// code on which clients log in again and resume: the others then go on, and that one is refused
-// with the reason. To cancel it alone would have etcd's client close its channel without one.
-var errAccessChanged = status.Error(codes.Unavailable, "steadyhand: the watch stream's credentials or permissions have been revoked")
 
 // As says whose stream it is. It must come before the first request; without it, it is nobody's.
 func (st *Stream) As(credential []byte) *Stream {
@@ -144,7 +137,7 @@ func (h *Hub) reviewAccess(budget int) (more bool) {
 		st := h.streams.Front().Value.(*Stream)
 		h.streams.MoveToBack(st.inStreams)
 		if budget -= 4 + st.watchers.Len(); !st.allowed() {
-			st.end(errAccessChanged)
+			st.end(api.ErrWatchRevoked)
 		}
 	}
 	return h.unreviewed > 0 && h.streams.Len() > 0

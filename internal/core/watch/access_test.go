@@ -49,7 +49,7 @@ func TestEachWatcherOfASharedStreamIsJudgedByItsOwnCredential(t *testing.T) {
 	r.asRoot(t, api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")})
 	r.settle()
 	c.expect(t)
-	if c.ended != errAccessChanged {
+	if c.ended != api.ErrWatchRevoked {
 		t.Errorf("the stream ended with %v", c.ended)
 	}
 }

@@ -177,7 +177,7 @@ func TestAStreamIsUnbrokenHoweverItsFeedMoves(t *testing.T) {
 			}
 			b.settle()
 			b.expectCurrent(readers)
-			if b.run(longestRest); readers[0].stream().watches[0].topic != readers[1].stream().watches[0].topic {
+			if readers[0].stream().watches[0].topic != readers[1].stream().watches[0].topic {
 				t.Error("two streams that are alike were not merged")
 			}
 			for _, c := range readers {

@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"errors"
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
@@ -218,10 +219,13 @@ func (f *feed) leave(err error) {
 
 // ended handles the end of the stream at the replica.
 func (f *feed) ended(err error) {
-	switch watching.EndingOf(err) {
-	case watching.Elsewhere:
+	switch ending := watching.EndingOf(err); {
+	case errors.Is(err, api.ErrWatchRevoked): // The replica has nothing against the other streams of a pool.
+		f.part()
+		f.proceed()
+	case ending == watching.Elsewhere:
 		f.turnedAway(err, false)
-	case watching.NoRoom:
+	case ending == watching.NoRoom:
 		f.turnedAway(err, f.isNew())
 	default:
 		f.leave(err)

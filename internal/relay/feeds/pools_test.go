@@ -120,6 +120,29 @@ func TestNoEventReachesAUserWhoMayNotReadIt(t *testing.T) {
 	}
 }
 
+func TestRevocationsNeitherHoldUpAPoolNorSendItToASlowReplica(t *testing.T) {
+	const revoked = 6
+	b := newBench(t, 0)
+	b.enableAuth()
+	b.replicas[1].state = routing.Slow
+	workers := b.addWorkers(nil, 2*revoked)
+	b.settle()
+	for i, victim := range workers[revoked:] {
+		b.revoke(victim)
+		b.put("0")
+		b.run(50 * time.Millisecond)
+		for _, c := range workers[:revoked] {
+			if c.events != i+1 {
+				t.Fatalf("after revocation %d, another user has had %d events", i+1, c.events)
+			}
+		}
+		if b.links[1].feeds.Len() > 0 {
+			t.Errorf("after revocation %d, a feed is at the slow replica", i+1)
+		}
+	}
+	b.expectCurrent(workers)
+}
+
 func TestARestingFleetCostsTheReplicasNothingForEachWorker(t *testing.T) {
 	const size, pools = 2000, 2*2000/(poolWeight-joiningWeight) + 1
 	b := newBench(t, 0)
