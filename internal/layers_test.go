@@ -32,7 +32,7 @@ var layers = []string{
 	"frontend fanout direct catchup checkpointer walqueue",
 	"state replacement",
 	"h2 watch datadir health failover snapshot etcdimport",
-	"store wal checkpoint",
+	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
 	"service wire vfs queue pace admission background",
 	"routing idmap",

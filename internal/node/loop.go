@@ -121,6 +121,9 @@ func (n *node) runTasks(clock func() time.Duration) (more bool) {
 		case !ok:
 			return false
 		case t.call != nil:
+			if service.IsRenewal(t.call.Command) {
+				n.unread.Queued(now - t.at)
+			}
 			t.chargeWait(now)
 			n.replica.Submit(t.call, t.kind, began)
 		default:

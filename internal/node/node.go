@@ -33,6 +33,7 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/login"
 	"github.com/quarrystone/steadyhand/internal/server/login/uses"
 	"github.com/quarrystone/steadyhand/internal/server/ports"
+	"github.com/quarrystone/steadyhand/internal/server/unread"
 	"github.com/quarrystone/steadyhand/internal/storage/datadir"
 	"github.com/quarrystone/steadyhand/internal/storage/vfs"
 )
@@ -60,6 +61,7 @@ type node struct {
 
 	inbox      *queue.Queue[event]
 	backlog    *backlog
+	unread     unread.Gauge
 	status     atomic.Pointer[publishedStatus]
 	auth       atomic.Pointer[auth.State]
 	tokenUses  *uses.Table
@@ -243,6 +245,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 		ClusterID: n.cluster.id, ID: n.cluster.self, Name: n.cfg.Name, ClientURLs: n.cfg.AdvertiseClientURLs, Flags: n.flagsToRecord(st.Roster()),
 		Roster: n.cluster.roster, ListenFirst: listenTime, Existing: !n.founds, Limits: n.cfg.Budget.Limits,
 		Processor: processor.Latest, Uplink: n.transport.Uplink, Stopwatch: n.now, PostRequests: n.stateRunner.post,
+		Unread:    func() time.Duration { return n.unread.Wait(n.now()) },
 		TimeOfDay: func() int64 { return time.Now().UnixMicro() },
 		TrustDisk: n.cfg.TrustDisk, Record: record, KeepRecord: keeper.keep, WatchProgressEvery: n.cfg.WatchProgressEvery,
 		Rand: freshRand(), Log: n.log, Effects: effects{n.transport, n.writer, n},

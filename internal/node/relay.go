@@ -73,7 +73,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		ports.CloseHTTP(httpServer)
 	})
 	cfg.Log.Info("relaying", "listen", cfg.ListenClientURLs, "endpoints", upstream.Endpoints)
-	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, nativeServer, etcdServer, httpServer)
+	ports.AcceptClients(ctx, listeners, cfg.ClientLimits.Connections, nil, nativeServer, etcdServer, httpServer)
 	return nil
 }
 

@@ -903,7 +903,7 @@ type Tick struct {
 	RenewalWaitMs int64 `protobuf:"varint,5,opt,name=renewal_wait_ms,json=renewalWaitMs,proto3" json:"renewal_wait_ms,omitempty"`
 	// The sessions of relays that have fallen silent. This tick reprieves the leases that they renewed last.
 	SilentRelays []uint64 `protobuf:"fixed64,310,rep,packed,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"`
-	// No leader sets this. In a stored entry it is a lag of up to 30 s, and the longer of the two counts.
+	// The same for renewals that saturated replicas may not have read yet, with a higher limit. The longer of the two counts.
 	UnreadMs int64 `protobuf:"varint,245,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
 	// How long this leader's last tick, or else its first entry, took to commit. It changes nothing in the
 	// state, and tells this and later leaders how long a wait may be without being an outage.

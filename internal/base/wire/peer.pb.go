@@ -1256,6 +1256,7 @@ type Report struct {
 	NoRoomForBase bool   `protobuf:"varint,82,opt,name=no_room_for_base,json=noRoomForBase,proto3" json:"no_room_for_base,omitempty"` // as its disk is now
 	RefusingPuts  bool   `protobuf:"varint,83,opt,name=refusing_puts,json=refusingPuts,proto3" json:"refusing_puts,omitempty"`        // from the leader: its entries have no_puts
 	RenewalWait   int64  `protobuf:"varint,80,opt,name=renewal_wait,json=renewalWait,proto3" json:"renewal_wait,omitempty"`           // how long the oldest renewal at its door has waited
+	UnreadWait    int64  `protobuf:"varint,246,opt,name=unread_wait,json=unreadWait,proto3" json:"unread_wait,omitempty"`             // how long clients' input has waited in its sockets and backlog
 	RelayWait     int64  `protobuf:"varint,247,opt,name=relay_wait,json=relayWait,proto3" json:"relay_wait,omitempty"`                // the longest that a renewal which lately came to it had waited in a relay
 	// The last tick that the sender proposed, if the next is overdue, and how long ago that was at least.
 	Tick          *Mark   `protobuf:"bytes,300,opt,name=tick,proto3" json:"tick,omitempty"`
@@ -1656,6 +1657,13 @@ func (x *Report) GetRefusingPuts() bool {
 func (x *Report) GetRenewalWait() int64 {
 	if x != nil {
 		return x.RenewalWait
+	}
+	return 0
+}
+
+func (x *Report) GetUnreadWait() int64 {
+	if x != nil {
+		return x.UnreadWait
 	}
 	return 0
 }
@@ -2376,7 +2384,7 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\x04R\breleased\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\x04R\x05round\"\xb5\x10\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\"\xd7\x10\n" +
 	"\x06Report\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x12\n" +
@@ -2440,7 +2448,9 @@ const file_internal_base_wire_peer_proto_rawDesc = "" +
 	"\fmemory_holds\x18\x8f\x02 \x01(\x03R\vmemoryHolds\x12'\n" +
 	"\x10no_room_for_base\x18R \x01(\bR\rnoRoomForBase\x12#\n" +
 	"\rrefusing_puts\x18S \x01(\bR\frefusingPuts\x12!\n" +
-	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12\x1e\n" +
+	"\frenewal_wait\x18P \x01(\x03R\vrenewalWait\x12 \n" +
+	"\vunread_wait\x18\xf6\x01 \x01(\x03R\n" +
+	"unreadWait\x12\x1e\n" +
 	"\n" +
 	"relay_wait\x18\xf7\x01 \x01(\x03R\trelayWait\x12*\n" +
 	"\x04tick\x18\xac\x02 \x01(\v2\x15.steadyhand.wire.MarkR\x04tick\x12\x1a\n" +

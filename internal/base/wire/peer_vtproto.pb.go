@@ -1221,6 +1221,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
+	if m.UnreadWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadWait))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.KeepAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepAfter))
 		i--
@@ -2684,6 +2691,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.KeepAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepAfter))
+	}
+	if m.UnreadWait != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadWait))
 	}
 	if m.RelayWait != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayWait))
@@ -6678,6 +6688,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeepAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 246:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadWait", wireType)
+			}
+			m.UnreadWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

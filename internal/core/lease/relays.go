@@ -23,10 +23,7 @@ const (
 // A relay is named by the session of its renewals. Times are offsets on this replica's monotonic clock. The zero value is ready.
 //
 // One that has stopped or been killed is not waited for, since its clients know at once, and move.
-type Relays struct {
-	list []relay
-	wait peak
-}
+type Relays struct{ list []relay }
 
 type relay struct {
 	session      uint64
@@ -56,16 +53,6 @@ func (rs *Relays) Gone(session uint64, now time.Duration) {
 	}
 	rs.list = slices.DeleteFunc(rs.list, func(r relay) bool { return r.gone && now >= r.awaitedUntil })
 }
-
-// Waited is told how long a renewal that has just come had waited in a relay. Others may wait there still.
-func (rs *Relays) Waited(wait, now time.Duration) {
-	if wait >= rs.wait.at(now) {
-		rs.wait.note(wait, now+returnWithin)
-	}
-}
-
-// Wait is the longest such wait of late.
-func (rs *Relays) Wait(now time.Duration) time.Duration { return rs.wait.at(now) }
 
 // Awaited returns those whose leases a tick should spare. A time in which this replica did not run is nobody's silence.
 func (rs *Relays) Awaited(k *Timekeeper, now time.Duration) (sessions []uint64) {

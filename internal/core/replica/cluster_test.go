@@ -35,6 +35,8 @@ type cluster struct {
 	replacement bool
 	// processor is what every replica's system says.
 	processor health.Processor
+	// unread is how long clients' input has waited, by replica.
+	unread map[string]time.Duration
 
 	rules    []rule
 	inFlight []packet // to be delivered at once
@@ -224,6 +226,7 @@ func (n *node) startTrusting(trustDisk bool) {
 		ClusterID: 1, ID: n.id, Name: n.name, Limits: c.limits, Effects: n, TrustDisk: trustDisk,
 		Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Log: slog.New(slog.NewTextHandler(n, nil)),
 		Processor: func() health.Processor { return c.processor },
+		Unread:    func() time.Duration { return c.unread[n.name] },
 		TimeOfDay: func() int64 { return time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(n.now).UnixMicro() },
 	}
 	if members.Find(c.founders, n.id) != nil {

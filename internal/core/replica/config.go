@@ -49,6 +49,8 @@ type Config struct {
 	Processor func() health.Processor
 	// Uplink, if not nil, returns the latest look at the connections to peers. It must not block.
 	Uplink func() uplink.Sample
+	// Unread, if not nil, returns how long clients' input has been waiting to reach Submit. It must not block.
+	Unread func() time.Duration
 	// Stopwatch, if not nil, reads a clock that also runs during a Step. It is used only to time
 	// the replica's own work, for its peers to compare with theirs.
 	Stopwatch func() time.Duration

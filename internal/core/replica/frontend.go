@@ -50,7 +50,7 @@ func (r *Replica) Submit(request *service.Call, kind store.Kind, now time.Durati
 	r.advance(now)
 	r.gossip.busyAt = now
 	if request.RelayWait > 0 {
-		r.relays.Waited(request.RelayWait, r.now)
+		r.horizon.Relayed(request.RelayWait, r.now)
 	}
 	r.frontend.Submit(r.frontendView(), request, kind, now)
 }

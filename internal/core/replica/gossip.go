@@ -126,7 +126,7 @@ func (r *Replica) report() *wire.Report {
 		MemoryHolds: r.limits.StateBytes, OldestRead: r.summary.Horizon.Read, HistoryBytes: r.summary.HistoryBytes,
 		DiskHolds: r.checkpoints.DiskHolds(), NoRoomForBase: r.checkpoints.NoRoomForBase(), RefusingPuts: r.leaderState.diskLimit.noPuts,
 		Unheard: r.routes.Unheard(r.now), RenewalWait: int64(r.frontend.RenewalWait()), AuthHash: users.Hash(),
-		RelayWait: int64(r.relays.Wait(r.now)),
+		UnreadWait: int64(r.cfg.Unread()), RelayWait: int64(r.horizon.RelayWait(r.now)),
 	}
 	if p := r.peer(r.leader); p != nil && r.now < p.arrivingUntil {
 		report.AwaitsRest = r.term
@@ -302,6 +302,7 @@ func (r *Replica) assessHealth() {
 	own.DiskBacklogged = r.diskBacklogged()
 	own.StateDelay = r.handoff.delay(r.now)
 	accusations, changed := r.health.Update(own, r.now)
+	r.watchUnread()
 	r.background.SetLeeway(r.health.Leeway())
 	g.urgent = g.urgent || accusations || len(changed) > 0
 	for _, id := range changed {

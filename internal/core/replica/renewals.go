@@ -32,7 +32,7 @@ func (r *Replica) renewalsAreStarved() bool {
 // lags by that much, so a lease outlasts a renewal that reached such a replica in time. A slow minority cannot delay it.
 // The wait at a replica includes that in the relays that send to it.
 func (r *Replica) renewalWait() time.Duration {
-	own := r.frontend.RenewalWait() + r.relays.Wait(r.now)
+	own := r.frontend.RenewalWait() + r.horizon.RelayWait(r.now)
 	waits, inStep := []time.Duration{own}, own
 	// Entries are applied from memory, so only the links keep a replica that is in step behind the leader.
 	inStepWithin := idleTickEvery + 2*r.health.UsualReply(r.now)

@@ -78,6 +78,7 @@ type Replica struct {
 	timekeeper  lease.Timekeeper
 	relays      lease.Relays
 	tickOrigin  lease.Origin
+	horizon     lease.Horizon
 	gossip      gossip
 	fetcher     fetcher
 	checkpoints *checkpointer.Checkpointer
@@ -108,6 +109,9 @@ func New(cfg Config, st *store.Store, from datadir.Recovered, now time.Duration)
 	}
 	if cfg.Uplink == nil {
 		cfg.Uplink = func() uplink.Sample { return uplink.Sample{} }
+	}
+	if cfg.Unread == nil {
+		cfg.Unread = func() time.Duration { return 0 }
 	}
 	if cfg.Stopwatch == nil {
 		cfg.Stopwatch = func() time.Duration { return 0 }

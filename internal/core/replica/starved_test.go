@@ -65,6 +65,33 @@ func TestLeasesThatAreSparedForSaturationCauseNoStormOfTicks(t *testing.T) {
 	}
 }
 
+func TestExpiryWaitsForWhatAFollowerHasNotRead(t *testing.T) {
+	const lasts = 3 * time.Second
+	for name, c := range map[string]struct {
+		used, usedLater float64
+		unread, lag     time.Duration
+	}{
+		"the others have time to spare": {0.5, 0.5, time.Minute, 0},
+		"a short wait adds nothing":     {1, 1, 2 * time.Second, 5 * time.Second},
+		"a long wait":                   {1, 1, 6 * time.Second, 12 * time.Second},
+		"the others have caught up":     {1, 0.5, 20 * time.Second, 21500 * time.Millisecond},
+		"there is a limit":              {1, 1, time.Hour, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.processor = health.Processor{Limit: 1, Used: c.used}
+			s.unread = map[string]time.Duration{"r3": c.unread}
+			s.play(t, "cluster size=3")
+			s.asRoot(api.Op_OP_LEASE_GRANT, &pb.LeaseGrantRequest{TTL: 2})
+			s.processor.Used = c.usedLater
+			expired := func() bool { return s.node("r1").store.Leases() == 0 }
+			if s.runUntil(lasts+c.lag-600*time.Millisecond, expired) || !s.runUntil(800*time.Millisecond, expired) {
+				t.Errorf("an abandoned lease did not last about %v", lasts+c.lag)
+			}
+		})
+	}
+}
+
 func TestExpiryWaitsForRenewalsInARelay(t *testing.T) {
 	const lasts = 3 * time.Second
 	for waited, lag := range map[time.Duration]time.Duration{0: 0, 2 * time.Second: 2 * time.Second, time.Hour: 5 * time.Second} {

@@ -53,9 +53,9 @@ func (r *Replica) nextTick() *wire.Tick {
 	o.ticks++
 	tick := &wire.Tick{
 		FromMs: r.summary.Clock, ElapsedMs: counted.Milliseconds(), CommitMs: commit.Milliseconds(),
-		RenewalWaitMs: r.expiryLag(),
-		SilentRelays:  r.relays.Awaited(&r.timekeeper, r.now),
-		HistoryBytes:  o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
+		RenewalWaitMs: r.expiryLag(), UnreadMs: r.horizon.Lag(r.now).Milliseconds(),
+		SilentRelays: r.relays.Awaited(&r.timekeeper, r.now),
+		HistoryBytes: o.diskLimit.historyBytes, QuotaBytes: r.limits.QuotaBytes, TrimTo: r.trimTo(),
 	}
 	if !r.summary.Lineage.Named() {
 		tick.HistoryName = r.boot
@@ -83,7 +83,7 @@ func (r *Replica) lastCommitTook() time.Duration {
 }
 
 func (r *Replica) tickInterval() time.Duration {
-	lag := r.expiryLag()
+	lag := max(r.expiryLag(), r.horizon.Lag(r.now).Milliseconds())
 	switch {
 	case lag < tickEvery.Milliseconds() && r.summary.Expiries.Behind:
 		return time.Millisecond
@@ -98,7 +98,7 @@ func (r *Replica) tickInterval() time.Duration {
 
 // expiryLag is how many milliseconds behind the clock leases should end, since renewals from that time may still be on their way.
 func (r *Replica) expiryLag() int64 {
-	if r.health.MostSaturated() { // They may then wait unread in sockets, where nothing times them.
+	if r.health.MostSaturated() { // They may then wait where the horizon does not see them, as in a new connection.
 		return store.MaxRenewalWaitMillis
 	}
 	return min(max(r.renewalWait(), r.timekeeper.Grace(r.now)).Milliseconds(), store.MaxRenewalWaitMillis)
@@ -114,7 +114,8 @@ func (r *Replica) proposeExpiries(after *wire.Tick) {
 	commit := r.health.UsualReply(r.now) - r.health.UsualQueueing(r.now) + r.quorumSyncTime()
 	needed := min(backlog*max(commit, tickEvery/10)/expiryTarget, backlog)
 	for range min(needed, promptExpiryTicks+commit/expiryTickTakes) {
-		tick := &wire.Tick{FromMs: after.FromMs + after.ElapsedMs, RenewalWaitMs: after.RenewalWaitMs, SilentRelays: after.SilentRelays}
+		tick := &wire.Tick{FromMs: after.FromMs + after.ElapsedMs, RenewalWaitMs: after.RenewalWaitMs, UnreadMs: after.UnreadMs}
+		tick.SilentRelays = after.SilentRelays
 		r.propose(&wire.Entry{Tick: tick})
 	}
 }

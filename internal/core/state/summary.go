@@ -59,7 +59,7 @@ type Expiries struct {
 	idleFrom int64 // the fewest milliseconds that a tick must spare to have no work
 }
 
-// OverdueAfter is the store's, for up to lease.LongestLagMillis.
+// OverdueAfter is the store's, for up to lease.LongestUnreadMillis.
 func (e Expiries) OverdueAfter(spared int64) bool { return spared < e.idleFrom }
 
 // Summary describes the store as it is now.
@@ -92,6 +92,6 @@ func expiriesOf(s *store.Store, sparedMillis int64) Expiries {
 	if !s.Whole() || !s.OverdueAfter(0) {
 		return Expiries{}
 	}
-	idleFrom := sort.Search(lease.LongestLagMillis+1, func(spared int) bool { return !s.OverdueAfter(int64(spared)) })
+	idleFrom := sort.Search(lease.LongestUnreadMillis+1, func(spared int) bool { return !s.OverdueAfter(int64(spared)) })
 	return Expiries{Behind: s.Behind(), Due: s.LeasesDue(sparedMillis), idleFrom: int64(idleFrom)}
 }

@@ -272,7 +272,7 @@ func (s *Store) run(c *api.Command, lent bool) Result {
 
 // ExpiryLag is for how many milliseconds a tick spares the leases that have run out.
 func ExpiryLag(t *wire.Tick) int64 {
-	return max(min(t.RenewalWaitMs, MaxRenewalWaitMillis), t.UnreadMs, 0)
+	return max(min(t.RenewalWaitMs, MaxRenewalWaitMillis), min(t.UnreadMs, lease.LongestUnreadMillis), 0)
 }
 
 func (s *Store) tick(t *wire.Tick) {

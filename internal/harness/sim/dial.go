@@ -45,6 +45,7 @@ type Connection struct {
 type task struct {
 	call  *service.Call
 	bytes int
+	at    time.Duration // when it was read
 }
 
 // Dial connects a client, whose own machine has no limits. It gets a notice after the handshake,
@@ -126,12 +127,24 @@ func (conn *Connection) Call(call service.Call, h *Hedge) {
 				p.hedges.Ended(class, began, m.c.now)
 				p.outputs = append(p.outputs, reply(a))
 			}
-			p.tasks = append(p.tasks, task{&call, bytes})
+			p.tasks = append(p.tasks, task{&call, bytes, began})
 			p.taskBytes += bytes
 			p.wake(m.c.now)
 		}
 	}
 	conn.up.Send(bytes, func() { m.threads.clientsIn.Do(conn.work(bytes), read) })
+}
+
+// unread is how long clients' input has waited in the sockets, and then for the loop. Without Hardware it never does.
+func (p *process) unread() time.Duration {
+	if p.threads == nil {
+		return 0
+	}
+	wait := p.threads.clientsIn.Wait()
+	if len(p.tasks) > 0 {
+		wait += p.c.now - p.tasks[0].at
+	}
+	return wait
 }
 
 // runTasks submits calls, oldest first, for one slice of the loop's time.

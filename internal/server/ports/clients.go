@@ -12,13 +12,15 @@ import (
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 	"github.com/quarrystone/steadyhand/internal/server/native"
 	"github.com/quarrystone/steadyhand/internal/server/poll"
+	"github.com/quarrystone/steadyhand/internal/server/unread"
 )
 
 const http2Preface = "PRI * HT"
 
 // AcceptClients hands each connection, up to a limit, to the server of its protocol, until ctx ends.
+// The gauge, if not nil, is given those of the native protocol and gRPC.
 func AcceptClients(
-	ctx context.Context, listeners []net.Listener, limit int,
+	ctx context.Context, listeners []net.Listener, limit int, gauge *unread.Gauge,
 	nativeServer *native.Server, etcdServer *etcdapi.Server, httpServer *http.Server,
 ) {
 	clients := &headcount{limit: limit, native: nativeServer}
@@ -41,11 +43,13 @@ func AcceptClients(
 			conn.Close()
 		case string(greeting) == api.Preface:
 			leave()
+			gauge.Add(socket)
 			nativeServer.ServeConn(conn)
 		case api.IsOtherPreface(greeting):
 			refuseVersion(conn, greeting)
 			leave()
 		case string(greeting) == http2Preface:
+			gauge.Add(socket)
 			etcdServer.ServeConn(conn, greeting, leave)
 		case answersAsHTTP1(greeting):
 			ServeHTTP(httpServer, &rewoundConn{conn, greeting, leave})

@@ -83,6 +83,7 @@ type Thread struct {
 }
 
 type job struct {
+	at   time.Duration // when it was queued
 	work time.Duration
 	do   func()
 }
@@ -164,7 +165,15 @@ func (t *Thread) Do(work time.Duration, do func()) {
 		t.draining = true
 		clock.After(wait, t.drain)
 	}
-	t.jobs = append(t.jobs, job{work, do})
+	t.jobs = append(t.jobs, job{t.processor.clock.Now(), work, do})
+}
+
+// Wait is how long the oldest work that has not begun has been queued.
+func (t *Thread) Wait() time.Duration {
+	if t.next == len(t.jobs) {
+		return 0
+	}
+	return t.processor.clock.Now() - t.jobs[t.next].at
 }
 
 func (t *Thread) drainJobs() {

@@ -1,0 +1,16 @@
+package replica
+
+import "time"
+
+// watchUnread tells the horizon how long clients' input has waited at each voter. Every replica does so, since any may lead next.
+func (r *Replica) watchUnread() {
+	if r.health.MostSaturated() {
+		r.horizon.Overloaded(r.now)
+	}
+	r.horizon.Unread(r.cfg.Unread(), r.now)
+	for _, p := range r.peers {
+		if p.attends(r.now) {
+			r.horizon.Unread(time.Duration(p.report.UnreadWait), r.now)
+		}
+	}
+}
