@@ -95,6 +95,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [check-of-new-histories](check-of-new-histories.md): an attempt to break the revision's jump, `init`, the initial settings and the locks.
 - [check-of-old-disks](check-of-old-disks.md): an attempt to break the restart rule, the marks against forks, salvage and the upgrade.
 - [check-of-leases-and-limits](check-of-leases-and-limits.md): an attempt to break renewals as sets, tokens, certificates, large requests and probes.
+- [fleet-check](fleet-check.md): an attempt to break pooled watches, a fleet's leases, large answers, forwarding and tokens in use.
 - [check-of-the-stages](check-of-the-stages.md): an attempt to break the state loop, the rings, the shares and the shards, and two late leases (B416).
 - [cost-of-the-fixes](cost-of-the-fixes.md): the referee on the code before and after them.
 - [measured](measured.md): the figures that the README once gave, with their commits.
@@ -376,6 +377,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B510](b510-every-checkpoint-a-base.md): with a long history every checkpoint was a base, and leaders kept changing.
 - [B434](b434-folder-with-no-owner.md): the simulator demanded that a folder survive any number of flipped bits.
 - [B435](b435-nearly-wide-enough.md): a leader whose link is a little too narrow stays for 300 ms. Open.
+- [B560](b560-revocation-stalls-a-pool.md): one user's revocation held up the others' watches, or moved them to a slow replica.
+- [B561](b561-unread-renewals-lost.md): without the wait for unread input, leases that were renewed on time expired.
 - [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.
 - [B551](b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
 - [B552](b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.

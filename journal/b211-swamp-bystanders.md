@@ -34,4 +34,4 @@ A client that asks for more than a quarter of the average still counts as one of
 A crowd that obeys hides its demand, so no rule at the door could tell it from a bystander. Each request of this module's client now says how many calls it has begun and not sent since the last, and a swamped door counts those too.
 A client that says too little gains only the light clients' trickle. One that says too much is heavy itself, and makes others look light, which is how it was before.
 
-`TestAProbeIsServedBesideACrowdThatStaysAway` now has its crowd say so, and passes. `client.TestAClientThatStaysAwaySaysHowMuchItHoldsBack` shows that the client does. The run with 1,500 real clients was not repeated.
+`TestAProbeIsServedBesideACrowdThatStaysAway` now has its crowd say so, and passes. `client.TestAClientThatStaysAwaySaysHowMuchItHoldsBack` shows that the client does. Beside 1,500 real clients, 5 of 135 probes and 3 of 135 calls then failed, in [one run](fleet-check.md).

@@ -120,9 +120,9 @@ In the first row the three programs answered 187 to 7,129, 12 to 4,734 and 834 t
 
 ## Fourth fix: the client holds back, and the third is undone
 
-The third fix weakened promise 6 for everyone, and did nothing for `KeepAlive`, which gives up before a lag of over 5 s can matter. It is gone, with package `unread`, and is kept as [a patch](data/b57-wait-for-unread-input.patch).
+The third fix weakened promise 6 for everyone, and did nothing for `KeepAlive`, which gives up before a lag of over 5 s can matter. It was removed, with package `unread`. That lost leases, so [it is back](b561-unread-renewals-lost.md), beside this fix.
 
-In its place is what the first attempts lacked: a way for this module's client to tell a replica that does not read from a slow disk. A connection with four calls unanswered, and no prompt answer for 200 ms, gets a probe,
+What was added is what the first attempts lacked: a way for this module's client to tell a replica that does not read from a slow disk. A connection with four calls unanswered, and no prompt answer for 200 ms, gets a probe,
 which is echoed as soon as it is read. Once a probe is 200 ms late, writes go only on connections that have fewer calls or are seen to be read (`routing/reading.go`). They fail no sooner for that.
 
 | Simulated, 150,000 writes a second, a lag of 5 s, three seeds | Lost of 1,500 | Answered a second, after the first 10 s |
@@ -142,7 +142,5 @@ Six seeds of each starved scenario then passed, as did seeds 2 to 6 of that test
 Nor does it help etcd's clients. On three real replicas of 0.05 core, with 16,000 writes offered a second, `KeepAlive` gave up 44, 264 and 0 of 300 leases in three runs on a crowded machine.
 Beside the second, reading sockets with a backlog after the others lost 193. Beside the third, also resting the poller while swamped lost none, but the door then took hardly a call for seconds at a time.
 The runs differ more than the designs do, so [neither was kept](data/b57-rationed-reads.patch).
-
-**Cost.** A holder that is not this module's client, floods its own connection and never gives up has lost the third fix's protection. That row of the table above was not run again.
 
 **Test.** `client.TestWritesWaitInTheClientOnlyWhileTheirReplicaDoesNotRead`. The scenarios are unchanged.

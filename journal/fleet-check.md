@@ -1,0 +1,56 @@
+# A check of what was built for a fleet
+
+An independent test of [pools](watch-pools.md), [streams without goroutines](resting-workers.md), [a fleet's leases](fleet-leases.md), [offers](b97-hedge-narrow-link.md), forwarding and tokens in use.
+It ran three real replicas, on 32 cores with a load average of up to 180, so times say little. Each row is one run unless it says otherwise. The scripts are not in this repository.
+
+## Watches
+
+Up to 3,000 gRPC streams of 40 users watched through relays (plain, TLS, and a chain of two) or directly, under up to 300 writes a second. They mixed ranges, `prev_kv`, filters, fragments, chosen IDs and past or future starts.
+Some stopped reading, canceled, reconnected or asked for progress. Meanwhile replicas were killed, stopped, frozen, cut off, starved or had their syncs hang, and history was compacted close to the head.
+Each watch's record was compared with the whole history, and that with the acknowledged writes.
+
+| Promise | Check | Result |
+|---|---|---|
+| No event reaches one who may not read it | Authentication switched on under streams without a token. Roles and permissions revoked, roles and users deleted, passwords set again | None in six runs, with 216 revocations |
+| 7: ordered and gap-free, with true progress | 26,443 watches in those runs | No gap, repeat, or event behind a notice |
+| 8, 9: one user's refusal or slowness ends no other's stream | The same | Through relays, only those of revoked users ended |
+| Nor does it hold them up | Four users of 200 deleted each second | **[B560](b560-revocation-stalls-a-pool.md)**, fixed |
+| No race, panic or goroutine left | Two of those runs had `-race` builds | None |
+
+## Leases and calls
+
+| Promise | Check | Result |
+|---|---|---|
+| 6: a lease renewed on time never expires | etcd's clients flood the connections on which they renew | **[B561](b561-unread-renewals-lost.md)**, fixed |
+| | B57's overload with etcd's `KeepAlive`, at 0.1 core | 0 of 300 lost |
+| | The same with 1,500 of this module's clients | **Still open:** 48 lost, and 135, 17 and 44 after B561's fix. As many holders had given up. 861b0a1 lost 1,019 |
+| | 4,800 leases of nine TTLs renewed as sets, by a relay and by the client, through 25 kills and freezes. A fifth were revoked or abandoned | Just those ended. Each answer had its own ID and TTL |
+| 6: an abandoned lease ends | B154, slow commits. B56, beside 850,000 leases | 20 s lasted 23.6. 3 s lasted 6.9 |
+| 6: a lease outlasts its relay's freeze by two thirds of its TTL and 5 s | 50 leases of 9 s, frozen for 10.5 s, once with the leader killed | None lost in two runs. 861b0a1 lost all |
+| 6: a dead holder gains at most 5 s by that, and no other anything | Those runs, and two with a freeze of 25 s | They lasted up to 15.3 s, or 15.9 with an election. Others lasted up to 11.3 |
+| 8: holding writes back fails none | 44,436 puts beside those 4,800 leases | None failed |
+| 2, 8: an offered answer is right, and crosses once | Reads, puts and deletes with answers of up to 700 KB, on a relay's link of 12 MB/s, through 16 kills and freezes | 2,475 calls, all right. 628 MB crossed for 621 |
+| 9: no one client | 18 kinds of abuse | All held |
+| Kubernetes runs | A control plane through kills, restarts and a freeze, on five replicas, directly and through a relay | 10 of 10 checks each |
+
+## Forwarding, and tokens in use
+
+A follower's syncs hung until it forwarded. The peers' certificate had the name `root`. Users were then deleted, demoted or given another password, which that follower could not know.
+Nine kinds of call went to it, to the leader and to a relay, with those users' tokens, a read-only user's, none, junk, one left to expire, and one with its expiry altered.
+All 243 were refused, as were logins with the old passwords. So were 216 with JWTs, one of which had been in constant use past its expiry. A simple token in use outlasted its TTL.
+
+## Tests that had been changed
+
+| Test | Finding |
+|---|---|
+| `TestExpiryWaitsForWhatAFollowerHasNotRead`, deleted | Nothing as strict replaced it. It is back. |
+| `TestAProbeIsServedBesideACrowdThatStaysAway` | Its crowd now says what it holds back, which is another load, so the real case was run. Beside 1,500 writers, 5 of 135 probes and 3 of 135 calls failed, where [B211](b211-swamp-bystanders.md) had 95 of 147 and 31 of 124. |
+| `TestALargeAnswerCrossesARelaysLinkOnce` | As strict: it counts answers taken, over the same half second. |
+| The two tests of declined hedges, deleted | Their mechanism is gone. The tests of offers cover the limit, an answer behind another, and a stall. |
+| `TestAStreamIsUnbrokenHoweverItsFeedMoves` | It had been given two more minutes to merge, which it does not need. They are gone. |
+| The other tests of feeds, moves, parted watches and shares | Their assertions are unchanged. They now set a link's state, where they sent the relay a notice. |
+
+## Not tried
+
+Users known by a certificate, JSON, and locks through a replica that forwards. A stranger or a removed member on the peer port, of which only the code was read. A starved relay's shedding.
+Broadcasts to over 1,000 connections, where pacing begins. Whether each watch that ended as compacted had to.
