@@ -28,6 +28,8 @@ type side struct {
 	status service.Status
 	tasks  []func()
 	calls  []*service.Call
+
+	givesNoPlaces bool // like a relay
 }
 
 func newSide(t testing.TB) *side {
@@ -59,6 +61,9 @@ type sideStream struct {
 }
 
 func (s *side) OpenWatch(sink service.WatchSink, _ []byte, _ share.Holder) service.WatchStream {
+	if s.givesNoPlaces {
+		sink = struct{ service.WatchSink }{sink}
+	}
 	return sideStream{s, s.hub.Open(sink)}
 }
 
@@ -80,6 +85,7 @@ type rig struct {
 
 func newRig(t testing.TB) *rig {
 	r := &rig{replica: newSide(t), peers: newSide(t), revision: 1}
+	r.peers.givesNoPlaces = true
 	r.Switch = New(Config{
 		Replica: r.replica, Peers: func() []string { return nil }, Log: slog.New(slog.DiscardHandler), WatchRequestBytes: 1 << 20,
 		NewRelay: func([]string) (Relay, error) { return r.peers, nil },

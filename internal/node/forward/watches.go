@@ -33,6 +33,7 @@ type watches struct {
 
 	fragmenting bool      // the client has part of a revision
 	owed        int       // progress requests of the client's
+	answers     int       // how many of those it has had answered
 	toldThrough int64     // the revision of the last answer to one
 	probedAt    time.Time // zero unless a progress request of the Switch's is unanswered
 	probed      bool      // one has been made of this source
@@ -44,6 +45,8 @@ type watch struct {
 	cursor watching.Cursor
 	place  *service.Place // nil unless it is at the replica
 	leapt  int64          // where a place last took the cursor, which the client was not told
+
+	answersBefore int // to progress requests, which speak for no later watch
 
 	canceling bool
 	ended     bool // as compacted
@@ -174,6 +177,7 @@ func (ws *watches) takeCreation(id int64, r watching.Response) verdict {
 	if !r.Canceled {
 		w := &watch{create: feeds.Trim(create, id), cursor: watching.Cursor{Next: create.StartRevision}, place: place}
 		w.cursor.Take(r)
+		w.answersBefore = ws.answers
 		if ws.byID == nil {
 			ws.byID = map[int64]*watch{}
 		}
@@ -203,6 +207,7 @@ func (ws *watches) takeProgress(r watching.Response) verdict {
 		return hide
 	}
 	ws.owed = max(ws.owed-1, 0)
+	ws.answers++
 	ws.toldThrough = r.Revision
 	return show
 }
@@ -234,6 +239,9 @@ func (ws *watches) restart() (again, unanswered []*pb.WatchRequest) {
 		if w.place != nil {
 			w.leap(w.place.Next())
 		}
+		if ws.answers > w.answersBefore {
+			w.leap(ws.toldThrough + 1)
+		}
 		w.place, w.orphaned = nil, w.ended
 		switch {
 		case w.canceling:
@@ -251,7 +259,7 @@ func (ws *watches) restart() (again, unanswered []*pb.WatchRequest) {
 	}
 	*ws = watches{
 		byID: ws.byID, recreating: len(again), replies: ws.replies,
-		numbering: ws.nextID > 0, nextID: ws.nextID, toldThrough: ws.toldThrough,
+		numbering: ws.nextID > 0, nextID: ws.nextID, answers: ws.answers, toldThrough: ws.toldThrough,
 	}
 	return again, unanswered
 }

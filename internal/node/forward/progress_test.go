@@ -1,0 +1,52 @@
+package forward
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/quarrystone/steadyhand/routing/watching"
+)
+
+func TestProgressDoesNotGoBackWhenAStreamReturns(t *testing.T) {
+	r := newRig(t)
+	r.watch("quiet")
+	r.put("other")
+	r.replica.step(allTasks)
+	r.setBehind(true)
+	r.peers.step(allTasks)
+
+	r.setBehind(false) // The Switch asks for progress, and then the client does.
+	told := r.put("other")
+	r.stream.Request(watching.ProgressRequest)
+	r.peers.step(allTasks)
+	lacked := r.replica.tasks
+	r.replica.tasks = nil
+	r.setBehind(false)
+	r.stream.Request(watching.ProgressRequest)
+	r.replica.tasks = append(r.replica.tasks, lacked...)
+	r.replica.step(allTasks)
+
+	if got := r.responses[1:]; len(got) != 2 || got[0].Header.Revision != told || got[1].Header.Revision != told {
+		t.Errorf("got %v, want two notices of revision %d", got, told)
+	}
+}
+
+func TestProgressSpeaksForNoLaterWatch(t *testing.T) {
+	r := newRig(t)
+	r.watch("quiet")
+	missed := r.put("k")
+	r.stream.Request(watching.ProgressRequest)
+	r.replica.step(allTasks)
+
+	r.full = true // The watch is created, and is sent nothing.
+	r.stream.Request((&watching.Cursor{Next: missed}).Request(&pb.WatchCreateRequest{Key: []byte("k")}))
+	r.replica.step(allTasks)
+	r.full, r.responses = false, nil
+	r.setBehind(true)
+	r.peers.step(allTasks)
+
+	if len(r.responses) != 1 || len(r.responses[0].Events) != 1 {
+		t.Errorf("got %v, want the event at %d", r.responses, missed)
+	}
+}
