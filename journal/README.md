@@ -382,6 +382,8 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B550](b550-count-misses-markers.md): a page read during a large deletion made later counts at past revisions too low.
 - [B551](b551-hollow-salvage.md): a salvage from a short log kept hollow records, and the restored cluster did not serve.
 - [B552](b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
+- [B590](b590-borrowed-health.md): a replica that forwarded gave a peer's hash as its own, and an emptied one passed for healthy.
+- [B591](b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.
 - [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.
 - [Leases for a fleet](fleet-leases.md): cheaper expiry, sets from relays and clients, and a frozen relay.

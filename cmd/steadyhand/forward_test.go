@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,11 +11,13 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/client"
 	"github.com/quarrystone/steadyhand/internal/harness/local"
+	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
 // A strait stands before a replica's peer port. While it is narrow the replica hears its peers, but cannot keep up with large writes.
@@ -55,14 +58,18 @@ func openStrait(t *testing.T, address string, narrow *atomic.Bool) string {
 	return listener.Addr().String()
 }
 
-func TestAReplicaThatIsBehindForwardsAsItsClients(t *testing.T) {
-	var narrow [3]atomic.Bool
+func behindStraits(t *testing.T, narrow *[3]atomic.Bool) local.Config {
 	straits := 0
-	s := startSecuredWith(t, local.Config{Replicas: 3, Flags: []string{"--memory-budget=1GiB", "--keep-stock-clients=false"},
+	return local.Config{Replicas: 3, Flags: []string{"--memory-budget=1GiB", "--keep-stock-clients=false"},
 		PeerRelay: func(address string) (string, error) {
 			straits++
 			return openStrait(t, address, &narrow[straits-1]), nil
-		}})
+		}}
+}
+
+func TestAReplicaThatIsBehindForwardsAsItsClients(t *testing.T) {
+	var narrow [3]atomic.Bool
+	s := startSecuredWith(t, behindStraits(t, &narrow))
 	s.addUser("ann")
 	leader, err := s.Leader(patient(t))
 	must(t, err)
@@ -116,6 +123,60 @@ func TestAReplicaThatIsBehindForwardsAsItsClients(t *testing.T) {
 	awaitLogLine(t, s.Cluster, behind, "no longer forwarding")
 	for range 20 {
 		use(byCertificate)
+	}
+}
+
+// startWithNarrowFollower returns a cluster that has written far more than one follower can take in a test's time.
+func startWithNarrowFollower(t *testing.T) (c *local.Cluster, follower int) {
+	var narrow [3]atomic.Bool
+	c = localtest.StartWith(t, behindStraits(t, &narrow))
+	leader, err := c.Leader(patient(t))
+	must(t, err)
+	follower = (leader + 1) % 3
+	narrow[follower].Store(true)
+	outrunTail(t, connect(t, c.Endpoints()[leader]))
+	return c, follower
+}
+
+func briefly(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// `etcdctl endpoint hashkv` compares members, and `endpoint health` lists the alarms.
+func TestAReplicaThatForwardsBorrowsNoHashAndNoHealth(t *testing.T) {
+	c, follower := startWithNarrowFollower(t)
+	awaitLogLine(t, c, follower, "is forwarding")
+	conn := connectGRPC(t, c.Endpoints()[follower])
+	written, err := pb.NewKVClient(conn).Put(patient(t), &pb.PutRequest{Key: []byte("k")})
+	must(t, err)
+	maintenance := pb.NewMaintenanceClient(conn)
+	if got, err := maintenance.HashKV(briefly(t), &pb.HashKVRequest{Revision: written.Header.Revision}); err == nil {
+		t.Errorf("it hashed a revision that it lacks: %v", got)
+	}
+	if got, err := maintenance.Alarm(briefly(t), &pb.AlarmRequest{}); err == nil {
+		t.Errorf("it passes for healthy: %v", got)
+	}
+}
+
+// Whoever replaces disks in turn takes an answer to mean that the next may go.
+func TestAnEmptiedReplicaForwardsNothingWhileItCopies(t *testing.T) {
+	c, follower := startWithNarrowFollower(t)
+	must(t, errors.Join(c.Wipe(follower), c.Restart(follower)))
+	eventually(t, func() error {
+		s, err := client.Inspect(patient(t), c.Endpoints()[follower], nil)
+		if err == nil && !strings.Contains(s.Waiting, "copying state") {
+			return errors.New("the replica says " + s.Waiting)
+		}
+		return err
+	})
+	for range 10 {
+		time.Sleep(200 * time.Millisecond)
+		kv := pb.NewKVClient(connectGRPC(t, c.Endpoints()[follower]))
+		if got, err := kv.Range(briefly(t), &pb.RangeRequest{Key: []byte("k")}); err == nil {
+			t.Fatalf("it answered %v", got)
+		}
 	}
 }
 

@@ -18,7 +18,18 @@ import (
 // and forwarded calls arrive by that protocol, so none is forwarded twice.
 type forwarding struct{ *node }
 
-func (f forwarding) Submit(call *service.Call) { f.forwarder.Submit(call) }
+func (f forwarding) Submit(call *service.Call) {
+	if asksAboutThisReplica(call.Command.Op) {
+		f.node.Submit(call)
+	} else {
+		f.forwarder.Submit(call)
+	}
+}
+
+// asksAboutThisReplica is true of alarms too, since `etcdctl endpoint health` judges a member by whether it lists them.
+func asksAboutThisReplica(op api.Op) bool {
+	return op == api.Op_OP_HASH || op == api.Op_OP_HASH_KV || op == api.Op_OP_ALARM
+}
 
 func (f forwarding) OpenWatch(sink service.WatchSink, credential []byte, holder share.Holder) service.WatchStream {
 	return f.forwarder.OpenWatch(sink, credential, holder)

@@ -13,8 +13,10 @@ const (
 
 // A staleness decides service.Status's Behind. It goes by the effect, so one rule covers a stalled disk, a stuck state loop and
 // any other cause. What delays a quorum too does not count, so the replicas are never all behind each other.
+// A run that has yet to serve is never behind, since its first answer tells an operator that the next replica may go.
 type staleness struct {
 	behind   bool
+	served   bool
 	until    time.Duration
 	target   uint64 // a quorum had applied this entry
 	targetAt time.Duration
@@ -22,6 +24,10 @@ type staleness struct {
 
 // update reports whether behind has changed.
 func (s *staleness) update(stage lifecycle, applied uint64, quorumApplied func() uint64, now time.Duration) (changed bool) {
+	s.served = s.served || stage == lifeServing
+	if !s.served {
+		return false
+	}
 	if applied >= s.target && now-s.targetAt >= sampleQuorumEvery {
 		s.target, s.targetAt = quorumApplied(), now
 	}

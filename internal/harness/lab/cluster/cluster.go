@@ -327,6 +327,9 @@ func (r *replica) await(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		once, cancel := context.WithTimeout(ctx, 2*time.Second)
 		_, err := r.direct.Get(once, "/")
+		if err == nil {
+			_, err = r.direct.AlarmList(once) // A replica may have forwarded the read, but answers this by itself.
+		}
 		if cancel(); err == nil {
 			return nil
 		}
