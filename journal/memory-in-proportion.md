@@ -60,6 +60,7 @@ The last run was too short: its backup and restart were still under way when the
 
 On a machine with a load of over 100, `small-machines` stayed within 379 MiB and nothing was killed, but 5,214 commands failed, some before any fault.
 There, `lab attack --memory-budget 440MiB` peaked at 244 MiB with no election. Ten of its rows were too slow, `none` among them, and `deleted-keys` had one command refused.
+Run again later, that one passed at 440 MiB and at 2 GiB alike. With 3 GB and 15,000 commands a second on that machine, a rebuild took 69 s and a save 116 s, and 4,066 commands failed.
 
 ## Left
 
