@@ -8,32 +8,34 @@ import (
 	"github.com/quarrystone/steadyhand/api"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/relay"
+	"github.com/quarrystone/steadyhand/internal/relay/feeds"
 )
 
 // Submit is service.Backend's.
 func (s *Switch) Submit(call *service.Call) {
 	status, _ := s.cfg.Replica.Status()
+	c := s.newLocalCall(call)
 	switch to := s.ready.Load(); {
 	case to != nil:
-		to.Submit(call)
+		c.forward(to)
 	case status.Serving && !status.Forwarding:
-		c := s.newLocalCall(call)
 		s.calls.add(c)
 		call.Done = c.done
 		s.cfg.Replica.Submit(call)
 	case status.Forwarding:
-		s.newLocalCall(call).forwardOr(func() { s.cfg.Replica.Submit(call) })
+		c.forwardOr(func() { c.forward(s.cfg.Replica) })
 	default:
-		s.cfg.Replica.Submit(call)
+		c.forward(s.cfg.Replica)
 	}
 }
 
-// A localCall is a call as it was before the replica, which may change it, was given it.
+// A localCall is a call as it was before a source, which may change it, was given it.
 type localCall struct {
 	owner   *Switch
 	call    service.Call
 	command api.Command
 	began   time.Time // if it has a timeout
+	floor   int64     // the Switch's, when it began
 
 	// Its shard's mutex guards these.
 	slot      int // or unlisted
@@ -44,7 +46,7 @@ const unlisted = -1
 
 func (s *Switch) newLocalCall(call *service.Call) *localCall {
 	from := call.Command
-	c := &localCall{owner: s, call: *call, command: api.Command{
+	c := &localCall{owner: s, call: *call, floor: s.floor.get(), command: api.Command{
 		Op: from.Op, Body: from.Body, Credential: from.Credential,
 		Session: from.Session, Sequence: from.Sequence, Born: from.Born, LowestUnanswered: from.LowestUnanswered,
 	}}
@@ -62,8 +64,34 @@ func (c *localCall) done(a service.Answer) {
 	case a.Outcome == service.Refused && errors.Is(a.Err, api.ErrNotServing):
 		c.forwardOr(func() { c.call.Done(a) })
 	default:
-		c.call.Done(a)
+		c.answer(a)
 	}
+}
+
+// answer passes on any source's answer, unless it is to a serializable read and from below the floor.
+func (c *localCall) answer(a service.Answer) {
+	revision := feeds.RevisionOf(a.Body)
+	c.owner.floor.raise(revision)
+	if wentBack := a.Err == nil && revision < c.floor; wentBack {
+		if body := linearizable(&c.command); body != nil {
+			c.readAgain(body, a)
+			return
+		}
+	}
+	c.call.Done(a)
+}
+
+// readAgain submits another body in place of a read's own. Without a quorum the stale answer is the best that there is.
+func (c *localCall) readAgain(body []byte, stale service.Answer) {
+	c.owner.await(func(to *runningRelay) {
+		if status, _ := c.owner.cfg.Replica.Status(); to == nil && status.CutOff {
+			c.call.Done(stale)
+			return
+		}
+		again := c.clone()
+		again.Command.Body = body
+		c.owner.Submit(again)
+	})
 }
 
 // forwardOr is for a call that has not run.
@@ -78,10 +106,18 @@ func (c *localCall) forwardOr(otherwise func()) {
 }
 
 func (c *localCall) forward(to Source) {
-	if c.call.Timeout > 0 {
-		c.call.Timeout = max(c.call.Timeout-time.Since(c.began), time.Millisecond)
+	call := c.clone()
+	call.Done = c.answer
+	to.Submit(call)
+}
+
+// clone returns the call with the time that it has left.
+func (c *localCall) clone() *service.Call {
+	call := &c.owner.newLocalCall(&c.call).call
+	if call.Timeout > 0 {
+		call.Timeout = max(call.Timeout-time.Since(c.began), time.Millisecond)
 	}
-	to.Submit(&c.call)
+	return call
 }
 
 // mayRunTwice is false for a call with a Room, which the replica could use after the other copy had been answered.

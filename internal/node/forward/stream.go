@@ -193,7 +193,8 @@ func (l *leg) Send(head, events []byte) (room bool) {
 	if st.leg != l {
 		return true
 	}
-	switch st.watches.take(feeds.ParseHead(head, events)) {
+	id, response := feeds.ParseHead(head, events)
+	switch st.watches.take(id, response) {
 	case hide:
 		return true
 	case giveUp:
@@ -202,6 +203,7 @@ func (l *leg) Send(head, events []byte) (room bool) {
 	case show:
 	}
 	st.charge(st.watches.unansweredBytes)
+	st.owner.floor.raise(response.Revision)
 	room = st.sink.Send(head, events)
 	st.sendAll(st.watches.takeReplies())
 	return room

@@ -5,6 +5,7 @@
 //   - A write goes to one side only, unless the replica has refused it, which says that it went no further.
 //   - Each call is answered once. Only reads and renewals are taken back from a replica that has not answered.
 //   - A watch stream has one source at a time, and each goes on from where the last had got to, in the same history.
+//   - A serializable read is no older than any answer or event given before it began, unless the replica is cut off.
 //   - A credential is passed on as it came, and the replica that answers judges it.
 package forward
 
@@ -69,6 +70,7 @@ type Switch struct {
 	// undecided has the calls and streams that wait for a source. The servers limit those.
 	undecided *queue.Queue[waiter]
 
+	floor            floor
 	calls            localCalls
 	local, forwarded streamSet
 	requestRoom      *share.Limit

@@ -89,6 +89,11 @@ func ParseHead(head, events []byte) (id int64, _ watching.Response) {
 	return r.id, r.Response
 }
 
+// RevisionOf returns the revision in the header of any of etcd's responses, or zero.
+func RevisionOf(encoded []byte) int64 {
+	return parseHeader(field(encoded, responseHeader).bytes).revision
+}
+
 // headFor returns the head with another watch ID. Most of a topic's watches have the same, and so share one.
 func (r *response) headFor(id int64) []byte {
 	if id == r.id {

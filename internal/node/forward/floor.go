@@ -1,0 +1,51 @@
+package forward
+
+import (
+	"slices"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+)
+
+// A floor is the highest revision that the Switch's clients have been shown, by any source.
+type floor struct{ revision atomic.Int64 }
+
+func (f *floor) get() int64 { return f.revision.Load() }
+
+func (f *floor) raise(to int64) {
+	for was := f.get(); was < to; was = f.get() {
+		f.revision.CompareAndSwap(was, to)
+	}
+}
+
+// linearizable returns the body of a serializable read as that of a linearizable one. For any other command it returns nil.
+func linearizable(c *api.Command) []byte {
+	var request proto.Message
+	var ranges []*pb.RangeRequest
+	var read pb.RangeRequest
+	var txn pb.TxnRequest
+	switch {
+	case c.Op == api.Op_OP_RANGE && proto.Unmarshal(c.Body, &read) == nil:
+		request = &read
+		ranges = append(ranges, &read)
+	case c.Op == api.Op_OP_TXN && proto.Unmarshal(c.Body, &txn) == nil:
+		request = &txn
+		for _, op := range slices.Concat(txn.Success, txn.Failure) {
+			ranges = append(ranges, op.GetRequestRange())
+		}
+	}
+	if len(ranges) == 0 {
+		return nil
+	}
+	for _, r := range ranges {
+		if !r.GetSerializable() {
+			return nil
+		}
+		r.Serializable = false
+	}
+	body, _ := proto.Marshal(request) // It has no strings.
+	return body
+}

@@ -1,0 +1,84 @@
+package forward
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/queue"
+	"github.com/quarrystone/steadyhand/internal/base/service"
+	"github.com/quarrystone/steadyhand/internal/core/store"
+)
+
+var staleGet = &pb.RangeRequest{Key: []byte("k"), Serializable: true}
+
+// ask makes a call, which a side answers at its own revision if it may, and otherwise at the cluster's.
+// It returns the revision that the client got, and how often the call ran.
+func (r *rig) ask(op api.Op, request proto.Message, at *side, own, clusters int64) (got int64, runs int) {
+	body, _ := proto.Marshal(request)
+	r.Submit(&service.Call{Command: &api.Command{Op: op, Body: body}, Done: func(a service.Answer) {
+		var response pb.RangeResponse
+		_ = proto.Unmarshal(a.Body, &response)
+		got += response.Header.GetRevision()
+	}})
+	for ; len(at.calls) > 0; runs++ {
+		call, revision := queue.TakeFirst(&at.calls), clusters
+		if kind, _ := store.Check(call.Command.Op, call.Command.Body); kind == store.StaleRead {
+			revision = own
+		}
+		response, _ := proto.Marshal(&pb.RangeResponse{Header: &pb.ResponseHeader{Revision: revision}})
+		call.Done(service.Answer{Body: response})
+		r.setBehind(r.replica.status.Behind)
+	}
+	return got, runs
+}
+
+func TestASerializableReadNeverGoesBack(t *testing.T) {
+	get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: staleGet}}
+	for op, read := range map[api.Op]proto.Message{api.Op_OP_RANGE: staleGet, api.Op_OP_TXN: &pb.TxnRequest{Success: []*pb.RequestOp{get}}} {
+		r := newRig(t)
+		expect := func(what string, at *side, own, want int64) {
+			if got, _ := r.ask(op, read, at, own, r.revision); got != want {
+				t.Errorf("%v %s: revision %d, want %d", op, what, got, want)
+			}
+		}
+		r.revision = 6
+		expect("at the replica", r.replica, 5, 5)
+		r.setBehind(true)
+		expect("at a peer that is as far along", r.peers, 5, 5)
+		expect("at a peer that is not", r.peers, 4, 6)
+		r.revision++
+		r.ask(api.Op_OP_PUT, &pb.PutRequest{Key: []byte("k")}, r.peers, 0, r.revision)
+		expect("after a forwarded write", r.peers, 6, 7)
+		r.setBehind(false)
+		expect("back at the replica", r.replica, 6, 7)
+		r.replica.status.CutOff = true
+		expect("at a replica that is cut off, and has nothing better", r.replica, 6, 6)
+	}
+}
+
+func TestASerializableReadIsNoOlderThanAForwardedEvent(t *testing.T) {
+	r := newRig(t)
+	r.setBehind(true)
+	r.watch("k")
+	event := r.put("k")
+	r.peers.step(allTasks)
+	if got, _ := r.ask(api.Op_OP_RANGE, staleGet, r.peers, event-1, event); got != event {
+		t.Errorf("revision %d, after an event at %d", got, event)
+	}
+}
+
+// A retry of a write gets its first result, at that revision.
+func TestAWriteWithAnOldResultIsNotRunAgain(t *testing.T) {
+	r := newRig(t)
+	r.ask(api.Op_OP_RANGE, staleGet, r.replica, 9, 9)
+	txn := &pb.TxnRequest{
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: staleGet}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k")}}}},
+	}
+	if got, runs := r.ask(api.Op_OP_TXN, txn, r.replica, 5, 5); got != 5 || runs != 1 {
+		t.Errorf("revision %d, after %d runs", got, runs)
+	}
+}
