@@ -102,6 +102,7 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [two-minute-stall](two-minute-stall.md): the rare late seconds of those runs were the machine's, found by sorting them by the time of day.
 - [fault-runs](fault-runs.md): long runs of random faults, and power loss on five machines.
 - [machines](machines.md): the first runs on separate machines, and the two defects that only they showed.
+- [machines-with-spreading](machines-with-spreading.md): separate machines with and without spreading, three zones, and 40,000 clients.
 - [fewer-hops](fewer-hops.md): far followers commit, and confirm reads, without the leader.
 - [opaque-batches](opaque-batches.md): a batch is encoded once, and the leader only walks its bytes.
 - [fan-out](fan-out.md): doors spread their batches, at first with a flag and then always; why catch-up was slow on shared machines.

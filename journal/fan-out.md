@@ -81,7 +81,7 @@ Three other scenarios no longer filled any link, so they too are played both way
 
 ## On separate machines
 
-[docs/scale.md](../docs/scale.md#measured) has five runs. There was one more, the first, at `66d02c1`: all writes, spread, with `--link-mbit 1900`. **It failed.** Loading the keys left a follower copying
+[machines-with-spreading.md](machines-with-spreading.md) has five runs. There was one more, the first, at `66d02c1`: all writes, spread, with `--link-mbit 1900`. **It failed.** Loading the keys left a follower copying
 for 52 s, p99 was 60 ms and then unbounded before any fault, 2,372,671 commands failed, and no fault recovered. No answer was wrong.
 
 With Steadyhand stopped, plain TCP carried 19 to 208 MB/s on ten of those machines' links, and under 60 on three of the four into two of the machines. A follower needs 67. In the run, the hosts took about three cores

@@ -1,6 +1,6 @@
 # The first runs on separate machines
 
-[docs/scale.md](../docs/scale.md) has the last runs. These came before them, one run each, at 60,000 commands a second on 2 GB unless it says otherwise. No checked run had a wrong answer from Steadyhand.
+[machines-with-spreading.md](machines-with-spreading.md) has later runs. These came before them, one run each, at 60,000 commands a second on 2 GB unless it says otherwise. No checked run had a wrong answer from Steadyhand.
 
 | Build | Run | What happened |
 |---|---|---|

@@ -35,7 +35,7 @@ and one failed 1,851 commands (`9794db4`). Even on this host, one late second ma
   After a long spell on a slow disk, a restart has more log to replay: with 6 GiB it took 12 s.
 - On a host that was slow to supply memory, a restart took up to 25 s, and [two rolling restarts failed commands](baseline.md#the-long-run-restarts-and-higher-loads-on-the-final-code); one lost 39 leases.
   All three runs there with etcd's client failed commands and lost leases too. In the one that was watched, the clients' own process had stopped for 18 s.
-- **On separate virtual machines, [faults missed the 5 s](../docs/scale.md#measured) when the hosts were busy or the links poor.** 60,000 writes a second need `--link-mbit` there, which is not set by itself. With 40,000 clients p99 was 42 ms, against a target of 25.
+- **On separate virtual machines, [faults missed the 5 s](machines-with-spreading.md) when the hosts were busy or the links poor.** 60,000 writes a second need `--link-mbit` there, which is not set by itself. With 40,000 clients p99 was 42 ms, against a target of 25.
 - **A deep overload can cost leases.** Renewals have [room of their own](../docs/overload.md#more-load-than-the-cluster-can-answer), but can come too late: with a fifth of the load answered, the leader lost three times and the clients short of CPU, [hundreds expired](audit.md#findings-of-the-fourth-round).
 - At twice its capacity a cluster [answers about nine tenths](congestion.md#the-runs-for-the-record) of what it can at best, and less under CPU quotas. That needs this module's client. A bulk load or very noisy machines can replace the leader needlessly.
   Reads of hundreds of megabytes can still [raise other clients' p99](huge-reads.md) up to fourfold.

@@ -51,7 +51,7 @@ These are earlier: `machines` at `dc8698b`, once on each of three fresh sets. No
 | The same for a pair | **10.4**, 0.3, **never** | 0, 2.5, 0.85 | 0, 0.25, 0 |
 
 In set 1 each faulty leader was replaced within 0.2 s, but in the four misses p99 then stood at 77 to 154 ms, against a limit of 56. One generator's host took 2.5 cores on average, and one replica's 1.9.
-We have not shown that those were the cause. These links are also wider than those of [the earlier runs](../docs/scale.md#measured), so nothing here says how narrow ones would do.
+We have not shown that those were the cause. These links are also wider than those of [the earlier runs](machines-with-spreading.md), so nothing here says how narrow ones would do.
 The generators had eight cores, where they had four then.
 
 ## The runs before them
