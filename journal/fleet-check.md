@@ -5,14 +5,14 @@ It ran three real replicas, on 32 cores with a load average of up to 180, so tim
 
 ## Watches
 
-Up to 3,000 gRPC streams of 40 users watched through relays (plain, TLS, and a chain of two) or directly, under up to 300 writes a second. They mixed ranges, `prev_kv`, filters, fragments, chosen IDs and past or future starts.
+Up to 5,000 gRPC streams of 40 users watched through relays (plain, TLS, and a chain of two) or directly, under up to 300 writes a second. They mixed ranges, `prev_kv`, filters, fragments, chosen IDs and past or future starts.
 Some stopped reading, canceled, reconnected or asked for progress. Meanwhile replicas were killed, stopped, frozen, cut off, starved or had their syncs hang, and history was compacted close to the head.
 Each watch's record was compared with the whole history, and that with the acknowledged writes.
 
 | Promise | Check | Result |
 |---|---|---|
-| No event reaches one who may not read it | Authentication switched on under streams without a token. Roles and permissions revoked, roles and users deleted, passwords set again | None in six runs, with 216 revocations |
-| 7: ordered and gap-free, with true progress | 26,443 watches in those runs | No gap, repeat, or event behind a notice |
+| No event reaches one who may not read it | Authentication switched on under streams without a token. Roles and permissions revoked, roles and users deleted, passwords set again | None in seven runs, with 244 revocations |
+| 7: ordered and gap-free, with true progress | 54,224 watches in those runs | No gap, repeat, or event behind a notice |
 | 8, 9: one user's refusal or slowness ends no other's stream | The same | Through relays, only those of revoked users ended |
 | Nor does it hold them up | Four users of 200 deleted each second | **[B560](b560-revocation-stalls-a-pool.md)**, fixed |
 | No race, panic or goroutine left | Two of those runs had `-race` builds | None |
@@ -39,6 +39,10 @@ A follower's syncs hung until it forwarded. The peers' certificate had the name 
 Nine kinds of call went to it, to the leader and to a relay, with those users' tokens, a read-only user's, none, junk, one left to expire, and one with its expiry altered.
 All 243 were refused, as were logins with the old passwords. So were 216 with JWTs, one of which had been in constant use past its expiry. A simple token in use outlasted its TTL.
 
+By the code, and as documented, any user can pose as a relay. That grants no access, but can make `status` fail, and keep a starved relay from shedding.
+
+After both fixes, the watches, the flood, the freeze of 10.5 s and the simple tokens were run again, and held.
+
 ## Tests that had been changed
 
 | Test | Finding |
@@ -53,4 +57,4 @@ All 243 were refused, as were logins with the old passwords. So were 216 with JW
 ## Not tried
 
 Users known by a certificate, JSON, and locks through a replica that forwards. A stranger or a removed member on the peer port, of which only the code was read. A starved relay's shedding.
-Broadcasts to over 1,000 connections, where pacing begins. Whether each watch that ended as compacted had to.
+Broadcasts to much over 1,000 connections, where pacing begins. Whether each watch that ended as compacted had to.
