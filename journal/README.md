@@ -426,6 +426,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B284](b284-leaderless-copy-loop.md): after `accept-risk`, a copy of the state began again and again while there was no leader.
 - [B285](b285-refused-write-runs.md): through a relay, a write that was refused for its token could be applied, or applied twice.
 - [Tokens in use](tokens-in-use.md): replicas share when each simple token was last used, and why receipts stay.
+- [Relay health](relay-health.md): how relays are judged, when one sheds its clients, and the rolling restart.
 - [B286](b286-node-token-expiry.md): with a password, Node's client can lose its leases or hang once its token has expired.
 - [B287](b287-receipt-flood.md): a client that kept changing its token could fill a relay's memory and stall it.
 - [B288](b288-spared-crowd.md): a fix had thousands of clients wait at a starved replica, for one large request each.

@@ -29,7 +29,7 @@ func labRelaysCommand() *cobra.Command {
 		Short: "Restart every relay in turn under a fleet of workers, and check that they lose nothing",
 		Long: `Start replicas, relays and workers on loopback, with TLS. Each worker is one of etcd's own clients,
 with its own user, two relays, a lease and a watch. The exit code is 1 if any call, lease or watch is lost.
-The full size takes about 16 cores, 20 GiB, and 15,000 descriptors for each process.`,
+The full size takes over 20 cores, and 15,000 descriptors for each process.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := cfg.Check(); err != nil {

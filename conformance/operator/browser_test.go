@@ -14,6 +14,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/quarrystone/steadyhand/internal/harness/local"
 	"github.com/quarrystone/steadyhand/internal/harness/local/localtest"
 )
 
@@ -155,4 +156,22 @@ func TestALabReportInABrowser(t *testing.T) {
 	b.see("#faults", `pause`)
 	b.see("#latency", `[1-9]\d* leader change`)
 	b.look("lab")
+}
+
+func TestAFrozenRelayInABrowser(t *testing.T) {
+	const name = "<i>edge"
+	b := openBrowser(t)
+	c := localtest.StartWith(t, local.Config{Replicas: 1, Metrics: true})
+	relay, err := c.StartRelay(name)
+	must(t, err)
+	defer relay.Close()
+
+	b.do(chromedp.Navigate(c.MetricsURL(0)))
+	b.see("#relays", name+`.*healthy`)
+	must(t, relay.Pause())
+	b.see("#headline", "Relay "+name+": silent")
+	b.see("#findings", "The relay "+name+" has been silent")
+	b.look("frozen-relay")
+	must(t, relay.Resume())
+	b.see("#headline", "All is well")
 }

@@ -1,0 +1,32 @@
+# Judging relays, and restarting them
+
+**Problem.** A frozen relay cost its clients their leases while `status` said that all was well. A starved one kept its clients, and one that stopped sent them all away in the same instant.
+
+**Who judges.** A frozen relay cannot speak, and nobody has a list of relays. So each adds a report to the ping that it already sent, and a replica judges it by its silence.
+A frozen relay's connection may be closed for not reading, which would have made all look well again. So one that was silent at its close stays listed for five minutes.
+
+**When to shed.** Only the relay can tell that its timers are late. But to act on that alone fails the readiness check of the only relay, or of all at once in an overload, and a balancer then has nowhere to go.
+So the replicas' notices say whether half of the relays are well. The means are a replica's own: trials for etcd's Go client, and a verdict in the notice for ours. The thresholds were chosen, not tuned.
+The test stops a relay for 90 ms in each 100.
+
+**Two wrong turns in that test.** etcd's client dials only at its first call, so it was never counted. And it wrote the same value each time, so each next write looked like a bounced one come back, and the client was kept as having no other endpoint.
+The second is a real limit, at replicas too.
+
+**Stopping.** The port closes first, so a successor can take it. 2,000 clients a second is two thirds of what [one core of a relay takes in](../README.md#known-limits).
+
+## The rolling restart
+
+`steadyhand lab relays` needs [tokens that last while in use](tokens-in-use.md). With `--workers 4000 --relays 3 --token-ttl 10s`, at low priority on 32 cores with a load average of 130 to 160:
+
+| Run | Failed calls | Lost leases | Broken watches | Longest call |
+|---|---|---|---|---|
+| 1 | 6,555 of 22,653 | 3,072 | 38 | 20 s |
+| 2 | 0 of 20,360 | 0 | 0 | 3.1 s |
+
+The cause of the first is not proven. No relay found itself starved, but they logged TLS handshakes that timed out, which points to the workers' one process lacking CPU. It used two cores during the second run's restarts.
+The scenario has reported the workers' own pauses since.
+
+**The full size is a miss.** In two runs of two on a quiet 32-core machine, 40,000 users were added in 6 s, but the workers had not all joined when the run was stopped at 280 s. No relay was restarted.
+At 130 s the machine was half idle. By then the replicas had averaged 7 cores, the relays 4 and the workers 6 to 7, and the workers' memory suggests that about two thirds had joined.
+The cause is not known. Next: print the rate of joining, and profile a replica and a relay. Suspects are the 16 logins that a relay may have at each replica, the two receipts that each token renews every 10 s
+with so short a `--token-ttl`, and renewals, which share a set only under one credential.
