@@ -45,6 +45,7 @@ func (r *router) inTransit(c *call, now time.Time) (until time.Time) {
 		if movedAt, moved := u.MovedAt(u.link.delivered(), r.clock(now)); moved {
 			until = r.timeOf(movedAt)
 		}
+		c.route.NoteUpload(&u.Upload)
 	}
 	for _, l := range r.links {
 		if heard := r.timeOf(time.Duration(l.heard.Load())); l.arrival != nil && l.arrival.id == c.id && heard.After(until) {

@@ -19,7 +19,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/quarrystone/steadyhand/api"
-	"github.com/quarrystone/steadyhand/internal/base/knownbug"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 )
 
@@ -389,7 +388,6 @@ func TestRetriesThatFindNoResultDoNotTrickle(t *testing.T) {
 
 // Over links of 20 Mbit/s, a leader needs 1.6 s to send a megabyte to four followers.
 func TestALargeWriteThatIsCrossingToTheFollowersIsSentOnce(t *testing.T) {
-	var err error
 	simulate(t, func(t *testing.T, c *fakeCluster) {
 		cli := c.client()
 		offer(cli, 20, 10*time.Millisecond, time.Second)() // so that it knows the usual latency
@@ -397,9 +395,8 @@ func TestALargeWriteThatIsCrossingToTheFollowersIsSentOnce(t *testing.T) {
 		c.follow(c.serveAfter(1600 * time.Millisecond))
 		put(t, cli, "k", strings.Repeat("v", 1e6))
 		if copies := len(c.calls()) - before; copies > 1 {
-			err = fmt.Errorf("it was sent %d times", copies)
+			t.Errorf("it was sent %d times", copies)
 		}
 		time.Sleep(2 * time.Second) // for the other copies to end
 	})
-	knownbug.Expect(t, "B213", "it was sent", err)
 }

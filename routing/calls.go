@@ -13,11 +13,17 @@ const (
 	maxHedgeDelay = time.Second
 	// delayPerByte allows for a large request's own transfer, at 50 MB/s.
 	delayPerByte = 20 * time.Nanosecond
+	// A request of bulkyBytes may need seconds to cross the links between replicas, and each copy would cross them too.
+	// It is hedged only when a ping has had no reply for bulkyPatience.
+	bulkyBytes    = 256 << 10
+	bulkyPatience = 100 * time.Millisecond
 
 	// Each call earns hedgeShare of a hedge. A client can save what it earns in a second, or minBurst, so
 	// however busy it is, it can hedge all that is caught in a change of leader.
 	hedgeShare = 0.05
 	minBurst   = 4
+	// In an overload a hedge only takes another call's place. Calls then earn enough to find a replica that has stopped.
+	overloadShare = 0.01
 	// A declined hedge is refunded once calls are answered in good time again, by refundShare for each. So a stall
 	// gets no more hedges than were saved before it, and frequent short ones leave some for a replica that stops.
 	refundShare = 0.25
@@ -40,14 +46,17 @@ const (
 
 // A Call is the routing state of one call. Its owner keeps it, and must not copy it after Begin.
 type Call[T any] struct {
-	id        uint64
-	kind      Kind
-	delay     time.Duration
-	copies    []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
-	refusedBy *Endpoint[T]
-	pingedAt  time.Duration // when it last asked whether its first replica was running
-	declined  time.Duration // how long the call had waited when it sent the latest hedge to be declined
-	storage   [2]sentCopy[T]
+	id          uint64
+	kind        Kind
+	delay       time.Duration
+	overloaded  bool // as calls of its kind were when it began
+	bulky       bool
+	undelivered bool          // see NoteUpload
+	copies      []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
+	refusedBy   *Endpoint[T]
+	pingedAt    time.Duration // when it last asked whether its first replica was running
+	declined    time.Duration // how long the call had waited when it sent the latest hedge to be declined
+	storage     [2]sentCopy[T]
 }
 
 type sentCopy[T any] struct {
@@ -99,6 +108,7 @@ func (c *Call[T]) copyOn(e *Endpoint[T]) int {
 // hedging is the part of a router that times and pays for hedges.
 type hedging struct {
 	latency [Costly]median
+	backoff backoff
 	tokens  float64
 	owed    float64 // tokens that went on declined hedges, and have yet to be refunded
 	// promptSentAt is when the latest copy to be answered in good time was sent. The cluster was working then.
@@ -110,8 +120,14 @@ func (r *Router[T]) Begin(c *Call[T], id uint64, kind Kind, requestBytes int) {
 	*c = Call[T]{id: id, kind: kind}
 	c.copies = c.storage[:0]
 	c.delay = r.hedgeDelay(min(kind, Write)) + time.Duration(requestBytes)*delayPerByte
+	c.overloaded = r.latency[min(kind, Write)].overloaded()
+	c.bulky = requestBytes >= bulkyBytes
 	r.begun++
-	r.earn(hedgeShare)
+	if c.overloaded {
+		r.earn(overloadShare)
+	} else {
+		r.earn(hedgeShare)
+	}
 }
 
 func (h *hedging) hedgeDelay(kind Kind) time.Duration {
@@ -175,26 +191,32 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	if c.kind == Costly {
 		return nil, Never
 	}
+	if c.bulky && !c.undelivered {
+		if until := r.awaitBulky(c, now); now < until {
+			return nil, until
+		}
+	}
 	first, last := c.copies[0], c.copies[len(c.copies)-1]
+	delay := max(c.delay, r.backoff.delay(now))
 
 	// A replica acknowledges a hedge at once. If none has, waiting for the cluster is pointless.
 	unacknowledged := !slices.ContainsFunc(c.copies, func(s sentCopy[T]) bool {
 		return s.to.state == Healthy && s.to.heardAt >= last.at
 	})
-	acknowledgeBy := max(first.at+c.delay, last.at) + c.delay/2
+	acknowledgeBy := max(first.at+delay, last.at) + delay/2
 
-	hedgeAt := max(last.at+c.delay, first.at+2*c.declined)
+	hedgeAt := max(last.at+delay, first.at+2*c.declined)
 	if unacknowledged && len(c.copies) > 1 {
 		// The first replica has had no reason to speak, so it is asked before both are given up. Otherwise, in a
 		// shared stall, every client whose hedge met a busy or faulty replica would dial another.
 		if c.pingedAt < last.at {
-			if pingAt := last.at + c.delay/4; now < pingAt {
+			if pingAt := last.at + delay/4; now < pingAt {
 				return nil, pingAt
 			}
 			r.ping(first.to, now)
 			c.pingedAt = now
 		}
-		acknowledgeBy = c.pingedAt + c.delay/4
+		acknowledgeBy = c.pingedAt + delay/4
 		hedgeAt = acknowledgeBy
 	}
 	if now < hedgeAt {
@@ -202,7 +224,8 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 	}
 
 	to := r.pick(c, max(r.Best(), Slow), allowed)
-	free := !slices.ContainsFunc(c.copies, r.mayBeAnswered)
+	// Overloaded replicas fall behind by turns, so there is always evidence against one.
+	free := !c.overloaded && !slices.ContainsFunc(c.copies, r.mayBeAnswered)
 	if to != nil && len(c.copies) < maxCopies && (free || r.tokens >= 1) {
 		if !free {
 			r.tokens--
@@ -213,10 +236,23 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 		if now < acknowledgeBy {
 			return nil, acknowledgeBy
 		}
-		r.considerSpare(last.at, now)
+		r.considerSpare(last.at)
 	}
 	// In an outage every call is here, so each asks ever more rarely.
-	return nil, now + max(c.delay, now-first.at)
+	return nil, now + max(delay, now-first.at)
+}
+
+// awaitBulky keeps asking whether the replica with c's latest copy is running, and returns until when to believe so.
+func (r *Router[T]) awaitBulky(c *Call[T], now time.Duration) time.Duration {
+	last := c.copies[len(c.copies)-1]
+	patience := max(bulkyPatience, c.delay)
+	asked := c.pingedAt > last.at
+	replied := last.to.heardAt >= c.pingedAt
+	if !asked || replied && now >= c.pingedAt+patience {
+		r.ping(last.to, now)
+		c.pingedAt = now
+	}
+	return c.pingedAt + patience
 }
 
 // mayBeAnswered reports whether nothing shows a copy's replica to be the cause of its delay. If something does,
@@ -274,6 +310,7 @@ func (r *Router[T]) send(c *Call[T], s sentCopy[T]) time.Duration {
 	s.to.outstanding++
 	r.lastUsed, s.to.usedAt = s.to, s.at
 	c.copies = append(c.copies, s)
+	c.undelivered = false
 	switch {
 	case c.kind == Costly:
 		return Never
@@ -332,38 +369,14 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 	r.latency[c.kind].observe(now-answered.at, now)
 	if now-answered.at < c.delay {
 		r.promptSentAt = max(r.promptSentAt, answered.at)
+		r.backoff.end()
 		r.refundDeclined()
 		if now-answered.at < earningAnswer {
 			r.earnDial(now)
 		}
-		if answered.paid {
+		if answered.paid && !c.overloaded {
 			r.earn(1) // A hedge that is answered promptly has met no overload, so it is not charged.
 		}
 	}
 	r.startRaces(c, answered, now)
-}
-
-// A median follows the median of recent latencies. Its steps are in proportion to the time between samples, so
-// that the thousands of samples from one stall move it no further than the few that a quiet client has.
-type median struct {
-	value, sampledAt time.Duration
-}
-
-const (
-	// A median changes by a factor of e in medianTime at the quickest, and by maxMedianStep for one sample.
-	medianTime    = 250 * time.Millisecond
-	maxMedianStep = 0.125
-)
-
-func (m *median) observe(latency, now time.Duration) {
-	step := 1 + min(float64(now-m.sampledAt)/float64(medianTime), maxMedianStep)
-	m.sampledAt = now
-	switch {
-	case m.value == 0:
-		m.value = latency
-	case latency > m.value:
-		m.value = min(scale(m.value, step), latency)
-	default:
-		m.value = max(scale(m.value, 1/step), latency)
-	}
 }

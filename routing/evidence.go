@@ -40,6 +40,7 @@ type evidence struct {
 type race[T any] struct {
 	id            uint64 // zero for none
 	delay         time.Duration
+	overloaded    bool
 	loser, winner sentCopy[T]
 	wonAt         time.Duration
 	expectBy      time.Duration // had the loser done as well as the winner
@@ -62,7 +63,7 @@ func (r *Router[T]) startRaces(c *Call[T], winner sentCopy[T], now time.Duration
 			continue
 		}
 		e.race = race[T]{
-			id: c.id, delay: c.delay, loser: loser, winner: winner, wonAt: now,
+			id: c.id, delay: c.delay, overloaded: c.overloaded, loser: loser, winner: winner, wonAt: now,
 			expectBy: max(now, loser.at+took) + max(took-c.delay, 0),
 		}
 		r.due = min(r.due, e.race.expectBy+r.unit())
@@ -80,13 +81,20 @@ func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duratio
 	}
 	r.decay(now)
 	e.penalty += ended.lag(now)
-	if outcome != Final || now-ended.loser.at >= ended.delay {
+	if outcome != Final {
 		return
 	}
-	if ended.loser.paid {
+	loserTook, winnerTook := now-ended.loser.at, ended.wonAt-ended.winner.at
+	if loserTook >= ended.delay {
+		if winnerTook >= ended.delay && r.promptSentAt < ended.winner.at {
+			r.backoff.begin(min(loserTook, winnerTook), now)
+		}
+		return
+	}
+	if ended.loser.paid && !ended.overloaded {
 		r.earn(1)
 	}
-	if ended.wonAt-ended.winner.at >= ended.delay {
+	if winnerTook >= ended.delay {
 		r.chargeLate(ended.winner, now)
 	}
 }

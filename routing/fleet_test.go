@@ -11,6 +11,8 @@ const (
 	ms       = time.Millisecond
 	replicas = 5
 	oneWay   = 100 * time.Microsecond
+	// dialPackets is what opening and closing a connection costs, beside its first notice.
+	dialPackets = 10
 )
 
 // A fleet is a model of many clients and five replicas, in simulated time. It has no consensus: a call takes
@@ -23,12 +25,17 @@ type fleet struct {
 	servers [replicas]server
 	// stall returns when the cluster as a whole next makes progress.
 	stall func(time.Duration) time.Duration
+	// distance is added to each way between a client and a replica, and twice to each call's work.
+	distance time.Duration
+	// The clients share a processor, which spends packetCost on each packet in turn.
+	packetCost, busyUntil time.Duration
 
 	calls    []*fleetCall
 	copies   [100][replicas]int // sent in each second
 	dials    [100]int           // likewise
 	switches int                // copies sent to another replica than the one before
 	lastTo   int
+	pings    int
 	verdicts []uint64
 }
 
@@ -195,6 +202,7 @@ func (c *fleetClient) plan() {
 	}
 	for _, e := range plan.Dial {
 		f.dials[f.now/time.Second]++
+		f.process(dialPackets)
 		conn := &fleetConn{endpoint: e}
 		c.conns[e.Value] = conn
 		c.up(conn, f.now+ms, func() {
@@ -203,6 +211,7 @@ func (c *fleetClient) plan() {
 		})
 	}
 	for _, e := range plan.Ping {
+		f.pings++
 		conn := c.conns[e.Value]
 		c.up(conn, f.now, func() { c.notice(conn) })
 	}
@@ -214,9 +223,15 @@ func (c *fleetClient) plan() {
 	c.schedulePlan()
 }
 
+// process returns how long the clients' processor needs to get through so many more packets.
+func (f *fleet) process(packets int) time.Duration {
+	f.busyUntil = max(f.busyUntil, f.now) + time.Duration(packets)*f.packetCost
+	return f.busyUntil - f.now
+}
+
 // cross returns when a packet that is sent at t arrives, behind the one that arrives at last.
 func (c *fleetClient) cross(conn *fleetConn, t time.Duration, last *time.Duration) time.Duration {
-	t += oneWay
+	t += oneWay + c.fleet.distance + c.fleet.process(1)
 	if c.fleet.rng.Float64() < c.fleet.servers[conn.endpoint.Value].loss {
 		t += 200 * ms
 	}
@@ -285,7 +300,7 @@ func (c *fleetClient) send(conn *fleetConn, call *fleetCall) {
 		if hedge {
 			c.notice(conn)
 		}
-		done := f.stall(f.now+ms) + 1800*time.Microsecond + f.exponential(ms/2) + f.servers[to].extra
+		done := f.stall(f.now+ms) + 1800*time.Microsecond + f.exponential(ms/2) + f.servers[to].extra + 2*f.distance
 		c.onServer(conn, done, answer)
 	})
 }

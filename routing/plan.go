@@ -117,7 +117,7 @@ func (r *Router[T]) Plan(now time.Duration) Plan[T] {
 	// Closing a connection asks for a plan, and this is it.
 	r.due = now + silentAfter
 	r.judge(now)
-	r.replenish(&plan, want, now)
+	r.replenish(&plan, min(r.needed(), want), now)
 	r.rebalance(&plan, want, now)
 	r.pending(r.extraUntil, now)
 	for _, e := range r.endpoints {
@@ -190,10 +190,26 @@ func (r *Router[T]) ping(e *Endpoint[T], now time.Duration) {
 
 // considerSpare has the next plan dial one more replica, unless a healthy one turns out to have been heard since
 // the given time. The owner thus gets a chance to report input that it has not read yet.
-func (r *Router[T]) considerSpare(since, now time.Duration) {
-	if r.extra == 0 || now >= r.extraUntil-extraLifetime/2 {
+func (r *Router[T]) considerSpare(since time.Duration) {
+	if !r.needsSpare() {
 		r.unansweredSince, r.due = since, 0
 	}
+}
+
+// needsSpare reports whether no healthy replica has been heard since a call found them all unresponsive.
+func (r *Router[T]) needsSpare() bool {
+	responds := func(e *Endpoint[T]) bool { return e.state == Healthy && e.heardAt >= r.unansweredSince }
+	return r.unansweredSince != Never && !slices.ContainsFunc(r.connected, responds)
+}
+
+// needed returns how many healthy connections are worth dialling for. A spare is not once any replica has responded:
+// it is kept for a while, and takes the place of one that is found slow.
+func (r *Router[T]) needed() int {
+	extra := int(r.rate / callsPerConnection)
+	if r.needsSpare() {
+		extra = max(extra, 1)
+	}
+	return r.config.Connections + extra
 }
 
 // wanted returns how many healthy connections to hold.
@@ -203,16 +219,11 @@ func (r *Router[T]) wanted(now time.Duration) int {
 		r.rate = float64(r.begun) / elapsed.Seconds()
 		r.begun, r.countedAt, r.tokens = 0, now, saved*r.burst()
 	}
-	needed := int(r.rate / callsPerConnection)
-	heard := slices.ContainsFunc(r.connected, func(e *Endpoint[T]) bool {
-		return e.state == Healthy && e.heardAt >= r.unansweredSince
-	})
-	if r.unansweredSince != Never && !heard {
-		needed, r.urgent = max(needed, 1), true
+	if !r.needsSpare() {
+		r.unansweredSince = Never
 	}
-	r.unansweredSince = Never
-	if needed > 0 && needed >= r.extra || now >= r.extraUntil {
-		r.extra, r.extraUntil = needed, now+extraLifetime
+	if extra := r.needed() - r.config.Connections; extra > 0 && extra >= r.extra || now >= r.extraUntil {
+		r.extra, r.extraUntil = extra, now+extraLifetime
 	}
 	return min(r.config.Connections+r.extra, len(r.endpoints))
 }
@@ -271,9 +282,10 @@ func (r *Router[T]) replenish(plan *Plan[T], want int, now time.Duration) {
 		}
 	}
 	// If there are connections and all are bad, watches are waiting even if no call is.
-	urgent := r.urgent || healthy == 0 && len(r.connected) > 0
+	urgent := r.urgent || r.needsSpare() || healthy == 0 && len(r.connected) > 0
 	wait := dialWait
-	if urgent {
+	// When two connections and a dial all bring nothing, the cause is more likely this client than three replicas.
+	if urgent && healthy < r.config.Connections {
 		wait = urgentDialWait
 	}
 	if r.pending(r.replaceAt, now) {

@@ -24,3 +24,6 @@ func (u *Upload) MovedAt(delivered int64, now time.Duration) (at time.Duration, 
 	u.delivered = delivered
 	return u.movedAt, u.moved
 }
+
+// NoteUpload records whether all of c's latest copy had arrived at the last MovedAt. One that stops halfway is hedged with no ping.
+func (c *Call[T]) NoteUpload(u *Upload) { c.undelivered = u.delivered < u.end }

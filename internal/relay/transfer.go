@@ -73,6 +73,7 @@ func (r *Relay) inTransit(c *call) (until time.Duration) {
 		if movedAt, moved := c.upload.MovedAt(l.delivered(), r.clock()); moved {
 			until = movedAt + l.meter.patience()
 		}
+		c.route.NoteUpload(&c.upload)
 	}
 	return max(until, r.answerMovesUntil(c))
 }
