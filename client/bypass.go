@@ -96,7 +96,7 @@ func (r *router) leaveBypass(b *bypass) {
 func (r *router) clogged(now time.Time) (found bool) {
 	for _, l := range r.links {
 		switch {
-		case !l.ready():
+		case l.inFlight == 0 || l.endpoint.route.State() > r.policy.Best(): // No renewal depends on it.
 		case l.probedAt.IsZero():
 			l.probedAt = now
 			r.ping(l)
