@@ -20,7 +20,8 @@ const (
 // that is slow to answer gets the next beside it.
 func TCP(ctx context.Context, d *net.Dialer, target string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(target)
-	if err != nil || host == "" || ctx.Err() != nil {
+	hasName := err == nil && host != "" && net.ParseIP(host) == nil
+	if !hasName || ctx.Err() != nil {
 		return d.DialContext(ctx, "tcp", target)
 	}
 	hosts, err := lookUp(ctx, d.Resolver, host)
