@@ -49,7 +49,6 @@ type Call[T any] struct {
 	id          uint64
 	kind        Kind
 	delay       time.Duration
-	overloaded  bool // as calls of its kind were when it began
 	bulky       bool
 	undelivered bool          // see NoteUpload
 	copies      []sentCopy[T] // unanswered, oldest first, at most one to an endpoint
@@ -120,10 +119,9 @@ func (r *Router[T]) Begin(c *Call[T], id uint64, kind Kind, requestBytes int) {
 	*c = Call[T]{id: id, kind: kind}
 	c.copies = c.storage[:0]
 	c.delay = r.hedgeDelay(min(kind, Write)) + time.Duration(requestBytes)*delayPerByte
-	c.overloaded = r.latency[min(kind, Write)].overloaded()
 	c.bulky = requestBytes >= bulkyBytes
 	r.begun++
-	if c.overloaded {
+	if r.overloaded(c.kind) {
 		r.earn(overloadShare)
 	} else {
 		r.earn(hedgeShare)
@@ -133,6 +131,8 @@ func (r *Router[T]) Begin(c *Call[T], id uint64, kind Kind, requestBytes int) {
 func (h *hedging) hedgeDelay(kind Kind) time.Duration {
 	return min(max(scale(h.latency[kind].value, lateFactor), minHedgeDelay), maxHedgeDelay)
 }
+
+func (h *hedging) overloaded(kind Kind) bool { return h.latency[min(kind, Write)].overloaded() }
 
 func (r *Router[T]) burst() float64 { return max(minBurst, r.rate*hedgeShare) }
 
@@ -225,7 +225,7 @@ func (r *Router[T]) hedge(c *Call[T], now time.Duration, allowed Filter[T]) (*En
 
 	to := r.pick(c, max(r.Best(), Slow), allowed)
 	// Overloaded replicas fall behind by turns, so there is always evidence against one.
-	free := !c.overloaded && !slices.ContainsFunc(c.copies, r.mayBeAnswered)
+	free := !r.overloaded(c.kind) && !slices.ContainsFunc(c.copies, r.mayBeAnswered)
 	if to != nil && len(c.copies) < maxCopies && (free || r.tokens >= 1) {
 		if !free {
 			r.tokens--
@@ -374,7 +374,7 @@ func (r *Router[T]) Answered(e *Endpoint[T], id uint64, c *Call[T], outcome Outc
 		if now-answered.at < earningAnswer {
 			r.earnDial(now)
 		}
-		if answered.paid && !c.overloaded {
+		if answered.paid && !r.overloaded(c.kind) {
 			r.earn(1) // A hedge that is answered promptly has met no overload, so it is not charged.
 		}
 	}

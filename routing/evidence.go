@@ -40,7 +40,7 @@ type evidence struct {
 type race[T any] struct {
 	id            uint64 // zero for none
 	delay         time.Duration
-	overloaded    bool
+	kind          Kind
 	loser, winner sentCopy[T]
 	wonAt         time.Duration
 	expectBy      time.Duration // had the loser done as well as the winner
@@ -63,7 +63,7 @@ func (r *Router[T]) startRaces(c *Call[T], winner sentCopy[T], now time.Duration
 			continue
 		}
 		e.race = race[T]{
-			id: c.id, delay: c.delay, overloaded: c.overloaded, loser: loser, winner: winner, wonAt: now,
+			id: c.id, delay: c.delay, kind: c.kind, loser: loser, winner: winner, wonAt: now,
 			expectBy: max(now, loser.at+took) + max(took-c.delay, 0),
 		}
 		r.due = min(r.due, e.race.expectBy+r.unit())
@@ -91,7 +91,7 @@ func (r *Router[T]) finishRace(e *Endpoint[T], outcome Outcome, now time.Duratio
 		}
 		return
 	}
-	if ended.loser.paid && !ended.overloaded {
+	if ended.loser.paid && !r.overloaded(ended.kind) {
 		r.earn(1)
 	}
 	if winnerTook >= ended.delay {

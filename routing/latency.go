@@ -7,6 +7,7 @@ import "time"
 type median struct {
 	value, sampledAt time.Duration
 	calm             time.Duration // about the least that value has lately been
+	lateRun          int           // samples in a row beyond calmLimit
 }
 
 const (
@@ -15,6 +16,8 @@ const (
 	maxMedianStep = 0.125
 	// Its calm value rises by a factor of e in calmTime, so that a lasting change comes to be usual.
 	calmTime = 30 * time.Second
+	// A client that is short of CPU reads its answers in bursts, which move the median little. So many late ones in a row count too.
+	overloadRun = 16
 )
 
 func (m *median) observe(latency, now time.Duration) {
@@ -30,11 +33,17 @@ func (m *median) observe(latency, now time.Duration) {
 		m.value = max(scale(m.value, 1/step), latency)
 	}
 	m.calm = min(scale(m.calm, 1+elapsed/float64(calmTime)), m.value)
+	m.lateRun++
+	if latency <= m.calmLimit() {
+		m.lateRun = 0
+	}
 }
 
 // overloaded reports whether most calls would be late by the standard of calm times. Only the copies that win are
 // sampled, so that is so wherever they go.
-func (m *median) overloaded() bool { return m.value > max(scale(m.calm, lateFactor), minHedgeDelay) }
+func (m *median) overloaded() bool { return m.value > m.calmLimit() || m.lateRun >= overloadRun }
+
+func (m *median) calmLimit() time.Duration { return max(scale(m.calm, lateFactor), minHedgeDelay) }
 
 // backoffLasts is for how many times its latency a call that was late everywhere is remembered.
 const backoffLasts = 4
