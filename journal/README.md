@@ -48,7 +48,8 @@ and checker, which is not part of this repository. [The lab](../docs/lab.md) doe
 - [client-connections](client-connections.md): one poller and one flusher serve every connection, and the program paces its own collections.
 - [connection-shards](connection-shards.md): a poller and a flusher for every four cores; waking by the batch showed no gain.
 - [resting-workers](resting-workers.md): streams without goroutines, a paced broadcast, and crowds that connect or leave.
-- [client-cost](client-cost.md): where a client spends its time, and three attempts to spend less.
+- [client-cost](client-cost.md): where a client spends its time, and attempts to spend less.
+- [client-storms](client-storms.md): fewer hedges in an overload, and fewer dials after a stall (B570, B571, B572).
 - [relays](relays.md): stateless relays hold a large fleet's connections, and not replicas without a vote.
 - [sessions](sessions.md): results are kept in bounded state, and what is forgotten is refused, never run again.
 - [store-per-command](store-per-command.md): a ring of results for each session, faster exports, prefetching that lost, and the store's split.
@@ -320,7 +321,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B210](b210-skip-flag-upgrade.md): a skip flag that was left on stopped every replica after an upgrade.
 - [B211](b211-swamp-bystanders.md): a few heavy clients had light ones, and `/health`, refused.
 - [B212](b212-paced-accepts.md): a busy replica left new connections, and `/livez`, unanswered.
-- [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out (partly open).
+- [B213](b213-sparse-large-puts.md): on narrow links, occasional large puts make this module's client time out.
 - [B214](b214-heir-hung.md): the leader of two turned its clients away for an heir whose disk had hung.
 - [B215](b215-delayed-lock-request.md): a delayed Lock request could evict its own retry from the line (partly open).
 - [B216](b216-slow-goodbyes.md): etcd's Go client took over 5 s to leave a starved replica.

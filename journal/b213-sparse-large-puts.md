@@ -1,4 +1,4 @@
-# B213: on narrow links, occasional large puts make this module's client time out (partly open)
+# B213: on narrow links, occasional large puts make this module's client time out
 
 **Found by** an independent test of the fix for [B89](b89-long-write.md). It is older than that fix.
 
@@ -17,6 +17,9 @@ Probably each door that has a copy sends it again to each new leader. That was n
 
 **Cost.** The leader's note of writes also holds those that it has not applied, which `WindowBytes` bounds.
 
-**Test.** `replica.TestAHedgeIsNotLoggedWhileItsWriteIsCrossing` fails without the fix. `client.TestALargeWriteThatIsCrossingToTheFollowersIsSentOnce` is expected to fail. It shows the further copy, and not the timeouts.
+**Test.** `replica.TestAHedgeIsNotLoggedWhileItsWriteIsCrossing` fails without the fix. `client.TestALargeWriteThatIsCrossingToTheFollowersIsSentOnce` showed the further copy, and not the timeouts.
 
 **Later,** [pacing long messages](long-messages.md) removed most of what was open.
+
+**Then** the further copy went too. A request of 256 KB or more is hedged only if its upload stops halfway, or its replica leaves a ping unanswered for 100 ms. Unlike never hedging, that still leaves a frozen replica,
+within about 200 ms (`TestALargeWriteLeavesAReplicaThatStops`). The expected failure is now a plain test. The real narrow links were not run again.

@@ -36,3 +36,17 @@ and a yield can be long in a program that is busy with other work. It has no tes
 By the compiler's frame sizes, sending outgrows a 2 KiB stack too, so the cost would only move. We did not try it.
 
 **Next.** Time the patch on a quiet host, and count the replicas' cores too, since they pay for each packet as well.
+
+## A second look
+
+Under the referee, 35 clients wrote 20,000 a second on a busy host, at about 85 µs each. Writing sockets took 32% of the process, Go's scheduler 18%, and reading 6%. Routing, encoding and handling answers took 11% together.
+
+| Change | Before | After | Kept |
+|---|--:|--:|---|
+| Writes that the runtime is not told of: the clients' cores, in alternating runs | 0.92, 1.47, 1.37 | 1.24, 1.34, 1.29 | no |
+| [Reads too](data/client-raw-system-calls.patch) | 1.65, 1.47, 1.47 | 1.80, 1.48, 1.56 | no |
+| [No look at writes outside the window](data/client-fewer-looks.patch) when ranks change: looks for each call, in deep overload | 4.8 | 5.2 | no |
+| A literal address is dialled without two further goroutines | not timed | | yes |
+
+So a healthy command costs what it did. Only fewer packets would change that much, and at 600 calls a second a client has none to share without waiting.
+In deep overload the timer's looks are 15% of the process. They are probably at writes held back from unread connections, which a queue of their own would spare.
