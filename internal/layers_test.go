@@ -34,7 +34,7 @@ var layers = []string{
 	"h2 watch datadir health failover snapshot etcdimport",
 	"store wal checkpoint unread",
 	"poll members auth detour lineage hedge lease",
-	"service wire vfs queue pace admission background",
+	"service wire vfs queue idle pace admission background",
 	"routing idmap",
 	"api latency chart version invariant knownbug share splitmix pipeline uplink netpath cgroup prefetch",
 }
@@ -47,7 +47,7 @@ var onlyImports = map[string]string{
 	"lab":     "api client checker secure chart heap",
 	"etcdapi": "api service queue poll share h2",
 	"h2":      "api service queue poll share",
-	"native":  "api service queue poll share hedge",
+	"native":  "api service queue poll share hedge idle",
 }
 
 // pure are the folders whose packages, at any depth, the simulator must be able to replay.

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/node"
@@ -36,7 +37,8 @@ and has no vote, so start and stop as many as the fleet needs, and give the clie
 					return err
 				}
 			}
-			go heap.Manage(cmd.Context(), relayGarbageBytes)
+			cfg.Idle = new(idle.Gate)
+			go heap.Manage(cmd.Context(), cfg.Idle, relayGarbageBytes)
 			return node.RunRelay(cmd.Context(), cfg, upstream)
 		},
 	}

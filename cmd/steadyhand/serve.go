@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/core/replica"
 	"github.com/quarrystone/steadyhand/internal/core/store"
 	"github.com/quarrystone/steadyhand/internal/node"
@@ -71,7 +72,8 @@ func serveCommand(run func(context.Context, node.Config) error) *cobra.Command {
 				cfg.Log.Warn(note)
 			}
 
-			cfg.StoreBytes = manageMemory(cmd.Context(), cfg.Budget)
+			cfg.Idle = new(idle.Gate)
+			cfg.StoreBytes = manageMemory(cmd.Context(), cfg.Idle, cfg.Budget)
 			return run(cmd.Context(), cfg)
 		},
 	}
@@ -158,9 +160,9 @@ func dataFolder(given, name string) (string, error) {
 }
 
 // manageMemory paces and limits the heap until ctx ends. The store's size must be kept in the result.
-func manageMemory(ctx context.Context, plan budget.Plan) *atomic.Int64 {
+func manageMemory(ctx context.Context, gate *idle.Gate, plan budget.Plan) *atomic.Int64 {
 	storeBytes := new(atomic.Int64)
-	go heap.Manage(ctx, plan.GarbageBytes)
-	go heap.Limit(ctx, func() int64 { return plan.RuntimeLimit(storeBytes.Load()) })
+	go heap.Manage(ctx, gate, plan.GarbageBytes)
+	go heap.Limit(ctx, gate, func() int64 { return plan.RuntimeLimit(storeBytes.Load()) })
 	return storeBytes
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 	"github.com/quarrystone/steadyhand/internal/core/members"
 	"github.com/quarrystone/steadyhand/internal/node/budget"
@@ -41,6 +42,8 @@ type Config struct {
 	RuntimeDir string
 
 	Budget budget.Plan
+	// Idle, unless it is nil, is told when the process has no work, and then lets periodic jobs sleep.
+	Idle *idle.Gate
 	// StoreBytes, unless it is nil, is kept at what the store has resident outside the Go heap.
 	StoreBytes         *atomic.Int64
 	WatchProgressEvery time.Duration

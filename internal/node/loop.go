@@ -64,6 +64,10 @@ func (n *node) loop(ctx context.Context) error {
 		next := n.replica.Step(n.now())
 		n.publishAuth()
 		changed := n.replica.StatusChanged()
+		if changed || !n.replica.AtRest() {
+			n.cfg.Idle.Stir()
+		}
+		n.cfg.Idle.Step(now)
 		if changed || len(n.statusWaiters) > 0 || now-publishedAt >= statusEvery {
 			n.publish(n.replica.Status(), changed)
 			n.takeFigures(now)
@@ -137,6 +141,7 @@ func (n *node) runTasks(clock func() time.Duration) (more bool) {
 // refuseRemaining answers every call that the loop has left unanswered.
 func (n *node) refuseRemaining() {
 	n.publishIdle("stopped")
+	n.cfg.Idle.Stir()
 	n.inbox.Close()
 	n.backlog.close()
 	for t, ok := n.backlog.next(); ok; t, ok = n.backlog.next() {

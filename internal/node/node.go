@@ -190,7 +190,7 @@ func (n *node) connect() {
 	n.starvation = &starvation{self: n.cluster.self, quorum: 1, reports: map[uint64]verdictOnSelf{}}
 	n.transport = peer.New(peer.Config{
 		Secure: n.keys.dialPeer, Greet: n.greet, Greeted: n.endorsements.note, Foreign: n.witnesses.doubt, Forwarded: n.serveForwarded,
-		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log,
+		ClusterID: n.cluster.id, ID: n.cluster.self, ClientURLs: n.cfg.AdvertiseClientURLs, Log: n.log, Idle: n.cfg.Idle,
 		Deliver: func(from uint64, m *wire.Message, bytes int) {
 			n.hedges.Heard(from, n.now())
 			if m.Vitals != nil {
@@ -203,6 +203,9 @@ func (n *node) connect() {
 			}
 			if m.Report != nil {
 				n.starvation.heard(from, m)
+			}
+			if m.Report.Suspects(n.cluster.self) { // The loop may be what is slow.
+				n.cfg.Idle.Stir()
 			}
 			n.inbox.Put(event{from: from, message: m}, bytes+eventOverhead)
 		},
@@ -237,7 +240,7 @@ func (n *node) run(ctx context.Context, folder vfs.FS, clientListeners, peerList
 	culprit.lastReplayed = recovered.Base.Index + uint64(len(recovered.Entries))
 	n.writer = newWriter(files, n)
 	processor := new(cpuquota.Watcher)
-	others.Go(func() { processor.Run(running) })
+	others.Go(func() { processor.Run(running, n.cfg.Idle) })
 	keeper, record := n.openRecord()
 	defer keeper.close()
 	n.stateRunner = newStateRunner(n.now)

@@ -23,6 +23,7 @@ import (
 // concerns clients' connections, the name and the log.
 func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	upstream.Log = cfg.Log
+	upstream.Idle = cfg.Idle
 	r, err := relay.New(upstream)
 	if err != nil {
 		return err
@@ -48,6 +49,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 		}
 	}
 	nativeServer, etcdServer, mux := native.NewServer(r, cfg.Log), etcdapi.NewServer(r, cfg.Log), http.NewServeMux()
+	nativeServer.RestWith(cfg.Idle)
 	nativeServer.LimitRequests(upstream.RequestBytes)
 	etcdServer.LimitRequests(upstream.RequestBytes)
 	gateway.AddProbes(mux, r)
@@ -66,7 +68,7 @@ func RunRelay(ctx context.Context, cfg Config, upstream relay.Config) error {
 	wg.Go(func() { r.Run(relaying) })
 	wg.Go(func() {
 		defer stop()
-		steward := relaySteward{name: name, relay: r, servers: clientServers{nativeServer, etcdServer}, log: cfg.Log}
+		steward := relaySteward{name: name, relay: r, servers: clientServers{nativeServer, etcdServer}, log: cfg.Log, idle: cfg.Idle}
 		steward.run(ctx)
 		nativeServer.Close()
 		etcdServer.Close()

@@ -11,7 +11,7 @@ func TestARelayIsStarvedOnlyByLastingPauses(t *testing.T) {
 	expect := func(wakings int, late time.Duration, starved, sheds bool) {
 		t.Helper()
 		for range wakings {
-			now = now.Add(relayLookEvery + late)
+			now = now.Add(steerEvery + late)
 			s.woke(late, now)
 		}
 		if s.starved(now) != starved || s.sheds(true, now) != sheds || s.sheds(false, now) {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/server/etcdapi"
 )
 
 const (
+	steerEvery = 20 * time.Millisecond
 	// electionTime is how long a replica with no leader goes on keeping clients out. After that they
 	// might do no better elsewhere, and should be able to ask why.
 	electionTime = 2 * time.Second
@@ -22,12 +24,11 @@ const (
 // connections, away from this one while it is slow, cut off or catching up. Having the last word
 // on who is let in, it also says when the replica is ready.
 func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
-	const lookEvery = 20 * time.Millisecond
 	var ledAt time.Time
 	var stance etcdapi.Stance
 	for ctx.Err() == nil {
-		slept := time.Now()
-		time.Sleep(lookEvery)
+		led := n.cfg.Idle.Idle() // An idle replica has a leader until it is stirred.
+		late := restFromSteering(ctx, n.cfg.Idle, server)
 		now := time.Now()
 		status, _ := n.Status()
 		server.ReadLessWhenSlow(!status.Lesser)
@@ -35,10 +36,10 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 			n.readiness.observe(status, etcdapi.Welcoming)
 			continue
 		}
-		if status.Leader != 0 {
+		if led || status.Leader != 0 {
 			ledAt = now
 		}
-		next := stanceFor(status, n.starvation.woke(now.Sub(slept)-lookEvery, now), now.Sub(ledAt) < electionTime)
+		next := stanceFor(status, n.starvation.woke(late, now), now.Sub(ledAt) < electionTime)
 		if server.Adopt(next); next != stance && max(next, stance) > etcdapi.Deflecting {
 			n.log.Info("changed how etcd's own clients are treated", "stance", next)
 		}
@@ -48,6 +49,17 @@ func (n *node) steerStockClients(ctx context.Context, server *etcdapi.Server) {
 		stance = next
 		n.readiness.observe(status, stance)
 	}
+}
+
+// restFromSteering waits until the next look is due, and returns how late it woke.
+func restFromSteering(ctx context.Context, gate *idle.Gate, server *etcdapi.Server) (late time.Duration) {
+	if gate.Idle() && server.Settled() {
+		gate.Sleep(ctx, 0)
+		return 0
+	}
+	slept := time.Now()
+	time.Sleep(steerEvery)
+	return time.Since(slept) - steerEvery
 }
 
 // makeWay keeps the loop of a starved replica from taking the CPU that its goodbyes need. Its peers

@@ -58,9 +58,12 @@ func (w *writer) ReleaseLog(index uint64) {
 	w.release.Store(index)
 	w.records.Force(logWork{})
 }
-func (w *writer) WriteChunk(c checkpointer.Chunk) { w.chunks.Force(c) }
-func (w *writer) DiskRoom() int64                 { return w.room.Load() }
-func (w *writer) DiskCapacity() int64             { return w.capacity.Load() }
+func (w *writer) WriteChunk(c checkpointer.Chunk) {
+	w.node.cfg.Idle.Stir() // so that the room is measured often
+	w.chunks.Force(c)
+}
+func (w *writer) DiskRoom() int64     { return w.room.Load() }
+func (w *writer) DiskCapacity() int64 { return w.capacity.Load() }
 
 // run works until ctx ends, and then closes the files.
 func (w *writer) run(ctx context.Context) {
@@ -151,10 +154,8 @@ func (w *writer) prepareSegments(ctx context.Context) {
 			pause = fullDiskRetry
 		}
 		w.room.Store(w.files.Log.Room())
-		select {
-		case <-ctx.Done():
+		if !w.node.cfg.Idle.Sleep(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

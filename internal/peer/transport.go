@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
@@ -31,6 +32,9 @@ const (
 	// left to TCP's ever longer pauses. It also limits a dial, and so the round trip between members.
 	stuckTimeout = 3 * time.Second
 
+	// No message of an idle cluster is as long as idleMessageBytes.
+	idleMessageBytes = 4 << 10
+
 	readBufferBytes = 16 << 10
 	writeBytes      = 512 << 10 // gathered for one system call
 	complainEvery   = 10 * time.Second
@@ -41,6 +45,9 @@ var laneBytes = [wire.Lanes]int{wire.Control: 1 << 20, wire.Log: 32 << 20, wire.
 
 // Config describes one replica's end of the network.
 type Config struct {
+	// Idle may be nil. It is stirred by any message that could help to fill a link.
+	Idle *idle.Gate
+
 	ClusterID, ID uint64
 	ClientURLs    []string          // told to peers
 	Peers         map[uint64]string // host:port, by member ID, until SetPeers
@@ -88,8 +95,12 @@ func New(cfg Config) *Transport {
 
 // Send queues a message, or drops it if the lane is full or leads to no peer. It never blocks.
 func (t *Transport) Send(to uint64, lane wire.Lane, m *wire.Message) {
+	bytes := queuedBytes(m)
+	if bytes > idleMessageBytes {
+		t.cfg.Idle.Stir()
+	}
 	if r := t.route(to); r != nil {
-		r.lanes[lane].Offer(m, queuedBytes(m))
+		r.lanes[lane].Offer(m, bytes)
 	}
 }
 

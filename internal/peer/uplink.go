@@ -36,13 +36,15 @@ func newUplinkWatch() *uplinkWatch {
 	return &uplinkWatch{asked: make(chan struct{}, 1), sockets: map[*watchedSocket]struct{}{}}
 }
 
-// Uplink returns the latest look at the connections to peers, and asks for another. It never blocks.
-// The sample's time is on a clock of its own.
+// Uplink returns the latest look at the connections to peers, and asks for another unless the process is idle.
+// It never blocks. The sample's time is on a clock of its own.
 func (t *Transport) Uplink() uplink.Sample {
 	w := t.uplink
-	select {
-	case w.asked <- struct{}{}:
-	default:
+	if !t.cfg.Idle.Idle() {
+		select {
+		case w.asked <- struct{}{}:
+		default:
+		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

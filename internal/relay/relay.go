@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/queue"
 	"github.com/quarrystone/steadyhand/internal/base/secure"
 	"github.com/quarrystone/steadyhand/internal/base/service"
@@ -50,6 +51,9 @@ const (
 
 // Config says where the voters are.
 type Config struct {
+	// Idle, unless it is nil, is stepped by the relay.
+	Idle *idle.Gate
+
 	Endpoints []string     // their client URLs; given a majority, the relay follows the members
 	TLS       *secure.Keys // for https, and for endpoints without a scheme
 	Log       *slog.Logger
@@ -153,6 +157,7 @@ func (r *Relay) Run(ctx context.Context) {
 		r.dispatch()
 		watchesDue := r.watches.Step()
 		r.flush()
+		r.cfg.Idle.Step(r.clock())
 		if due := min(r.policy.Due(), r.lookAt, watchesDue); due < timerAt {
 			timerAt = due
 			timer.Reset(due - r.clock())
@@ -173,6 +178,9 @@ func (r *Relay) Run(ctx context.Context) {
 // so the time that it has lost does not count as any voter's silence.
 func (r *Relay) advance(now time.Time) {
 	lost := now.Sub(r.now) - tickEvery
+	if lost > tickEvery/10 {
+		r.cfg.Idle.Stir() // so that further pauses are timed
+	}
 	if r.now = now; lost < pausedAfter {
 		return
 	}
@@ -199,6 +207,9 @@ func (r *Relay) handle(events []event) []event {
 	r.advance(time.Now())
 	events = r.inbox.Take(events)
 	for _, e := range events {
+		if e.kind != api.Kind_KIND_NOTICE {
+			r.cfg.Idle.Stir()
+		}
 		switch {
 		case e.call != nil:
 			e.call.takenAt = r.now
@@ -236,6 +247,9 @@ func (r *Relay) publish() {
 			s.Alarms = append(s.Alarms, service.Alarm{Type: pb.AlarmType(kind)})
 		}
 		s.Serving, s.Waiting, s.Leader, s.Term, s.Applied, s.Commit = true, n.Waiting, n.Leader, n.Term, l.applied, l.applied
+	}
+	if s.CutOff || s.Leader == 0 {
+		r.cfg.Idle.Stir()
 	}
 	old := r.published.Load()
 	if old != nil && old.Serving == s.Serving && old.Leader == s.Leader && old.Term == s.Term &&

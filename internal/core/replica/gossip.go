@@ -150,7 +150,7 @@ func (r *Replica) report() *wire.Report {
 func (r *Replica) stepGossip() {
 	g := &r.gossip
 	every := r.limits.IdleProbeEvery
-	if r.now-g.busyAt < busyFor {
+	if r.busy() {
 		every = r.limits.BusyProbeEvery
 	}
 	if g.urgent {

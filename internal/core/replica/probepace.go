@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/quarrystone/steadyhand/internal/base/wire"
 )
 
@@ -22,4 +24,13 @@ func (r *Replica) paceProbes(p *peer, lane wire.Lane) (interval time.Duration, d
 		p.probeAt = r.now + idle - usual
 	}
 	return usual + max(p.probeAt-r.now, 0), true
+}
+
+// busy reports whether the cluster has lately had a client's request, as far as this replica knows.
+func (r *Replica) busy() bool { return r.now-r.gossip.busyAt < busyFor }
+
+// AtRest reports whether the replica is well, has a leader, and has had nothing to do for a while.
+func (r *Replica) AtRest() bool {
+	led := r.leader != raft.None && !r.cutOff
+	return !r.busy() && r.serving && led && !r.stalled() && !r.health.Slow(r.cfg.ID)
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/core/health"
 	"github.com/quarrystone/steadyhand/internal/node/cgroup"
 )
@@ -27,21 +28,16 @@ func (w *Watcher) Latest() health.Processor {
 }
 
 // Run samples until ctx ends. A quota can be changed, and a process moved, at any time.
-func (w *Watcher) Run(ctx context.Context) {
-	ticker := time.NewTicker(2 * health.QuotaPeriod)
-	defer ticker.Stop()
+func (w *Watcher) Run(ctx context.Context, gate *idle.Gate) {
+	const period = 2 * health.QuotaPeriod
 	mounts := cgroup.Mounted(os.DirFS("/"))
 	lastAt, lastUsed := time.Now(), cpuTime()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for gate.Sleep(ctx, period) {
 		now, used := time.Now(), cpuTime()
-		group, _ := mounts.Find("cpu") // A quota that cannot be seen counts as none.
+		elapsed := max(now.Sub(lastAt), period) // A stir may come just after a round, and a moment says nothing.
+		group, _ := mounts.Find("cpu")          // A quota that cannot be seen counts as none.
 		w.latest.Store(&health.Processor{
-			Limit: group.Cores(), Used: float64(used-lastUsed) / float64(now.Sub(lastAt)), Cores: float64(runtime.NumCPU()),
+			Limit: group.Cores(), Used: float64(used-lastUsed) / float64(elapsed), Cores: float64(runtime.NumCPU()),
 		})
 		lastAt, lastUsed = now, used
 	}

@@ -8,6 +8,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 )
 
 const (
@@ -33,7 +35,7 @@ const (
 //
 // The runtime starts each collection itself. A goroutine that asks for one also sweeps, beside the runtime's
 // own sweeper, and the two together take half of a small machine for a twentieth of a second.
-func Manage(ctx context.Context, garbageBytes int) {
+func Manage(ctx context.Context, gate *idle.Gate, garbageBytes int) {
 	addProcessors()
 	if os.Getenv("GOGC") != "" {
 		return
@@ -41,7 +43,7 @@ func Manage(ctx context.Context, garbageBytes int) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	ground := newGround(garbageBytes)
 	percent := 0
-	everyCheck(ctx, func(heap sizes) {
+	everyCheck(ctx, gate, func(heap sizes) {
 		ground.prepare()
 		growth := min(max(growthPerScannedByte*heap.scanned, garbageBytes/leastGrowthShare), garbageBytes)
 		// Setting it stops every goroutine for a moment, so small changes are let be.
@@ -74,7 +76,7 @@ type sizes struct {
 }
 
 // everyCheck calls check at intervals, until ctx ends.
-func everyCheck(ctx context.Context, check func(sizes)) {
+func everyCheck(ctx context.Context, gate *idle.Gate, check func(sizes)) {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
 		{Name: "/gc/scan/total:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
@@ -82,8 +84,6 @@ func everyCheck(ctx context.Context, check func(sizes)) {
 	value := func(i int) int { return int(samples[i].Value.Uint64()) }
 	var heap sizes
 	cycles := 0
-	ticker := time.NewTicker(checkEvery)
-	defer ticker.Stop()
 	for {
 		metrics.Read(samples)
 		heap.all, heap.live = value(0), value(1)
@@ -91,10 +91,8 @@ func everyCheck(ctx context.Context, check func(sizes)) {
 			heap.scanned, cycles = value(2), value(3)
 		}
 		check(heap)
-		select {
-		case <-ctx.Done():
+		if !gate.Sleep(ctx, checkEvery) {
 			return
-		case <-ticker.C:
 		}
 	}
 }
@@ -102,20 +100,13 @@ func everyCheck(ctx context.Context, check func(sizes)) {
 // Limit keeps the runtime's memory limit at what limit returns, until ctx ends, unless GOMEMLIMIT is
 // set. That is the backstop for Manage: near the limit the runtime collects by itself, makes those who
 // allocate help, and returns free memory to the system. Far from it, it does nothing.
-func Limit(ctx context.Context, limit func() int64) {
+func Limit(ctx context.Context, gate *idle.Gate, limit func() int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	current := limit() &^ (limitStep - 1)
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(current))
-	ticker := time.NewTicker(limitEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for gate.Sleep(ctx, limitEvery) {
 		next := limit() &^ (limitStep - 1)
 		if next != current {
 			current = next
@@ -135,7 +126,7 @@ func ManageWarm(ctx context.Context, garbageBytes int) {
 	ground.touchAll(garbageBytes)
 	go func() {
 		defer debug.SetGCPercent(percent)
-		everyCheck(ctx, func(heap sizes) {
+		everyCheck(ctx, nil, func(heap sizes) {
 			ground.prepare()
 			if heap.all-heap.live > garbageBytes {
 				runtime.GC()

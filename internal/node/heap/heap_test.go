@@ -18,7 +18,7 @@ func TestTheRuntimesLimitFollowsWhatIsLeft(t *testing.T) {
 		var left atomic.Int64
 		left.Store(64 << 30)
 		ctx, cancel := context.WithCancel(t.Context())
-		go Limit(ctx, left.Load)
+		go Limit(ctx, nil, left.Load)
 		for _, want := range []int64{64 << 30, 32 << 30, 48 << 30} {
 			left.Store(want + 1)
 			time.Sleep(2 * limitEvery)
@@ -47,7 +47,7 @@ func TestTheHeapGrowsByMoreWhenMarkingCostsMore(t *testing.T) {
 			live := slices.Repeat([]*int{new(int)}, pointers)
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			go Manage(ctx, garbageBytes)
+			go Manage(ctx, nil, garbageBytes)
 			synctest.Wait()
 			var before, after debug.GCStats
 			debug.ReadGCStats(&before)

@@ -109,6 +109,13 @@ func (s *Server) Adopt(stance Stance) {
 	}
 }
 
+// Settled reports whether the server is Welcoming and keeps nobody waiting, so that Adopt has nothing to do until the stance changes.
+func (s *Server) Settled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usher.stance() == Welcoming && len(s.lobby.waiting) == 0
+}
+
 // Goodbyes is closed unless a Starved server has yet to tell its clients to go, which waits for none of them.
 func (s *Server) Goodbyes() <-chan struct{} {
 	s.mu.Lock()

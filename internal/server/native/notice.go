@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/steadyhand/api"
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
@@ -14,29 +15,54 @@ import (
 const (
 	noticePeriod = time.Second
 	noticeTurns  = 50
+	turnTime     = noticePeriod / noticeTurns
 
 	// electionTime is how long the lack of a leader is kept from clients. They need not know
 	// who leads, and telling thousands of them would slow the election that it is about.
 	electionTime = 200 * time.Millisecond
 )
 
+// RestWith lets the server sleep through the turns that have no connection, while gate is idle.
+func (s *Server) RestWith(gate *idle.Gate) { s.idle.Store(gate) }
+
 // announce sends notices until the server closes.
 func (s *Server) announce() {
-	ticker := time.NewTicker(noticePeriod / noticeTurns)
-	defer ticker.Stop()
+	timer := time.NewTimer(turnTime)
+	defer timer.Stop()
 	changed := s.broadcast(0)
-	for turn := 0; ; {
+	turn, turnAt := 0, time.Now()
+	for {
+		ahead := 1
+		round := s.idle.Load().NextRound()
+		if round != nil {
+			ahead = s.turnsToNextAudience(turn)
+		}
+		timer.Reset(time.Duration(ahead)*turnTime - time.Since(turnAt))
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-changed:
 			changed = s.broadcast(turn)
-		case <-ticker.C:
-			// The old channel is kept: a change just before this tick must still reach everyone.
+		case <-round:
+		case <-timer.C:
+		}
+		passed := time.Since(turnAt) / turnTime
+		turnAt = turnAt.Add(passed * turnTime)
+		for range min(int(passed), ahead) { // A process that was kept waiting does not make up for it.
 			turn = (turn + 1) % noticeTurns
-			s.broadcast(turn)
+			s.broadcast(turn) // The old channel is kept: a change just before this must still reach everyone.
 		}
 	}
+}
+
+func (s *Server) turnsToNextAudience(turn int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ahead := 1
+	for ahead < noticeTurns && len(s.turns[(turn+ahead)%noticeTurns]) == 0 {
+		ahead++
+	}
+	return ahead
 }
 
 // broadcast sends the current status to everyone if it changes whether this replica can serve them, and
@@ -80,9 +106,11 @@ func (c *conn) isOfRemovedMember(status *service.Status) bool {
 // without one. The caller holds s.mu.
 func (s *Server) statusForClients() (*service.Status, <-chan struct{}) {
 	status, changed := s.backend.Status()
-	if status.Leader != 0 {
+	if s.led {
 		s.ledAt = time.Now()
-	} else if s.announced != nil && time.Since(s.ledAt) < electionTime {
+	}
+	s.led = status.Leader != 0
+	if !s.led && s.announced != nil && time.Since(s.ledAt) < electionTime {
 		held := *status
 		held.Leader, status = s.announced.Leader, &held
 	}

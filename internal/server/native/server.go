@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/steadyhand/internal/base/idle"
 	"github.com/quarrystone/steadyhand/internal/base/service"
 	"github.com/quarrystone/steadyhand/internal/base/share"
 	"github.com/quarrystone/steadyhand/internal/server/hedge"
@@ -78,6 +79,7 @@ type Server struct {
 	results                        waitingResults
 	listed                         relayList
 
+	idle           atomic.Pointer[idle.Gate]
 	unsentBytes    atomic.Int64           // over all connections
 	latest         atomic.Pointer[[]byte] // the newest notice
 	verdictChanges atomic.Uint64          // raised after latest has the change
@@ -85,7 +87,8 @@ type Server struct {
 	mu            sync.Mutex
 	turns         [noticeTurns]map[*conn]struct{} // connections, by when they get their periodic notice
 	accepted      int
-	ledAt         time.Time       // when a leader was last known
+	led           bool            // the last status had a leader
+	ledAt         time.Time       // until when there was one
 	announced     *service.Status // the last that went to every connection
 	relaysToSpare bool            // as in latest
 	slow          []uint64        // the verdicts in latest
