@@ -2,7 +2,13 @@
 
 package peer
 
-import "syscall"
+import (
+	"io"
+	"net"
+	"syscall"
+)
+
+func quieten(conn net.Conn, _ syscall.RawConn) io.ReadWriter { return conn }
 
 func TuneSocket(_, _ string, _ syscall.RawConn) error { return nil }
 

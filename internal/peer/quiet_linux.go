@@ -1,0 +1,73 @@
+package peer
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// quietBytes is the most that one quiet call moves, since a collection must wait for it.
+const quietBytes = 64 << 10
+
+// A quietSocket makes short reads and writes without telling the runtime of a system call. They never block, but each
+// would wake its monitor thread, which then polls every 20 µs and hands the processor to yet another thread.
+type quietSocket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+}
+
+// quieten returns the cheapest way to use conn.
+func quieten(conn net.Conn, raw syscall.RawConn) io.ReadWriter {
+	if tcp, ok := conn.(*net.TCPConn); ok && raw != nil {
+		return quietSocket{tcp, raw}
+	}
+	return conn
+}
+
+func (s quietSocket) Read(p []byte) (int, error) {
+	if len(p) == 0 || len(p) > quietBytes {
+		return s.TCPConn.Read(p)
+	}
+	var n int
+	var errno syscall.Errno
+	err := s.raw.Read(func(fd uintptr) (done bool) {
+		n, errno = transfer(unix.SYS_RECVFROM, fd, p, 0)
+		return errno != unix.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case n == 0:
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// Write leaves waiting, and finding errors, to an ordinary write. Calls must not overlap.
+func (s quietSocket) Write(p []byte) (n int, err error) {
+	if len(p) <= quietBytes {
+		err = s.raw.Write(func(fd uintptr) (done bool) {
+			n, _ = transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+			return true
+		})
+	}
+	if err != nil || n == len(p) {
+		return n, err
+	}
+	rest, err := s.TCPConn.Write(p[n:])
+	return n + rest, err
+}
+
+func transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
