@@ -2,6 +2,7 @@ package h2
 
 import (
 	"bytes"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/steadyhand/internal/server/poll"
@@ -15,6 +16,9 @@ const writeBytes = 64 << 10
 
 // A batch is a writer's scratch space, so that connections hold none.
 type batch struct{ frames, sealed []byte }
+
+// spareBatches are for the goroutines that drain, one of which follows each large response.
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 func (c *conn) wake() {
 	c.mu.Lock()
@@ -68,16 +72,27 @@ func (c *conn) flush(b *batch, u poll.Urgency) {
 
 // drain sends data and then all that is queued, waiting for the client to read.
 func (c *conn) drain(data []byte) {
-	for b := new(batch); ; data = c.fill(b) {
-		_ = c.plain.SetWriteDeadline(time.Now().Add(c.server.limits.WriteStall)) // It fails only if the write will too.
-		if _, err := c.plain.Write(data); err != nil {
-			c.close()
-			return
-		}
-		if !c.wrote() {
-			return
-		}
+	if !c.writeAll(data) {
+		return
 	}
+	b, _ := spareBatches.Get().(*batch)
+	defer spareBatches.Put(b)
+	for c.writeAll(c.fill(b)) {
+	}
+}
+
+// writeAll reports whether the writer has more to do.
+func (c *conn) writeAll(data []byte) (more bool) {
+	data = data[c.raw.TryWrite(data):]
+	if len(data) == 0 {
+		return c.wrote()
+	}
+	_ = c.plain.SetWriteDeadline(time.Now().Add(c.server.limits.WriteStall)) // It fails only if the write will too.
+	if _, err := c.plain.Write(data); err != nil {
+		c.close()
+		return false
+	}
+	return c.wrote()
 }
 
 // wrote follows each write, and reports whether the writer has more to do.
