@@ -98,10 +98,42 @@ func (c *conn) receive(data []byte) (open bool) {
 		}
 		c.preface, data = c.preface[n:], data[n:]
 	}
+	data = c.finishPartial(data)
 	owned := len(c.partial) > 0
 	if owned {
 		data = append(c.partial, data...)
 	}
+	data = c.handleFrames(data)
+	switch {
+	case c.broken || len(data) == 0:
+		c.partial = nil
+	case owned && c.turnIsOver():
+		c.partial = data // There may be many turns to come, and each must not cost a copy.
+	case owned && len(data) > len(c.partial) && &data[0] == &c.partial[0]:
+		c.partial = data // It has only grown, which must not cost a copy for each byte.
+	default:
+		c.partial = append([]byte(nil), data...)
+	}
+	c.runSteps()
+	return true
+}
+
+// finishPartial handles the frame that the last read cut short, if data completes it. It returns the
+// rest of data, which then need not be copied.
+func (c *conn) finishPartial(data []byte) (rest []byte) {
+	if len(c.partial) < frameHeadBytes {
+		return data
+	}
+	missing := frameBytes(c.partial) - len(c.partial)
+	if missing <= 0 || missing > len(data) {
+		return data
+	}
+	c.partial = c.handleFrames(append(c.partial, data[:missing]...))
+	return data[missing:]
+}
+
+// handleFrames returns what is left of data after its whole frames, or when the turn is over.
+func (c *conn) handleFrames(data []byte) (rest []byte) {
 	for !c.broken && len(data) >= frameHeadBytes && !c.turnIsOver() {
 		n, violation := frameBytes(data), http2.ErrCodeFrameSize
 		if n <= frameHeadBytes+maxFrameBytes {
@@ -115,18 +147,7 @@ func (c *conn) receive(data []byte) (open bool) {
 			c.fail(violation)
 		}
 	}
-	switch {
-	case c.broken || len(data) == 0:
-		c.partial = nil
-	case owned && c.turnIsOver():
-		c.partial = data // There may be many turns to come, and each must not cost a copy.
-	case owned && len(data) > len(c.partial) && &data[0] == &c.partial[0]:
-		c.partial = data // It has only grown, which must not cost a copy for each byte.
-	default:
-		c.partial = append([]byte(nil), data...)
-	}
-	c.runSteps()
-	return true
+	return data
 }
 
 // handle returns ErrCodeNo unless the frame breaks the protocol.

@@ -377,6 +377,7 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 	case !s.settleRequests(len(data)):
 		s.refuse("too many requests are waiting to be read")
 	default:
+		s.growUnread()
 		s.unread = append(s.unread, data...)
 		s.grant(padding)
 		s.expectNext()
@@ -391,6 +392,17 @@ func (s *Stream) received(data []byte, padding int, last bool) (started *Stream)
 	}
 	s.started = true
 	return s
+}
+
+// growUnread allocates at once for a request that has been charged in full, so that it is not copied as it grows.
+func (s *Stream) growUnread() {
+	if !s.expecting || s.expected == 0 {
+		return
+	}
+	if n, _ := s.nextMessage(); n > cap(s.unread) {
+		s.unread = append(make([]byte, 0, n), s.unread...)
+		s.consumed = 0
+	}
 }
 
 func (s *Stream) grant(n int) {
