@@ -5,9 +5,10 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrystone/steadyhand/internal/server/poll"
 )
 
 // quietBytes is the most that one quiet call moves, since a collection must wait for it.
@@ -35,7 +36,7 @@ func (s quietSocket) Read(p []byte) (int, error) {
 	var n int
 	var errno syscall.Errno
 	err := s.raw.Read(func(fd uintptr) (done bool) {
-		n, errno = transfer(unix.SYS_RECVFROM, fd, p, 0)
+		n, errno = poll.Transfer(unix.SYS_RECVFROM, fd, p, 0)
 		return errno != unix.EAGAIN
 	})
 	switch {
@@ -53,7 +54,7 @@ func (s quietSocket) Read(p []byte) (int, error) {
 func (s quietSocket) Write(p []byte) (n int, err error) {
 	if len(p) <= quietBytes {
 		err = s.raw.Write(func(fd uintptr) (done bool) {
-			n, _ = transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+			n, _ = poll.Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
 			return true
 		})
 	}
@@ -62,12 +63,4 @@ func (s quietSocket) Write(p []byte) (n int, err error) {
 	}
 	rest, err := s.TCPConn.Write(p[n:])
 	return n + rest, err
-}
-
-func transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), 0
 }

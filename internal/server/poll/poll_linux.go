@@ -261,7 +261,7 @@ type reader struct {
 
 func newReader() *reader {
 	r := &reader{buffer: make([]byte, readBytes)}
-	r.attempt = func(fd uintptr) { r.n, r.errno = transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
+	r.attempt = func(fd uintptr) { r.n, r.errno = Transfer(unix.SYS_RECVFROM, fd, r.buffer, 0) }
 	return r
 }
 
@@ -298,14 +298,14 @@ func NewSocket(conn net.Conn) *Socket {
 // TryWrite returns how much of p the socket took at once. Errors are left for an ordinary write to find.
 func (s *Socket) TryWrite(p []byte) (n int) {
 	if s != nil && len(p) > 0 {
-		_ = s.control.Control(func(fd uintptr) { n, _ = transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) })
+		_ = s.control.Control(func(fd uintptr) { n, _ = Transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL) })
 	}
 	return n
 }
 
-// transfer reads or writes a non-blocking socket. The runtime is not told, or it would pass
+// Transfer reads or writes a non-blocking socket. The runtime is not told, or it would pass
 // this thread's processor to another thread in the middle of many such calls.
-func transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+func Transfer(call, fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
 	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
