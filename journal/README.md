@@ -386,6 +386,7 @@ One file for each bug that was found at or after `db2dd87`. Those that are still
 - [B552](b552-long-lean-chain.md): with a long history, lean checkpoints piled up and would have slowed a start.
 - [B590](b590-borrowed-health.md): a replica that forwarded gave a peer's hash as its own, and an emptied one passed for healthy.
 - [B591](b591-progress-goes-back.md): a progress notice could go back when a stream returned from forwarding.
+- [B553](b553-bursts-outrun-backup.md): a backup or a whole checkpoint could not outrun writes that came in bursts.
 - [B490](b490-commit-reads-disk.md): under a memory limit, a commit read the disk.
 - [B600](b600-serializable-goes-back.md): with forwarding, a serializable read at one endpoint could go back.
 - [B450](b450-unread-events-at-a-relay.md): one connection's unread watches could take all of a relay's memory.

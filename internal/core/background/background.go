@@ -24,6 +24,9 @@ const (
 	// turn is how long huge reads have the loop at a time. It costs two turns' worth of the budget, so
 	// they have at most half of the loop.
 	turn = time.Millisecond
+	// A copy may be owed windowsOfPay windows for writes. That lapses once it has asked for nothing for idleAfter.
+	windowsOfPay = 16
+	idleAfter    = time.Second
 
 	// A long catch-up or backup takes what is spare. After calmReviews with no delay to speak of, each further one adds
 	// spareStep to its level, up to mostSpare. One with a delay undoes spareSetback of them.
@@ -48,6 +51,7 @@ const (
 // A Budget meters the jobs of one replica.
 type Budget struct {
 	fullRate float64
+	mostPay  float64
 	delay    time.Duration // as of the last review
 	leeway   time.Duration
 	calm     int // reviews in favour of the present catch-up
@@ -69,7 +73,7 @@ type account struct {
 // New returns a budget of so many bytes a second, for jobs that work in pieces of about pieceBytes.
 // A catch-up may save up windowBytes, since it also earns while it waits to be asked for more.
 func New(bytesASecond, pieceBytes, windowBytes int) *Budget {
-	b := &Budget{fullRate: float64(bytesASecond)}
+	b := &Budget{fullRate: float64(bytesASecond), mostPay: windowsOfPay * float64(windowBytes)}
 	for job := range b.accounts {
 		b.accounts[job].most = float64(pieceBytes)
 	}
@@ -122,13 +126,13 @@ func (b *Budget) level(job Job) float64 {
 	return max(float64(tolerable)/float64(max(b.delay, tolerable)), leastLevel)
 }
 
-// Wrote pays every copy for bytes that were added to the log or to the records. They keep all of
-// that, even if it is more than they could otherwise save.
+// Wrote pays every copy for bytes that were added to the log or to the records. They keep all of one
+// payment, and up to mostPay of several, since they have no turn amid a burst of writes.
 func (b *Budget) Wrote(bytes int) {
 	pay := 1.5 * float64(bytes)
 	for job := range hugeReads {
 		a := &b.accounts[job]
-		a.earn(pay, max(pay, a.most))
+		a.earn(pay, max(pay, b.mostPay))
 	}
 }
 
@@ -147,7 +151,10 @@ func (b *Budget) ReadyAt(job Job, now time.Duration) time.Duration {
 	rate := b.fullRate * b.level(job) / float64(sharers)
 
 	a := &b.accounts[job]
-	a.earn(rate*min(now-a.earnedAt, time.Second).Seconds(), a.most)
+	if now-a.earnedAt >= idleAfter {
+		a.credit = min(a.credit, a.most)
+	}
+	a.earn(rate*min(now-a.earnedAt, idleAfter).Seconds(), a.most)
 	a.earnedAt = now
 	ready := now
 	wait := time.Duration(-a.credit / rate * float64(time.Second))

@@ -123,3 +123,26 @@ func takesOnlyWhatIsSpare(t *testing.T, job Job) {
 		}
 	}
 }
+
+// A copy makes no piece between the entries of a burst, since they are applied together.
+func TestACopyOutrunsWritesThatComeInBursts(t *testing.T) {
+	const entriesABurst, burstEvery = 16, 40 * time.Millisecond
+	for _, job := range []Job{Checkpoint, Backup, CatchUp} {
+		b := New(rate, piece, 8*piece)
+		written, copied := 0, 0
+		for now := time.Second; now < time.Second+lasts; now += tick {
+			for i := 0; i < entriesABurst && now%burstEvery == 0; i++ {
+				b.Wrote(piece)
+				written++
+			}
+			b.Observe(time.Second, now)
+			if b.ReadyAt(job, now) == now {
+				b.Spend(job, piece)
+				copied++
+			}
+		}
+		if copied < written*3/2 {
+			t.Errorf("job %d copied %d pieces while %d were written", job, copied, written)
+		}
+	}
+}

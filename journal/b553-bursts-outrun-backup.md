@@ -1,0 +1,21 @@
+# B553: a backup could not outrun writes that came in bursts
+
+**Found by** saving a backup under 60 MB of writes a second, sent as eight values of 256 KiB at a time, on a very busy machine. After 88 s it failed as slower than the writes.
+Whole checkpoints lagged in the same way, and at `861b0a1` and `e153f93` none ended until the load did.
+
+**Cause.** A copy earns one and a half times what is written, but kept only one payment, or one chunk's worth. It has no turn between entries that are applied together, so most of a burst's pay was lost.
+
+**Fix.** It may be owed 16 windows, which is 32 MiB. That lapses when it has been idle for a second, so a new copy begins with no burst of its own.
+
+| One member, 70 MB a second, 50 MiB of history; the three ran side by side | Three backups, s |
+|---|---|
+| Before | failed, failed, 2.9 |
+| With the fix | 23, 23, 4.7 |
+| With no budget at all | 18, 14, 6.0 |
+
+**Wrong guesses.** The first trials, with one window and with larger chunks, gave up after 20 s, and so showed nothing. On that machine the reader took only 35 MB a second, even with no budget.
+A backup then ends only after the replica has begun to spool it, and its file was up to twenty times the history.
+
+**Not measured:** what the saved pay does to a donor's p99 on a quiet machine.
+
+**Test.** `background.TestACopyOutrunsWritesThatComeInBursts` fails without the fix.
